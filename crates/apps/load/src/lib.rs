@@ -12,6 +12,7 @@ mod pace;
 mod plot;
 mod report;
 mod scenarios;
+mod timeline;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
@@ -65,13 +66,19 @@ enum Command {
     Merge {
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        /// Draw the run second by second, in this SVG file
+        #[arg(long, value_name = "FILE", requires = "of")]
+        plot: Option<PathBuf>,
+        /// The waits and gauges to draw, such as "cold key,writers during"
+        #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "plot")]
+        of: Vec<String>,
     },
 }
 
 impl Cli {
     /// Runs the command. A wrong or missing answer is in the report; see [`Report::verdict`].
     pub async fn run(self) -> Result<Arc<Report>> {
-        let report = Arc::new(Report::default());
+        let report = Arc::new(Report::new(self.json.is_some()));
         let mut terminate = signal(SignalKind::terminate())?;
         // Dropping the run stops whatever it started and puts the store's faults back.
         tokio::select! {
@@ -100,9 +107,12 @@ impl Cli {
             Command::UploadLag(options) => upload_lag::run(options, &bench().await?).await,
             Command::Churn(options) => churn::run(options, &bench().await?).await,
             Command::Calls(options) => calls::run(options, &bench().await?).await,
-            Command::Merge { files } => files.iter().try_for_each(|path| {
-                report.merge(path).with_context(|| format!("reading {}", path.display()))
-            }),
+            Command::Merge { files, plot, of } => {
+                for path in files {
+                    report.merge(path).with_context(|| format!("reading {}", path.display()))?;
+                }
+                plot.iter().try_for_each(|path| Ok(std::fs::write(path, report.plot(of)?)?))
+            }
         }
     }
 }

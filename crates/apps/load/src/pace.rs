@@ -7,7 +7,7 @@
 use std::{
     str::FromStr,
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -24,23 +24,12 @@ pub struct Plan {
     /// Do part I of N (from 0). Counts and rates are for all N machines together
     #[arg(long, global = true, default_value = "0/1", value_name = "I/N")]
     pub shard: Shard,
-    /// After set-up, wait until this Unix time in seconds, so that shards start together
-    #[arg(long, global = true)]
-    start_at: Option<u64>,
+    /// A new name for this run, the same on every shard. They keep in step through the database run-NAME
+    #[arg(long, global = true, value_name = "NAME")]
+    pub run: Option<String>,
     /// Chooses the storm's databases, keys and moments [default: new for each run]
     #[arg(long, global = true)]
     pub seed: Option<u64>,
-}
-
-impl Plan {
-    pub async fn wait_for_start(&self) -> Result<()> {
-        if let Some(start_s) = self.start_at {
-            let start = SystemTime::UNIX_EPOCH + Duration::from_secs(start_s);
-            let left = start.duration_since(SystemTime::now()).context("set-up ended after --start-at")?;
-            tokio::time::sleep(left).await;
-        }
-        Ok(())
-    }
 }
 
 #[derive(Clone, Copy)]

@@ -1,4 +1,4 @@
-//! Draws a time series as SVG: a panel for each column, over shaded phases.
+//! Draws a time series as SVG: a panel for each quantity, over shaded phases.
 
 use std::fmt::Write;
 
@@ -9,14 +9,14 @@ const WIDTH: f64 = 800.0;
 const HEIGHT: f64 = 100.0;
 const PITCH: f64 = 135.0;
 
-/// `rows` has one row a second, and `phases` their names and lengths. Columns of milliseconds get a log scale.
-pub fn time_series<const N: usize>(
-    columns: [&str; N],
-    rows: &[[f64; N]],
+/// A panel has a title and one value a second, and a phase a name and a length. Milliseconds get a log scale.
+pub fn time_series(
+    panels: &[(String, Vec<f64>)],
     phases: &[(&str, usize)],
 ) -> Result<String, std::fmt::Error> {
-    let x = |second: usize| LEFT + WIDTH * second as f64 / rows.len().max(1) as f64;
-    let bottom = PITCH * N as f64 + 40.0;
+    let seconds: usize = phases.iter().map(|(_, length)| length).sum();
+    let x = |second: usize| LEFT + WIDTH * second as f64 / seconds.max(1) as f64;
+    let bottom = PITCH * panels.len() as f64 + 40.0;
     let mut svg = String::new();
     writeln!(
         svg,
@@ -35,10 +35,9 @@ pub fn time_series<const N: usize>(
         writeln!(svg, r#"<text x="{:.1}" y="15" font-style="italic">{name}</text>"#, left + 4.0)?;
         writeln!(svg, r#"<text x="{right:.1}" y="{}" text-anchor="end">{start} s</text>"#, bottom - 6.0)?;
     }
-    for (column, name) in columns.iter().enumerate() {
+    for (column, (name, values)) in panels.iter().enumerate() {
         let logarithmic = name.ends_with(" ms");
-        let (top, most) =
-            (45.0 + PITCH * column as f64, rows.iter().map(|row| row[column]).fold(1.0, f64::max));
+        let (top, most) = (45.0 + PITCH * column as f64, values.iter().copied().fold(1.0, f64::max));
         let y = |value: f64| {
             top + HEIGHT * (1.0 - if logarithmic { value.ln_1p() / most.ln_1p() } else { value / most })
         };
@@ -55,8 +54,8 @@ pub fn time_series<const N: usize>(
             )?;
         }
         write!(svg, r##"<polyline fill="none" stroke="#14619c" stroke-width="1.5" points=""##)?;
-        for (second, row) in rows.iter().enumerate() {
-            write!(svg, "{:.1},{:.1} ", x(second + 1), y(row[column]))?;
+        for (second, value) in values.iter().enumerate() {
+            write!(svg, "{:.1},{:.1} ", x(second + 1), y(*value))?;
         }
         writeln!(svg, r#""/>"#)?;
     }

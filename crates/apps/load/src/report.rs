@@ -2,27 +2,30 @@
 
 use std::{collections::BTreeMap, fmt, path::Path, sync::Arc, time::Duration};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-const FILE_VERSION: u32 = 1;
+use crate::{plot, timeline::Timeline};
+
+const FILE_VERSION: u32 = 2;
 const FAILURES_SHOWN: usize = 3;
 
 /// A histogram of waits in microseconds, shared by the tasks that record into it.
 #[derive(Clone)]
-pub struct Waits(Arc<Mutex<Histogram<u64>>>);
+pub struct Waits(Arc<Mutex<Histogram<u64>>>, Option<Arc<Mutex<Timeline>>>);
 
 impl Default for Waits {
     fn default() -> Self {
-        Self(Arc::new(Mutex::new(Histogram::new(3).expect("three digits are allowed"))))
+        Self(Arc::new(Mutex::new(Histogram::new(3).expect("three digits are allowed"))), None)
     }
 }
 
 impl Waits {
     pub fn record(&self, wait: Duration) {
         self.record_us(wait.as_micros() as u64, 1);
+        self.1.iter().for_each(|timeline| timeline.lock().record(wait.as_micros() as f64));
     }
 
     fn record_us(&self, wait_us: u64, count: u64) {
@@ -85,17 +88,60 @@ struct File {
     findings: Findings,
     /// For each histogram, its (microseconds, count) buckets.
     waits: BTreeMap<String, Vec<(u64, u64)>>,
+    /// Of waits, in microseconds, and of gauges.
+    timelines: BTreeMap<String, Timeline>,
 }
 
 #[derive(Default)]
 pub struct Report {
     waits: Mutex<BTreeMap<String, Waits>>,
     findings: Mutex<Findings>,
+    timelines: Mutex<BTreeMap<String, Arc<Mutex<Timeline>>>>,
+    /// Whether waits get timelines, which cost the generator some time.
+    timed: bool,
 }
 
 impl Report {
+    pub fn new(timed: bool) -> Self {
+        Self { timed, ..Self::default() }
+    }
+
     pub fn waits(&self, name: &str) -> Waits {
-        self.waits.lock().entry(name.to_owned()).or_default().clone()
+        let new = || Waits(Waits::default().0, self.timed.then(|| self.timeline(name)));
+        self.waits.lock().entry(name.to_owned()).or_insert_with(new).clone()
+    }
+
+    /// Notes a value that is only plotted.
+    pub fn gauge(&self, name: &str, value: f64) {
+        self.timeline(name).lock().record(value);
+    }
+
+    fn timeline(&self, name: &str) -> Arc<Mutex<Timeline>> {
+        self.timelines.lock().entry(name.to_owned()).or_default().clone()
+    }
+
+    /// Draws the rate and the p99 of each of the named waits, and the peak of each named gauge.
+    pub fn plot(&self, names: &[String]) -> Result<String> {
+        let timelines = self.timelines.lock();
+        let find = |name: &String| {
+            let found = timelines.get(name).map(|timeline| timeline.lock().clone());
+            found.with_context(|| format!("there is no {name:?} among {:?}", timelines.keys()))
+        };
+        let chosen = names.iter().map(find).collect::<Result<Vec<_>>>()?;
+        let recorded = || chosen.iter().flat_map(Timeline::seconds);
+        let (first, last) = recorded().min().zip(recorded().max()).context("nothing was recorded")?;
+        let mut panels = Vec::new();
+        for (name, timeline) in names.iter().zip(&chosen) {
+            let mut draw =
+                |title, value: &dyn Fn(u64) -> f64| panels.push((title, (first..=last).map(value).collect()));
+            if self.waits.lock().contains_key(name) {
+                draw(format!("{name}, a second"), &|second| timeline.count(second) as f64);
+                draw(format!("{name}, p99 ms"), &|second| timeline.quantile(second, 0.99) / 1e3);
+            } else {
+                draw(name.clone(), &|second| timeline.quantile(second, 1.0));
+            }
+        }
+        Ok(plot::time_series(&panels, &[("", (last - first + 1) as usize)])?)
     }
 
     /// Notes a figure of the whole cluster. Figures of one group share a line.
@@ -144,7 +190,9 @@ impl Report {
 
     pub fn save(&self, path: &Path) -> Result<()> {
         let waits = self.waits.lock().iter().map(|(name, waits)| (name.clone(), waits.buckets())).collect();
-        let file = File { version: FILE_VERSION, findings: self.findings.lock().clone(), waits };
+        let timelines =
+            self.timelines.lock().iter().map(|(name, line)| (name.clone(), line.lock().clone())).collect();
+        let file = File { version: FILE_VERSION, findings: self.findings.lock().clone(), waits, timelines };
         Ok(std::fs::write(path, serde_json::to_vec(&file)?)?)
     }
 
@@ -155,6 +203,7 @@ impl Report {
             let waits = self.waits(&name);
             buckets.into_iter().for_each(|(wait_us, count)| waits.record_us(wait_us, count));
         }
+        file.timelines.into_iter().for_each(|(name, timeline)| self.timeline(&name).lock().add(timeline));
         file.findings.figures.into_iter().for_each(|figure| self.add(figure));
         let mut findings = self.findings.lock();
         findings.failures += file.findings.failures;

@@ -12,10 +12,13 @@ const STORM: &str =
     "storm --population 40 --sizes-mb 1 --amendments 10 --wakes 24 --follow-ups 6 --writers 5 --seconds 0.3";
 const WRITERS: &str = "writers --databases 4 --rows 50 --seconds 0.3 --warm-up 0";
 
-/// Gives the figures of a run that passed, or the complaints of one that failed.
+/// Gives the figures of a run that passed, or the complaints of one that failed. `~` is a space within an argument.
 async fn load(mock: &Mock, arguments: &str) -> Result<String, String> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewell-load"));
-    command.args(arguments.split(' ')).args(["--time-limit-s", "120"]).env_remove("TIDEWELL_DIR");
+    command
+        .args(arguments.split(' ').map(|word| word.replace('~', " ")))
+        .args(["--time-limit-s", "120"])
+        .env_remove("TIDEWELL_DIR");
     command.args(["--url", &mock.url, "--store-url", &mock.url, "--token", "secret"]);
     let output = command.output().await.unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
@@ -76,9 +79,12 @@ async fn shards_merge_into_the_whole_storm() {
     let (mock, dir) = (Mock::start(Flaw::None).await, tempfile::tempdir().unwrap());
     let files = [0, 1].map(|shard| dir.path().join(format!("{shard}.json")).display().to_string());
     load(&mock, &format!("{STORM} --set-up-only")).await.unwrap();
-    for (shard, file) in files.iter().enumerate() {
-        load(&mock, &format!("{STORM} --shard {shard}/2 --json {file}")).await.unwrap();
-    }
+    let [first, second] =
+        [0, 1].map(|shard| format!("{STORM} --run one --shard {shard}/2 --json {}", files[shard]));
+    tokio::try_join!(load(&mock, &first), load(&mock, &second)).unwrap();
+    let plot = dir.path().join("plot.svg");
+    load(&mock, &format!("merge {} --plot {} --of cold~key", files.join(" "), plot.display())).await.unwrap();
+    assert!(std::fs::read_to_string(plot).unwrap().contains("cold key, p99 ms"));
     let figures = load(&mock, &format!("merge {}", files.join(" "))).await.unwrap();
     assert!(figures.contains("cold key: n 8 ") && figures.contains("mean wakes/s 80"), "{figures}");
 }

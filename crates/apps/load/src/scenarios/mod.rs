@@ -7,6 +7,7 @@ pub mod failover;
 mod floor;
 pub mod generate;
 pub mod idle;
+mod meeting;
 mod population;
 pub mod storm;
 pub mod strain;
@@ -23,6 +24,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
+use self::meeting::Meeting;
 use crate::{
     Report,
     client::admin::FaultsGuard,
@@ -41,16 +43,27 @@ pub struct Bench {
     plan: Plan,
     report: Arc<Report>,
     began: Instant,
+    meeting: Option<Meeting>,
 }
 
 impl Bench {
     pub async fn open(target: &Target, plan: &Plan, report: &Arc<Report>) -> Result<Self> {
-        Ok(Self {
-            began: Instant::now(),
-            cluster: Cluster::open(target).await?,
-            plan: plan.clone(),
-            report: report.clone(),
-        })
+        let (began, cluster) = (Instant::now(), Cluster::open(target).await?);
+        let mut meeting = None;
+        if plan.shard.count > 1 {
+            let run =
+                plan.run.as_deref().context("--shard needs --run, with the same new name on every shard")?;
+            meeting = Some(Meeting::open(&cluster, run, plan.shard).await?);
+        }
+        Ok(Self { began, cluster, meeting, plan: plan.clone(), report: report.clone() })
+    }
+
+    /// Waits for the run's other shards, so that none measures while another sets up or checks.
+    async fn meet(&self) -> Result<()> {
+        match &self.meeting {
+            Some(meeting) => meeting.hold().await,
+            None => Ok(()),
+        }
     }
 
     fn say(&self, step: impl std::fmt::Display) {
@@ -99,6 +112,23 @@ impl Bench {
             }
         }
         anyhow::bail!("no catalog member says that it leads")
+    }
+
+    /// While `work` lasts, the first of several shards notes how much the fullest log node says that it holds.
+    async fn watching_logs<T>(&self, work: impl Future<Output = T>) -> T {
+        let watch = async {
+            let mut ticks = tokio::time::interval(Duration::from_millis(500));
+            while self.plan.shard.index == 0 && self.meeting.is_some() {
+                ticks.tick().await;
+                let Ok(listed) = self.cluster.admin.get("nodes").await else { continue };
+                let logs =
+                    listed["nodes"].as_array().into_iter().flatten().filter(|node| node["role"] == "log");
+                let fullest = logs.filter_map(|node| node["backlog_bytes"].as_f64()).fold(0.0, f64::max);
+                self.report.gauge("fullest log MiB", fullest / f64::from(1 << 20));
+            }
+            std::future::pending().await
+        };
+        tokio::select! { done = work => done, never = watch => never }
     }
 
     fn cpu_s(&self) -> Result<ByRole> {

@@ -143,7 +143,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     bench.say("evicting, and waking the writers");
     evict(bench, &everyone).await?;
     let writers = Crowd::create(bench, shard.share(options.writers), 1000, Work::Update).await?;
-    bench.plan.wait_for_start().await?;
+    bench.meet().await?;
 
     // What the writers cost alone is taken off the storm's CPU.
     let (calm, cpu) = (options.seconds.min(Duration::from_secs(3)), bench.cpu_s()?);
@@ -161,6 +161,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     report_store(bench, "store per wake", store, each).await?;
     report.total("storm", "mean wakes/s", wakes as f64 / options.seconds.as_secs_f64());
 
+    bench.meet().await?;
     bench.say("checking the storm's commits from cold");
     evict(bench, &storm).await?;
     let fast = bench.fast_store().await?;
@@ -172,6 +173,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     .await?;
     drop(fast);
 
+    bench.meet().await?;
     bench.say("joins and warm wakes");
     let length = options.seconds.min(Duration::from_secs(5));
     let store = bench.cluster.store.stats().await?;
@@ -188,6 +190,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     .await?;
     visit_all(bench, &seconds, length, rng, |_| vec!["warm wake".into()]).await?;
 
+    bench.meet().await?;
     if !options.no_scan && shard.index == 0 {
         let (Visit { database, dataset, .. }, start) = (&scanned[0], Instant::now());
         bench.say(format!("scanning {}", database.name));

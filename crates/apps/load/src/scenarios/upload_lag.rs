@@ -165,5 +165,8 @@ fn summarize(options: &Options, bench: &Bench, series: &[[f64; 5]], lengths: [us
         writeln!(csv, "{},{phase},{}", second + 1, row.map(crate::report::short).join(","))?;
     }
     std::fs::write(options.out.with_extension("csv"), csv)?;
-    Ok(std::fs::write(options.out.with_extension("svg"), plot::time_series(COLUMNS, series, &phases)?)?)
+    let panel =
+        |(column, title): (usize, &str)| (title.into(), series.iter().map(|row| row[column]).collect());
+    let panels: Vec<_> = COLUMNS.into_iter().enumerate().map(panel).collect();
+    Ok(std::fs::write(options.out.with_extension("svg"), plot::time_series(&panels, &phases)?)?)
 }

@@ -59,14 +59,14 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         };
         tokio::try_join!(ordinary, hot.hot(bench, length, hot_waits.clone()))
     };
-    bench.plan.wait_for_start().await?;
+    bench.meet().await?;
     drive(options.warm_up, &Waits::default(), &Waits::default()).await?;
 
     bench.say("measuring");
     let (waits, hot_waits) = (report.waits("commit"), report.waits("hot commit"));
     let (cpu_before, store_before, start) =
         (bench.cpu_s()?, bench.cluster.store.stats().await?, Instant::now());
-    drive(options.seconds, &waits, &hot_waits).await?;
+    bench.watching_logs(drive(options.seconds, &waits, &hot_waits)).await?;
     let (elapsed_s, cpu) = (start.elapsed().as_secs_f64(), bench.cpu_s()?.since(&cpu_before));
     let store = bench.cluster.store.stats().await?.since(store_before);
     let memory = bench.by_role(usage::memory_bytes)?.since(&memory_before);
@@ -89,6 +89,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     }
 
     // Uploads that a short run put off are part of its cost, so count them too.
+    bench.meet().await?;
     bench.say("suspending");
     let start = Instant::now();
     tokio::try_join!(crowd.suspend(bench), hot.suspend(bench))?;
