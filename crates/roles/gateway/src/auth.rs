@@ -35,8 +35,20 @@ const TEAM_READ_TIME: Duration = Duration::from_millis(50);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grant {
     Admin,
-    Team { name: String, id: u64, epoch: u32 },
-    Database { name: String, id: DatabaseId, epoch: u32, read_only: bool, expires: Option<Timestamp> },
+    Team {
+        name: String,
+        id: u64,
+        epoch: u32,
+    },
+    /// `owner` is the database's team. It grants nothing, and only says whose share of the gateway the token uses.
+    Database {
+        name: String,
+        id: DatabaseId,
+        epoch: u32,
+        read_only: bool,
+        expires: Option<Timestamp>,
+        owner: Option<String>,
+    },
 }
 
 impl Format for Grant {
@@ -65,7 +77,14 @@ impl Grant {
     }
 
     pub fn for_database(row: &Row, read_only: bool, expires: Option<Timestamp>) -> Self {
-        Self::Database { name: row.name.clone(), id: row.id, epoch: row.token_epoch, read_only, expires }
+        Self::Database {
+            name: row.name.clone(),
+            id: row.id,
+            epoch: row.token_epoch,
+            read_only,
+            expires,
+            owner: row.team.clone(),
+        }
     }
 
     /// Whether it opens the database that now has this name.
@@ -234,7 +253,14 @@ mod tests {
     use super::*;
 
     fn database_grant(epoch: u32) -> Grant {
-        Grant::Database { name: "a".into(), id: DatabaseId(1), epoch, read_only: true, expires: None }
+        Grant::Database {
+            name: "a".into(),
+            id: DatabaseId(1),
+            epoch,
+            read_only: true,
+            expires: None,
+            owner: None,
+        }
     }
 
     #[test]
