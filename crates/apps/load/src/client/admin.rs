@@ -78,6 +78,10 @@ impl Admin {
         file.set_max_buf_size(1 << 20);
         let length = file.metadata().await?.len();
         let body = reqwest::Body::wrap_stream(tokio_util::io::ReaderStream::with_capacity(file, 1 << 20));
+        self.import_body(name, body, length).await
+    }
+
+    pub async fn import_body(&self, name: &str, body: reqwest::Body, length: u64) -> Result<()> {
         let request = self.http.put(format!("{}/databases/{name}/file", self.base)).bearer_auth(&self.token);
         let response = request.header("content-length", length).body(body).send().await?;
         let status = response.status();

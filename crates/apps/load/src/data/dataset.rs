@@ -2,7 +2,10 @@
 
 use anyhow::{Context, Result, ensure};
 
-use super::schema::{Layout, Schema};
+use super::{
+    field::{Field, values},
+    schema::{Layout, Schema},
+};
 use crate::{
     client::{Statement, Value, hrana::Database},
     pace::mix,
@@ -13,7 +16,6 @@ const JOINED_ROWS: u64 = 20;
 /// A prime above any count of owners, so that multiplying by it permutes them.
 const OWNER_STRIDE: u64 = 2_654_435_761;
 const FIRST_SECOND: u64 = 1_700_000_000;
-const FILLER: &str = "The parcel left the depot this morning and should arrive before the weekend. ";
 
 #[derive(Clone, Copy)]
 pub struct Dataset {
@@ -26,9 +28,7 @@ pub struct Dataset {
 }
 
 fn uuid(seed: u64) -> Value {
-    let (high, low) = (mix(seed), mix(!seed));
-    let (first, second, third) = (high >> 32, (high >> 16) & 0xffff, high & 0xffff);
-    Value::Text(format!("{first:08x}-{second:04x}-{third:04x}-{:04x}-{:012x}", low >> 48, low << 16 >> 16))
+    Field::Uuid { seed }.into()
 }
 
 impl Dataset {
@@ -59,21 +59,21 @@ impl Dataset {
         self.rows() / 4
     }
 
-    fn id(&self, row: u64) -> Value {
+    pub fn id(&self, row: u64) -> Field {
         match self.schema {
-            Schema::Shop => (row + 1).into(),
-            Schema::Chat => uuid(row | 1 << 60),
-            Schema::Sensors => (FIRST_SECOND + row).into(),
-            Schema::Wiki => ((FIRST_SECOND + row) << 22 | mix(row) >> 42).into(),
+            Schema::Shop => Field::Integer(row + 1),
+            Schema::Chat => Field::Uuid { seed: row | 1 << 60 },
+            Schema::Sensors => Field::Integer(FIRST_SECOND + row),
+            Schema::Wiki => Field::Integer((FIRST_SECOND + row) << 22 | mix(row) >> 42),
         }
     }
 
-    fn owner(&self, row: u64) -> Value {
-        (row % self.owners() * OWNER_STRIDE % self.owners()).into()
+    fn owner(&self, row: u64) -> Field {
+        Field::Integer(row % self.owners() * OWNER_STRIDE % self.owners())
     }
 
     fn key(&self, row: u64) -> Vec<Value> {
-        if self.schema == Schema::Sensors { vec![self.owner(row), self.id(row)] } else { vec![self.id(row)] }
+        values(&[self.owner(row), self.id(row)][usize::from(self.schema != Schema::Sensors)..])
     }
 
     fn body_bytes(&self, row: u64) -> u64 {
@@ -81,43 +81,29 @@ impl Dataset {
         range.start + mix(row | 2 << 60) % (range.end - range.start)
     }
 
-    fn body(&self, row: u64) -> Value {
-        let length = self.body_bytes(row) as usize;
-        let mut bytes = vec![0; length / self.compressibility as usize];
-        for (index, chunk) in bytes.chunks_mut(8).enumerate() {
-            // Eight of the 64 characters from '#' to 'b'; a backslash would need escaping in JSON.
-            let word = (mix(row << 16 | index as u64) & 0x3f3f_3f3f_3f3f_3f3f) + 0x2323_2323_2323_2323;
-            chunk.copy_from_slice(
-                &word.to_le_bytes().map(|byte| if byte == b'\\' { b' ' } else { byte })[..chunk.len()],
-            );
-        }
-        while bytes.len() < length {
-            bytes.extend_from_slice(FILLER.as_bytes());
-        }
-        bytes.truncate(length);
-        Value::Text(String::from_utf8(bytes).expect("it is all ASCII"))
+    pub fn related_fields(&self, number: u64) -> [Field; 2] {
+        let id = match self.schema {
+            Schema::Chat => Field::Uuid { seed: number | 3 << 60 },
+            _ => Field::Integer(number),
+        };
+        [id, Field::Name { number, table: self.schema.layout().related }]
     }
 
-    pub fn related_row(&self, number: u64) -> Vec<Value> {
-        let id = if self.schema == Schema::Chat { uuid(number | 3 << 60) } else { number.into() };
-        vec![
-            id,
-            Value::Text(format!("{:016x} of {}, number {number}", mix(number), self.schema.layout().related)),
-        ]
-    }
-
-    fn related_to(&self, row: u64) -> Vec<Value> {
-        self.related_row(mix(row | 4 << 60) % self.related_rows())
+    fn related_to(&self, row: u64) -> [Field; 2] {
+        self.related_fields(mix(row | 4 << 60) % self.related_rows())
     }
 
     /// The large table's first six columns.
-    pub fn row(&self, row: u64) -> Vec<Value> {
-        let related = self.related_to(row).swap_remove(0);
-        vec![self.id(row), self.owner(row), uuid(row), related, (FIRST_SECOND + row).into(), self.body(row)]
+    pub fn fields(&self, row: u64) -> [Field; 6] {
+        let bytes = self.body_bytes(row) as usize;
+        let body = Field::Body { row, bytes, random_bytes: bytes / self.compressibility as usize };
+        let (lookup, created) = (Field::Uuid { seed: row }, Field::Integer(FIRST_SECOND + row));
+        [self.id(row), self.owner(row), lookup, self.related_to(row)[0], created, body]
     }
 
-    pub fn history_row(&self, number: u64) -> Vec<Value> {
-        vec![(number + 1).into(), uuid(mix(number) % self.rows()), (FIRST_SECOND + number).into()]
+    pub fn history_fields(&self, number: u64) -> [Field; 3] {
+        let subject = Field::Uuid { seed: mix(number) % self.rows() };
+        [Field::Integer(number + 1), subject, Field::Integer(FIRST_SECOND + number)]
     }
 
     /// The row that the given amendment changes. They are spread evenly over the table.
@@ -158,7 +144,7 @@ impl Dataset {
     }
 
     fn selected(&self, row: u64) -> [Vec<Value>; 1] {
-        [[self.row(row), vec![u64::from(self.is_amended(row)).into()]].concat()]
+        [[values(&self.fields(row)), vec![u64::from(self.is_amended(row)).into()]].concat()]
     }
 
     pub async fn read_by_key(&self, database: &Database, row: u64) -> Result<()> {
@@ -195,10 +181,10 @@ impl Dataset {
             "SELECT t.{lookup}, r.name FROM {table} t JOIN {related} r ON r.id = t.related_id \
              WHERE t.{owner} = ?1 ORDER BY t.{age} DESC LIMIT {JOINED_ROWS}"
         );
-        let answer = database.execute(Statement::new(sql, [self.owner(row)])).await?;
+        let answer = database.execute(Statement::new(sql, [self.owner(row).into()])).await?;
         let rows =
             (1..=JOINED_ROWS).map(|back| (ROWS_PER_OWNER - back) * self.owners() + row % self.owners());
-        let expected: Vec<_> = rows.map(|row| vec![uuid(row), self.related_to(row).swap_remove(1)]).collect();
+        let expected: Vec<_> = rows.map(|row| vec![uuid(row), self.related_to(row)[1].into()]).collect();
         answer.expect_rows(0, &expected)
     }
 

@@ -7,7 +7,7 @@ use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::mpsc};
 use anyhow::{Result, ensure};
 use rusqlite::types::Value as SqliteValue;
 
-use super::{dataset::Dataset, schema::Layout};
+use super::{dataset::Dataset, field::values, schema::Layout};
 use crate::{
     client::{Statement, Value, hrana::Database},
     pace::for_each,
@@ -35,18 +35,20 @@ fn steps(dataset: &Dataset) -> u64 {
 fn inserts(dataset: &Dataset, step: u64) -> Vec<Statement> {
     let Layout { table, related, owner, lookup, .. } = dataset.schema.layout();
     let mut statements = Vec::new();
-    let mut add = |target: &str, count: u64, row: fn(&Dataset, u64) -> Vec<Value>| {
+    let mut add = |target: &str, count: u64, row: &dyn Fn(u64) -> Vec<Value>| {
         let numbers: Vec<_> = (count * step / steps(dataset)..count * (step + 1) / steps(dataset)).collect();
         for chunk in numbers.chunks(ROWS_PER_INSERT) {
-            let args: Vec<_> = chunk.iter().flat_map(|&number| row(dataset, number)).collect();
+            let args: Vec<_> = chunk.iter().flat_map(|&number| row(number)).collect();
             let tuple = format!("({})", vec!["?"; args.len() / chunk.len()].join(","));
             let tuples = vec![tuple; chunk.len()].join(",");
             statements.push(Statement::new(format!("INSERT OR IGNORE INTO {target} VALUES {tuples}"), args));
         }
     };
-    add(related, dataset.related_rows(), Dataset::related_row);
-    add(&format!("{table} (id, {owner}, {lookup}, related_id, created, body)"), dataset.rows(), Dataset::row);
-    add("history", dataset.history_rows(), Dataset::history_row);
+    add(related, dataset.related_rows(), &|number| values(&dataset.related_fields(number)));
+    add(&format!("{table} (id, {owner}, {lookup}, related_id, created, body)"), dataset.rows(), &|row| {
+        values(&dataset.fields(row))
+    });
+    add("history", dataset.history_rows(), &|number| values(&dataset.history_fields(number)));
     statements
 }
 

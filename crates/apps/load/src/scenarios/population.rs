@@ -6,26 +6,31 @@
 use std::{path::PathBuf, str::FromStr};
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use serde_json::json;
 
 use super::{Bench, SET_UP_WIDTH, positive};
 use crate::{
-    data::{dataset::Dataset, fill, schema::Schema},
+    data::{dataset::Dataset, fill, schema::Schema, stream::Streamed},
     pace::{for_each, mix},
 };
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Size {
     mb: u64,
     weight: u64,
+    /// Empty for those of `--schemas`.
+    schemas: Vec<Schema>,
 }
 
 impl FromStr for Size {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let (mb, weight) = text.split_once(':').unwrap_or((text, "1"));
-        let size = Self { mb: mb.trim().parse()?, weight: weight.trim().parse()? };
+        let mut parts = text.split(':').map(str::trim);
+        let (mb, weight) = (parts.next().unwrap_or_default().parse()?, parts.next().unwrap_or("1").parse()?);
+        let schemas = parts.map(|name| Schema::from_str(name, true).map_err(anyhow::Error::msg));
+        let size = Self { mb, weight, schemas: schemas.collect::<Result<_>>()? };
         ensure!(
             size.mb > 0 && (1..=1000).contains(&size.weight),
             "a size is at least 1, and its weight 1 to 1000"
@@ -39,7 +44,7 @@ pub struct Population {
     /// How many databases exist
     #[arg(long = "population", default_value_t = 10_000)]
     pub count: usize,
-    /// Their sizes in MiB, each with an optional weight, such as 1024:4,3072:4,51200:1
+    /// Their sizes in MiB, each with an optional weight and schemas, such as 1024:8,10240:3:chat:shop,51200:1:wiki
     #[arg(long, value_delimiter = ',', default_value = "1024")]
     sizes_mb: Vec<Size>,
     #[arg(long, value_enum, value_delimiter = ',', default_value = "shop,chat,sensors,wiki")]
@@ -53,6 +58,9 @@ pub struct Population {
     /// Write the templates through SQL instead of importing files, so that no file is needed
     #[arg(long)]
     through_sql: bool,
+    /// Make the templates' pages directly and stream them in, which is far quicker than SQLite and needs no file
+    #[arg(long, conflicts_with_all = ["through_sql", "files"])]
+    streamed: bool,
     /// Keep the generated files in this folder, and use those already there
     #[arg(long)]
     files: Option<PathBuf>,
@@ -61,19 +69,30 @@ pub struct Population {
 impl Population {
     pub fn member(&self, number: usize) -> (String, Dataset) {
         let draw = |salt: u64, count: u64| mix(mix(number as u64) ^ salt) % count;
-        let mut tickets = self.sizes_mb.iter().flat_map(|size| (0..size.weight).map(|_| size.mb));
+        let mut tickets = self.sizes_mb.iter().flat_map(|size| (0..size.weight).map(move |_| size));
         let ticket = draw(1, self.sizes_mb.iter().map(|size| size.weight).sum());
+        let size = tickets.nth(ticket as usize).expect("the ticket is within the weights");
+        let schemas = self.schemas_of(size);
         let dataset = Dataset {
-            schema: self.schemas[draw(2, self.schemas.len() as u64) as usize],
-            size_mb: tickets.nth(ticket as usize).expect("the ticket is within the weights"),
+            schema: schemas[draw(2, schemas.len() as u64) as usize],
+            size_mb: size.mb,
             compressibility: self.compressibility,
             amendments: if draw(3, 3) == 0 { self.amendments } else { 0 },
         };
         (format!("storm-{}-{number}", self.label(&dataset)), dataset)
     }
 
+    fn schemas_of<'a>(&'a self, size: &'a Size) -> &'a [Schema] {
+        if size.schemas.is_empty() { &self.schemas } else { &size.schemas }
+    }
+
     fn label(&self, dataset: &Dataset) -> String {
-        format!("{}-{}", if self.through_sql { "sql" } else { "file" }, dataset.name())
+        let source = match (self.through_sql, self.streamed) {
+            (true, _) => "sql",
+            (_, true) => "made",
+            _ => "file",
+        };
+        format!("{source}-{}", dataset.name())
     }
 
     fn template(&self, dataset: &Dataset) -> String {
@@ -84,8 +103,10 @@ impl Population {
     pub async fn ensure(&self, bench: &Bench) -> Result<()> {
         let (admin, _fast) = (&bench.cluster.admin, bench.fast_store().await?);
         let templates = admin.names("template-").await?;
-        let shapes =
-            self.sizes_mb.iter().flat_map(|size| self.schemas.iter().map(|schema| (*schema, size.mb)));
+        let shapes = self
+            .sizes_mb
+            .iter()
+            .flat_map(|size| self.schemas_of(size).iter().map(|schema| (*schema, size.mb)));
         for_each(shapes, 4, async |(schema, size_mb)| {
             let plain = Dataset { schema, size_mb, compressibility: self.compressibility, amendments: 0 };
             let amended = Dataset { amendments: self.amendments, ..plain };
@@ -121,6 +142,14 @@ impl Population {
 
     async fn make_plain(&self, bench: &Bench, dataset: Dataset) -> Result<()> {
         bench.say(format!("making {}", self.template(&dataset)));
+        if self.streamed {
+            let file = tokio::task::spawn_blocking(move || Streamed::plan(dataset)).await??;
+            bench.report.figure("zstd ratio", &dataset.name(), file.compression_ratio()?);
+            let (name, length) = (self.template(&dataset), file.bytes);
+            bench.say(format!("importing {name}, of {} MiB", length >> 20));
+            let body = reqwest::Body::wrap_stream(file.pieces());
+            return bench.cluster.admin.import_body(&name, body, length).await;
+        }
         if !self.through_sql {
             return import(bench, dataset, &self.template(&dataset), self.files.clone()).await;
         }
