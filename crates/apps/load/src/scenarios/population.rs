@@ -154,7 +154,8 @@ impl Population {
             return import(bench, dataset, &self.template(&dataset), self.files.clone()).await;
         }
         let draft = super::fresh_name("draft");
-        bench.cluster.admin.create(&draft, json!({})).await?;
+        // The history of a load into random indexes is many times the database.
+        bench.cluster.admin.create(&draft, json!({ "history_ms": 0 })).await?;
         fill::load(dataset, &bench.cluster.database(&draft)).await?;
         self.publish(bench, &draft, &dataset).await
     }
