@@ -59,3 +59,12 @@ had that flaw all along. The handler now lets a statement that has ended go.
 
 **The seats, measured.** With 900 endless queries on one database of a two-thread compute, a neighbour's commit took 225 ms at the median
 before, and 5 ms after, against 4 to 6 ms with no flood. Before, it still took 244 ms after the flooded database had been deleted.
+
+**The parser, after all.** It has no progress handler, but it allocates as it goes and stops when memory is refused. So the allocator
+refuses once one call has outlasted a statement's time. Full-text phrases and snippets allocate nothing in their inner loops.
+
+**A second look for a public way to bound `LIKE`** found none. `sqlite3_create_function` masks the planner's flag out, and
+leaving the built-in in place would bring back calls of minutes. The private layout is checked at each open, and the tests compare plans.
+
+**The schema was read twice.** The statements that install that guard loaded the schema, before the connection's limits were set, and the first real statement
+threw it away and loaded it again. Opening is now a statement of its own, within the limits, and its schema is kept.

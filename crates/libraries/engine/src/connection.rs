@@ -46,13 +46,22 @@ impl Connection {
     pub fn open(storage: Arc<dyn Storage>, budget: &Arc<Budget>) -> Result<Self, Error> {
         let hooks = Hooks::new(DatabaseFile::new(storage, budget.clone()), &budget.config);
         let handle = Handle::open(hooks, budget.config.value_bytes_max)?;
-        Ok(Self {
+        let connection = Self {
             handle: Some(handle),
             budget: budget.clone(),
             cached: Vec::new(),
             settings: BTreeMap::new(),
             is_in_demand: false,
-        })
+        };
+        // As a statement of its own, so that the schema is read within the limits, and not again unless it changes.
+        connection.hooks().start_clock();
+        connection.file().begin_statement()?;
+        connection.hooks().policy.mode.set(Mode::Trusted);
+        connection.handle().add_functions().map_err(|error| connection.explain(error))?;
+        connection.hooks().policy.mode.set(Mode::User);
+        connection.load_schema()?;
+        connection.end_statement();
+        Ok(connection)
     }
 
     pub fn handle(&self) -> &Arc<Handle> {
@@ -85,13 +94,14 @@ impl Connection {
     /// believes that it was empty, and makes it so on a `ROLLBACK TO` the savepoint that began the transaction.
     fn read_schema(&mut self) -> Result<(), Error> {
         self.cached.clear();
-        // Only preparing, unlike running, reads without binding an open transaction to this snapshot.
-        let prepare = |_| {
-            Statement::prepare(self.handle(), "SELECT 1 FROM sqlite_schema")
-                .map_err(|error| self.explain(error))
-        };
-        let read = self.run_own("PRAGMA writable_schema = RESET", &[]).and_then(prepare).map(drop);
+        let read = self.run_own("PRAGMA writable_schema = RESET", &[]).and_then(|_| self.load_schema());
         read.inspect_err(|_| self.file().distrust_schema())
+    }
+
+    /// Only preparing, unlike running, reads without binding an open transaction to this snapshot.
+    fn load_schema(&self) -> Result<(), Error> {
+        let prepared = Statement::prepare(self.handle(), "SELECT 1 FROM sqlite_schema");
+        prepared.map(drop).map_err(|error| self.explain(error))
     }
 
     /// FTS5 notices other connections' commits when it is queried, but not when its integrity is checked, and then
@@ -182,6 +192,10 @@ impl Connection {
 
     /// Puts in the reason behind an error, where the engine knows more than SQLite.
     pub fn explain(&self, error: SqliteError) -> Error {
+        if error.extended_code == sys::SQLITE_NOMEM {
+            // Memory is also refused to stop a call that never looks at the clock.
+            self.hooks().may_go_on();
+        }
         if let Some(failure) = self.file().failure.clone() {
             return failure;
         }

@@ -74,6 +74,8 @@ struct Turn<'a> {
     /// The turn ended only to let others run, so nothing will wake the fiber.
     gave_way: Cell<bool>,
     unreported_bytes: Cell<i64>,
+    /// The thread's CPU time when the turn was first seen to be far past its slice.
+    stuck_at: Cell<Option<Duration>>,
 }
 
 impl<'a> Turn<'a> {
@@ -88,7 +90,21 @@ impl<'a> Turn<'a> {
             weight: Cell::new(Weight::Light),
             gave_way: Cell::new(false),
             unreported_bytes: Cell::new(0),
+            stuck_at: Cell::new(None),
         }
+    }
+
+    /// Whether one call has outlasted a whole statement's time, or its database. SQLite's parser never asks whether
+    /// to go on, but it does stop when memory is refused.
+    fn is_overdue(&self) -> bool {
+        if self.started.elapsed() < 2 * HEAVY_SLICE {
+            return false;
+        }
+        let now = thread_cpu();
+        let stuck_for = now - self.stuck_at.get().unwrap_or(now);
+        self.stuck_at.set(Some(now - stuck_for));
+        let is_stopped = self.budget.is_stopped.load(Relaxed);
+        stuck_for > if is_stopped { HEAVY_SLICE } else { self.budget.config.statement_time_max }
     }
 
     #[inline(never)]
@@ -104,6 +120,10 @@ impl<'a> Turn<'a> {
         self.budget.add_memory(self.unreported_bytes.take());
         result
     }
+}
+
+fn thread_cpu() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("threads have a CPU clock").into()
 }
 
 /// `look` must not wait.
@@ -135,8 +155,6 @@ unsafe impl Send for Fiber<'_> {}
 impl Fiber<'_> {
     fn resume(&mut self, waker: Option<&Waker>) -> Stop {
         let Some(coroutine) = &mut self.coroutine else { return Stop::Finished };
-        let thread_cpu =
-            || Duration::from(ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("threads have a CPU clock"));
         let turn = Turn {
             waker,
             yielder: self.yielder.into(),
@@ -331,7 +349,7 @@ pub(super) fn count_memory(bytes: i64) -> bool {
         let stack_depth = ptr::from_ref(&unreported).addr();
         if bytes > 0
             && (stack_depth < turn.stack_floor
-                || unreported > MEMORY_STEP && !turn.budget.has_memory(unreported))
+                || unreported > MEMORY_STEP && (!turn.budget.has_memory(unreported) || turn.is_overdue()))
         {
             return false;
         }

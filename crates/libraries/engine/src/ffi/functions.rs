@@ -44,11 +44,13 @@ pub(super) fn register(handle: &Handle) -> Result<(), SqliteError> {
             sys::SQLITE_OK => {}
             code => return Err(code),
         }
-        // SAFETY: the connection has only just been opened.
-        handle.patterns.set(Some(unsafe { super::like::install(handle.db)? }));
         super::json_patch::register(&to)?;
         super::text::register(&to)?;
-        register_additions(&to)
+        register_additions(&to)?;
+        // Last, since it reads the schema, which may use the others.
+        // SAFETY: the connection has only just been opened.
+        handle.patterns.set(Some(unsafe { super::like::install(handle.db)? }));
+        Ok(())
     };
     all().or_else(|code| handle.check(code))
 }

@@ -56,10 +56,6 @@ impl Handle {
         handle.set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, true);
         handle.set_flag(sys::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false);
         handle.set_flag(sys::SQLITE_DBCONFIG_ENABLE_LOAD_EXTENSION, false);
-        // Before the callbacks, which must not take its statements for a user's. Those statements read the
-        // schema, and SQLite's code can't say why a page didn't come.
-        functions::register(&handle)
-            .map_err(|error| handle.hooks.file.borrow().failure.clone().unwrap_or_else(|| error.into()))?;
         let hooks = ptr::from_ref(&handle.hooks).cast_mut().cast();
         // SAFETY: the connection is open, and the callbacks take their pointers for what they are.
         unsafe {
@@ -80,6 +76,11 @@ impl Handle {
             sys::sqlite3_set_authorizer(db, Some(authorize), hooks);
         }
         Ok(handle)
+    }
+
+    /// Due once, before any statement. Its own statements read the schema.
+    pub fn add_functions(&self) -> Result<(), SqliteError> {
+        functions::register(self)
     }
 
     /// Due after anything that may have prepared a PRAGMA.

@@ -128,3 +128,27 @@ async fn answers_and_plans_agree_with_plain_sqlite() {
         }
     }
 }
+
+/// Parsing it takes the square of its length, and SQLite's parser has no progress handler.
+#[tokio::test]
+async fn the_time_limit_stops_the_parse_of_a_huge_with() {
+    let db = TestDb::with("SELECT 1", |config| config.statement_time_max = Duration::from_millis(100)).await;
+    let tables: Vec<_> = (0..300_000).map(|n| format!("t{n} AS (SELECT 1)")).collect();
+    let mut stream = db.stream();
+    assert_eq!(stream.fails(&format!("WITH {} SELECT 1", tables.join(", "))).await, code::SQLITE_INTERRUPT);
+    assert!(stream.report().cpu < Duration::from_secs(10), "it was parsed to its end");
+    assert_eq!(stream.ok("SELECT 2").await, "2");
+}
+
+#[tokio::test]
+async fn a_connections_first_read_of_the_schema_is_within_its_limits() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let views: String = (0..3000).map(|n| format!("CREATE VIEW v{n} AS SELECT {n};")).collect();
+    Connection::open(&file).unwrap().execute_batch(&format!("BEGIN; {views} COMMIT")).unwrap();
+    let storage = MemoryStorage::new(tidewell_core::PageSize::DEFAULT);
+    storage.load(&std::fs::read(&file).unwrap().into());
+    let db = TestDb::on(storage, |config| {
+        (config.statement_time_max, config.statement_time_per_gib) = (Duration::ZERO, Duration::ZERO)
+    });
+    assert_eq!(db.stream().fails("SELECT 1").await, code::SQLITE_INTERRUPT);
+}
