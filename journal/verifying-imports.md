@@ -26,3 +26,12 @@ damage inside FTS5 and R-Tree data, which take the file's collations and modules
 **Dumps and WAL files** are the command's job, not the gateway's. Both become a temporary SQLite file on the user's machine,
 so the server has one input format and a dump is all or nothing. Reading the WAL's frames by hand would save that copy, but only
 SQLite's own locks make it safe while the application is still writing.
+
+## Indexes
+
+A file whose index was out of order, or disagreed with its table, used to be imported, and then gave wrong answers. The blank database
+that loads the schema also says, through `index_xinfo`, how each index sorts, so the walk now compares neighbouring keys under SQLite's
+three collations. Looking each row up in each index would be a random read apiece. Instead the table's walk and the index's each add up a
+hash of every entry, and the sums must match. Only a value's first KiB is kept, so that rows of any size take little memory.
+The random test now judges by `integrity_check`, and excuses only partial indexes and virtual tables. A second test builds sound
+indexes of every kind on awkward values, since a false refusal would be worse than the gap was.

@@ -54,9 +54,9 @@ async fn round_trip(file: &[u8], bytes_max: u64) -> Result<Vec<u8>, Error> {
 }
 
 /// What SQLite says of a file.
-fn quick_check(file: &[u8], dir: &Path) -> rusqlite::Result<String> {
+fn integrity_check(file: &[u8], dir: &Path) -> rusqlite::Result<String> {
     std::fs::write(dir.join("a.db"), file).unwrap();
-    Connection::open(dir.join("a.db"))?.query_row("PRAGMA quick_check", [], |row| row.get(0))
+    Connection::open(dir.join("a.db"))?.query_row("PRAGMA integrity_check", [], |row| row.get(0))
 }
 
 #[tokio::test]
@@ -74,6 +74,34 @@ async fn every_form_of_file_comes_back_the_same() {
         let exported = round_trip(&file, u64::MAX).await.unwrap_or_else(|error| panic!("{pragmas}: {error}"));
         file[18..20].fill(1);
         assert!(exported == file, "{pragmas}");
+    }
+}
+
+#[tokio::test]
+async fn sound_indexes_of_every_kind_are_accepted() {
+    const VALUES: &str = "(NULL), (0), (1), (-1), (1.0), (-0.0), (2.5), (-2.5), (300), (1e18), (1e300), (-1e999),
+        (9223372036854775807), (9223372036854775807.0), (-9223372036854775808), (-9223372036854775808.0),
+        (9007199254740993), (9007199254740992.0), (''), (' '), ('a'), ('A'), ('a '), ('a' || char(1)), ('_'), ('é'),
+        ('😀'), ('～'), ('a' || char(0) || 'z'), ('A' || char(0) || 'b'), ('a' || char(0) || 'bb'), (x''), (x'00'), (x'ff'),
+        (printf('%.1024c', 'x')), (printf('%.3000c', 'x') || 'b'), (printf('%.3000c', 'X') || 'a'), (zeroblob(2000))";
+    let content = format!(
+        "CREATE TABLE v (v); INSERT INTO v VALUES {VALUES};
+        CREATE TABLE t (big, g AS (length(a)), id INTEGER PRIMARY KEY, a, r REAL, s AS (typeof(a)) STORED, n TEXT COLLATE NOCASE);
+        INSERT INTO t (big, a, r, n) SELECT zeroblob(x.rowid * 40), x.v, y.v, y.v FROM v AS x, v AS y;
+        ALTER TABLE t ADD late DEFAULT 7; ALTER TABLE t ADD later;
+        CREATE INDEX t1 ON t (a, r DESC); CREATE INDEX t2 ON t (n, a COLLATE RTRIM DESC); CREATE INDEX t3 ON t (g, s, id);
+        CREATE UNIQUE INDEX t4 ON t (-id, late); CREATE INDEX t5 ON t (later, a) WHERE r; CREATE UNIQUE INDEX t6 ON t (later);
+        CREATE TABLE w (x, g AS (x), a, b COLLATE NOCASE, PRIMARY KEY (b DESC, a, b), UNIQUE (x, a)) WITHOUT ROWID;
+        INSERT OR IGNORE INTO w (x, a, b) SELECT id % 9, a, r FROM t; CREATE INDEX w1 ON w (g, b COLLATE BINARY);
+        CREATE TABLE d (id INTEGER PRIMARY KEY DESC, a UNIQUE); INSERT OR IGNORE INTO d SELECT id, a FROM t;
+        UPDATE t SET n = upper(n), r = r + 1 WHERE id % 3 = 0"
+    );
+    for pragmas in
+        ["", "PRAGMA page_size = 512", "PRAGMA encoding = 'UTF-16le'", "PRAGMA encoding = 'UTF-16be'"]
+    {
+        round_trip(&build(pragmas, &content), u64::MAX)
+            .await
+            .unwrap_or_else(|error| panic!("{pragmas}: {error}"));
     }
 }
 
@@ -102,7 +130,7 @@ async fn an_empty_database_exports_as_a_file_that_imports() {
     let dir = tempfile::tempdir().unwrap();
     let exported = export(&Store::in_memory(), DatabaseId(1), None, Position(0), dir.path()).await.unwrap();
     let file = exported.stream.try_collect::<Vec<_>>().await.unwrap().concat();
-    assert_eq!(quick_check(&file, dir.path()).unwrap(), "ok");
+    assert_eq!(integrity_check(&file, dir.path()).unwrap(), "ok");
     assert_eq!(round_trip(&file, u64::MAX).await.unwrap(), file);
 }
 
@@ -121,7 +149,17 @@ async fn a_refusal_names_its_cause() {
     let definition = file.windows(12).position(|text| text == b"CREATE INDEX").unwrap();
     let emptied_index = "CREATE TABLE t (a); CREATE INDEX i ON t (a) WHERE a; INSERT INTO t VALUES (0);
         PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = 'CREATE INDEX i ON t (a)' WHERE name = 'i'";
+    let redefined = |index: &str| {
+        let content = format!(
+            "CREATE TABLE t (a, b); INSERT INTO t VALUES (1, 1), (1, 2), (3, 3); CREATE INDEX i ON t (a);
+            PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = 'CREATE {index}' WHERE name = 'i'"
+        );
+        build("", &content)
+    };
     for (file, cause) in [
+        (redefined("INDEX i ON t (a DESC)"), "keys out of order"),
+        (redefined("UNIQUE INDEX i ON t (a)"), "repeats a key"),
+        (redefined("INDEX i ON t (b)"), "index i disagrees with its table"),
         (vec![], "it is empty"),
         (b"CREATE TABLE t (a);\n".to_vec(), "it is text"),
         (vec![0x1f, 0x8b, 8, 0], "compressed"),
@@ -162,9 +200,15 @@ async fn random_damage_to_the_structure_is_refused_whenever_sqlite_finds_it() {
             Err(error) => panic!("seed {seed}: {error}"),
             // SQLite reports damage to the structure under this heading, and wrong values without it.
             Ok(accepted) => {
-                let verdict = quick_check(&accepted, dir.path()).unwrap_or_else(|error| error.to_string());
+                let verdict =
+                    integrity_check(&accepted, dir.path()).unwrap_or_else(|error| error.to_string());
+                // A partial index's entries and a virtual table's content take SQL to judge.
+                let takes_sql = ["index some", "words", "boxes"].iter().any(|name| verdict.contains(name));
+                let is_wrong = verdict.contains("index") || verdict.contains("PRIMARY KEY order");
                 assert!(
-                    !verdict.starts_with("*** in database") && !verdict.contains("schema"),
+                    !verdict.starts_with("*** in database")
+                        && !verdict.contains("schema")
+                        && (takes_sql || !is_wrong),
                     "seed {seed}: {verdict}"
                 );
             }

@@ -24,6 +24,8 @@ pub struct Header {
     pub largest_root: u32,
     /// 1 for UTF-8, 2 for little-endian UTF-16 and 3 for big-endian. Zero until a table is made.
     pub encoding: u32,
+    /// Older formats store a descending index in ascending order.
+    pub has_descending: bool,
 }
 
 impl Header {
@@ -45,6 +47,7 @@ impl Header {
             free_pages: word(36),
             largest_root: word(52),
             encoding: word(56),
+            has_descending: word(44) == 4,
         };
         if bytes[18] > 2 || bytes[19] > 2 || word(44) > 4 {
             return Err(Error::Invalid(

@@ -1,9 +1,11 @@
 //! SQLite's file format, as far as it takes to tell a sound file from a damaged one.
 //!
 //! Uploaded files are untrusted and the gateway holds every tenant's keys, so their pages are read here, in safe
-//! Rust, rather than by SQLite. The check matches the structural part of `PRAGMA quick_check`.
+//! Rust, rather than by SQLite. The check matches `PRAGMA integrity_check`, short of what needs SQL to be run.
 
 mod header;
+mod index;
+mod record;
 mod schema;
 mod tree_page;
 mod verify;

@@ -1,15 +1,23 @@
 //! The rows of `sqlite_schema`.
 
+use std::collections::HashMap;
+use std::sync::mpsc;
+use std::time::Duration;
+
 use rusqlite::Connection;
 
-use super::damaged;
+use super::index::{Rules, rules};
 use super::tree_page::fields;
+use super::{Header, damaged};
 use crate::Error;
+
+/// A compute must load the schema within a statement's time limit. Parsing can take the square of the text's length.
+const LOAD_TIME_MAX: Duration = Duration::from_secs(60);
 
 pub struct SchemaRow {
     pub kind: String,
     pub name: String,
-    pub table: String,
+    table: String,
     /// Zero for a view, a trigger or a virtual table.
     pub root: u32,
     /// Empty for an index that a constraint implies.
@@ -32,11 +40,6 @@ impl SchemaRow {
         let text = |field: Option<(u64, &[u8])>| Some(decode(field?.1, encoding));
         Some(Self { kind: text(kind)?, name: text(name)?, table: text(table)?, root, sql: text(sql)? })
     }
-
-    /// Whether this is an index that must have an entry for each of its table's rows.
-    pub fn is_full_index(&self) -> bool {
-        self.kind == "index" && !self.sql.to_ascii_lowercase().contains("where")
-    }
 }
 
 fn decode(bytes: &[u8], encoding: u32) -> String {
@@ -48,12 +51,18 @@ fn decode(bytes: &[u8], encoding: u32) -> String {
     String::from_utf16_lossy(&bytes.as_chunks().0.iter().copied().map(unit).collect::<Vec<_>>())
 }
 
-/// Refuses a schema that SQLite can't load, since no statement would work on such a database.
+/// Gives the rules of each tree. Refuses a schema that SQLite can't load, since no statement would work on it.
 ///
 /// SQLite sees only the rows' text. They are put in a blank database, with blank pages for their roots.
-pub fn check_loadable(rows: &[SchemaRow]) -> Result<(), Error> {
+pub fn load(rows: &[SchemaRow], header: &Header) -> Result<HashMap<String, Rules>, Error> {
     let load = || {
         let blank = Connection::open_in_memory()?;
+        let ((_loading, ended), interrupter) = (mpsc::channel::<()>(), blank.get_interrupt_handle());
+        std::thread::spawn(move || {
+            while ended.recv_timeout(LOAD_TIME_MAX) == Err(mpsc::RecvTimeoutError::Timeout) {
+                interrupter.interrupt();
+            }
+        });
         blank.execute_batch(
             "PRAGMA page_size = 512; CREATE TABLE filler (bytes); PRAGMA writable_schema = ON",
         )?;
@@ -65,7 +74,8 @@ pub fn check_loadable(rows: &[SchemaRow]) -> Result<(), Error> {
             insert.execute((&row.kind, &row.name, &row.table, root, &row.sql))?;
         }
         blank.execute_batch("PRAGMA writable_schema = RESET")?;
-        blank.prepare("SELECT name FROM sqlite_schema").map(drop)
+        blank.prepare("SELECT name FROM sqlite_schema")?;
+        rules(&blank, rows, header)
     };
     load().map_err(|error| damaged(format!("{:.300}", error.to_string())))
 }

@@ -1,4 +1,5 @@
-//! Walks every tree and list in a file, and checks that together they use each page exactly once.
+//! Walks every tree and list in a file, and checks that together they use each page exactly once, and that
+//! their records keep the schema's [`Rules`].
 //!
 //! Subtrees are walked in parallel. The memory needed is one bit for each page, and the schema.
 
@@ -10,7 +11,9 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tidewell_core::PageNo;
 
-use super::schema::{SchemaRow, check_loadable};
+use super::index::{Rules, mix};
+use super::record::{self, Value};
+use super::schema::{self, SchemaRow};
 use super::tree_page::{Payload, TreePage};
 use super::{Header, damaged, u32_at};
 use crate::Error;
@@ -43,13 +46,15 @@ enum Link {
 
 /// Where in a tree a page is, and so what it has to be.
 #[derive(Clone, Copy, Default)]
-struct Place {
+struct Place<'a> {
     parent: u32,
     depth: u32,
     in_schema: bool,
     by_rowid: Option<bool>,
     rowids_above: Option<i64>,
     rowids_up_to: Option<i64>,
+    keys_above: Option<&'a [Value<'a>]>,
+    keys_below: Option<&'a [Value<'a>]>,
 }
 
 struct Subtree {
@@ -83,23 +88,30 @@ pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<Verified, Error> {
         schema: Mutex::default(),
         schema_bytes: AtomicU64::new(0),
     };
-    walk.tree(1, Place { in_schema: true, by_rowid: Some(true), ..Place::default() })?;
+    walk.tree(1, &Rules::default(), Place { in_schema: true, by_rowid: Some(true), ..Place::default() })?;
     let mut schema: Vec<_> = std::mem::take(&mut *walk.schema.lock()).into_values().collect();
-    check_loadable(&schema)?;
+    let rules = schema::load(&schema, &header)?;
     schema.retain(|row| row.root != 0);
     schema.sort_by_key(|row| row.root);
 
     let count = |row: &SchemaRow| {
         let place = Place { by_rowid: (row.kind == "index").then_some(false), ..Place::default() };
-        Ok(walk.tree(row.root, place)?.entries)
+        let rules = rules.get(&row.name).ok_or_else(|| damaged("its schema names a tree wrongly"))?;
+        Ok(walk.tree(row.root, rules, place)?.entries)
     };
     let entries: Vec<u64> = schema.par_iter().map(count).collect::<Result<_, Error>>()?;
-    let counted = || schema.iter().zip(entries.iter().copied());
-    let tables: HashMap<_, _> =
-        counted().filter(|(row, _)| row.kind == "table").map(|(row, rows)| (&row.name, rows)).collect();
-    for (index, entries) in counted().filter(|(row, _)| row.is_full_index()) {
-        if let Some(rows) = tables.get(&index.table).filter(|&&rows| rows != entries) {
-            return Err(damaged(format!("index {:.100} has {entries} entries for {rows} rows", index.name)));
+    let entries: HashMap<_, _> = schema.iter().map(|row| &row.name).zip(entries).collect();
+    let tables: Vec<_> = schema.iter().filter(|row| row.kind == "table").map(|row| &row.name).collect();
+    for (table, digest) in
+        tables.iter().flat_map(|&it| rules[it].digests.iter().map(move |digest| (it, digest)))
+    {
+        let (index, rows) = (&digest.index, entries[table]);
+        let entries = entries.get(index).copied().unwrap_or_default();
+        if entries != rows {
+            return Err(damaged(format!("index {index:.100} has {entries} entries for {rows} rows")));
+        }
+        if rules[index].digests.iter().any(|of_index| digest.differs_from(of_index)) {
+            return Err(damaged(format!("index {index:.100} disagrees with its table; REINDEX may mend it")));
         }
     }
     walk.free_list()?;
@@ -108,13 +120,11 @@ pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<Verified, Error> {
         return Err(damaged("its header names the wrong page as the last root"));
     }
     walk.account_for_the_rest()?;
-    Ok(Verified { roots, tables: tables.len(), rows: tables.values().sum() })
+    Ok(Verified { roots, tables: tables.len(), rows: tables.iter().map(|table| entries[table]).sum() })
 }
 
 fn link_hash(page: u32, link: u8, parent: u32) -> u64 {
-    let mixed =
-        (u64::from(page) << 32 | u64::from(parent)).wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ u64::from(link);
-    (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9).rotate_left(32)
+    mix(mix(u64::from(page) << 32 | u64::from(parent)) ^ u64::from(link))
 }
 
 impl Walk<'_> {
@@ -138,7 +148,7 @@ impl Walk<'_> {
         Ok(bytes)
     }
 
-    fn tree(&self, number: u32, place: Place) -> Result<Subtree, Error> {
+    fn tree(&self, number: u32, rules: &Rules, place: Place) -> Result<Subtree, Error> {
         self.claim(number, if place.depth == 0 { Link::Root } else { Link::Child }, place.parent)?;
         let fault = |cause: &str| damaged(format!("page {number} {cause}"));
         let bytes = self.read(number)?;
@@ -150,27 +160,39 @@ impl Walk<'_> {
         {
             return Err(fault("doesn't fit its place in the tree"));
         }
+        let (mut records, mut sums) = (Vec::new(), vec![0; rules.digests.len()]);
+        let mut entries = 0;
+        for cell in &page.cells {
+            let Some(payload) = &cell.payload else { continue };
+            if !payload.is_record() {
+                return Err(fault("has a malformed row"));
+            }
+            let values = self.payload(number, cell.rowid, payload, place.in_schema, rules.reads_values())?;
+            rules.add(&mut sums, cell.rowid, &values);
+            records.extend(Some(values).filter(|_| !page.by_rowid));
+            entries += 1;
+        }
+        rules.add_sums(&sums);
+        let keys =
+            || place.keys_above.into_iter().chain(records.iter().map(Vec::as_slice)).chain(place.keys_below);
+        keys().zip(keys().skip(1)).try_for_each(|(a, b)| rules.check_order(a, b)).map_err(fault)?;
+
         let mut next =
             Place { parent: number, depth: place.depth + 1, by_rowid: Some(page.by_rowid), ..place };
-        let (mut children, mut entries) = (Vec::new(), 0);
-        for cell in &page.cells {
+        let mut children = Vec::new();
+        for (at, cell) in page.cells.iter().enumerate() {
             if cell.rowid.is_some_and(|rowid| {
                 Some(rowid) <= next.rowids_above || place.rowids_up_to.is_some_and(|limit| rowid > limit)
             }) {
                 return Err(fault("has rows out of order"));
             }
-            children.extend(cell.child.map(|child| (child, Place { rowids_up_to: cell.rowid, ..next })));
-            next.rowids_above = cell.rowid;
-            if let Some(payload) = &cell.payload {
-                if !payload.is_record() {
-                    return Err(fault("has a malformed row"));
-                }
-                self.payload(number, cell.rowid, payload, place.in_schema)?;
-                entries += 1;
-            }
+            let key = records.get(at).map(Vec::as_slice);
+            let before = Place { rowids_up_to: cell.rowid, keys_below: key, ..next };
+            children.extend(cell.child.map(|child| (child, before)));
+            (next.rowids_above, next.keys_above) = (cell.rowid, key);
         }
         children.extend(page.last_child.map(|child| (child, next)));
-        let below = children.into_par_iter().map(|(child, place)| self.tree(child, place));
+        let below = children.into_par_iter().map(|(child, place)| self.tree(child, rules, place));
         let below: Vec<Subtree> = below.collect::<Result<_, _>>()?;
         let leaf_depth = below.first().map_or(place.depth, |first| first.leaf_depth);
         if below.iter().any(|subtree| subtree.leaf_depth != leaf_depth) {
@@ -182,14 +204,15 @@ impl Walk<'_> {
         })
     }
 
-    /// Follows a payload's overflow pages, and keeps it if it is a row of the schema.
-    fn payload(
+    /// Follows a payload's overflow pages, keeps it if it is a row of the schema, and gives its values if wanted.
+    fn payload<'p>(
         &self,
         home: u32,
         rowid: Option<i64>,
-        payload: &Payload,
+        payload: &Payload<'p>,
         in_schema: bool,
-    ) -> Result<(), Error> {
+        reads_values: bool,
+    ) -> Result<Vec<Value<'p>>, Error> {
         if in_schema
             && self.schema_bytes.fetch_add(payload.total_bytes + 512, Relaxed) + payload.total_bytes
                 > SCHEMA_BYTES_MAX
@@ -202,12 +225,19 @@ impl Walk<'_> {
         let mut record = in_schema.then(|| payload.local.to_vec());
         let spilled = payload.total_bytes as usize - payload.local.len();
         let (mut page, mut link, mut parent) = (payload.first_overflow, Link::FirstOverflow, home);
-        for _ in 0..spilled.div_ceil(self.header.usable_bytes - 4) {
+        let mut rest = (0..spilled.div_ceil(self.header.usable_bytes - 4)).map(|_| {
             self.claim(page, link, parent)?;
             let bytes = self.read(page)?;
             record.iter_mut().for_each(|record| record.extend_from_slice(&bytes[4..]));
             (page, link, parent) = (u32_at(&bytes, 0).unwrap_or_default(), Link::NextOverflow, page);
-        }
+            Ok(bytes.slice(4..))
+        });
+        let values = match (reads_values, spilled) {
+            (false, _) => Vec::new(),
+            (true, 0) => record::values(payload.local)?,
+            (true, _) => record::spilled_values(payload.local, &mut rest)?,
+        };
+        rest.try_for_each(|piece| piece.map(drop))?;
         if page != 0 {
             return Err(damaged(format!("page {home} has a row that goes on past its end")));
         }
@@ -215,7 +245,7 @@ impl Walk<'_> {
             let row = SchemaRow::parse(&record, self.header.encoding);
             self.schema.lock().insert(rowid, row.ok_or_else(|| damaged("its schema has a malformed row"))?);
         }
-        Ok(())
+        Ok(values)
     }
 
     fn free_list(&self) -> Result<(), Error> {
