@@ -156,7 +156,14 @@ impl Cluster {
         let (urls, token, stores) = match (&description, &target.token) {
             (Some(path), _) => {
                 let found = Description::read(path)?;
-                (found.gateways, found.admin_token, Vec::from_iter(found.store_url))
+                // A real store has no faults to set, and no counters.
+                let stand_in =
+                    found.store_url.filter(|_| found.nodes.iter().any(|node| node.role == "store"));
+                (
+                    found.gateways,
+                    found.admin_token,
+                    stand_in.map_or(target.store_url.clone(), |url| vec![url]),
+                )
             }
             (None, Some(token)) => (target.url.clone(), token.trim().to_owned(), target.store_url.clone()),
             (None, None) => bail!("name a cluster: --tidewell BINARY, --dir DIR, or --url with --token"),
