@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
@@ -115,8 +116,20 @@ random_id! {
     Incarnation(u64)
 }
 
+static CLOCK_CORRECTION_MS: AtomicI64 = AtomicI64::new(0);
+
 impl Timestamp {
+    /// The cluster's time: this machine's, with the latest correction.
     pub fn now() -> Self {
+        Self(Self::on_this_machine().0.saturating_add_signed(CLOCK_CORRECTION_MS.load(Relaxed)))
+    }
+
+    /// Replaces the process's correction, and gives the one before.
+    pub fn correct_clock_by(ms: i64) -> i64 {
+        CLOCK_CORRECTION_MS.swap(ms, Relaxed)
+    }
+
+    pub fn on_this_machine() -> Self {
         Self(SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64))
     }
 }

@@ -120,7 +120,12 @@ pub struct NodeReport {
     pub healthy: bool,
 }
 
+/// Asks a node for its machine's time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadClock;
+
 crate::calls! {
+    0x018f: ReadClock => tidewell_core::Timestamp;
     0x0180: Heartbeat => Answer<FleetUpdate>;
     0x0181: Suspect => Answer<()>;
     0x0182: ListNodes => Answer<Vec<NodeReport>>;

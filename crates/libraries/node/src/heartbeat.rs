@@ -21,6 +21,8 @@ pub fn start(node: Arc<Node>) -> std::io::Result<()> {
 async fn beat(node: &Node) {
     let network = Network::new(node.network.identity().clone());
     network.route(Router::new());
+    let (members, clock_network) = (node.args.catalog.clone(), network.clone());
+    tokio::spawn(async move { crate::clock::keep(clock_network, &members).await });
     let catalog = node.catalog.on(network, 2 * HEARTBEAT_INTERVAL);
     loop {
         let next = tokio::time::sleep(HEARTBEAT_INTERVAL);

@@ -5,13 +5,14 @@
 
 mod args;
 mod catalog;
+mod clock;
 mod credentials;
 mod disk;
-mod endpoints;
 mod heartbeat;
 pub mod metrics;
 mod node;
 mod store;
+mod store_client;
 
 pub use args::{NodeArgs, StoreArgs};
 pub use catalog::Catalog;

@@ -9,11 +9,11 @@ use std::time::Instant;
 use anyhow::Context;
 use object_store::aws::AmazonS3;
 use parking_lot::Mutex;
-use tidewell_core::{Incarnation, NodeName};
+use tidewell_core::{Incarnation, NodeName, Timestamp};
 use tidewell_executor::Executor;
 use tidewell_net::{Identity, Link, Network, Router};
 use tidewell_wire::Ping;
-use tidewell_wire::fleet::{Fleet, NodeInfo, Role, Suspect, Vitals};
+use tidewell_wire::fleet::{Fleet, NodeInfo, ReadClock, Role, Suspect, Vitals};
 use tidewell_wire::row::Process;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, watch};
@@ -111,6 +111,7 @@ impl Node {
     /// Starts heartbeats without listening, for a role whose address serves HTTP.
     pub fn join(self: &Arc<Self>, router: Router) -> anyhow::Result<()> {
         let incarnation = self.info.incarnation;
+        let router = router.call(|ReadClock| async { Timestamp::on_this_machine() });
         self.network.route(router.call(move |Ping| async move { incarnation }));
         if !self.args.catalog.is_empty() {
             heartbeat::start(self.clone())?;

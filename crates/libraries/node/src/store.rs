@@ -6,7 +6,7 @@ use anyhow::Context;
 use object_store::RetryConfig;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 
-use crate::endpoints::Endpoints;
+use crate::store_client::Endpoints;
 use crate::{Credentials, StoreArgs};
 
 impl StoreArgs {
@@ -14,7 +14,9 @@ impl StoreArgs {
     ///
     /// The endpoint and the keys are always explicit, so it never asks a cloud's metadata service for them.
     pub fn connect(&self, credentials: &Credentials) -> anyhow::Result<Arc<AmazonS3>> {
-        let mut store = AmazonS3Builder::new()
+        let host =
+            |url: &String| url.parse::<http::Uri>()?.authority().cloned().context("--store-url needs a host");
+        let store = AmazonS3Builder::new()
             .with_endpoint(self.store_url.first().context("--store-url is needed")?.trim_end_matches('/'))
             .with_allow_http(true)
             .with_bucket_name(&self.store_bucket)
@@ -23,15 +25,10 @@ impl StoreArgs {
             .with_secret_access_key(&credentials.store_secret_key)
             // Every object carries its own checksums, so hashing it again would only cost CPU.
             .with_unsigned_payload(true)
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-        if self.store_url.len() > 1 {
-            let host = |url: &String| {
-                url.parse::<http::Uri>()?.authority().cloned().context("--store-url needs a host")
-            };
-            let endpoints = Endpoints(self.store_url.iter().map(host).collect::<anyhow::Result<_>>()?);
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_http_connector(Endpoints(self.store_url.iter().map(host).collect::<anyhow::Result<_>>()?))
             // A bulk delete has its keys in the body, where they can't be routed.
-            store = store.with_http_connector(endpoints).with_disable_bulk_delete(true);
-        }
+            .with_disable_bulk_delete(self.store_url.len() > 1);
         Ok(Arc::new(store.build()?))
     }
 }

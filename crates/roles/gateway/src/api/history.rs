@@ -17,10 +17,10 @@ use tidewell_wire::compute::{Restore, Target};
 use tidewell_wire::page::Flush;
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tokio_util::sync::{CancellationToken, DropGuard};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Database, Input, Time, rfc3339};
+use super::extract::{Database, Input, Query, Time, rfc3339};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -158,6 +158,41 @@ fn outside_history(row: &Row, point: Point, newest: Position) -> Failure {
         row.name
     );
     Failure::new(StatusCode::BAD_REQUEST, "OUTSIDE_HISTORY", message)
+}
+
+/// Give one of the two, or neither for the newest commit.
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct CommitQuery {
+    position: Option<u64>,
+    #[param(value_type = Option<String>, format = DateTime)]
+    timestamp: Option<Time>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Commit {
+    position: u64,
+    /// By the cluster's clock. Absent at a new database's position 0.
+    #[schema(format = DateTime)]
+    committed_at: Option<String>,
+}
+
+/// Find the commit that a position or a timestamp means, and its time
+#[utoipa::path(get, path = "/api/v1/databases/{name}/commit", params(("name" = String, Path), CommitQuery),
+    responses((status = 200, body = Commit)))]
+pub async fn commit(
+    State(gateway): Shared,
+    Database { row, .. }: Database,
+    Query(query): Query<CommitQuery>,
+) -> Result<Json<Commit>> {
+    let pinned = gateway.pin(row, Point::new(query.position, query.timestamp)?).await?;
+    let Pinned { row, position, store, .. } = &pinned;
+    let time = match &row.head {
+        Some(head) => Head::open(store, row.id, head).await?.view(*position).await?.point().timestamp,
+        None => Timestamp(0),
+    };
+    Ok(Json(Commit { position: position.0, committed_at: (time.0 > 0).then(|| rfc3339(time)) }))
 }
 
 /// Give one of the two.

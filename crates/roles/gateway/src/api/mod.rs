@@ -46,6 +46,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(databases::show, databases::configure, databases::delete))
         .routes(routes!(files::import, files::export))
         .routes(routes!(suspend::suspend))
+        .routes(routes!(history::commit))
         .routes(routes!(history::restore))
         .routes(routes!(tokens::issue, tokens::revoke))
         .routes(routes!(usage::totals))

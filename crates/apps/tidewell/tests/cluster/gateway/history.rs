@@ -11,7 +11,7 @@ use super::{refused, with_new_token};
 use crate::start;
 
 /// A time strictly between the commits before and after.
-async fn between_commits() -> jiff::Timestamp {
+pub async fn between_commits() -> jiff::Timestamp {
     tokio::time::sleep(Duration::from_millis(5)).await;
     let now = jiff::Timestamp::now();
     tokio::time::sleep(Duration::from_millis(5)).await;
