@@ -38,6 +38,8 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [The catalog's state: recent changes in memory, over redb](catalog-storage.md)
 - [Elections that are quick after a kill and still end on slow disks](catalog-elections.md)
 - [Backing up the catalog](catalog-backup.md)
+- [One clock for the cluster](cluster-clock.md)
+- [Revoking a team, and sharing its quota](leases-and-reservations.md)
 - [Is an idle database's memory a cache or a leak?](idle-memory.md)
 
 ## Checking and measuring

@@ -96,6 +96,12 @@ pub enum Command {
         claim: u64,
         usage: Usage,
     },
+    /// Sets aside room in the team's quota for the owner in `term` to grow the database to `page_count`.
+    Reserve {
+        database: DatabaseId,
+        term: Term,
+        page_count: u32,
+    },
     /// Lasts until it is lifted or the node restarts.
     Drain {
         node: NodeName,
@@ -199,7 +205,7 @@ pub struct Placement {
     pub compute: NodeName,
     /// The row's page server, or the one to use if it has none.
     pub page_server: NodeName,
-    /// What is left of the team's quota of stored bytes, if it has one. Only what has been uploaded counts as used.
+    /// What is left of the team's quota of stored bytes, if it has one.
     pub storage_room: Option<u64>,
 }
 

@@ -29,6 +29,8 @@ pub struct Totals {
     pub databases: u64,
     /// Includes what deleted databases still hold for their branches.
     pub stored_bytes: u64,
+    /// Set aside for pages that have yet to be uploaded, where there is a quota.
+    pub reserved_bytes: u64,
     /// Databases with a primary or a replica.
     pub awake: u64,
 }

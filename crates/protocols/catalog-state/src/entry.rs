@@ -25,6 +25,8 @@ pub struct Entry {
     pub(crate) pins_expire: Option<Timestamp>,
     /// A head was recorded under a pin, which may have kept garbage alive.
     pub(crate) held_back: bool,
+    /// The size that its team's quota has room set aside for.
+    pub(crate) reserved_page_count: u32,
 }
 
 impl Format for Entry {
@@ -63,6 +65,7 @@ impl Entry {
             pinned: false,
             pins_expire: None,
             held_back: false,
+            reserved_page_count: 0,
         }
     }
 

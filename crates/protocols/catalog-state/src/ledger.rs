@@ -89,7 +89,42 @@ pub(crate) fn admit_database(table: &impl Table, row: &Row) -> Verdict {
     let Some(name) = &row.team else { return Ok(()) };
     let team = read::team(table, name).ok_or(Refusal::NotFound)?;
     within(&team, team.quota.databases, team.totals.databases + 1, "databases")?;
-    within(&team, team.quota.stored_bytes, team.totals.stored_bytes + stored_bytes(row), "stored bytes")
+    within(&team, team.quota.stored_bytes, taken_bytes(&team) + stored_bytes(row), "stored bytes")
+}
+
+pub(crate) fn taken_bytes(team: &Team) -> u64 {
+    team.totals.stored_bytes + team.totals.reserved_bytes
+}
+
+/// Pages count at their full size until they are uploaded.
+fn reserved_bytes(entry: &Entry) -> u64 {
+    u64::from(entry.reserved_page_count.saturating_sub(uploaded_page_count(entry)))
+        * entry.row.page_size.bytes() as u64
+}
+
+fn uploaded_page_count(entry: &Entry) -> u32 {
+    entry.row.head.as_ref().map_or(0, |head| head.page_count)
+}
+
+pub(crate) fn reserve(table: &impl Table, entry: &mut Entry, page_count: u32) -> Verdict {
+    let held = reserved_bytes(entry);
+    entry.reserved_page_count = page_count;
+    match entry.row.team.as_ref().and_then(|name| read::team(table, name)) {
+        Some(team) => {
+            let wanted = taken_bytes(&team) - held + reserved_bytes(entry);
+            within(&team, team.quota.stored_bytes, wanted, "stored bytes")
+        }
+        None => Ok(()),
+    }
+}
+
+/// Gives back the room that a database won't grow into, since it has stopped or shrunk.
+pub(crate) fn release(before: &Entry, entry: &mut Entry) {
+    if entry.row.segments.is_empty() || uploaded_page_count(entry) < uploaded_page_count(before) {
+        entry.reserved_page_count = 0;
+    } else if entry.row.owner.is_none() {
+        entry.reserved_page_count = entry.reserved_page_count.min(entry.row.page_count);
+    }
 }
 
 pub fn admit_wake(table: &impl Table, entry: &Entry) -> Verdict {
@@ -106,6 +141,7 @@ fn share(entry: Option<&Entry>) -> Totals {
     entry.map_or_else(Totals::default, |entry| Totals {
         databases: u64::from(!entry.row.deleted),
         stored_bytes: stored_bytes(&entry.row),
+        reserved_bytes: reserved_bytes(entry),
         awake: u64::from(entry.is_awake()),
     })
 }
@@ -131,6 +167,7 @@ pub(crate) fn account(
         let totals = &mut team.totals;
         totals.databases = totals.databases + new.databases - old.databases;
         totals.stored_bytes = totals.stored_bytes + new.stored_bytes - old.stored_bytes;
+        totals.reserved_bytes = totals.reserved_bytes + new.reserved_bytes - old.reserved_bytes;
         totals.awake = totals.awake + new.awake - old.awake;
         if billable {
             add_to_hour(table, &scope, now, used, totals.stored_bytes);

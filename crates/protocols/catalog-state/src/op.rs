@@ -164,6 +164,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::Meter { database, claim, usage } => {
                 self.edit(database, |_, entry| entry.meter(claim, usage))
             }
+            Command::Reserve { database, term, page_count } => self.edit(database, |machine, entry| {
+                require(entry.row.term == term && entry.row.owner.is_some())?;
+                ledger::reserve(machine.table, entry, page_count)
+            }),
             Command::Pin(pin) => self.edit(pin.database, |machine, entry| machine.pin(entry, pin)),
             Command::Unpin { database, pin } => self.edit(database, |machine, entry| {
                 machine.unpin(entry, pin);
@@ -195,6 +199,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
         let verdict = change(self, &mut entry);
         if verdict.is_ok() {
             entry.tidy(self.now);
+            ledger::release(&before, &mut entry);
         }
         if verdict.is_err() || entry == before {
             self.row = Some(before.row);

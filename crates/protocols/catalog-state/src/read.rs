@@ -101,7 +101,7 @@ pub fn totals(table: &impl Table) -> Totals {
 /// What the row's team has left of its quota of stored bytes, if it has one.
 pub fn storage_room(table: &impl Table, row: &Row) -> Option<u64> {
     let team = team(table, row.team.as_ref()?)?;
-    Some(team.quota.stored_bytes?.saturating_sub(team.totals.stored_bytes))
+    Some(team.quota.stored_bytes?.saturating_sub(crate::ledger::taken_bytes(&team)))
 }
 
 /// Absent until the catalog is founded.

@@ -41,9 +41,11 @@ fn lane(op: &Op) -> Lane {
             Change::Wake { .. } => Lane::Wakes,
         },
         Command::RaiseTerm { .. } | Command::Drain { .. } | Command::Retire { .. } => Lane::TakeOvers,
-        Command::SwapHead { .. } | Command::Pin(_) | Command::Unpin { .. } | Command::Purge { .. } => {
-            Lane::Heads
-        }
+        Command::SwapHead { .. }
+        | Command::Reserve { .. }
+        | Command::Pin(_)
+        | Command::Unpin { .. }
+        | Command::Purge { .. } => Lane::Heads,
         Command::RemoveReplica { .. }
         | Command::Delete { .. }
         | Command::RevokeTokens { .. }

@@ -2,9 +2,11 @@
 //!
 //! A team's or a database's token is a signed claim, so checking one costs an HMAC and no storage. Each carries an
 //! epoch, and revoking raises the epoch in the catalog. A compute checks a database's epoch against its row on
-//! every request. For SQL, a team's epoch is cached here, and read again behind a request once it is a second old.
+//! every request. A team's epoch is held here on a lease: one read of it serves for [`TEAM_LEASE`] from when it was
+//! sent, and is renewed behind the requests that use it. Revoking outwaits the lease, so no gateway need be told.
 //! A management call can make tokens and delete databases, so it reads the epoch afresh.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,18 +21,16 @@ use tidewell_node::{Catalog, Credentials};
 use tidewell_wire::row::Row;
 use tidewell_wire::signed::Signer;
 use tidewell_wire::team::{ReadTeam, Team};
-use tokio_util::sync::CancellationToken;
 
 use crate::failure::{Failure, Result};
 
 /// Lets secret scanners, and people, know a token when they see one.
 const PREFIX: &str = "tw_";
 const TEAMS_CACHED_MAX: usize = 65_536;
-const TEAM_REFRESH_AFTER: Duration = Duration::from_secs(1);
-/// Older than this, a team's epoch is read before the request goes on.
-const TEAM_STALE_AFTER: Duration = Duration::from_secs(2);
-/// How long that read may take. Then the old epoch serves, since commits must go on without the catalog.
-const TEAM_READ_TIME: Duration = Duration::from_millis(50);
+const TEAM_RENEW_AFTER: Duration = Duration::from_millis(500);
+/// Long enough that a team in use rides out the election after the catalog's leader falls silent.
+pub const TEAM_LEASE: Duration = Duration::from_secs(4);
+const TEAM_READ_TIME_MAX: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grant {
@@ -142,15 +142,33 @@ pub struct Authority {
     admin_token: String,
     signer: Signer,
     catalog: Catalog,
-    teams: Cache<u64, Arc<Mutex<TeamEpoch>>>,
+    teams: Cache<u64, Arc<Lease>>,
 }
 
-struct TeamEpoch {
-    epoch: u32,
-    /// When the newest read of it began, whether or not that read has finished.
-    asked: Instant,
-    /// That read, if the epoch was stale when it began. Every request waits for it, not only the one that began it.
-    awaited: Option<CancellationToken>,
+#[derive(Default)]
+struct Lease {
+    /// The epoch, and when the read that gave it was sent.
+    known: Mutex<Option<(u32, Instant)>>,
+    /// Held for the length of a read, which then serves all who waited behind it.
+    reading: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Lease {
+    fn within(&self, age: Duration) -> Option<u32> {
+        self.known.lock().filter(|(_, sent)| sent.elapsed() < age).map(|(epoch, _)| epoch)
+    }
+
+    async fn renew(&self, catalog: &Catalog, name: &str, id: u64) -> Result<()> {
+        let sent = Instant::now();
+        let epoch = read_epoch(catalog, name, id).await?;
+        *self.known.lock() = Some((epoch, sent));
+        Ok(())
+    }
+}
+
+async fn read_epoch(catalog: &Catalog, name: &str, id: u64) -> Result<u32> {
+    let team = Box::pin(catalog.call(&ReadTeam(name.to_owned()))).await?;
+    Ok(team.filter(|team| team.id == id).ok_or_else(invalid)?.token_epoch)
 }
 
 impl Authority {
@@ -189,59 +207,38 @@ impl Authority {
     /// Checks a team's token against the catalog itself, for a call that needs the catalog anyway.
     pub async fn confirm(&self, grant: &Grant) -> Result<()> {
         match grant {
-            Grant::Team { name, id, epoch } if *epoch < self.read_epoch(name, *id).await? => Err(revoked()),
+            Grant::Team { name, id, epoch } if *epoch < read_epoch(&self.catalog, name, *id).await? => {
+                Err(revoked())
+            }
             _ => Ok(()),
         }
     }
 
-    /// Makes a revocation take effect here at once.
-    pub fn learn(&self, team: &Team) {
-        let known = TeamEpoch { epoch: team.token_epoch, asked: Instant::now(), awaited: None };
-        self.teams.insert(team.id, Arc::new(Mutex::new(known)));
-    }
-
-    async fn read_epoch(&self, name: &str, id: u64) -> Result<u32> {
-        let team = Box::pin(self.catalog.call(&ReadTeam(name.to_owned()))).await?;
-        Ok(team.filter(|team| team.id == id).ok_or_else(invalid)?.token_epoch)
-    }
-
     async fn team_epoch(&self, name: &str, id: u64) -> Result<u32> {
-        let first_read = async {
-            let asked = Instant::now();
-            let epoch = self.read_epoch(name, id).await?;
-            Ok::<_, Failure>(Arc::new(Mutex::new(TeamEpoch { epoch, asked, awaited: None })))
+        let Ok(lease) = self.teams.get_or_insert_with(&id, || Ok::<_, Infallible>(Arc::default()));
+        if let Some(epoch) = lease.within(TEAM_RENEW_AFTER) {
+            return Ok(epoch);
+        }
+        if let Some(epoch) = lease.within(TEAM_LEASE) {
+            if let Ok(reading) = lease.reading.clone().try_lock_owned() {
+                let (catalog, name) = (self.catalog.clone(), name.to_owned());
+                tokio::spawn(async move { (lease.renew(&catalog, &name, id).await, reading).0 });
+            }
+            return Ok(epoch);
+        }
+        // A read sent since the request came is good for it, however long the answer takes.
+        let came = Instant::now();
+        let read = async {
+            let _reading = lease.reading.lock().await;
+            loop {
+                match lease.within(TEAM_LEASE + came.elapsed()) {
+                    Some(epoch) => return Ok(epoch),
+                    None => lease.renew(&self.catalog, name, id).await?,
+                }
+            }
         };
-        let entry = self.teams.get_or_insert_async(&id, first_read).await?;
-        let (read, age) = {
-            let mut known = entry.lock();
-            let age = known.asked.elapsed();
-            if age >= TEAM_REFRESH_AFTER {
-                known.asked = Instant::now();
-                known.awaited = Some(self.refresh(name, entry.clone())).filter(|_| age > TEAM_STALE_AFTER);
-            }
-            let age = known.asked.elapsed();
-            match known.awaited.as_ref().filter(|_| age < TEAM_READ_TIME) {
-                Some(read) => (read.clone(), age),
-                None => return Ok(known.epoch),
-            }
-        };
-        Box::pin(tokio::time::timeout(TEAM_READ_TIME - age, read.cancelled())).await.ok();
-        Ok(entry.lock().epoch)
-    }
-
-    /// Starts a read of a team's epoch. The result is cancelled when the read ends.
-    fn refresh(&self, name: &str, entry: Arc<Mutex<TeamEpoch>>) -> CancellationToken {
-        let (catalog, read, ended) =
-            (self.catalog.clone(), ReadTeam(name.to_owned()), CancellationToken::new());
-        let end = ended.clone();
-        tokio::spawn(async move {
-            if let Ok(Some(team)) = catalog.call_within(TEAM_STALE_AFTER, &read).await {
-                let mut entry = entry.lock();
-                entry.epoch = entry.epoch.max(team.token_epoch);
-            }
-            end.cancel();
-        });
-        ended
+        let unchecked = |_| Failure::unavailable("the catalog can't say whether the team's token is revoked");
+        Box::pin(tokio::time::timeout(TEAM_READ_TIME_MAX, read)).await.map_err(unchecked)?
     }
 }
 

@@ -10,7 +10,7 @@ mod restore;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,10 +41,7 @@ pub struct Primary {
     /// One permit, granted in order of asking.
     lock: Arc<Semaphore>,
     waiting_writers: AtomicU32,
-    /// The size that would use up the team's quota of stored bytes, as of when the catalog was last asked.
-    page_count_max: AtomicU32,
-    /// That size takes no account of what earlier terms have yet to upload.
-    quota_is_rough: AtomicBool,
+    quota: quota::Quota,
     /// The position of the last pointer record whose request gave up waiting for it. No snapshot below it may be
     /// taken, since it could be that request's next, and miss its own write.
     overdue: AtomicU64,
@@ -68,8 +65,7 @@ impl Primary {
             writer,
             lock: Arc::new(Semaphore::new(1)),
             waiting_writers: AtomicU32::new(0),
-            page_count_max: AtomicU32::new(u32::MAX),
-            quota_is_rough: AtomicBool::new(false),
+            quota: quota::Quota::default(),
             overdue: AtomicU64::new(0),
             tail: Mutex::new(Tail { page_count, timestamp, commits: 0, bytes: 0 }),
         })

@@ -1,63 +1,80 @@
 //! Keeps a database within its team's quota of stored bytes.
 //!
-//! The catalog counts only what has been uploaded. So the room that it reports becomes a ceiling on the page count,
-//! and a commit that grows the database compares two numbers. One that would pass the ceiling asks again.
+//! Before it grows, a database has the catalog set room aside, so that two can't both take the last of it. It asks
+//! for some to spare, and that becomes a ceiling on its page count: most commits only compare two numbers.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 
 use tidewell_hrana::code;
-use tidewell_wire::catalog::{Placement, Route};
+use tidewell_wire::catalog::{Command, Placement, Refusal, Route};
 use tidewell_wire::compute::ComputeError;
 
 use super::Primary;
 use crate::failure;
-use crate::pages::server;
+
+/// The spare room is this share of what the team has left, so that it shrinks as the quota nears.
+const SPARE_SHARE: u64 = 64;
+const SPARE_BYTES_MAX: u64 = 16 << 20;
+/// Commits must go on without the catalog. After this wait, they go on within the room that was last heard of.
+const CATALOG_WAIT_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Quota {
+    /// How far the database may grow without asking.
+    page_count_max: AtomicU32,
+    /// What the team had left when the catalog last said.
+    room_bytes: AtomicU64,
+}
 
 impl Primary {
-    /// If earlier commits have yet to be uploaded, the first growth asks again, so that a wake gives no new room.
-    pub fn start_quota(&self, Placement { row, storage_room, .. }: &Placement) {
-        let tip = self.pages.versions().tip();
-        self.allow_growth(tip.page_count, *storage_room);
-        self.quota_is_rough.store(storage_room.is_some() && row.uploaded() < tip.position, Relaxed);
+    pub fn start_quota(&self, Placement { storage_room, .. }: &Placement) {
+        self.quota.page_count_max.store(if storage_room.is_some() { 0 } else { u32::MAX }, Relaxed);
+        self.quota.room_bytes.store(storage_room.unwrap_or(u64::MAX), Relaxed);
     }
 
-    /// Lets the database grow by `room` bytes from `page_count`.
-    fn allow_growth(&self, page_count: u32, room: Option<u64>) {
-        let pages = room.and_then(|room| u32::try_from(room / self.pages.page_size.bytes() as u64).ok());
-        self.page_count_max.store(page_count.saturating_add(pages.unwrap_or(u32::MAX)), Relaxed);
+    /// Learns of a quota that has been set, changed or lifted.
+    pub async fn refresh_quota(&self) {
+        let claim = &self.pages.claim;
+        let route = Route { name: claim.row().name.clone(), replica: false };
+        if let Ok(Some(placement)) = claim.context.node.catalog.call(&route).await {
+            self.start_quota(&placement);
+        }
     }
 
     pub(super) fn has_room_for(&self, page_count: u32) -> bool {
-        page_count <= self.page_count_max.load(Relaxed) && !self.quota_is_rough.load(Relaxed)
+        page_count <= self.quota.page_count_max.load(Relaxed)
     }
 
-    /// Asks again, since the team may have made room.
     pub(super) async fn check_quota(&self, page_count: u32) -> Result<(), ComputeError> {
-        self.quota_is_rough.store(false, Relaxed);
-        self.refresh_quota().await;
-        if self.has_room_for(page_count) {
-            return Ok(());
+        let (claim, page_bytes) = (&self.pages.claim, self.pages.page_size.bytes() as u64);
+        let beyond =
+            |base: u32, bytes| base.saturating_add(u32::try_from(bytes / page_bytes).unwrap_or(u32::MAX));
+        let spare_bytes = (self.quota.room_bytes.load(Relaxed) / SPARE_SHARE).min(SPARE_BYTES_MAX);
+        for wanted in [beyond(page_count, spare_bytes), page_count] {
+            let reserve =
+                Command::Reserve { database: claim.database(), term: self.term, page_count: wanted };
+            let answer = claim.context.node.catalog.call_within(CATALOG_WAIT_MAX, &reserve).await;
+            let ceiling = match answer.map(|applied| applied.verdict) {
+                Ok(Ok(())) => wanted,
+                Ok(Err(Refusal::Quota(_))) => {
+                    self.quota.room_bytes.store(0, Relaxed);
+                    continue;
+                }
+                Ok(Err(_)) => return Err(ComputeError::NotHere),
+                Err(_) => {
+                    beyond(self.pages.versions().tip().page_count, self.quota.room_bytes.swap(0, Relaxed))
+                }
+            };
+            self.quota.page_count_max.store(ceiling, Relaxed);
+            let unknown = || failure::unavailable("the catalog can't say whether the team's quota has room");
+            return if page_count <= ceiling { Ok(()) } else { Err(unknown()) };
         }
         Err(failure::invalid(
             403,
             code::SQLITE_FULL,
             "the commit would pass the team's quota of stored bytes",
         ))
-    }
-
-    /// Without an answer, the ceiling stays.
-    pub async fn refresh_quota(&self) {
-        let claim = &self.pages.claim;
-        let route = Route { name: claim.row().name.clone(), replica: false };
-        let Ok(Some(Placement { row, storage_room, .. })) = claim.context.node.catalog.call(&route).await
-        else {
-            return;
-        };
-        // Growth since the last upload isn't in the catalog's count, so it comes out of the room.
-        if storage_room.is_none() || row.head.is_none() {
-            self.allow_growth(0, storage_room);
-        } else if let Ok(uploaded) = server::describe(claim, row.uploaded()).await {
-            self.allow_growth(uploaded.page_count, storage_room);
-        }
     }
 }

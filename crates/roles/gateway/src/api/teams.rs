@@ -73,7 +73,7 @@ impl From<Quota> for team::Quota {
 }
 
 impl From<team::Totals> for Totals {
-    fn from(team::Totals { databases, stored_bytes, awake }: team::Totals) -> Self {
+    fn from(team::Totals { databases, stored_bytes, awake, .. }: team::Totals) -> Self {
         Self { databases, stored_bytes, awake }
     }
 }

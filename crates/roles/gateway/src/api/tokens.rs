@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use super::Shared;
 use super::extract::{Admin, Database, Input, Name, rfc3339};
-use crate::auth::Grant;
+use crate::auth::{Grant, TEAM_LEASE};
 use crate::failure::{Failure, Result};
 
 const LIFE_S_MAX: u64 = 100 * 366 * 24 * 60 * 60;
@@ -77,12 +77,13 @@ pub async fn issue_for_team(State(gateway): Shared, _: Admin, Name(name): Name) 
 
 /// Revoke all of a team's tokens
 ///
-/// For SQL, other gateways follow within two seconds. The tokens of the team's databases stay valid.
+/// It returns after four seconds, when no gateway accepts them any longer. The tokens of the team's databases stay valid.
 #[utoipa::path(delete, path = "/api/v1/teams/{name}/tokens", params(("name" = String, Path)),
     responses((status = 204)))]
 pub async fn revoke_for_team(State(gateway): Shared, _: Admin, Name(name): Name) -> Result<StatusCode> {
     let epoch = gateway.team(&Grant::Admin, &name).await?.token_epoch;
-    gateway.command(&Command::RevokeTeamTokens { name: name.clone(), epoch }).await?;
-    gateway.authority.learn(&gateway.team(&Grant::Admin, &name).await?);
+    gateway.command(&Command::RevokeTeamTokens { name, epoch }).await?;
+    // The margin is for clocks that run at different rates.
+    tokio::time::sleep(TEAM_LEASE.mul_f32(1.02)).await;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -188,6 +188,23 @@ async fn the_quota_of_stored_bytes_holds_before_anything_is_uploaded() {
 }
 
 #[tokio::test]
+async fn databases_that_grow_at_once_share_their_teams_room() {
+    let cluster = start(&[]).await;
+    let quota = json!({"name": "red", "quota": {"stored_bytes": 1_000_000}});
+    let team = with_new_token(&cluster.api(), "teams", quota).await;
+    let mut databases = Vec::new();
+    for n in 0..6 {
+        databases.push(team.create(&format!("shop-{n}")).await);
+        databases[n].run("CREATE TABLE t (b)").await;
+    }
+    let inserts = databases.iter().map(|shop| shop.script("INSERT INTO t VALUES (randomblob(400000))"));
+    let (grown, full): (Vec<_>, Vec<_>) =
+        futures::future::join_all(inserts).await.into_iter().partition(Result::is_ok);
+    assert_eq!(grown.len(), 2);
+    full.into_iter().for_each(|answer| drop(refused(answer, 200, "SQLITE_FULL")));
+}
+
+#[tokio::test]
 async fn a_database_is_named_by_path_header_host_or_token() {
     let cluster = start(&["--node-option", "gateway=--domain=db.example.test"]).await;
     let admin = cluster.api();
@@ -250,4 +267,23 @@ async fn a_revoked_team_token_makes_no_tokens_on_any_gateway() {
     for answer in futures::future::join_all((0..16).map(|_| issue())).await {
         refused(answer, 401, "AUTH_JWT_INVALID");
     }
+}
+
+#[tokio::test]
+async fn a_revoked_team_token_runs_no_sql_while_the_catalog_is_silent() {
+    let cluster = start(&["--gateways", "2"]).await;
+    let admin = cluster.api();
+    let team = with_new_token(&admin, "teams", json!({"name": "red"})).await;
+    team.create("shop").await.run("CREATE TABLE t (n)").await;
+    let far = second_gateway(&cluster).with_token(&team.token).database("shop");
+    far.run("INSERT INTO t VALUES (1)").await;
+    admin.call("DELETE", "teams/red/tokens", NONE).await.unwrap();
+    let members = cluster.names("catalog");
+    members.iter().for_each(|member| cluster.pause(member));
+    let resume = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        members.iter().for_each(|member| cluster.resume(member));
+    };
+    refused(tokio::join!(far.script("DELETE FROM t"), resume).0, 401, "AUTH_JWT_INVALID");
+    assert_eq!(admin.database("shop").value("SELECT count(*) FROM t").await, 1);
 }
