@@ -196,6 +196,8 @@ pub struct List {
 pub struct Route {
     pub name: String,
     pub replica: bool,
+    /// The gateway that asks. It treats any route as a guess, so a row that is found isn't confirmed with the quorum.
+    pub gateway: Option<NodeName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,6 +227,10 @@ pub struct RowsOn {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RowsChanged(pub Vec<Row>);
 
+/// Has every node that may have a database cached drop it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EvictEverywhere(pub DatabaseId);
+
 crate::calls! {
     0x0100: Command => Answer<Applied>;
     0x0101: ReadRows => Answer<Vec<Option<Row>>>;
@@ -234,5 +240,6 @@ crate::calls! {
     0x0105: Route => Answer<Option<Placement>>;
     0x0106: Spread => Answer<Option<Placement>>;
     0x0107: RowsOn => Answer<Vec<Row>>;
+    0x0110: EvictEverywhere => Answer<()>;
     0x0002: RowsChanged => ();
 }

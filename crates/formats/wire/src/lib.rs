@@ -12,6 +12,7 @@ pub mod compute;
 pub mod fleet;
 pub mod log;
 pub mod page;
+pub mod ring;
 pub mod row;
 pub mod signed;
 pub mod team;

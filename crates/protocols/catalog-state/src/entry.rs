@@ -8,14 +8,18 @@ use tidewell_wire::row::{Row, Usage};
 
 use crate::{TableMut, keys};
 
+const VISITED_MAX: usize = 6;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub row: Row,
     /// The term is raised for a deletion, and the name stays taken until the open segment is sealed.
     pub deleting: bool,
-    /// The nodes that may still have its pages cached.
+    /// The nodes that it goes back to, since they may still have its pages cached.
     pub last_compute: Option<NodeName>,
     pub last_page_server: Option<NodeName>,
+    /// The others that have had it since it was last evicted. A list of over `VISITED_MAX` is not complete.
+    pub(crate) visited: Vec<NodeName>,
     /// What each present claim has reported so far.
     pub(crate) meters: Vec<(u64, Usage)>,
     /// The row's version when a replica last left.
@@ -60,6 +64,7 @@ impl Entry {
             deleting: false,
             last_compute: None,
             last_page_server: None,
+            visited: Vec::new(),
             meters: Vec::new(),
             replica_left: 0,
             pinned: false,
@@ -71,6 +76,23 @@ impl Entry {
 
     pub fn is_awake(&self) -> bool {
         self.row.owner.is_some() || !self.row.replicas.is_empty()
+    }
+
+    /// The nodes that may have it cached, or `None` if any may.
+    pub fn cached_on(&self) -> Option<BTreeSet<&NodeName>> {
+        let nodes = self.visited.iter().chain(&self.last_compute).chain(&self.last_page_server);
+        (self.visited.len() <= VISITED_MAX).then(|| nodes.collect())
+    }
+
+    pub fn has_visited_others(&self) -> bool {
+        !self.visited.is_empty()
+    }
+
+    pub(crate) fn note_visit(&mut self, node: Option<NodeName>) {
+        let full = self.visited.len() > VISITED_MAX;
+        if let Some(node) = node.filter(|node| !full && !self.visited.contains(node)) {
+            self.visited.push(node);
+        }
     }
 
     pub fn needs_page_server(&self, now: Timestamp) -> bool {

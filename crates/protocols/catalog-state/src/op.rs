@@ -32,6 +32,11 @@ pub enum Op {
     ExpirePins {
         database: DatabaseId,
     },
+    /// Every node that had the database as of the row's `version` has dropped it from its caches.
+    Evicted {
+        database: DatabaseId,
+        version: u64,
+    },
     /// Records the leader's view of a node, for the next leader to start from.
     Node {
         info: NodeInfo,
@@ -112,6 +117,11 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }
             Op::ExpirePins { database } => self.edit(database, |machine, entry| {
                 machine.drop_spent_pins(entry);
+                Ok(())
+            }),
+            Op::Evicted { database, version } => self.edit(database, |_, entry| {
+                require(entry.row.version == version && !entry.is_awake())?;
+                entry.visited.clear();
                 Ok(())
             }),
             Op::Node { info, alive } => {

@@ -131,6 +131,7 @@ impl<T: TableMut> Machine<'_, T> {
             {
                 entry.remove_replica(old.claim, Usage::default());
             }
+            entry.note_visit(Some(replica.process.node.clone()));
             entry.row.replicas.push(replica);
             entry.serve_pages_from(page_server);
         }
@@ -148,7 +149,8 @@ impl Entry {
         if self.row.page_server.is_none() {
             self.row.generation = self.row.generation.next();
             self.row.page_server = Some(node.clone());
-            self.last_page_server = Some(node);
+            let left = self.last_page_server.replace(node.clone());
+            self.note_visit(left.filter(|left| *left != node));
         }
     }
 
@@ -183,8 +185,10 @@ impl Entry {
         require(row.segments.iter().all(|old| old.id != segment.id))?;
         let owner = row.owner.as_mut().expect("only an owner opens a segment");
         owner.taking_over = false;
-        self.last_compute = Some(owner.process.node.clone());
+        let left =
+            self.last_compute.replace(owner.process.node.clone()).filter(|left| *left != owner.process.node);
         row.segments.push(segment);
+        self.note_visit(left);
         Ok(())
     }
 

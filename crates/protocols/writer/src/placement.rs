@@ -1,12 +1,13 @@
 //! Which log nodes a compute tries for a new segment.
 //!
-//! The log nodes stand in a ring, and each compute starts at a few neighbouring places of its own. It therefore
-//! talks to few nodes however large the fleet is, which keeps batches large, and the load is still even.
+//! A compute starts at a place in its own stretch of the [`Ring`]. It therefore talks to its share of the log nodes
+//! and two more, however large the fleet is, which keeps batches large, and the load is still even.
 
 use std::collections::BTreeSet;
 
-use tidewell_core::{DatabaseId, NodeName, checksum};
-use tidewell_wire::fleet::{Fleet, NodeInfo, Role};
+use tidewell_core::{DatabaseId, NodeName};
+use tidewell_wire::fleet::{Fleet, NodeInfo, NodeState, Role};
+use tidewell_wire::ring::{Ring, Stretch};
 use tidewell_wire::row::Member;
 
 /// Beyond three, the spares stand in for nodes that are slow to answer.
@@ -19,18 +20,14 @@ pub fn candidates(
     database: DatabaseId,
     avoid: &[NodeName],
 ) -> Vec<NodeInfo> {
-    let working = |role| fleet.nodes.values().filter(move |node| node.info.role == role && node.takes_work());
-    let mut ring: Vec<&NodeInfo> = working(Role::Log).map(|node| &node.info).collect();
-    if ring.is_empty() {
-        return Vec::new();
-    }
-    // Names often follow racks and zones, so they are scattered.
-    ring.sort_by_cached_key(|node| checksum(node.name.as_str().as_bytes()).wrapping_mul(0x9e37_79b9));
-    let computes = working(Role::Compute).count().max(1);
-    let place = working(Role::Compute).take_while(|node| node.info.name < *compute).count();
-    let width = 2 * ring.len().div_ceil(computes);
-    let start = (place * ring.len() / computes + (database.0 % width as u128) as usize) % ring.len();
-    ring.rotate_left(start);
+    // A draining compute keeps its place, since it may still have to roll over.
+    let ring = |role| {
+        let stands =
+            |node: &&NodeState| node.info.role == role && (node.takes_work() || node.info.name == *compute);
+        Ring::new(fleet.nodes.values().filter(stands).map(|node| &node.info))
+    };
+    let stretch = ring(Role::Compute).stretch_of(|node| node.name == *compute).unwrap_or(Stretch::WHOLE);
+    let mut ring: Vec<_> = ring(Role::Log).from_point(stretch, database.0 as u64).copied().collect();
 
     let mut chosen: Vec<NodeInfo> = Vec::new();
     while !ring.is_empty() && chosen.len() < CANDIDATES_MAX {
@@ -58,4 +55,49 @@ pub fn could_span_more_zones(
     let Some(zones) = members.iter().map(zone).collect::<Option<BTreeSet<_>>>() else { return false };
     let best = || candidates(fleet, compute, database, &[]).into_iter().take(3).filter_map(|node| node.zone);
     zones.len() < 3 && zones.len() < best().collect::<BTreeSet<_>>().len()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use tidewell_core::{DiskId, Incarnation};
+
+    use super::*;
+
+    #[test]
+    fn a_compute_uses_few_log_nodes_in_three_zones_and_their_load_is_even() {
+        for (computes, logs) in [(2usize, 6usize), (20, 42), (40, 300), (356, 300)] {
+            let mut fleet = Fleet::default();
+            for (role, n) in
+                (0..computes).map(|n| (Role::Compute, n)).chain((0..logs).map(|n| (Role::Log, n)))
+            {
+                let name = format!("{}-{n}", role.as_str());
+                let info = NodeInfo {
+                    name: name.as_str().into(),
+                    role,
+                    address: name.clone(),
+                    machine: name,
+                    zone: Some(format!("zone-{}", n % 3)),
+                    incarnation: Incarnation(1),
+                    disk: DiskId(1),
+                };
+                let state = NodeState { info, alive: true, draining: false, retired_disks: Vec::new() };
+                fleet.nodes.insert(state.info.name.clone(), state);
+            }
+            let (mut load, each) = (BTreeMap::<_, usize>::new(), if computes > logs { 6 } else { logs });
+            for compute in (0..computes).map(|n| NodeName::from(format!("compute-{n}").as_str())) {
+                let mut used = BTreeSet::new();
+                for database in (0..each).map(|n| DatabaseId((n * logs / each) as u128)) {
+                    let triple = &candidates(&fleet, &compute, database, &[])[..3];
+                    assert_eq!(triple.iter().map(|node| &node.zone).collect::<BTreeSet<_>>().len(), 3);
+                    used.extend(triple.iter().map(|node| node.name.clone()));
+                    triple.iter().for_each(|node| *load.entry(node.name.clone()).or_default() += 1);
+                }
+                assert!(used.len() <= logs.div_ceil(computes) + 3, "{compute} uses {used:?}");
+            }
+            let mean = 3 * computes * each / logs;
+            assert!(load.len() == logs && load.values().all(|load| load.abs_diff(mean) <= 1), "{load:?}");
+        }
+    }
 }

@@ -6,7 +6,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::RwLock;
 use tidewell_layers::{Store, StoreOptions};
 use tidewell_node::Node;
-use tidewell_node::metrics::{Counter, Gauge};
+use tidewell_node::metrics::{Counter, Family, Gauge};
 use tidewell_wire::catalog::{Answer, CatalogError};
 
 use crate::barrier::Barrier;
@@ -37,6 +37,7 @@ pub struct Metrics {
     pub short_of_copies: Gauge,
     pub backup_behind: Gauge,
     pub deaths: Counter,
+    pub placements: Family<[(&'static str, &'static str); 2], Counter>,
     pub segments_copied: Counter,
 }
 
@@ -60,6 +61,11 @@ impl Member {
             backup_behind: registry.gauge(
                 "catalog_backup_behind",
                 "Changes to rows since the leader last began a backup that succeeded",
+            ),
+            placements: registry.register(
+                "catalog_placements",
+                "Databases placed: at home with their cache, moved from it, on a neighbour or further",
+                Family::default(),
             ),
             deaths: registry.counter("catalog_deaths", "Nodes that this member has declared dead"),
             segments_copied: registry.counter("catalog_segments_copied", "Segments that a repair copied"),

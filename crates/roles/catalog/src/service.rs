@@ -9,8 +9,8 @@ use tidewell_core::{DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::Router;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{
-    Answer, Applied, CatalogError, Command, List, Lookup, Placement, ReadPins, ReadRows, Route, RowsOn,
-    Spread,
+    Answer, Applied, CatalogError, Command, EvictEverywhere, List, Lookup, Placement, ReadPins, ReadRows,
+    Route, RowsOn, Spread,
 };
 use tidewell_wire::fleet::{Heartbeat, ListNodes, Role, Suspect};
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
@@ -59,10 +59,11 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
     let Routes(router, _) =
         Routes(router, slot)
             .call(command)
-            .call(|leader, Route { name, replica }| {
-                route(leader, name, if replica { Want::Replica } else { Want::Primary })
+            .call(|leader, Route { name, replica, gateway }| {
+                route(leader, name, if replica { Want::Replica } else { Want::Primary }, gateway)
             })
-            .call(|leader, Spread(name)| route(leader, name, Want::AnotherReplica))
+            .call(|leader, Spread(name)| route(leader, name, Want::AnotherReplica, None))
+            .call(|leader, EvictEverywhere(database)| async move { leader.evict(database).await })
             .call(|leader, Heartbeat { info, vitals, known }| async move {
                 Ok(leader.heartbeat(info, vitals, known))
             })
@@ -125,10 +126,21 @@ async fn buried(leader: &Leader, id: DatabaseId) -> Answer<()> {
     tokio::time::timeout(SEAL_WAIT, sealed).await.map_err(stuck)
 }
 
-async fn route(leader: Arc<Leader>, name: String, want: Want) -> Answer<Option<Placement>> {
+async fn route(
+    leader: Arc<Leader>,
+    name: String,
+    want: Want,
+    gateway: Option<NodeName>,
+) -> Answer<Option<Placement>> {
+    // A compute checks whatever it is sent against the row's term. Only a refusal has to be up to date.
+    if gateway.is_some()
+        && let Ok(Ok(Some(placement))) = leader.route(&name, want, gateway.as_ref())
+    {
+        return Ok(Some(placement));
+    }
     leader.member.barrier.pass().await?;
     loop {
-        match leader.route(&name, want)? {
+        match leader.route(&name, want, gateway.as_ref())? {
             Err(deleting) => buried(&leader, deleting).await?,
             Ok(placement) => return Ok(placement),
         }

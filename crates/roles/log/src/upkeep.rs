@@ -55,7 +55,7 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
 
 /// Asks the compute that the catalog names to take the database over, if its segment is still the open one.
 async fn have_settled(server: Arc<Server>, row: Row) {
-    let route = Route { name: row.name.clone(), replica: false };
+    let route = Route { name: row.name.clone(), replica: false, gateway: None };
     if let Ok(Some(placement)) = server.node.catalog.call(&route).await
         && placement.row.open_segment() == row.open_segment()
     {

@@ -166,7 +166,7 @@ impl CatalogHost {
             self.apply(io, Op::Assign { database: row.id, generation: row.generation, page_server });
         }
         if io.env.mishap(replica)
-            && let Some(compute) = self.placer.compute(&self.liveness, entry, Want::Replica)
+            && let Some(compute) = self.placer.compute(&self.liveness, entry, Want::Replica, None)
             && let Some(page_server) = self.placer.page_server(&self.liveness, entry)
         {
             io.send_to(&compute, Message::StartReplica(row.clone().into(), page_server));
@@ -181,7 +181,8 @@ impl CatalogHost {
     }
 
     fn settle(&mut self, io: &mut Io<'_>, entry: &Entry, compute: Option<NodeName>) {
-        if let Some(compute) = compute.or_else(|| self.placer.compute(&self.liveness, entry, Want::Primary))
+        if let Some(compute) =
+            compute.or_else(|| self.placer.compute(&self.liveness, entry, Want::Primary, None))
             && let Some(page_server) = self.placer.page_server(&self.liveness, entry)
         {
             io.send_to(&compute, Message::Settle(entry.row.clone().into(), page_server));

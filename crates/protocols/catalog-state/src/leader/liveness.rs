@@ -7,11 +7,13 @@
 //! The leader acts on its verdicts at once, but other nodes hear of one only after it is recorded. What they know
 //! is then good under any leader, and a new one needn't send every node the whole fleet.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewell_core::{Incarnation, NodeName};
 use tidewell_wire::fleet::{FleetUpdate, FleetVersion, NodeInfo, NodeState, Role, Vitals};
+use tidewell_wire::ring::Ring;
 
 use crate::{NodeRecord, Op};
 
@@ -72,12 +74,14 @@ pub struct Liveness {
     /// The nodes' records in order of their last change, so that a heartbeat's answer costs only what it holds.
     published: BTreeMap<u64, NodeState>,
     age: Duration,
+    /// By role. Emptied whenever a node's state changes.
+    rings: [OnceCell<Ring<NodeName>>; Role::Store as usize + 1],
 }
 
 impl Liveness {
     pub fn new(era: u64, records: impl IntoIterator<Item = NodeRecord>) -> Self {
-        let mut liveness =
-            Self { peers: BTreeMap::new(), era, published: BTreeMap::new(), age: Duration::ZERO };
+        let (peers, published, age, rings) = Default::default();
+        let mut liveness = Self { peers, era, published, age, rings };
         for record in records {
             liveness.recorded(&record);
         }
@@ -117,6 +121,12 @@ impl Liveness {
         self.peers().filter(move |peer| peer.state.info.role == role && peer.state.takes_work())
     }
 
+    /// The same nodes, each beside its neighbours.
+    pub fn ring(&self, role: Role) -> &Ring<NodeName> {
+        self.rings[role as usize]
+            .get_or_init(|| Ring::new(self.workers(role).map(|peer| &peer.state.info)).names())
+    }
+
     /// Gives true if the node's rows need another look.
     pub fn heard(&mut self, info: NodeInfo, vitals: Vitals) -> bool {
         let name = info.name.clone();
@@ -141,6 +151,9 @@ impl Liveness {
         }
         (peer.state.alive, peer.vitals, peer.silence) = (vitals.ready, vitals, Duration::ZERO);
         let first = !std::mem::replace(&mut peer.judged, true);
+        if changed {
+            self.rings = Default::default();
+        }
         changed || first
     }
 
@@ -152,6 +165,7 @@ impl Liveness {
         let state = NodeState { draining, retired_disks: retired_disks.clone(), ..peer.state.clone() };
         let news = std::mem::replace(&mut peer.state, state) != peer.state;
         let replaced = std::mem::replace(&mut peer.changed, record.changed);
+        self.rings = Default::default();
         self.published.remove(&replaced);
         self.published.insert(record.changed, record.state.clone());
         news
@@ -178,6 +192,7 @@ impl Liveness {
         let peer = self.peers.get_mut(name).expect("the node is known");
         let news = peer.state.alive || !peer.judged;
         (peer.state.alive, peer.judged, peer.vitals.ready) = (false, true, false);
+        self.rings = Default::default();
         news
     }
 

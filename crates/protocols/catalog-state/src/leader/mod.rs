@@ -3,10 +3,12 @@
 //! [`Liveness`] says who is dead, [`Placer`] where work goes, and [`chores`] what a row needs given those two.
 //! Chores follow from the row as it is, not from the event that made it so, so a new leader needs no hand-over.
 
+mod choice;
 mod chores;
 mod liveness;
 mod placer;
 
+pub use choice::Reason;
 pub use chores::{Chore, chores, copy_target, lost_by, short_segment};
 pub use liveness::{Liveness, Peer, Probe, Standing, Tick};
 pub use placer::{Placer, Want};

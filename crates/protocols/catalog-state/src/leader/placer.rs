@@ -1,21 +1,19 @@
 //! Where a database's compute and page server go.
 //!
-//! Two measures count. What a node *holds*, placements still in flight included, keeps the fleet level over time.
-//! Its *heat*, which is its recent placements plus the wakes that it hasn't finished, keeps a storm from falling on
-//! a node that has just joined or is slow. A database goes back to the node that has it cached unless that node is
-//! well above the mean on either measure. Otherwise it goes to the emptiest node that isn't hot.
-//!
-//! A node that answers the leader far later than its peers is *slow*. It gets only what the others can't take
-//! without becoming hot spots themselves.
+//! This remembers what each node has been given, and what a new placement should stay close to. [`super::choice`]
+//! picks the node. A database's compute should be beside its page server, or else beside the gateway that asks, and
+//! its page server beside its compute.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewell_core::{DatabaseId, NodeName};
 use tidewell_wire::fleet::{NodeInfo, Role};
+use tidewell_wire::ring::Stretch;
 use tidewell_wire::row::Process;
 
-use super::{Liveness, Peer, Standing};
+use super::choice::{Load, Reason, Survey, Wish, choose};
+use super::{Liveness, Standing};
 use crate::{Entry, RowChange, duties};
 
 /// How long a placement that no row shows yet is remembered and counted.
@@ -23,16 +21,6 @@ const FLIGHT_TIME: Duration = Duration::from_secs(2);
 const HEAT_HALF_LIFE: Duration = Duration::from_millis(500);
 /// A slow node that gets no work gives no news, so it is forgiven by degrees and tried again.
 const LAG_HALF_LIFE: Duration = Duration::from_secs(2);
-/// Slow is this many times the quickest node's lag, and this much more.
-const SLOW_FACTOR: f64 = 4.0;
-const SLOW_MARGIN: Duration = Duration::from_millis(30);
-/// How far above the mean a node may be and still be chosen.
-const ABOVE_MEAN_MAX: f64 = 1.2;
-const ABOVE_MEAN_BESIDE_SLOW_MAX: f64 = 1.35;
-/// Differences this small say nothing, and aren't worth a cold cache.
-const SLACK: f64 = 4.0;
-/// In thousandths of its tightest budget.
-const PRESSURE_HIGH: u16 = 900;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Want {
@@ -49,22 +37,6 @@ enum Slot {
     Pages,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Load {
-    held: u64,
-    in_flight: u64,
-    recent: f64,
-    /// A running mean of how long it takes to answer the leader.
-    lag_s: f64,
-}
-
-struct Candidate<'a> {
-    node: &'a NodeName,
-    held: f64,
-    heat: f64,
-    lag_s: f64,
-}
-
 #[derive(Default)]
 pub struct Placer {
     loads: BTreeMap<NodeName, Load>,
@@ -72,6 +44,9 @@ pub struct Placer {
     flights: BTreeMap<(DatabaseId, Slot), (NodeName, Duration)>,
     lapses: VecDeque<(Duration, (DatabaseId, Slot))>,
     now: Duration,
+    /// Taken at most once a tick, so that a placement needn't look at every node.
+    surveys: BTreeMap<Role, Survey>,
+    placed: BTreeMap<(Role, Reason), u64>,
 }
 
 impl Placer {
@@ -92,6 +67,7 @@ impl Placer {
 
     pub fn tick(&mut self, elapsed: Duration) {
         self.now += elapsed;
+        self.surveys.clear();
         let [cooling, forgiving] =
             [HEAT_HALF_LIFE, LAG_HALF_LIFE].map(|half| 0.5f64.powf(elapsed.div_duration_f64(half)));
         for load in self.loads.values_mut() {
@@ -105,12 +81,18 @@ impl Placer {
         }
     }
 
+    /// Counts the placements since the last call.
+    pub fn take_placed(&mut self) -> BTreeMap<(Role, Reason), u64> {
+        std::mem::take(&mut self.placed)
+    }
+
     /// Starts a node at its hottest peer's heat. From zero it would take every wake until it had caught up with them.
     pub fn joined(&mut self, fleet: &Liveness, node: &NodeInfo) {
         let peers =
             fleet.workers(node.role).map(|peer| &peer.state.info.name).filter(|peer| **peer != node.name);
         let hottest = peers.map(|peer| self.load(peer).recent).fold(0.0, f64::max);
         self.loads.entry(node.name.clone()).or_default().recent = hottest;
+        self.surveys.clear();
     }
 
     /// Takes in how long a node took to answer a call that asks no work of it.
@@ -145,9 +127,20 @@ impl Placer {
         }
     }
 
-    /// The compute that has the primary or a replica, or that should start it.
-    pub fn compute(&mut self, fleet: &Liveness, entry: &Entry, want: Want) -> Option<NodeName> {
+    /// The compute that has the primary or a replica, or that should start it. `gateway` is the one that asks.
+    pub fn compute(
+        &mut self,
+        fleet: &Liveness,
+        entry: &Entry,
+        want: Want,
+        gateway: Option<&NodeName>,
+    ) -> Option<NodeName> {
         let row = &entry.row;
+        let near = || {
+            stretch(fleet, Role::Page, entry.last_page_server.as_ref())
+                .or_else(|| stretch(fleet, Role::Gateway, gateway))
+        };
+
         let standing = |process: &Process| fleet.standing(&process.node, Some(process.incarnation));
         let owner = row.owner.as_ref().map(|owner| &owner.process);
         let primary = owner.filter(|owner| standing(owner) != Standing::Gone).map(|owner| owner.node.clone());
@@ -158,7 +151,13 @@ impl Placer {
             .collect();
         if want == Want::Primary {
             let home = entry.last_compute.as_ref();
-            return primary.or_else(|| self.place(fleet, (row.id, Slot::Primary), home, &taken));
+            return primary.or_else(|| {
+                self.place(
+                    fleet,
+                    (row.id, Slot::Primary),
+                    Wish { role: Role::Compute, home, near: near(), avoid: &taken },
+                )
+            });
         }
         // With no primary, stay off the compute where it would wake.
         let waking = self.flights.get(&(row.id, Slot::Primary)).map(|flight| flight.0.clone());
@@ -170,38 +169,47 @@ impl Placer {
         if running.is_some() && (want == Want::Replica || !room()) {
             return running;
         }
-        self.place(fleet, (row.id, Slot::Replica), None, &taken)
+        self.place(
+            fleet,
+            (row.id, Slot::Replica),
+            Wish { role: Role::Compute, home: None, near: near(), avoid: &taken },
+        )
     }
 
     /// The page server for a row that has none, or whose own must be replaced.
     pub fn page_server(&mut self, fleet: &Liveness, entry: &Entry) -> Option<NodeName> {
-        self.place(fleet, (entry.row.id, Slot::Pages), entry.last_page_server.as_ref(), &[])
+        let row = &entry.row;
+        let flight = |slot| self.flights.get(&(row.id, slot)).map(|flight| &flight.0);
+        let owner = row.owner.as_ref().map(|owner| &owner.process.node);
+        let replica = row.replicas.first().map(|replica| &replica.process.node);
+        let computes =
+            [flight(Slot::Primary), owner, flight(Slot::Replica), replica, entry.last_compute.as_ref()];
+        let near = computes.into_iter().find_map(|compute| stretch(fleet, Role::Compute, compute));
+        let wish = Wish { role: Role::Page, home: entry.last_page_server.as_ref(), near, avoid: &[] };
+        self.place(fleet, (row.id, Slot::Pages), wish)
     }
 
     /// A page server that holds so much more than the others that moving a database is worth a cold cache.
     pub fn hot_spot(&self, fleet: &Liveness) -> Option<NodeName> {
-        let names = || fleet.workers(Role::Page).map(|peer| &peer.state.info.name);
+        let names = || fleet.ring(Role::Page).nodes().iter();
         let mean = names().map(|node| self.held(node)).sum::<u64>() as f64 / names().count() as f64;
         names()
             .max_by_key(|node| self.held(node))
-            .filter(|node| self.held(node) as f64 > 1.4 * mean + 8.0 * SLACK)
+            .filter(|node| self.held(node) as f64 > 1.4 * mean + 32.0)
             .cloned()
     }
 
-    fn place(
-        &mut self,
-        fleet: &Liveness,
-        key: (DatabaseId, Slot),
-        home: Option<&NodeName>,
-        avoid: &[NodeName],
-    ) -> Option<NodeName> {
+    fn place(&mut self, fleet: &Liveness, key: (DatabaseId, Slot), wish: Wish) -> Option<NodeName> {
         let usable = |node| fleet.peer(node).is_some_and(|peer| peer.state.takes_work());
         if let Some((node, _)) = self.flights.get(&key).filter(|flight| usable(&flight.0)) {
             return Some(node.clone());
         }
         self.land(key);
-        let role = if key.1 == Slot::Pages { Role::Page } else { Role::Compute };
-        let node = self.choose(fleet, role, home, avoid)?;
+        let survey =
+            self.surveys.entry(wish.role).or_insert_with(|| Survey::take(fleet, &self.loads, wish.role));
+        let (node, reason) = choose(fleet, &self.loads, survey, &wish)?;
+        survey.add_placement();
+        *self.placed.entry((wish.role, reason)).or_default() += 1;
         let load = self.loads.entry(node.clone()).or_default();
         load.in_flight += 1;
         load.recent += 1.0;
@@ -209,36 +217,8 @@ impl Placer {
         self.lapses.push_back((self.now + FLIGHT_TIME, key));
         Some(node)
     }
+}
 
-    fn choose<'a>(
-        &self,
-        fleet: &'a Liveness,
-        role: Role,
-        home: Option<&NodeName>,
-        avoid: &[NodeName],
-    ) -> Option<NodeName> {
-        // A worse kind of node is used only if there is no better one.
-        let drawbacks = |peer: &Peer| {
-            let avoided = avoid.contains(&peer.state.info.name);
-            (!peer.state.takes_work(), peer.in_doubt(), avoided, peer.vitals.pressure >= PRESSURE_HIGH)
-        };
-        let alive = || fleet.peers().filter(|peer| peer.state.info.role == role && peer.state.alive);
-        let best = alive().map(drawbacks).min()?;
-        let measure = |Peer { state, vitals, .. }: &'a Peer| {
-            let (node, load) = (&state.info.name, self.load(&state.info.name));
-            let (held, heat) = ((load.held + load.in_flight) as f64, load.recent + vitals.waking as f64);
-            Candidate { node, held, heat, lag_s: load.lag_s }
-        };
-        let all: Vec<_> = alive().filter(|peer| drawbacks(peer) == best).map(measure).collect();
-        let quickest_s = all.iter().map(|one| one.lag_s).fold(f64::INFINITY, f64::min);
-        let slow = |one: &Candidate| one.lag_s > SLOW_FACTOR * quickest_s + SLOW_MARGIN.as_secs_f64();
-        let above_mean = if all.iter().any(slow) { ABOVE_MEAN_BESIDE_SLOW_MAX } else { ABOVE_MEAN_MAX };
-        let limit = |of: fn(&Candidate) -> f64| {
-            above_mean * all.iter().map(of).sum::<f64>() / all.len() as f64 + SLACK
-        };
-        let (held_max, heat_max) = (limit(|one| one.held), limit(|one| one.heat));
-        let cached = |one: &Candidate| Some(one.node) == home && one.held <= held_max;
-        let rank = |one: &Candidate| (slow(one), !cached(one), one.held as u64, one.heat as u64);
-        all.iter().filter(|one| one.heat <= heat_max).min_by_key(|one| rank(one)).map(|one| one.node.clone())
-    }
+fn stretch(fleet: &Liveness, role: Role, node: Option<&NodeName>) -> Option<Stretch> {
+    node.and_then(|node| fleet.ring(role).stretch_of(|name| name == node))
 }

@@ -1,10 +1,10 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewell_catalog_state::Entry;
 use tidewell_catalog_state::leader::{
     Chore, Liveness, Placer, Probe, Standing, Want, chores, copy_target, lost_by,
 };
+use tidewell_catalog_state::{Entry, RowChange};
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::{FleetVersion, NodeInfo, Role, Vitals};
 use tidewell_wire::row::Replica;
@@ -16,7 +16,7 @@ const NODES: [&str; 9] =
     ["compute-1", "compute-2", "compute-3", "page-1", "page-2", "log-1", "log-2", "log-3", "log-4"];
 
 fn info(name: &str, incarnation: u64) -> NodeInfo {
-    let role = [Role::Compute, Role::Page, Role::Log]
+    let role = [Role::Gateway, Role::Compute, Role::Page, Role::Log]
         .into_iter()
         .find(|role| name.starts_with(role.as_str()))
         .unwrap();
@@ -130,13 +130,13 @@ fn a_restarted_log_node_is_unhealthy_until_its_segments_are_copied() {
 #[test]
 fn routes_agree_return_to_their_cache_and_keep_replicas_apart() {
     let (mut catalog, mut fleet, mut placer) = (Catalog::at(0), fleet(), Placer::default());
-    let first = placer.compute(&fleet, &catalog.entry(DB), Want::Primary);
-    assert_eq!(placer.compute(&fleet, &catalog.entry(DB), Want::Primary), first);
-    assert_ne!(placer.compute(&fleet, &catalog.entry(DB), Want::Replica), first);
+    let first = placer.compute(&fleet, &catalog.entry(DB), Want::Primary, None);
+    assert_eq!(placer.compute(&fleet, &catalog.entry(DB), Want::Primary, None), first);
+    assert_ne!(placer.compute(&fleet, &catalog.entry(DB), Want::Replica, None), first);
 
     catalog.write(DB, 1);
     let mut placer = Placer::new([("compute-1".into(), 3), ("page-1".into(), 3)].into());
-    assert_eq!(placer.compute(&fleet, &catalog.entry(DB), Want::Primary), Some("compute-1".into()));
+    assert_eq!(placer.compute(&fleet, &catalog.entry(DB), Want::Primary, None), Some("compute-1".into()));
     assert_eq!(placer.page_server(&fleet, &catalog.entry(DB)), Some("page-1".into()));
 
     catalog.ok(catalog.wake(DB));
@@ -147,11 +147,14 @@ fn routes_agree_return_to_their_cache_and_keep_replicas_apart() {
         replica,
         page_server: "page-2".into(),
     });
-    assert_eq!(placer.compute(&fleet, &catalog.entry(DB), Want::Replica), Some("compute-2".into()));
-    assert_eq!(placer.compute(&fleet, &catalog.entry(DB), Want::AnotherReplica), Some("compute-3".into()));
+    assert_eq!(placer.compute(&fleet, &catalog.entry(DB), Want::Replica, None), Some("compute-2".into()));
+    assert_eq!(
+        placer.compute(&fleet, &catalog.entry(DB), Want::AnotherReplica, None),
+        Some("compute-3".into())
+    );
     kill(&mut fleet, "compute-1");
     assert_eq!(catalog.chores(&fleet), [Chore::TakeOver]);
-    assert_eq!(placer.compute(&fleet, &catalog.entry(DB), Want::Primary), Some("compute-3".into()));
+    assert_eq!(placer.compute(&fleet, &catalog.entry(DB), Want::Primary, None), Some("compute-3".into()));
 }
 
 /// Each second's wakes for each of four page servers, in a storm of databases that were all last on `page-1`.
@@ -192,4 +195,66 @@ fn a_storm_falls_on_neither_a_favourite_nor_a_newcomer_and_spares_a_slow_server(
             assert!(slow.is_none() || second < 3 || !counts.contains_key(&"page-2".into()), "{counts:?}");
         }
     }
+}
+
+/// A fleet of the target's size, in which wakes land at once.
+struct Large {
+    fleet: Liveness,
+    placer: Placer,
+    entry: Entry,
+}
+
+impl Large {
+    fn new() -> Self {
+        let mut fleet = Liveness::new(1, []);
+        for (role, count) in [("gateway", 20), ("compute", 40), ("page", 300)] {
+            (0..count).for_each(|n| beat(&mut fleet, &format!("{role}-{n}"), 1));
+        }
+        Self { fleet, placer: Placer::default(), entry: Catalog::at(0).entry(DB) }
+    }
+
+    /// Wakes a database through one of the gateways, at 1,000 a second. Gives the gateway, compute and page server.
+    fn wake(&mut self, home: Option<&[NodeName; 3]>) -> [NodeName; 3] {
+        let Self { fleet, placer, entry } = self;
+        entry.row.id.0 += 1;
+        if entry.row.id.0.is_multiple_of(50) {
+            placer.tick(TICK);
+        }
+        let scatter = tidewell_core::checksum(&entry.row.id.0.to_le_bytes());
+        let gateway = NodeName::from(format!("gateway-{}", scatter % 20).as_str());
+        [entry.last_compute, entry.last_page_server] = [1, 2].map(|role| home.map(|home| home[role].clone()));
+        let compute = placer.compute(fleet, entry, Want::Primary, Some(&gateway)).unwrap();
+        let page_server = placer.page_server(fleet, entry).unwrap();
+        let mut awake = entry.clone();
+        awake.row.owner = Some(Owner { process: process(compute.as_str()), claim: 0, taking_over: false });
+        awake.row.page_server = Some(page_server.clone());
+        (awake.row.term, awake.row.generation) = (entry.row.term.next(), entry.row.generation.next());
+        placer.row_changed(&RowChange { before: Some(entry.clone()), after: Some(awake) });
+        [gateway, compute, page_server]
+    }
+}
+
+#[test]
+fn a_large_fleet_stays_level_with_few_peers_and_warm_wakes_go_home_in_a_storm() {
+    let mut large = Large::new();
+    let wakes: Vec<_> = (0..20_000).map(|_| large.wake(None)).collect();
+    for (from, peers_max) in [(0, 4), (1, 16)] {
+        let (mut peers, mut load) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::<_, usize>::new());
+        for wake in &wakes {
+            peers.entry(&wake[from]).or_default().insert(&wake[from + 1]);
+            *load.entry(&wake[from + 1]).or_default() += 1;
+        }
+        assert!(peers.values().all(|peers| peers.len() <= peers_max), "{peers:?}");
+        assert!(load.values().all(|held| held * load.len() < wakes.len() * 7 / 5), "{load:?}");
+    }
+
+    beat(&mut large.fleet, "page-new", 1);
+    large.placer.joined(&large.fleet, &info("page-new", 1));
+    let mut at_home = 0;
+    for home in &wakes[..1000] {
+        (0..9).for_each(|_| drop(large.wake(None)));
+        at_home += usize::from(large.wake(Some(home))[1..] == home[1..]);
+    }
+    assert_eq!(at_home, 1000);
+    assert!(large.placer.held(&"page-new".into()) > 10_000 / 300);
 }

@@ -114,7 +114,8 @@ impl Fleet {
     async fn cycle(&self) -> Duration {
         let name = row_name(self.turns.fetch_add(1, Ordering::Relaxed) * STRIDE % self.rows);
         let started = Instant::now();
-        let routed = self.client().call(&Route { name, replica: false }).await;
+        let routed =
+            self.client().call(&Route { name, replica: false, gateway: Some("gateway-1".into()) }).await;
         let placement = routed.expect("the catalog answers").expect("the row exists");
         let (Row { id: database, term, position, .. }, id) = (placement.row, SegmentId::random());
         let switch = |term, change| Command::Switch(Box::new(Switch { database, term, change }));

@@ -120,7 +120,7 @@ impl Leader {
     }
 
     async fn settle(&self, entry: Entry) -> anyhow::Result<()> {
-        let placement = self.place(&mut self.desk.lock(), entry, Want::Primary)?;
+        let placement = self.place(&mut self.desk.lock(), entry, Want::Primary, None)?;
         Ok(self.call(&placement.compute.clone(), CALL_TIME, Settle(placement)).await??)
     }
 

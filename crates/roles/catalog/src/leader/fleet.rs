@@ -216,6 +216,10 @@ impl Leader {
 
             let desk = &mut *self.desk.lock();
             desk.placer.tick(elapsed);
+            for ((role, reason), count) in desk.placer.take_placed() {
+                let labels = [("role", role.as_str()), ("to", reason.as_str())];
+                self.member.metrics.placements.get_or_create(&labels).inc_by(count);
+            }
             self.member.metrics.chores.set(desk.running.len() as i64);
             self.member.metrics.short_of_copies.set(desk.short.len() as i64);
             if !has_quorum {

@@ -7,6 +7,7 @@
 
 mod bury;
 mod chores;
+mod evict;
 mod fleet;
 mod notify;
 
@@ -161,16 +162,27 @@ impl Leader {
     }
 
     /// Gives the id instead, if the name's database is in the middle of its deletion.
-    pub fn route(&self, name: &str, want: Want) -> Answer<Result<Option<Placement>, DatabaseId>> {
+    pub fn route(
+        &self,
+        name: &str,
+        want: Want,
+        gateway: Option<&NodeName>,
+    ) -> Answer<Result<Option<Placement>, DatabaseId>> {
         let mut desk = self.desk.lock();
         match self.member.state.read(|table| read::lookup(table, name)) {
             None => Ok(Ok(None)),
             Some(entry) if entry.deleting => Ok(Err(entry.row.id)),
-            Some(entry) => Ok(Ok(Some(self.place(&mut desk, entry, want)?))),
+            Some(entry) => Ok(Ok(Some(self.place(&mut desk, entry, want, gateway)?))),
         }
     }
 
-    fn place(&self, desk: &mut Desk, entry: Entry, want: Want) -> Answer<Placement> {
+    fn place(
+        &self,
+        desk: &mut Desk,
+        entry: Entry,
+        want: Want,
+        gateway: Option<&NodeName>,
+    ) -> Answer<Placement> {
         let (admitted, storage_room) = self
             .member
             .state
@@ -178,7 +190,7 @@ impl Leader {
         admitted.map_err(|refusal| CatalogError::Quota(refusal.to_string()))?;
         let none = |role| CatalogError::Unavailable(format!("no {role} is alive"));
         let Desk { placer, fleet, .. } = desk;
-        let compute = placer.compute(fleet, &entry, want).ok_or_else(|| none("compute"))?;
+        let compute = placer.compute(fleet, &entry, want, gateway).ok_or_else(|| none("compute"))?;
         let page_server = entry.row.page_server.clone().or_else(|| placer.page_server(fleet, &entry));
         let page_server = page_server.ok_or_else(|| none("page server"))?;
         Ok(Placement { row: entry.row, compute, page_server, storage_room })

@@ -37,7 +37,7 @@ impl Primary {
     /// Learns of a quota that has been set, changed or lifted.
     pub async fn refresh_quota(&self) {
         let claim = &self.pages.claim;
-        let route = Route { name: claim.row().name.clone(), replica: false };
+        let route = Route { name: claim.row().name.clone(), replica: false, gateway: None };
         if let Ok(Some(placement)) = claim.context.node.catalog.call(&route).await {
             self.start_quota(&placement);
         }

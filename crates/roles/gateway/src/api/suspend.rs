@@ -1,15 +1,13 @@
 //! Putting a database to sleep on request, and emptying every cache of it.
 
-use std::sync::Arc;
-
 use axum::Json;
 use axum::extract::State;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use serde::Deserialize;
-use tidewell_core::{DatabaseId, NodeName, Position};
+use tidewell_core::Position;
+use tidewell_wire::catalog::EvictEverywhere;
 use tidewell_wire::compute::{Suspend, Target};
-use tidewell_wire::fleet::Role;
-use tidewell_wire::page::{Evict, Flush};
+use tidewell_wire::page::Flush;
 use tidewell_wire::row::Row;
 use tokio::time::timeout_at;
 use utoipa::ToSchema;
@@ -44,7 +42,10 @@ pub async fn suspend(
     let row = gateway.upload(row, stopped_at).await?;
     let row = gateway.release(row).await?;
     if request.evict == Some(true) {
-        gateway.evict(row.id).await?;
+        let evict = EvictEverywhere(row.id);
+        Backoff::new(gateway.hold_time())
+            .retry(async || Ok(gateway.node.catalog.call(&evict).await?))
+            .await?;
     }
     gateway.routes.forget_database(&row.name);
     Ok(DatabaseDetail::new(gateway.glance(row).await?, &grant))
@@ -105,21 +106,5 @@ impl Gateway {
             row = self.reread(&row).await?;
         }
         Ok(row)
-    }
-
-    async fn evict(self: &Arc<Self>, database: DatabaseId) -> Result<()> {
-        let fleet = self.node.fleet();
-        let caches = fleet.nodes.values().filter(|node| matches!(node.info.role, Role::Compute | Role::Page));
-        try_join_all(caches.map(|node| self.evict_from(&node.info.name, database))).await.map(drop)
-    }
-
-    async fn evict_from(&self, node: &NodeName, database: DatabaseId) -> Result<()> {
-        let attempt = async || match self.peers.call(node, &Evict(database)).await {
-            Err(error) if self.peers.is_alive(node) => {
-                Err(Failure::unavailable(format_args!("{node} can't be told to evict it: {error}")))
-            }
-            _ => Ok(()),
-        };
-        Backoff::new(self.hold_time()).retry(attempt).await
     }
 }

@@ -141,9 +141,14 @@ impl Routes {
             }
         }
         self.metrics.lookups.inc();
-        let route = catalog::Route { name: to.name.to_owned(), replica: to.replica };
+        let gateway = Some(self.node.info.name.clone());
+        let route = catalog::Route { name: to.name.to_owned(), replica: to.replica, gateway };
         let placement = self.node.catalog.call(&route).await?.ok_or_else(|| Failure::no_database(to.name))?;
-        to.grant.check(to.name, &(&placement.row).into())?;
+        if to.grant.check(to.name, &(&placement.row).into()).is_err() {
+            // A leader that has just been replaced may have answered, so only a confirmed read refuses.
+            self.row(to).await?;
+            return Err(Failure::unavailable("the catalog's leader is changing"));
+        }
         *flight.turn.lock() = turn.filter(|_| is_idle(&placement.row));
         let route = self.route(&placement, to.replica);
         Ok((placement, route))

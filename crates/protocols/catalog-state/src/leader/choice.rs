@@ -1,0 +1,214 @@
+//! Picks one compute or page server.
+//!
+//! Two measures count. What a node *holds*, placements still in flight included, keeps the fleet level over time.
+//! Its *heat*, which is its recent placements plus the wakes that it hasn't finished, keeps a storm from falling on
+//! a node that has just joined or is slow. A node is *fit* unless it is well above the fleet's mean on either, or
+//! answers the leader far later than its peers. The choice is the first of these that exists:
+//!
+//! 1. the node that has the database cached, if it is fit;
+//! 2. the emptiest fit neighbour, in a window of the ring that doubles until it has one;
+//! 3. the node with the fewest drawbacks.
+//!
+//! The second stops filling a node some way short of unfit, which leaves room for the databases that it has cached.
+
+use std::collections::BTreeMap;
+
+use tidewell_core::NodeName;
+use tidewell_wire::fleet::Role;
+use tidewell_wire::ring::Stretch;
+
+use super::{Liveness, Peer};
+
+/// Slow is this many times the quickest node's lag, and a margin more.
+const SLOW_FACTOR: f64 = 4.0;
+const SLOW_MARGIN_S: f64 = 0.03;
+/// Leaving a cache costs a request to the store, so a shorter lag than that is no reason to.
+const SLOW_AT_HOME_MARGIN_S: f64 = 0.15;
+/// How far above the fleet's mean a node may be and still be fit.
+const ABOVE_MEAN_MAX: f64 = 1.2;
+const ABOVE_MEAN_BESIDE_SLOW_MAX: f64 = 1.35;
+/// How much hotter than its fit neighbours a node may be and still get a database that it hasn't cached.
+const ABOVE_NEIGHBOURS_MAX: f64 = 1.1;
+/// Differences this small say nothing.
+const SLACK: f64 = 4.0;
+/// In thousandths of its tightest budget.
+const PRESSURE_HIGH: u16 = 900;
+/// With no more nodes than this, all are neighbours.
+const FEW: usize = 4;
+
+struct Limits {
+    window_min: usize,
+    /// Heat below this is harmless, whatever the mean: about a tenth of a core's worth of wakes.
+    harmless_heat: f64,
+    held_slack: f64,
+}
+
+const COMPUTES: Limits = Limits { window_min: 2, harmless_heat: 96.0, held_slack: 32.0 };
+const PAGE_SERVERS: Limits = Limits { window_min: 4, harmless_heat: 16.0, held_slack: 8.0 };
+
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    pub held: u64,
+    pub in_flight: u64,
+    pub recent: f64,
+    /// A running mean of how long it takes to answer the leader.
+    pub lag_s: f64,
+}
+
+type Loads = BTreeMap<NodeName, Load>;
+
+pub struct Wish<'a> {
+    pub role: Role,
+    /// The node that may have it cached.
+    pub home: Option<&'a NodeName>,
+    /// Where the node that it will talk to stands.
+    pub near: Option<Stretch>,
+    pub avoid: &'a [NodeName],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reason {
+    /// It went back to the node that last had it.
+    Home,
+    /// It had been on none, and went to a neighbour.
+    Neighbour,
+    /// The same, but no neighbour was fit.
+    Further,
+    /// The node that last had it was passed over.
+    Moved,
+}
+
+impl Reason {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Home => "home",
+            Self::Neighbour => "neighbour",
+            Self::Further => "further",
+            Self::Moved => "moved",
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Candidate<'a> {
+    peer: &'a Peer,
+    held: f64,
+    heat: f64,
+    lag_s: f64,
+}
+
+impl<'a> Candidate<'a> {
+    fn new(peer: &'a Peer, loads: &Loads) -> Self {
+        let load = loads.get(&peer.state.info.name).copied().unwrap_or_default();
+        let (held, heat) = ((load.held + load.in_flight) as f64, load.recent + peer.vitals.waking as f64);
+        Self { peer, held, heat, lag_s: load.lag_s }
+    }
+
+    fn name(&self) -> &'a NodeName {
+        &self.peer.state.info.name
+    }
+
+    /// A worse kind of node is used only if there is no better one.
+    fn drawbacks(&self, avoid: &[NodeName]) -> [bool; 4] {
+        let Peer { state, vitals, .. } = self.peer;
+        [
+            !state.takes_work(),
+            self.peer.in_doubt(),
+            avoid.contains(self.name()),
+            vitals.pressure >= PRESSURE_HIGH,
+        ]
+    }
+
+    fn emptiness(&self) -> (u64, u64) {
+        (self.held as u64, self.heat as u64)
+    }
+}
+
+/// Totals over the nodes of one role that have no drawback, or over all that work if none is without.
+pub struct Survey {
+    count: f64,
+    held: f64,
+    heat: f64,
+    quickest_s: f64,
+    slowest_s: f64,
+}
+
+impl Survey {
+    pub fn take(fleet: &Liveness, loads: &Loads, role: Role) -> Self {
+        let mut all: Vec<_> = fleet.workers(role).map(|peer| Candidate::new(peer, loads)).collect();
+        let best = all.iter().map(|one| one.drawbacks(&[])).min();
+        all.retain(|one| Some(one.drawbacks(&[])) == best);
+        let lags = || all.iter().map(|one| one.lag_s);
+        Self {
+            count: all.len().max(1) as f64,
+            held: all.iter().map(|one| one.held).sum(),
+            heat: all.iter().map(|one| one.heat).sum(),
+            quickest_s: lags().fold(f64::INFINITY, f64::min),
+            slowest_s: lags().fold(0.0, f64::max),
+        }
+    }
+
+    pub fn add_placement(&mut self) {
+        self.held += 1.0;
+        self.heat += 1.0;
+    }
+
+    fn is_slow(&self, lag_s: f64, margin_s: f64) -> bool {
+        lag_s > SLOW_FACTOR * self.quickest_s + margin_s
+    }
+
+    /// The most that a fit node has, given the fleet's total.
+    fn limit(&self, total: f64) -> f64 {
+        let any_slow = self.is_slow(self.slowest_s, SLOW_MARGIN_S);
+        total / self.count * if any_slow { ABOVE_MEAN_BESIDE_SLOW_MAX } else { ABOVE_MEAN_MAX }
+    }
+}
+
+pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> Option<(NodeName, Reason)> {
+    let limits = if wish.role == Role::Page { PAGE_SERVERS } else { COMPUTES };
+    let held_max = survey.limit(survey.held) + limits.held_slack;
+    let heat_max = (survey.limit(survey.heat) + SLACK).max(limits.harmless_heat);
+    let fit = |name: &NodeName, slow_margin_s| {
+        let one = Candidate::new(fleet.peer(name)?, loads);
+        let sound = one.drawbacks(wish.avoid) == [false; 4] && !survey.is_slow(one.lag_s, slow_margin_s);
+        (sound && one.held <= held_max && one.heat <= heat_max).then_some(one)
+    };
+
+    let ring = fleet.ring(wish.role);
+    let near = wish.near.filter(|_| ring.nodes().len() > FEW).unwrap_or(Stretch::WHOLE);
+    let window = ring.beside(near).len().max(limits.window_min);
+    // A page server that the fleet's growth has left far from the compute is given up, or peers would only multiply.
+    let within_reach =
+        |home: &NodeName| wish.role != Role::Page || ring.around(near, 3 * window).any(|node| node == home);
+    if let Some(home) =
+        wish.home.filter(|home| fit(home, SLOW_AT_HOME_MARGIN_S).is_some() && within_reach(home))
+    {
+        return Some((home.clone(), Reason::Home));
+    }
+    let chosen = |one: Candidate, reason| {
+        let by_home = wish.home.map(|home| if home == one.name() { Reason::Home } else { Reason::Moved });
+        (one.name().clone(), by_home.unwrap_or(reason))
+    };
+
+    let widths =
+        std::iter::successors(Some(window), |width| (*width < ring.nodes().len()).then_some(2 * width));
+    for width in widths {
+        let pool: Vec<_> = ring.around(near, width).filter_map(|name| fit(name, SLOW_MARGIN_S)).collect();
+        let mean = pool.iter().map(|one| one.heat).sum::<f64>() / pool.len() as f64;
+        let cool = pool.into_iter().filter(|one| one.heat <= ABOVE_NEIGHBOURS_MAX * mean + SLACK / 2.0);
+        if let Some(one) = cool.min_by_key(Candidate::emptiness) {
+            return Some(chosen(one, if width == window { Reason::Neighbour } else { Reason::Further }));
+        }
+    }
+
+    let alive = fleet.peers().filter(|peer| peer.state.info.role == wish.role && peer.state.alive);
+    let rank = |one: &Candidate| {
+        (
+            one.drawbacks(wish.avoid),
+            one.heat > heat_max,
+            survey.is_slow(one.lag_s, SLOW_MARGIN_S),
+            one.emptiness(),
+        )
+    };
+    alive.map(|peer| Candidate::new(peer, loads)).min_by_key(rank).map(|one| chosen(one, Reason::Further))
+}
