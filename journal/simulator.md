@@ -10,6 +10,11 @@ decisions live in the layers library, which is async but needs only a store. Run
 store, with delays and faults between the calls, kept replay exact and raised the cost to about 10 ms a seed. Branches, restores,
 large transactions and garbage collection now run as shipped, and every page is compared.
 
+The keeper, which orders those calls and the catalog's, was still a copy: a state machine that spelled out each of its awaits. The two had drifted.
+The copy purged a database after one listing where the keeper takes two, and didn't back off. Turning the shipped keeper into a state
+machine would have made it harder to read, so it stayed async and got a trait for the clock, the catalog and its server. The simulator polls it, and each wait
+on that trait is a place where anything can happen.
+
 **Found in the writer**, all within the first 12,000 seeds. None lost a commit. Seeds are those of the simulator at the time.
 
 | seed | what | fix |

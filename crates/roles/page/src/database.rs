@@ -19,6 +19,7 @@ use crate::memory::Share;
 use crate::reads::page_error;
 use crate::schedule::Demands;
 use crate::server::Server;
+use crate::station::Assignment;
 use crate::{ingest, keeper::RETRY_PAUSE};
 
 /// How many of a wake's first pages are offered to the wake set.
@@ -105,8 +106,9 @@ impl Database {
     }
 
     async fn run(self: Arc<Self>, server: Arc<Server>) {
+        let station = Assignment { server: server.clone(), database: self.clone() };
         if self.row().deleted {
-            return Box::pin(keeper::purge(&server, &self.row())).await;
+            return Box::pin(keeper::purge(&station)).await;
         }
         loop {
             match Box::pin(self.load(&server)).await {
@@ -116,7 +118,7 @@ impl Database {
                     // Each of these ends only if the row has a head that this copy wasn't made from.
                     tokio::select! {
                         _ = &mut ingest => {}
-                        () = Keeper::new(&server, &self, &loaded.timeline).run() => {
+                        () = Keeper::new(&station, &loaded.timeline).run() => {
                             ingest.abort();
                             ingest.await.ok();
                         }

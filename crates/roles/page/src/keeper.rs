@@ -2,138 +2,187 @@
 //!
 //! A failure delays only this database. Nothing is trimmed or deleted on the word of a head that the catalog
 //! hasn't recorded.
+//!
+//! The keeper reaches the clock, the catalog and the rest of the server only through a [`Station`], so the
+//! simulator runs this same code.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use tidewell_core::Timestamp;
-use tidewell_layers::{Depth, Head, Listing, Retention, Timeline, Upload, delete_database};
-use tidewell_wire::catalog::{Applied, Command, ReadPins};
+use tidewell_core::{NodeName, PageNo, Position, Timestamp, TreeShape};
+use tidewell_layers::{Backlog, Depth, Head, Listing, Retention, Store, Timeline, Upload, delete_database};
+use tidewell_wire::catalog::{Answer, Applied, Command};
 use tidewell_wire::row::{Pin, Row};
-use tokio::time::{Instant, sleep, timeout};
 
-use crate::database::Database;
-use crate::schedule::{self, Chore, Standing};
-use crate::server::Server;
+use crate::schedule::{self, Chore, Demands, Standing};
 
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const RETRY_PAUSES_MAX: u32 = 6;
-/// While a database is awake its history is at least this long, since a transaction may sit idle for a minute.
-const AWAKE_HISTORY_MS: u64 = 75_000;
-/// A deleted database's objects are listed again after this long, in case an upload was under way.
-const PURGE_PAUSE: Duration = Duration::from_secs(2);
+/// A deleted database's objects are listed again after at least half this long, in case an upload was under way.
+const PURGE_PAUSE: Duration = Duration::from_secs(4);
 
-pub struct Keeper<'a> {
-    server: &'a Arc<Server>,
-    database: &'a Database,
+/// What surrounds one database's keeper.
+#[expect(async_fn_in_trait, reason = "the server's futures are `Send`, and the simulator's are not")]
+pub trait Station {
+    fn terms(&self) -> Terms<'_>;
+    fn now(&self) -> Timestamp;
+    /// The newest copy of the row that the server has seen.
+    fn row(&self) -> Arc<Row>;
+    fn demands(&self) -> Demands;
+    fn amend(&self, change: impl FnOnce(&mut Demands));
+    /// The oldest position that an open snapshot reads.
+    fn held(&self) -> Option<Position>;
+    /// The first pages that this wake read.
+    fn touched(&self) -> Vec<PageNo>;
+    fn report(&self, event: Event);
+    /// Passes on a row from the catalog, or word that it is gone. This may end the keeper.
+    fn learn(&self, row: Option<Row>);
+
+    /// Waits until something changes, or at most until that time.
+    async fn news(&self, until: Option<Timestamp>);
+    /// Waits for between a half and one and a half times this, so that databases that fail together don't retry together.
+    async fn pause(&self, about: Duration);
+    /// Waits for a turn at the store, which lasts until the result is dropped.
+    async fn turn(&self) -> impl Sized;
+    async fn pins(&self) -> Answer<Vec<Pin>>;
+    async fn apply(&self, command: &Command) -> Answer<Applied>;
+    /// Tries once to read the row, and learns from it.
+    async fn reread(&self);
+}
+
+/// What is the same for all of a server's databases.
+#[derive(Clone, Copy)]
+pub struct Terms<'a> {
+    pub node: &'a NodeName,
+    pub store: &'a Store,
+    pub scratch: &'a Path,
+    pub shape: Option<TreeShape>,
+    pub grace_ms: u64,
+    pub upload_age_ms: u64,
+    /// While a database is awake its history is at least this long.
+    pub awake_history_ms: u64,
+}
+
+pub enum Event {
+    /// A chore has ended, and failed for this reason if any. `failures` counts those in a row.
+    ChoreEnded {
+        failure: Option<String>,
+        failures: u32,
+    },
+    /// The catalog has recorded an upload that began at this time.
+    Uploaded {
+        began: Timestamp,
+        backlog: Backlog,
+    },
+    Deleted(Deletion, usize),
+}
+
+#[derive(Clone, Copy)]
+pub enum Deletion {
+    /// Objects that a recorded head lists as no longer needed.
+    Garbage,
+    /// Objects that no head names.
+    Strays,
+    /// A deleted database's objects.
+    Purge,
+}
+
+pub struct Keeper<'a, S> {
+    station: &'a S,
     timeline: &'a Timeline,
 }
 
-impl<'a> Keeper<'a> {
-    pub fn new(server: &'a Arc<Server>, database: &'a Database, timeline: &'a Timeline) -> Self {
-        Self { server, database, timeline }
+impl<'a, S: Station> Keeper<'a, S> {
+    pub fn new(station: &'a S, timeline: &'a Timeline) -> Self {
+        Self { station, timeline }
     }
 
     /// Ends if the row has a head that the timeline wasn't made from.
     pub async fn run(self) {
-        let (generation, mut failures) = (self.database.row().generation, 0u32);
+        let Self { station, timeline } = self;
+        let (generation, mut failures) = (station.row().generation, 0u32);
         loop {
-            let (row, head) = (self.database.row(), self.timeline.head());
+            let (row, head) = (station.row(), timeline.head());
             let head = head.as_ref().map(|head| &head.reference().object);
-            match schedule::standing(&row, &self.server.node.info.name, generation, head) {
+            match schedule::standing(&row, station.terms().node, generation, head) {
                 Standing::Holds => {}
                 Standing::OtherHead => return,
                 Standing::Lost => return std::future::pending().await,
             }
-            let now = Timestamp::now();
             let outcome =
-                match schedule::next_chore(&row, &self.timeline.backlog(), &self.database.demands(), now) {
+                match schedule::next_chore(&row, &timeline.backlog(), &station.demands(), station.now()) {
                     Chore::Upload(depth) => Box::pin(self.upload(&row, depth)).await,
                     Chore::Tidy => Box::pin(self.tidy(&row)).await,
                     Chore::Wait(until) => {
-                        let wait =
-                            until.map_or(Duration::MAX, |until| Duration::from_millis(until.0 - now.0));
-                        timeout(wait, self.database.keeper_has_news.notified()).await.ok();
+                        station.news(until).await;
                         continue;
                     }
                 };
             let failure = outcome.err().map(|error| format!("{error:#}"));
-            self.database.note_upload_failure(failure.clone());
             failures = if failure.is_some() { failures.saturating_add(1) } else { 0 };
-            if let Some(error) = failure {
-                self.server.metrics.upload_failures.inc();
-                if failures == 1 {
-                    tracing::warn!(database = %row.id, error, "a chore failed, and will be tried again");
-                }
+            station.report(Event::ChoreEnded { failure, failures });
+            if failures > 0 {
                 // In an outage every database fails, and those that hold up nothing can wait longer.
-                let demands = self.database.demands();
+                let demands = station.demands();
                 let urgent = demands.log_pressure || demands.flush > row.uploaded();
-                let pause = RETRY_PAUSE * failures.min(if urgent { 1 } else { RETRY_PAUSES_MAX });
-                sleep(pause.mul_f64(rand::random_range(0.2..1.5))).await;
+                station.pause(RETRY_PAUSE * failures.min(if urgent { 1 } else { RETRY_PAUSES_MAX })).await;
                 // A zombie fails this way, on objects that its successor has deleted.
                 if failures.is_power_of_two() {
-                    self.server.reread(row.id).await.ok();
+                    station.reread().await;
                 }
             }
         }
     }
 
     async fn pins(&self) -> anyhow::Result<Vec<Pin>> {
-        self.server.node.catalog.call(&ReadPins(self.database.id)).await.context("can't read the pins")
+        self.station.pins().await.context("can't read the pins")
     }
 
     fn retention(&self, row: &Row, pins: &[Pin]) -> Retention {
-        let awake = row.owner.is_some() || !row.replicas.is_empty();
+        let (awake, terms) = (row.owner.is_some() || !row.replicas.is_empty(), self.station.terms());
         Retention {
-            now: Timestamp::now(),
-            history_ms: row.settings.history_ms.max(if awake { AWAKE_HISTORY_MS } else { 0 }),
-            grace_ms: self.server.options.grace_ms,
-            hold: self.database.held().filter(|_| awake),
+            now: self.station.now(),
+            history_ms: row.settings.history_ms.max(if awake { terms.awake_history_ms } else { 0 }),
+            grace_ms: terms.grace_ms,
+            hold: self.station.held().filter(|_| awake),
             pins: Some(schedule::pinned_positions(pins)),
         }
     }
 
     async fn upload(&self, row: &Row, depth: Depth) -> anyhow::Result<()> {
-        let Self { server, database, timeline } = *self;
-        let permit = server.uploads.acquire().await;
-        let (began, pins) = (Instant::now(), self.pins().await?);
-        let retention = self.retention(row, &pins);
-        let (touched, scratch) = (&database.touched(), &server.node.args.data_dir);
-        let upload = Upload {
-            depth,
-            generation: row.generation,
-            retention: &retention,
-            shape: Some(server.shape),
-            touched,
-            scratch,
-        };
+        let Self { station, timeline } = *self;
+        let Terms { scratch, shape, upload_age_ms, .. } = station.terms();
+        let turn = station.turn().await;
+        let (began, pins) = (station.now(), self.pins().await?);
+        let (retention, touched) = (self.retention(row, &pins), &station.touched());
+        let upload =
+            Upload { depth, generation: row.generation, retention: &retention, shape, touched, scratch };
         // The recorded head's garbage goes meanwhile. If that fails, it stays listed.
         let (head, _) = tokio::join!(timeline.upload(upload), self.delete_garbage());
-        drop(permit);
+        drop(turn);
         let mut head = head?;
 
-        let now = Timestamp::now().0;
+        let now = station.now().0;
         let sweep_soon = schedule::covers_an_upload(&pins, head.reference().position);
         let sweep_at =
-            database.demands().sweep_at.or(sweep_soon.then_some(Timestamp(now + retention.grace_ms)));
+            station.demands().sweep_at.or(sweep_soon.then_some(Timestamp(now + retention.grace_ms)));
         sweep_at.inspect(|&time| head.due_by(time));
         let answer = self.swap(row, head, &retention).await?;
 
         let backlog = timeline.backlog();
         let waiting = backlog.applied > backlog.uploaded || !backlog.settled;
-        database.share.set(&backlog);
-        database.amend(|demands| {
-            demands.upload_by = waiting.then_some(Timestamp(now + server.options.upload_age_ms));
+        station.amend(|demands| {
+            demands.upload_by = waiting.then_some(Timestamp(now + upload_age_ms));
             (demands.log_pressure, demands.memory_pressure, demands.sweep_at) = (false, false, sweep_at);
         });
         // A batch that arrived just now saw the old deadline, and set none.
         if timeline.applied().position > backlog.applied {
-            database.amend(|demands| demands.upload_by = Some(Timestamp(now + server.options.upload_age_ms)));
+            station.amend(|demands| demands.upload_by = Some(Timestamp(now + upload_age_ms)));
         }
-        database.hurry_ingest();
-        server.metrics.upload_seconds.observe(began.elapsed().as_secs_f64());
-        server.learn(answer);
+        station.report(Event::Uploaded { began, backlog });
+        station.learn(Some(answer));
         Ok(())
     }
 
@@ -141,9 +190,9 @@ impl<'a> Keeper<'a> {
     async fn swap(&self, row: &Row, head: Head, retention: &Retention) -> anyhow::Result<Row> {
         let command =
             schedule::swap(row, head.reference().clone(), retention.pins.as_deref().unwrap_or_default());
-        let Applied { verdict, row: answer } = until_answered(self.server, &command).await;
+        let Applied { verdict, row: answer } = until_answered(self.station, &command).await;
         let Some(answer) = answer else {
-            self.server.forget(row.id);
+            self.station.learn(None);
             bail!("the database is gone");
         };
         let retimed_only = schedule::was_recorded(row, head.reference());
@@ -151,71 +200,70 @@ impl<'a> Keeper<'a> {
             self.timeline.recorded(head);
             return Ok(answer);
         }
-        self.server.learn(answer);
+        self.station.learn(Some(answer));
         verdict.context("the catalog refused the head")?;
         bail!("the catalog recorded another head")
     }
 
     async fn delete_garbage(&self) -> anyhow::Result<()> {
-        self.server
-            .metrics
-            .objects_deleted
-            .inc_by(self.timeline.delete_garbage(Timestamp::now()).await? as u64);
+        let count = self.timeline.delete_garbage(self.station.now()).await?;
+        self.station.report(Event::Deleted(Deletion::Garbage, count));
         Ok(())
     }
 
     async fn tidy(&self, row: &Row) -> anyhow::Result<()> {
-        let permit = self.server.uploads.acquire().await;
+        let Self { station, timeline } = *self;
+        let turn = station.turn().await;
         let (listing, deleted) =
-            tokio::join!(Listing::take(&self.server.store, row.id), self.delete_garbage());
+            tokio::join!(Listing::take(station.terms().store, row.id), self.delete_garbage());
         let (listing, (), pins) = (listing?, deleted?, self.pins().await?);
         let strays =
-            listing.sweep(self.timeline.head().as_ref(), row.generation, &schedule::pin_ids(&pins)).await?;
-        self.server.metrics.objects_deleted.inc_by(strays as u64);
-        self.database.amend(|demands| demands.sweep_at = None);
-        drop(permit);
-        if !self.timeline.backlog().settled || row.head.is_none() {
+            listing.sweep(timeline.head().as_ref(), row.generation, &schedule::pin_ids(&pins)).await?;
+        station.report(Event::Deleted(Deletion::Strays, strays));
+        station.amend(|demands| demands.sweep_at = None);
+        drop(turn);
+        if !timeline.backlog().settled || row.head.is_none() {
             return Ok(());
         }
         let retention = self.retention(row, &pins);
-        match self.timeline.retimed(&retention).await? {
-            Some(head) => self.server.learn(self.swap(row, head, &retention).await?),
+        match timeline.retimed(&retention).await? {
+            Some(head) => station.learn(Some(self.swap(row, head, &retention).await?)),
             None => self.upload(row, Depth::Settle).await?,
         }
         Ok(())
     }
 }
 
-async fn until_answered(server: &Server, command: &Command) -> Applied {
+async fn until_answered(station: &impl Station, command: &Command) -> Applied {
     loop {
-        match server.node.catalog.call(command).await {
+        match station.apply(command).await {
             Ok(applied) => return applied,
-            Err(_) => sleep(RETRY_PAUSE.mul_f64(rand::random_range(0.1..1.0))).await,
+            Err(_) => station.pause(RETRY_PAUSE / 2).await,
         }
     }
 }
 
 /// Deletes the objects of a tombstone, which the catalog assigns only once nothing pins it, and then its row.
-pub async fn purge(server: &Arc<Server>, row: &Row) {
-    let mut rounds = 0;
+pub async fn purge(station: &impl Station) {
+    let (row, mut rounds) = (station.row(), 0);
     loop {
-        let permit = server.uploads.acquire().await;
-        let deleted = delete_database(&server.store, row.id).await;
-        drop(permit);
+        let turn = station.turn().await;
+        let deleted = delete_database(station.terms().store, row.id).await;
+        drop(turn);
         match deleted {
             Ok(0) if rounds > 0 => {
                 let purge = Command::Purge { database: row.id, generation: row.generation };
-                match until_answered(server, &purge).await.row {
-                    Some(row) => server.learn(row),
-                    None => return server.forget(row.id),
+                match until_answered(station, &purge).await.row {
+                    Some(row) => station.learn(Some(row)),
+                    None => return station.learn(None),
                 }
             }
             Ok(count) => {
-                server.metrics.objects_deleted.inc_by(count as u64);
+                station.report(Event::Deleted(Deletion::Purge, count));
                 rounds += 1;
             }
             Err(error) => tracing::warn!(database = %row.id, %error, "can't delete its objects"),
         }
-        sleep(PURGE_PAUSE).await;
+        station.pause(PURGE_PAUSE).await;
     }
 }

@@ -6,12 +6,13 @@
 
 mod database;
 mod ingest;
-mod keeper;
+pub mod keeper;
 mod memory;
 mod metrics;
 mod reads;
 pub mod schedule;
 mod server;
+mod station;
 
 use tidewell_core::TreeShape;
 use tidewell_node::{Node, NodeArgs};

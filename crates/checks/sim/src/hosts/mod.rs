@@ -3,6 +3,7 @@
 mod catalog;
 mod cell;
 mod compute;
+mod desk;
 mod gateway;
 mod log;
 mod pages;

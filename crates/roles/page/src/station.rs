@@ -1,0 +1,114 @@
+//! The real surroundings of a database's keeper: this server, the catalog and the clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_core::{PageNo, Position, Timestamp};
+use tidewell_wire::catalog::{Answer, Applied, Command, ReadPins};
+use tidewell_wire::row::{Pin, Row};
+use tokio::time::{sleep, timeout};
+
+use crate::database::Database;
+use crate::keeper::{Event, Station, Terms};
+use crate::schedule::Demands;
+use crate::server::Server;
+
+/// A transaction may sit idle for a minute, and its snapshot must last.
+const AWAKE_HISTORY_MS: u64 = 75_000;
+
+pub struct Assignment {
+    pub server: Arc<Server>,
+    pub database: Arc<Database>,
+}
+
+impl Station for Assignment {
+    fn terms(&self) -> Terms<'_> {
+        let Server { node, store, shape, options, .. } = &*self.server;
+        Terms {
+            node: &node.info.name,
+            store,
+            scratch: &node.args.data_dir,
+            shape: Some(*shape),
+            grace_ms: options.grace_ms,
+            upload_age_ms: options.upload_age_ms,
+            awake_history_ms: AWAKE_HISTORY_MS,
+        }
+    }
+
+    fn now(&self) -> Timestamp {
+        Timestamp::now()
+    }
+
+    fn row(&self) -> Arc<Row> {
+        self.database.row()
+    }
+
+    fn demands(&self) -> Demands {
+        self.database.demands()
+    }
+
+    fn amend(&self, change: impl FnOnce(&mut Demands)) {
+        self.database.amend(change);
+    }
+
+    fn held(&self) -> Option<Position> {
+        self.database.held()
+    }
+
+    fn touched(&self) -> Vec<PageNo> {
+        self.database.touched()
+    }
+
+    fn report(&self, event: Event) {
+        let (database, metrics) = (&self.database, &self.server.metrics);
+        match event {
+            Event::ChoreEnded { failure, failures } => {
+                if let Some(error) = &failure {
+                    metrics.upload_failures.inc();
+                    if failures == 1 {
+                        tracing::warn!(database = %database.id, error, "a chore failed, and will be tried again");
+                    }
+                }
+                database.note_upload_failure(failure);
+            }
+            Event::Uploaded { began, backlog } => {
+                database.share.set(&backlog);
+                database.hurry_ingest();
+                metrics.upload_seconds.observe(self.now().0.saturating_sub(began.0) as f64 / 1e3);
+            }
+            Event::Deleted(_, count) => drop(metrics.objects_deleted.inc_by(count as u64)),
+        }
+    }
+
+    fn learn(&self, row: Option<Row>) {
+        match row {
+            Some(row) => self.server.learn(row),
+            None => self.server.forget(self.database.id),
+        }
+    }
+
+    async fn news(&self, until: Option<Timestamp>) {
+        let left = |until: Timestamp| Duration::from_millis(until.0.saturating_sub(self.now().0));
+        timeout(until.map_or(Duration::MAX, left), self.database.keeper_has_news.notified()).await.ok();
+    }
+
+    async fn pause(&self, about: Duration) {
+        sleep(about.mul_f64(rand::random_range(0.5..1.5))).await;
+    }
+
+    async fn turn(&self) -> impl Sized {
+        self.server.uploads.acquire().await
+    }
+
+    async fn pins(&self) -> Answer<Vec<Pin>> {
+        self.server.node.catalog.call(&ReadPins(self.database.id)).await
+    }
+
+    async fn apply(&self, command: &Command) -> Answer<Applied> {
+        self.server.node.catalog.call(command).await
+    }
+
+    async fn reread(&self) {
+        self.server.reread(self.database.id).await.ok();
+    }
+}
