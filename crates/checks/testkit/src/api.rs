@@ -1,7 +1,5 @@
 //! The management calls.
 
-use std::path::Path;
-
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::{Value, json};
 
@@ -129,10 +127,6 @@ impl Api {
     pub async fn import(&self, name: &str, file: impl Into<reqwest::Body>) -> Result<Database, Failure> {
         Self::send(self.request("PUT", &format!("/api/v1/databases/{name}/file")).body(file)).await?;
         Ok(self.database(name))
-    }
-
-    pub async fn import_file(&self, name: &str, path: &Path) -> Result<Database, Failure> {
-        self.import(name, tokio::fs::File::open(path).await.unwrap()).await
     }
 
     pub async fn export(&self, name: &str) -> Result<Vec<u8>, Failure> {

@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 
 use crate::cell::{Cell, Stepped};
 use crate::timers::Timers;
-use crate::{End, Follower, Writer};
+use crate::{Follower, Writer};
 
 /// News of broken links and of the fleet goes to every machine, so it is gathered for this long in between.
 const SWEEP_PAUSE: Duration = Duration::from_millis(50);
@@ -58,12 +58,6 @@ impl LogClient {
         let database = row.id;
         let start = Start { row, process: self.0.node.process().clone(), page_server, seed: rand::random() };
         Writer::new(Cell::start(&self.0, database, tidewell_writer::Writer::new(start)))
-    }
-
-    /// As [`LogClient::writer`], and waits until it serves, however long that takes.
-    pub async fn start_writer(&self, row: Row, page_server: NodeName) -> Result<Writer, End> {
-        let writer = self.writer(row, page_server);
-        writer.serving().await.map(|()| writer)
     }
 
     /// Follows the committed records after `after`.
