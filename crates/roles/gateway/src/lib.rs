@@ -35,6 +35,9 @@ pub struct Options {
     /// The certificate's PEM private key
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
+    /// Serve plain HTTP beyond loopback, behind a proxy that ends TLS. --plaintext allows it too
+    #[arg(long, conflicts_with = "tls_cert")]
+    pub plain_http: bool,
     /// The most wakes that may be under way at once. Fewer are, while computes answer slowly
     #[arg(long, default_value_t = 2048, value_name = "N")]
     pub wakes_max: usize,
@@ -51,6 +54,10 @@ pub struct Options {
 
 /// Serves until SIGTERM, and then until the requests in hand are answered.
 pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        args.listen.ip().is_loopback() || options.tls_cert.is_some() || options.plain_http || args.plaintext,
+        "tokens would cross the network in the clear: give --tls-cert and --tls-key, or --plain-http behind a proxy"
+    );
     let node = Node::start(args, Role::Gateway).await?;
     let gateway = Gateway::new(node.clone(), options)?;
     let server = server::Server::bind(gateway.clone())?;

@@ -287,3 +287,12 @@ async fn a_revoked_team_token_runs_no_sql_while_the_catalog_is_silent() {
     refused(tokio::join!(far.script("DELETE FROM t"), resume).0, 401, "AUTH_JWT_INVALID");
     assert_eq!(admin.database("shop").value("SELECT count(*) FROM t").await, 1);
 }
+
+#[tokio::test]
+async fn plain_http_beyond_loopback_must_be_asked_for() {
+    let mut gateway = tokio::process::Command::new(env!("CARGO_BIN_EXE_tidewell"));
+    gateway
+        .args("node gateway --name g --listen 0.0.0.0:0 --data-dir absent --credentials absent".split(' '));
+    let message = String::from_utf8(gateway.output().await.unwrap().stderr).unwrap();
+    assert!(message.contains("--plain-http"), "{message}");
+}
