@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, PageNo, Position};
+use tidewell_core::{DatabaseId, HeadRef, PageNo, Position, Timestamp};
 
 use crate::Notice;
 use crate::row::Row;
@@ -61,7 +61,7 @@ pub struct Describe {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Description {
     pub page_count: u32,
-    pub timestamp: tidewell_core::Timestamp,
+    pub timestamp: Timestamp,
 }
 
 /// The newest position that the server has applied, which a replica starts from.
@@ -77,6 +77,24 @@ pub struct Flush {
     pub database: DatabaseId,
     pub row_version: u64,
     pub position: Position,
+}
+
+/// The last position that a head has at or before a time, if its history reaches that far. Any server can answer,
+/// and the one that wrote the head needs no read of the store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindTime {
+    pub database: DatabaseId,
+    pub head: HeadRef,
+    pub time: Timestamp,
+}
+
+/// Stores the first head of `child`, a branch at a pinned position. Any server can, as for [`FindTime`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Branch {
+    pub database: DatabaseId,
+    pub head: HeadRef,
+    pub position: Position,
+    pub child: DatabaseId,
 }
 
 /// A log node is short of room, and these databases hold the most of it.
@@ -96,5 +114,7 @@ crate::calls! {
     0x0304: Describe => Result<Description, PageError>;
     0x0305: Flush => Result<Row, PageError>;
     0x0306: Newest => Result<(Position, Description), PageError>;
+    0x0310: FindTime => Result<Option<Position>, PageError>;
+    0x0311: Branch => Result<HeadRef, PageError>;
     0x0004: Evict => ();
 }

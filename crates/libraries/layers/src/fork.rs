@@ -53,6 +53,14 @@ pub async fn import(
 }
 
 impl Head {
+    /// The position to start from for a time, if the history reaches back that far.
+    pub async fn find_time(&self, time: Timestamp) -> Result<Option<Position>> {
+        match self.position_at(time).await {
+            Err(crate::Error::BeforeHistory { .. }) => Ok(None),
+            position => position.map(Some),
+        }
+    }
+
     /// Makes `target` an independent copy at a position, which must be pinned meanwhile.
     pub async fn copy_to(&self, position: Position, target: DatabaseId) -> Result<HeadRef> {
         let Shelf { store, database, .. } = &self.shelf;

@@ -5,6 +5,7 @@
 //! releases the database, only cache entries remain.
 
 mod database;
+mod history;
 mod ingest;
 pub mod keeper;
 mod memory;

@@ -75,6 +75,8 @@ impl Server {
             .call(self.handler(reads::describe))
             .call(self.handler(reads::newest))
             .call(self.handler(reads::flush))
+            .call(self.handler(crate::history::find_time))
+            .call(self.handler(crate::history::branch))
             .call(self.handler(Self::evict))
             .call(self.handler(|server, RowsChanged(rows)| async move {
                 rows.into_iter().for_each(|row| server.learn(row));

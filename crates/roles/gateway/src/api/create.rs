@@ -10,6 +10,7 @@ use tidewell_core::{DatabaseId, HeadRef, Position};
 use tidewell_hrana::code;
 use tidewell_layers::Head;
 use tidewell_wire::catalog::{Command, Lookup, Refusal};
+use tidewell_wire::page::Branch;
 use tidewell_wire::row::Row;
 use utoipa::ToSchema;
 
@@ -100,10 +101,15 @@ impl Gateway {
         let (parent, position) = (&pinned.row, pinned.position);
         let row = Row { page_size: parent.page_size, ..row };
         let Some(head) = &parent.head else { return self.record(row, None).await };
-        let head = Head::open(&pinned.store, parent.id, head).await?;
-        let made =
-            if copy { head.copy_to(position, row.id).await } else { head.branch(position, row.id).await };
-        let head = made.inspect_err(|_| self.abandon_objects(row.id))?;
+        let make = async {
+            let branch = Branch { database: parent.id, head: head.clone(), position, child: row.id };
+            if !copy && let Some(made) = self.ask_page_server(parent, &branch).await {
+                return Ok(made);
+            }
+            let head = Head::open(&pinned.store, parent.id, head).await?;
+            if copy { head.copy_to(position, row.id).await } else { head.branch(position, row.id).await }
+        };
+        let head = make.await.inspect_err(|_| self.abandon_objects(row.id))?;
         self.record(with_head(row, head), (!copy).then_some((parent.id, position))).await
     }
 

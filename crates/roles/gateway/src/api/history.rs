@@ -12,9 +12,10 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, PinId, Position, Timestamp};
 use tidewell_layers::{Head, Store};
+use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::compute::{Restore, Target};
-use tidewell_wire::page::Flush;
+use tidewell_wire::page::{FindTime, Flush, PageError};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use utoipa::{IntoParams, ToSchema};
@@ -75,12 +76,11 @@ impl Gateway {
                     if let Some(server) = row.page_server.as_ref().filter(|_| row.uploaded() < newest) {
                         let flush = Flush { database: row.id, row_version: row.version, position: newest };
                         drop(self.node.link(server).call(&flush));
-                        read_ahead(&store, &row);
                     }
-                    let known = position_at(&store, &row, time).await?;
+                    let known = self.position_at(&store, &row, time).await?;
                     if known == Some(row.uploaded()) && row.uploaded() < newest {
                         row = self.upload(row, newest).await?;
-                        position_at(&store, &row, time).await?
+                        self.position_at(&store, &row, time).await?
                     } else {
                         known
                     }
@@ -88,7 +88,6 @@ impl Gateway {
             };
             let position = position.ok_or_else(|| outside(&row))?;
             if row.uploaded() < position {
-                read_ahead(&store, &row);
                 row = self.upload(row, position).await?;
             }
             let (id, unpin) = self.keep_pinned(row.id, position);
@@ -104,6 +103,26 @@ impl Gateway {
         }
     }
 
+    /// The last uploaded position that was committed at or before `time`, if the history reaches back that far.
+    async fn position_at(&self, store: &Store, row: &Row, time: Timestamp) -> Result<Option<Position>> {
+        if time.0.saturating_add(row.settings.history_ms) < Timestamp::now().0 {
+            return Ok(None);
+        }
+        let Some(head) = &row.head else { return Ok(Some(Position(0))) };
+        match self.ask_page_server(row, &FindTime { database: row.id, head: head.clone(), time }).await {
+            Some(position) => Ok(position),
+            None => Ok(Head::open(store, row.id, head).await?.find_time(time).await?),
+        }
+    }
+
+    /// Has work on a head done where the head is cached. An idle database has no such place.
+    pub(super) async fn ask_page_server<T, C>(&self, row: &Row, call: &C) -> Option<T>
+    where
+        C: Call<Reply = Result<T, PageError>>,
+    {
+        self.peers.call(row.page_server.as_ref()?, call).await.ok()?.ok()
+    }
+
     /// Renews a pin until the guard is dropped, and then removes it.
     fn keep_pinned(&self, database: DatabaseId, position: Position) -> (PinId, DropGuard) {
         let (pin, done) = (PinId::random(), CancellationToken::new());
@@ -116,27 +135,6 @@ impl Gateway {
         });
         (pin, guard)
     }
-}
-
-/// The last uploaded position that was committed at or before `time`, if the history reaches back that far.
-async fn position_at(store: &Store, row: &Row, time: Timestamp) -> Result<Option<Position>> {
-    if time.0.saturating_add(row.settings.history_ms) < Timestamp::now().0 {
-        return Ok(None);
-    }
-    let Some(head) = &row.head else { return Ok(Some(Position(0))) };
-    match Head::open(store, row.id, head).await?.position_at(time).await {
-        Err(tidewell_layers::Error::BeforeHistory { .. }) => Ok(None),
-        position => Ok(Some(position?)),
-    }
-}
-
-/// Caches the present head's snapshot while an upload is awaited. The next head most likely builds on the same one.
-fn read_ahead(store: &Store, row: &Row) {
-    let Some(head) = row.head.clone() else { return };
-    let (store, database) = (store.clone(), row.id);
-    tokio::spawn(
-        async move { Head::open(&store, database, &head).await?.view(head.position).await.map(drop) },
-    );
 }
 
 fn pin_command(database: DatabaseId, id: PinId, position: Position) -> Command {
