@@ -1,7 +1,8 @@
 //! One term of one database's log, from its wake or take-over to its suspend or fencing.
 //!
-//! A wake, a roll-over and the end of a take-over are one procedure: open a segment, bring it up to date, and have
-//! the catalog `Switch` to it. They differ in what came before: nothing, a segment that still works, or a sealed one.
+//! Here are its records, commit point and confirmations. `switching` changes its segments.
+
+mod switching;
 
 use std::time::Duration;
 
@@ -9,24 +10,19 @@ use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tidewell_core::{NodeName, Position, SegmentId, Term};
-use tidewell_wire::catalog::{Answer, Applied, CatalogError, Change, Command, Refusal, Switch};
+use tidewell_wire::catalog::Refusal;
 use tidewell_wire::fleet::FleetVersion;
 use tidewell_wire::log::Reply;
 use tidewell_wire::row::{Owner, Process, Row, Usage};
 
-use crate::machine::{Asking, Context, Input, Machine, backoff, earliest};
-use crate::opening::{Opening, Plan};
-use crate::placement::{candidates, could_span_more_zones};
+use crate::machine::{Asking, Context, Input, Machine, earliest};
+use crate::opening::Opening;
 use crate::recovery::{Recovered, Recovery};
 use crate::replication::{Goal, Replication, Trouble};
 use crate::tail::Tail;
 
 /// The most that may be uncommitted, unless it is a single record.
 const UNCOMMITTED_BYTES_MAX: u64 = 16 << 20;
-/// Roll-overs that can wait are spread over this long, so that a dead node doesn't swamp the catalog.
-const WEAK_SPREAD: Duration = Duration::from_millis(200);
-/// Leaving a slow node loads the others, which can make them slow, so that happens rarely.
-const SLOW_SPREAD: Duration = Duration::from_secs(10);
 /// The last commit point is announced once more after this much quiet, in case it was lost.
 const REANNOUNCE_AFTER: Duration = Duration::from_secs(2);
 
@@ -303,195 +299,6 @@ impl Writer {
             self.reannounce_at = Some(cx.now + REANNOUNCE_AFTER);
         }
         self.nonce_confirmed = self.nonce_confirmed.max(confirmed.min(self.nonce_sent));
-    }
-
-    /// Moves the change of segments, or the suspend, one step on.
-    fn steer(&mut self, cx: &mut Context<'_>) {
-        let drained = self.commit == self.tail.end() && self.nonce_confirmed == self.nonce_wanted;
-        if drained
-            && !matches!(self.phase, Phase::Joint(_, Some(_)))
-            && let Some((page_count, usage)) = self.suspend.take()
-        {
-            self.drop_next(cx);
-            let change = Change::Suspend { replaces: self.replaces(), end: self.commit, page_count, usage };
-            self.phase = Phase::Closing(self.propose(self.term, change, cx));
-        }
-        if matches!(self.phase, Phase::Steady | Phase::Due(..)) {
-            self.schedule(cx);
-        }
-        match &mut self.phase {
-            &mut Phase::Due(at, trouble) if at <= cx.now => self.open(trouble, cx),
-            Phase::Opening(opening) if opening.has_run_out(cx) => self.start_again(cx),
-            Phase::Opening(opening) => opening.tick(cx),
-            Phase::Joint(next, None) => {
-                // A take-over can't tell which of its records were acknowledged, so it needs them all.
-                let needed = if self.current.is_some() { self.commit } else { self.tail.end() };
-                if next.synced() >= needed {
-                    self.switch(cx);
-                } else if matches!(next.trouble(cx), Some(Trouble::Stuck | Trouble::Slow)) {
-                    self.avoid = next.laggards(cx);
-                    self.start_again(cx);
-                }
-            }
-            Phase::Joint(_, Some(asking)) | Phase::Closing(asking) => asking.tick(cx),
-            Phase::New | Phase::Recovering(_) | Phase::Steady | Phase::Due(..) => {}
-        }
-    }
-
-    /// Sets or clears the time of the next roll-over.
-    fn schedule(&mut self, cx: &Context<'_>) {
-        let Some(current) = &self.current else { return };
-        let crowded = self.zones_settled != Some(cx.fleet.version)
-            && (matches!(self.phase, Phase::Due(_, Trouble::Crowded))
-                || could_span_more_zones(
-                    cx.fleet,
-                    &self.owner.process.node,
-                    self.row.id,
-                    &current.segment.members,
-                ));
-        if !crowded {
-            self.zones_settled = Some(cx.fleet.version);
-        }
-        match (current.trouble(cx).or(crowded.then_some(Trouble::Crowded)), &self.phase) {
-            (None, _) => self.phase = Phase::Steady,
-            (Some(trouble), Phase::Due(_, known)) if trouble <= *known => {}
-            (Some(trouble), _) => {
-                let spread = match trouble {
-                    Trouble::Crowded | Trouble::Slow => SLOW_SPREAD,
-                    Trouble::Weak => WEAK_SPREAD,
-                    Trouble::Stuck => Duration::ZERO,
-                };
-                self.phase = Phase::Due(cx.now + spread.mul_f32(self.rng.random()), trouble);
-            }
-        }
-    }
-
-    fn open(&mut self, trouble: Trouble, cx: &mut Context<'_>) {
-        let mut avoid = std::mem::take(&mut self.avoid);
-        avoid.extend(self.current.iter().flat_map(|current| current.laggards(cx)));
-        let plan = Plan {
-            id: SegmentId(self.rng.random()),
-            database: self.row.id,
-            term: self.term,
-            first: self.commit.next(),
-            recovering_to: (self.tail.end() > self.commit).then_some(self.tail.end()),
-        };
-        self.zones_settled = (trouble <= Trouble::Slow).then_some(cx.fleet.version);
-        // Nothing waits for a roll-over that only adds a zone, so it takes the best three or none.
-        let (avoid, most) = if trouble == Trouble::Crowded { (Vec::new(), 3) } else { (avoid, usize::MAX) };
-        let mut candidates = candidates(cx.fleet, &self.owner.process.node, self.row.id, &avoid);
-        candidates.truncate(most);
-        match Opening::start(plan, candidates, cx) {
-            Some(opening) => self.phase = Phase::Opening(opening.into()),
-            None => self.start_again(cx),
-        }
-    }
-
-    fn start_again(&mut self, cx: &mut Context<'_>) {
-        self.drop_next(cx);
-        let pause = backoff(Duration::from_millis(20), self.failures, Duration::from_millis(500));
-        self.failures += 1;
-        self.phase = Phase::Due(cx.now + pause, Trouble::Stuck);
-    }
-
-    /// Gives up a segment that the row will never list.
-    fn drop_next(&mut self, cx: &mut Context<'_>) {
-        match std::mem::replace(&mut self.phase, Phase::Steady) {
-            Phase::Opening(opening) => opening.release(&[], cx),
-            Phase::Joint(next, _) => next.close(None, cx),
-            _ => {}
-        }
-    }
-
-    fn is_waking(&self) -> bool {
-        self.current.is_none() && !self.owner.taking_over
-    }
-
-    fn replaces(&self) -> SegmentId {
-        let own = self.current.as_ref().map(|current| &current.segment);
-        own.or(self.row.open_segment()).expect("only a waking row has no open segment").id
-    }
-
-    fn switch(&mut self, cx: &mut Context<'_>) {
-        let Phase::Joint(next, None) = std::mem::replace(&mut self.phase, Phase::Steady) else { return };
-        let segment = next.segment.clone();
-        let asking = if self.is_waking() {
-            let wake =
-                Change::Wake { owner: self.owner.clone(), segment, page_server: self.page_server.clone() };
-            self.propose(self.term.previous(), wake, cx)
-        } else {
-            self.propose(self.term, Change::Roll { replaces: self.replaces(), segment }, cx)
-        };
-        self.phase = Phase::Joint(next, Some(asking));
-    }
-
-    fn propose(&mut self, term: Term, change: Change, cx: &mut Context<'_>) -> Box<Asking> {
-        let command = Command::Switch(Switch { database: self.row.id, term, change }.into());
-        Asking::start(self.rng.random(), Some(command), cx).into()
-    }
-
-    /// Learns a proposal's fate from the row, not from the verdict: an earlier copy of it may be what won.
-    fn applied(&mut self, ticket: u64, answer: Answer<Applied>, cx: &mut Context<'_>) {
-        let waking = self.is_waking();
-        let (Phase::Joint(_, Some(asking)) | Phase::Closing(asking)) = &mut self.phase else { return };
-        if !asking.is(ticket) {
-            return;
-        }
-        asking.retry_later(cx);
-        match answer {
-            Ok(Applied { row: None, .. }) => self.end(End::Fenced(None)),
-            Ok(Applied { verdict: Err(refusal @ Refusal::Quota(_)), .. }) if waking => {
-                self.drop_next(cx);
-                self.end(End::Refused(refusal));
-            }
-            Ok(Applied { row: Some(row), .. }) => self.see(row, cx),
-            Err(error @ (CatalogError::Overloaded | CatalogError::Unavailable(_)))
-                if waking && asking.is_first_attempt() =>
-            {
-                self.drop_next(cx);
-                self.end(End::Overloaded(error.to_string()));
-            }
-            Err(_) => {}
-        }
-    }
-
-    /// Any copy of the row is proof of what the catalog has recorded, however stale it is.
-    fn see(&mut self, row: Row, cx: &mut Context<'_>) {
-        if row.id != self.row.id || row.version < self.row.version || (row.term < self.term && !row.deleted) {
-            return;
-        }
-        let open = row.open_segment().map(|segment| segment.id);
-        let mine =
-            row.term == self.term && row.owner.as_ref().is_some_and(|owner| owner.claim == self.owner.claim);
-        match std::mem::replace(&mut self.phase, Phase::Steady) {
-            Phase::Joint(next, Some(_)) if mine && open == Some(next.segment.id) => {
-                let end = next.segment.first.previous();
-                if let Some(old) = self.current.replace(*next) {
-                    old.close(Some(end), cx);
-                }
-                self.failures = 0;
-                if self.status == Status::Starting {
-                    self.status = Status::Serving;
-                }
-            }
-            phase if mine => self.phase = phase,
-            Phase::Closing(_) => {
-                // Under a later term a take-over may have come first, and it needs the nodes to remember.
-                if let Some(current) = self.current.as_ref().filter(|_| row.term == self.term) {
-                    current.close(Some(self.commit), cx);
-                }
-                self.end(End::Suspended);
-            }
-            phase => {
-                let listed = |id| row.segments.iter().any(|segment| segment.id == id);
-                if !matches!(&phase, Phase::Joint(next, _) if listed(next.segment.id)) {
-                    self.phase = phase;
-                    self.drop_next(cx);
-                }
-                self.end(End::Fenced(Some(row.clone().into())));
-            }
-        }
-        self.row = row;
     }
 }
 
