@@ -20,6 +20,7 @@ mod memory;
 mod session;
 mod sql;
 mod state;
+mod stopwatch;
 mod storage;
 
 pub use budget::process_memory_bytes;

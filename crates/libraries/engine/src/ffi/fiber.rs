@@ -21,10 +21,10 @@ use std::{future, io, mem, ptr};
 
 use corosensei::stack::{DefaultStack, Stack};
 use corosensei::{Coroutine, Yielder};
-use nix::time::ClockId;
 use parking_lot::Mutex;
 
 use crate::budget::Budget;
+use crate::stopwatch::{Stopwatch, thread_cpu};
 
 /// Address space, not memory: only the part that is touched costs anything.
 const STACK_BYTES: usize = 16 << 20;
@@ -122,10 +122,6 @@ impl<'a> Turn<'a> {
     }
 }
 
-fn thread_cpu() -> Duration {
-    ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("threads have a CPU clock").into()
-}
-
 /// `look` must not wait.
 #[inline(never)]
 fn with_turn<T>(look: impl FnOnce(&Turn<'_>) -> T) -> Option<T> {
@@ -163,14 +159,14 @@ impl Fiber<'_> {
             weight: self.weight.into(),
             ..Turn::new(self.budget)
         };
-        let before = thread_cpu();
+        let stopwatch = Stopwatch::start(turn.started);
         let mut take_turn = || turn.take(|| coroutine.resume(()));
         if self.weight == Weight::Heavy {
             tidewell_executor::block_in_place(take_turn)
         } else {
             take_turn()
         };
-        let used = thread_cpu() - before;
+        let used = stopwatch.stop();
         *self.cpu += used;
         self.budget.cpu_ns.fetch_add(used.as_nanos() as u64, Relaxed);
         (self.yielder, self.weight) = (turn.yielder.get(), turn.weight.get());

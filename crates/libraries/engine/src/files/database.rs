@@ -255,11 +255,11 @@ impl DatabaseFile {
             if self.access == Access::Resent {
                 return Err(crate::session::maybe_committed());
             }
+            let cookie = header::schema_cookie(&first_page.map_or_else(|| self.stored_page(1), Ok)?);
             let lock = self.write_lock.take().expect("a writer holds the lock");
             let published = fiber::block_on(lock.commit(commit))??;
             let (position, epoch) = (published.position(), published.epoch());
-            self.schema = first_page
-                .map(|page| (SchemaVersion { epoch, cookie: Some(header::schema_cookie(&page)) }, position));
+            self.schema = Some((SchemaVersion { epoch, cookie: Some(cookie) }, position));
             self.report.commits += 1;
             self.report.position = Some(position);
             self.adopt(published);
@@ -320,8 +320,17 @@ impl File for DatabaseFile {
         fiber::share_thread().map_err(|cancelled| self.fail(cancelled.into()))?;
         let is_page = bytes.len() as u64 == page_bytes && offset.is_multiple_of(page_bytes);
         let writes = self.writes.as_mut().filter(|_| is_page).ok_or(sys::SQLITE_IOERR_WRITE)?;
-        let inserted = writes.insert((offset / page_bytes) as u32 + 1, bytes);
-        inserted.map_err(|error| self.fail(spill_error(error)))?;
+        // Every commit stamps page 1, and few change anything else on it.
+        let stored = self.snapshot.as_ref().filter(|_| offset == 0 && writes.kept_count > 0);
+        if stored
+            .and_then(|it| it.cached(PageNo(1)))
+            .is_some_and(|old| header::same_but_for_counters(&old, bytes))
+        {
+            writes.remove(1);
+        } else {
+            let inserted = writes.insert((offset / page_bytes) as u32 + 1, bytes);
+            inserted.map_err(|error| self.fail(spill_error(error)))?;
+        }
         if offset == 0 {
             self.file_version.copy_from_slice(&bytes[header::FILE_VERSION]);
         }
