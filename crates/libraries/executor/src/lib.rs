@@ -8,7 +8,9 @@
 //! whatever they pass to `tokio::spawn` runs there. They get no cooperative budget, so a loop that may never have
 //! to wait must yield by itself.
 
+mod desk;
 mod pool;
+mod queue;
 mod spin;
 
 use std::io;
@@ -18,6 +20,7 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 
+use crate::desk::Manner;
 use crate::pool::Pool;
 pub use crate::pool::block_in_place;
 pub use crate::spin::Spin;
@@ -44,12 +47,19 @@ impl Executor {
 
     /// The first task that a running one wakes goes next on the same thread, while what they share is in its cache.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.launch(task, false);
+        self.launch(task, Manner::default());
+    }
+
+    /// For tasks that would otherwise contend for something. Those of one `line` start in order, and are polled one
+    /// at a time, as a rule by one thread. That is no lock: a poll that lasts a millisecond is passed. A task that
+    /// yields leaves its line for good.
+    pub fn spawn_in_line(&self, line: u64, task: impl Future<Output = ()> + Send + 'static) {
+        self.launch(task, Manner { line: line.max(1).into(), is_patient: false });
     }
 
     /// For a task that gains from running after all that are ready, such as one that writes out what they queue.
     pub fn spawn_patient(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.launch(task, true);
+        self.launch(task, Manner { is_patient: true, ..Manner::default() });
     }
 
     /// Moves a socket to where this executor's tasks hear of it without another thread's help.
@@ -60,10 +70,10 @@ impl Executor {
         }
     }
 
-    fn launch(&self, task: impl Future<Output = ()> + Send + 'static, is_patient: bool) {
+    fn launch(&self, task: impl Future<Output = ()> + Send + 'static, manner: Manner) {
         match &self.0 {
             Kind::Tokio(runtime) => drop(runtime.spawn(task)),
-            Kind::Pool(pool) => pool.spawn(task, is_patient),
+            Kind::Pool(pool) => pool.spawn(task, manner),
         }
     }
 }
@@ -123,6 +133,33 @@ mod tests {
                     tokio::task::yield_now().await;
                 }
             });
+            echoes(&executor).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn a_line_loses_no_task_to_a_head_that_waits_blocks_or_yields() {
+        for threads in [1, 3] {
+            let executor = Executor::start(threads, Duration::ZERO).unwrap();
+            let (done, mut ends) = tokio::sync::mpsc::unbounded_channel();
+            let mut release = Vec::new();
+            for number in 0..1000 {
+                let ((sender, released), done) = (mpsc::channel::<()>(), done.clone());
+                release.push(sender);
+                executor.spawn_in_line(1 + number % 3, async move {
+                    done.send(()).unwrap();
+                    match number % 200 {
+                        0 => _ = released.recv(),
+                        1 => _ = block_in_place(|| released.recv()),
+                        2..50 => std::future::pending().await,
+                        50..100 => sleep(Duration::from_millis(1)).await,
+                        _ => tokio::task::yield_now().await,
+                    }
+                });
+            }
+            for _ in &release {
+                timeout(PATIENCE, ends.recv()).await.unwrap();
+            }
             echoes(&executor).await;
         }
     }

@@ -2,14 +2,16 @@
 //!
 //! A thread is running tasks, *leading*, or asleep. The leader, if there is one, waits on the sockets. When they make
 //! tasks ready it runs those itself, and nobody leads meanwhile, so what arrives in that time forms the next batch.
-//! A thread that has run for a whole round without emptying the queue gets help. A watchdog does that for one that
-//! is stuck inside a single task. If that lasts, the thread stops counting as one of the pool's.
+//! A thread gets help when it sees more than a round of work ahead, or when nobody has led for a round. A watchdog
+//! does that for one that is stuck inside a single task. If that lasts, the thread stops counting as one of the pool's.
+//!
+//! Only the head of a line is ready. So however long a line is, it takes one thread and one place in the queue.
 
 use std::cell::{Cell, OnceCell};
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
 use std::thread::{self, Thread};
@@ -18,16 +20,20 @@ use std::{io, mem, ptr};
 
 use async_task::{ScheduleInfo, WithInfo};
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
 use crate::Spin;
+use crate::desk::{Desk, Held, Manner, Runnable, Watched};
+use crate::queue::{HasTasks, Queue};
 
 /// Several wake-ups long, so that calling for help costs a small part of the work.
 const ROUND: Duration = Duration::from_micros(700);
-/// With this many tasks ready a thread can see that it will fall behind, and its rounds are short.
-const BACKLOG_TASKS: usize = 64;
-const SHORT_ROUND: Duration = Duration::from_micros(100);
+/// How often a running thread considers calling for help.
+const REVIEW_EVERY: Duration = Duration::from_micros(100);
+/// It does so at once if the queue would take the threads that are awake this long.
+const BACKLOG_MAX: Duration = Duration::from_micros(1500);
 const WATCH_EVERY: Duration = Duration::from_millis(1);
 /// The watchdog sleeps too, once the leader alone has waited for this long.
 const WATCH_IDLE_FOR: Duration = Duration::from_millis(5);
@@ -36,13 +42,11 @@ const STUCK_AFTER_LOOKS: u32 = 20;
 /// Further blocked threads get no stand-in.
 const BLOCKED_MAX: usize = 512;
 
-/// A patient task waits this long at most, unless many tasks are ready. With few clients, the next process down the
-/// line would otherwise sit idle until this one had served them all. With many, large batches matter more.
+/// How long a patient task waits while few others do. With few clients, the next process along would otherwise sit
+/// idle until this one had served them all. With many, large batches matter more.
 const PATIENCE: Duration = Duration::from_micros(100);
+const PATIENCE_AMONG_MANY: Duration = Duration::from_micros(500);
 const MANY_TASKS: usize = 24;
-
-/// Says whether the task is patient.
-type Runnable = async_task::Runnable<bool>;
 
 thread_local! {
     static POOL: OnceCell<Arc<Pool>> = const { OnceCell::new() };
@@ -51,23 +55,14 @@ thread_local! {
     static DESK: Arc<Desk> = Arc::default();
 }
 
-/// What the watchdog can reach of a thread.
-#[derive(Default)]
-#[repr(align(128))]
-struct Desk {
-    next: Mutex<Option<Runnable>>,
-    /// Odd while a task runs.
-    ticks: AtomicU64,
-}
-
-struct Watched {
-    desk: Arc<Desk>,
-    ticks: u64,
-    looks: u32,
-}
-
-fn swap_next(task: Option<Runnable>) -> Option<Runnable> {
-    DESK.with(|desk| mem::replace(&mut *desk.next.lock(), task))
+/// One thread's stretch of running tasks.
+struct Shift {
+    now: Instant,
+    /// When it last held no patient task.
+    patient_since: Instant,
+    reviewed: Instant,
+    /// How many it has run since then.
+    tasks: u32,
 }
 
 pub struct Pool {
@@ -77,13 +72,15 @@ pub struct Pool {
     runtime: Handle,
     awake_max: usize,
     state: Mutex<State>,
+    has_tasks: Arc<HasTasks>,
     watchdog: Condvar,
     /// The leader's.
     spin: Mutex<Spin>,
 }
 
 struct State {
-    queue: VecDeque<Runnable>,
+    queue: Queue,
+    lines: FxHashMap<u64, Line>,
     is_led: bool,
     /// When a leader last came or went.
     led_at: Instant,
@@ -99,17 +96,33 @@ struct State {
     asleep: Vec<Thread>,
 }
 
+/// The tasks behind a head.
+#[derive(Default)]
+struct Line {
+    /// These go first, since they may hold what the others will need.
+    woken: VecDeque<Runnable>,
+    unstarted: VecDeque<Runnable>,
+}
+
+impl Line {
+    fn len(&self) -> usize {
+        self.woken.len() + self.unstarted.len()
+    }
+}
+
 type Locked<'a> = MutexGuard<'a, State>;
 
 impl Pool {
     pub fn start(awake_max: usize, spin_max: Duration) -> io::Result<Arc<Self>> {
-        let (queue, asleep, led_at) = (VecDeque::new(), Vec::new(), Instant::now());
+        let (queue, asleep, led_at) = (Queue::default(), Vec::new(), Instant::now());
         let pool = Arc::new(Self {
             reactor: Builder::new_current_thread().enable_io().build()?,
             runtime: Handle::current(),
             awake_max,
+            has_tasks: queue.has_tasks(),
             state: Mutex::new(State {
                 queue,
+                lines: FxHashMap::default(),
                 is_led: false,
                 led_at,
                 leader: None,
@@ -133,27 +146,67 @@ impl Pool {
         TcpStream::from_std(socket.into_std()?)
     }
 
-    pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static, is_patient: bool) {
+    pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static, manner: Manner) {
         let pool = self.clone();
         let schedule =
             WithInfo(move |task, info: ScheduleInfo| pool.schedule(task, info.woken_while_running));
-        let (runnable, handle) = async_task::Builder::new().metadata(is_patient).spawn(|_| task, schedule);
+        let (runnable, handle) = async_task::Builder::new().metadata(manner).spawn(|_| task, schedule);
         handle.detach();
-        runnable.schedule();
+        if let Some(runnable) = self.join_line(runnable, |line| &mut line.unstarted) {
+            self.make_ready(runnable, false);
+        }
     }
 
     fn schedule(&self, task: Runnable, is_yielding: bool) {
+        if !is_yielding {
+            if let Some(task) = self.join_line(task, |line| &mut line.woken) {
+                self.make_ready(task, false);
+            }
+        } else if task.metadata().line.swap(0, Relaxed) != 0 && ptr::eq(RUNNING.get(), self) {
+            let mut state = self.state.lock();
+            let head = DESK.with(|desk| state.leave_line(&mut desk.held.lock()));
+            state.queue.extend(head.map(|(head, _)| head));
+            drop(state);
+            self.make_ready(task, false);
+        } else {
+            self.make_ready(task, true);
+        }
+    }
+
+    /// Gives the task back if nothing is ahead of it.
+    fn join_line(&self, task: Runnable, part: fn(&mut Line) -> &mut VecDeque<Runnable>) -> Option<Runnable> {
+        let Some(line) = task.metadata().line() else { return Some(task) };
+        match self.state.lock().lines.entry(line) {
+            Entry::Occupied(mut line) => part(line.get_mut()).push_back(task),
+            Entry::Vacant(line) => {
+                line.insert(Line::default());
+                return Some(task);
+            }
+        }
+        None
+    }
+
+    fn make_ready(&self, task: Runnable, is_yielding: bool) {
         if !ptr::eq(RUNNING.get(), self) {
             let mut state = self.state.lock();
             state.queue.push_back(task);
             return wake_leader(state);
         }
         // This thread will get to it, so no other is woken.
-        let (is_patient, mut task) = (*task.metadata(), Some(task));
-        if !is_patient && (!is_yielding || self.state.lock().queue.is_empty()) {
-            DESK.with(|desk| _ = desk.next.lock().get_or_insert_with(|| task.take().expect("it is there")));
-        }
-        if let Some(task) = task {
+        let is_patient = task.metadata().is_patient;
+        let may_stay = !is_yielding || !is_patient && self.state.lock().queue.is_empty();
+        let left = DESK.with(|desk| {
+            let mut held = desk.held.lock();
+            match may_stay {
+                true if is_patient => held.patient.push(task),
+                true if held.next.is_none() && !(is_yielding && held.successor.is_some()) => {
+                    held.next = Some(task)
+                }
+                _ => return Some(task),
+            }
+            None
+        });
+        if let Some(task) = left {
             self.state.lock().queue.push_back(task);
         }
     }
@@ -169,40 +222,52 @@ impl Pool {
 
     fn work(self: &Arc<Self>) {
         let desk = DESK.with(Arc::clone);
-        self.state.lock().watched.push(Watched { desk: desk.clone(), ticks: 0, looks: 0 });
-        let tick = || desk.ticks.store(desk.ticks.load(Relaxed) + 1, Relaxed);
+        self.state.lock().watched.push(Watched::new(desk.clone()));
         loop {
             self.wait_for_tasks();
-            let mut now = Instant::now();
-            let (mut round_started, mut patient_since, mut ready) = (now, now, 0);
-            while let Some(task) =
-                swap_next(None).or_else(|| self.take_task(now - patient_since > PATIENCE, &mut ready))
-            {
-                let is_patient = *task.metadata();
+            let now = Instant::now();
+            let mut shift = Shift { now, patient_since: now, reviewed: now, tasks: 0 };
+            while let Some(task) = self.choose(&desk, &mut shift) {
                 RUNNING.set(Arc::as_ptr(self));
-                tick();
+                desk.tick();
                 task.run();
-                tick();
+                desk.tick();
                 RUNNING.set(ptr::null());
-                now = Instant::now();
-                if is_patient {
-                    patient_since = now;
-                }
-                if now - round_started > if ready > BACKLOG_TASKS { SHORT_ROUND } else { ROUND } {
-                    self.end_round();
-                    (round_started, ready) = (now, 0);
+                (shift.now, shift.tasks) = (Instant::now(), shift.tasks + 1);
+                if shift.now - shift.reviewed > REVIEW_EVERY {
+                    self.review(&desk, &shift);
+                    (shift.reviewed, shift.tasks) = (shift.now, 0);
                 }
             }
         }
     }
 
-    /// Notes how many tasks are `ready`.
-    fn take_task(&self, patient_first: bool, ready: &mut usize) -> Option<Runnable> {
-        let queue = &mut self.state.lock().queue;
-        *ready = queue.len();
-        let patient = || queue.iter().position(|task| *task.metadata());
-        let index = (patient_first && queue.len() < MANY_TASKS).then(patient).flatten();
-        queue.remove(index.unwrap_or(0))
+    /// Gives this thread's next task. Its desk is empty if there is none.
+    fn choose(&self, desk: &Desk, shift: &mut Shift) -> Option<Runnable> {
+        let (mut state, mut held) = (self.state.lock(), desk.held.lock());
+        let waiting = state.move_up(&mut held);
+        let patience = if waiting < MANY_TASKS { PATIENCE } else { PATIENCE_AMONG_MANY };
+        let mut has_handed_over = false;
+        if held.patient.is_empty() {
+            shift.patient_since = shift.now;
+        } else if shift.now - shift.patient_since > patience {
+            has_handed_over = state.is_led && held.has_work();
+            if !has_handed_over {
+                let task = held.patient.pop();
+                shift.patient_since = if held.patient.is_empty() { shift.now } else { shift.patient_since };
+                return task;
+            }
+            state.queue.extend(held.patient.drain(..));
+            shift.patient_since = shift.now;
+        }
+        let task = held.next.take().or_else(|| held.successor.take()).or_else(|| state.queue.pop_front());
+        let task = task.or_else(|| held.patient.pop())?;
+        held.line = task.metadata().line();
+        drop(held);
+        if has_handed_over {
+            wake_leader(state);
+        }
+        Some(task)
     }
 
     fn wait_for_tasks(&self) {
@@ -238,7 +303,7 @@ impl Pool {
     /// Polls the sockets without waiting, and gives whether any task is ready.
     fn look(&self) -> bool {
         self.reactor.block_on(tokio::task::yield_now());
-        !self.state.lock().queue.is_empty()
+        self.has_tasks.get()
     }
 
     fn sleep_on_sockets(&self) {
@@ -249,17 +314,23 @@ impl Pool {
         }));
     }
 
-    fn end_round(self: &Arc<Self>) {
-        let (next, mut state) = (swap_next(None), self.state.lock());
-        if next.is_none() && state.queue.is_empty() {
+    /// Sees that the queue and the sockets aren't waiting for this thread alone.
+    fn review(self: &Arc<Self>, desk: &Desk, shift: &Shift) {
+        let mut state = self.state.lock();
+        let mut held = desk.held.lock();
+        if state.queue.is_empty() && !held.has_work() && !state.has_line_behind(&held) {
             return;
         }
-        if state.is_led || self.has_room(&state) {
-            swap_next(next);
+        let backlog = (shift.now - shift.reviewed) / shift.tasks * state.queue.len() as u32;
+        let is_overdue = !state.is_led && shift.now.saturating_duration_since(state.led_at) > ROUND;
+        let running = state.awake.saturating_sub(state.blocked.max(state.stuck)).max(1) as u32;
+        if state.is_led || (is_overdue || backlog / running > BACKLOG_MAX) && self.has_room(&state) {
+            drop(held);
             self.get_help(state);
-        } else {
+        } else if is_overdue {
             // Every thread is busy, so this one gives the sockets and the queue their turn.
-            state.queue.extend(next);
+            state.clear(&mut held);
+            drop(held);
             self.lead(state);
         }
     }
@@ -303,17 +374,55 @@ impl Pool {
 }
 
 impl State {
-    /// Counts the stuck threads, and takes away what they were to run next.
-    fn find_stuck(&mut self) {
-        self.stuck = 0;
-        for Watched { desk, ticks, looks } in &mut self.watched {
-            let before = mem::replace(ticks, desk.ticks.load(Relaxed));
-            *looks = if *ticks == before && before % 2 == 1 { looks.saturating_add(1) } else { 0 };
-            if *looks >= STUCK_AFTER_LOOKS {
-                self.stuck += 1;
-                self.queue.extend(desk.next.lock().take());
+    fn has_line_behind(&self, held: &Held) -> bool {
+        held.line.is_some_and(|line| self.lines[&line].len() > 0)
+    }
+
+    /// Gives the new head of the line that `held` was heading, and how many are behind that.
+    fn leave_line(&mut self, held: &mut Held) -> Option<(Runnable, usize)> {
+        let Entry::Occupied(mut line) = self.lines.entry(held.line.take()?) else {
+            unreachable!("a line lasts until its last head has left")
+        };
+        let Line { woken, unstarted } = line.get_mut();
+        let head = woken.pop_front().or_else(|| unstarted.pop_front());
+        let behind = if head.is_some() { line.get().len() } else { line.remove().len() };
+        Some((head?, behind))
+    }
+
+    /// Moves a line up after its head has run. It stays on its thread if there is another to serve the queue.
+    /// Gives how many tasks wait, there and in the queue.
+    fn move_up(&mut self, held: &mut Held) -> usize {
+        let mut behind = 0;
+        if let Some((head, count)) = self.leave_line(held) {
+            behind = count;
+            let has_company = self.awake > 1 + self.blocked.max(self.stuck);
+            match held.successor.is_none() && (has_company || self.queue.is_empty()) {
+                true => held.successor = Some(head),
+                false => self.queue.push_back(head),
             }
         }
+        self.queue.len() + behind
+    }
+
+    /// Puts all that a thread holds in the queue.
+    fn clear(&mut self, held: &mut Held) {
+        let head = self.leave_line(held).map(|(head, _)| head);
+        self.queue
+            .extend(held.patient.drain(..).chain(held.next.take()).chain(held.successor.take()).chain(head));
+    }
+
+    /// Counts the stuck threads, and takes away what waits for any that is slow.
+    fn find_stuck(&mut self) {
+        let mut watched = mem::take(&mut self.watched);
+        self.stuck = 0;
+        for thread in &mut watched {
+            let looks = thread.look();
+            self.stuck += usize::from(looks >= STUCK_AFTER_LOOKS);
+            if looks > 0 {
+                self.clear(&mut thread.desk.held.lock());
+            }
+        }
+        self.watched = watched;
     }
 }
 
@@ -338,7 +447,7 @@ pub fn block_in_place<T>(work: impl FnOnce() -> T) -> T {
         };
     };
     let mut state = pool.state.lock();
-    state.queue.extend(swap_next(None));
+    DESK.with(|desk| state.clear(&mut desk.held.lock()));
     state.blocked += 1;
     pool.get_help(state);
     let result = work();

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
+use futures::FutureExt;
 use tidewell_wire::{Call, Notice};
 
 use crate::Link;
@@ -39,14 +40,31 @@ impl Router {
         C: Call,
         F: Future<Output = C::Reply> + Send + 'static,
     {
+        self.call_in_line(|_| None, handler)
+    }
+
+    /// As [`Router::call_on_link`]. Calls for which `line` gives a number run in that line of the executor.
+    #[must_use]
+    pub fn call_in_line<C, F>(
+        self,
+        line: fn(&C) -> Option<u64>,
+        handler: impl Fn(C, &Link) -> F + Send + Sync + 'static,
+    ) -> Self
+    where
+        C: Call,
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
         self.add(
             C::METHOD,
             Box::new(move |link, call, payload| {
-                let reply = handler(postcard::from_bytes(payload)?, link);
-                let caller = link.clone();
-                // Through a box, since an async block would hold two copies of a large future.
-                let reply = Box::pin(reply);
-                link.executor().spawn(async move { caller.reply(C::METHOD, call, &reply.await) });
+                let request = postcard::from_bytes(payload)?;
+                let (line, caller) = (line(&request), link.clone());
+                // Not an async block, which would hold two copies of a large future.
+                let task = handler(request, link).map(move |reply| caller.reply(C::METHOD, call, &reply));
+                match line {
+                    Some(line) => link.executor().spawn_in_line(line, task),
+                    None => link.executor().spawn(task),
+                }
                 Ok(())
             }),
         )

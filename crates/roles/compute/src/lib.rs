@@ -96,7 +96,7 @@ fn routes(host: &Arc<Host>) -> Router {
     }
     let serving = host.clone();
     Router::new()
-        .call_on_link(move |sql, link| requests::sql(serving.clone(), sql, link.clone()))
+        .call_in_line(requests::line, move |sql, link| requests::sql(serving.clone(), sql, link.clone()))
         .call(on(host, |host, more| async move { host.context.parts.more(more).await }))
         .call(on(host, |host, Inspect(target)| requests::inspect(host, target)))
         .call(on(host, |host, Suspend(target)| async move { host.suspend(target).await }))

@@ -23,6 +23,8 @@ enum Confirmation {
     NotAsked,
     Asked(BoxFuture<'static, Result<(), End>>),
     Given,
+    /// The request began in a transaction whose snapshot was confirmed for an earlier answer.
+    Inherited,
 }
 
 /// One request on one stream. Dropping it drops the stream's connection, if the table was keeping one.
@@ -103,6 +105,7 @@ impl Exchange {
         let was_in_transaction = session.state().in_transaction();
         let transaction_at = baton.filter(|_| was_in_transaction).map(|baton| baton.position);
         let confirmation = match visit.primary() {
+            Some(_) if session.holds_write_lock() => Confirmation::Inherited,
             Some(primary) if !likely_to_commit(was_in_transaction) => {
                 Confirmation::Asked(primary.writer.confirm().boxed())
             }
@@ -122,7 +125,7 @@ impl Exchange {
         let Self { visit, confirmation, .. } = self;
         if let Some(primary) = visit.primary() {
             let released = async {
-                if !committed && matches!(confirmation, Confirmation::NotAsked) {
+                if !committed && matches!(confirmation, Confirmation::NotAsked | Confirmation::Inherited) {
                     *confirmation = Confirmation::Asked(primary.writer.confirm().boxed());
                 }
                 primary.durable(seen).await?;
@@ -145,6 +148,10 @@ impl Exchange {
     /// Waits until the session's last request may be answered, and gives the position to report.
     pub async fn conclude(&mut self, session: &mut Session) -> Result<Position, Cut> {
         let report = session.report();
+        if matches!(self.confirmation, Confirmation::Inherited) && report.position.is_none() {
+            // It took no other snapshot, so it shows nothing that the log nodes haven't vouched for.
+            self.confirmation = Confirmation::Given;
+        }
         let Err(failure) = self.release(report.seen, report.commits > 0).await else {
             return Ok(report
                 .position

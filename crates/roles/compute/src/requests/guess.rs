@@ -2,6 +2,8 @@
 
 use tidewell_hrana::{Batch, Stmt, StreamRequest};
 
+const READS: [&str; 4] = ["select", "with", "pragma", "rollback"];
+
 fn starts_with_any(stmt: &Stmt, words: &[&str]) -> bool {
     let sql = stmt.sql.as_deref().unwrap_or_default().trim_start();
     let word = sql.split(|c: char| !c.is_ascii_alphabetic()).next().unwrap_or_default();
@@ -17,9 +19,18 @@ pub fn likely_to_commit<'a>(in_transaction: bool, stmts: impl IntoIterator<Item 
         } else if starts_with_any(stmt, &["commit", "end"]) {
             open = false;
         } else {
-            wrote |= !starts_with_any(stmt, &["select", "with", "pragma", "rollback"]);
+            wrote |= !starts_with_any(stmt, &READS);
         }
         wrote && !open
+    })
+}
+
+/// Whether any statement will probably want the write lock. A wrong guess costs a little time.
+pub fn likely_to_write<'a>(stmts: impl IntoIterator<Item = &'a Stmt>) -> bool {
+    let begins_writing = |stmt: &Stmt| stmt.sql.as_deref().is_some_and(|sql| sql.contains("IMMEDIATE"));
+    stmts.into_iter().any(|stmt| {
+        starts_with_any(stmt, &["insert", "update", "delete", "replace"])
+            || starts_with_any(stmt, &["begin"]) && begins_writing(stmt)
     })
 }
 

@@ -30,6 +30,12 @@ pub const DURABLE_WAIT_MAX: Duration = Duration::from_secs(25);
 /// A larger body is parsed on another thread, so that this one can serve other databases.
 const INLINE_BYTES_MAX: usize = 1 << 20;
 
+/// One database's writers run one at a time anyway. In a line they run back to back on one core, each from its JSON
+/// to its record, and never meet at the lock. Other requests leave the line as soon as they are known for what they are.
+pub fn line(sql: &Sql) -> Option<u64> {
+    (!sql.read_only && !sql.target.replica).then_some(sql.target.database.0 as u64)
+}
+
 pub async fn sql(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
     let reply = match sql.endpoint {
         Endpoint::Pipeline => pipeline::answer(&host, sql, gateway).await,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_engine::CommitMark;
-use tidewell_hrana::{Error, PipelineRequest, PipelineResponse, StreamResponse, StreamResult, to_json};
+use tidewell_engine::{CommitMark, Session};
+use tidewell_hrana::{Error, PipelineRequest, StreamResponse, StreamResult, to_json};
 use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Sql, SqlAnswer};
 use tokio::sync::oneshot;
@@ -15,26 +15,56 @@ use super::{guess, parse};
 use crate::failure;
 use crate::host::Host;
 
-pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
+/// A request that has run, and waits for the log. Hundreds may, so it keeps as little as it can: all else is freed
+/// while it is in the core's cache, for the next request to use.
+struct Ran {
+    exchange: Exchange,
+    session: Session,
+    /// The results, as JSON.
+    encoded: Vec<u8>,
+    /// The same, if they saw anything after their first commit, and so might stand only in part.
+    divisible: Option<Vec<StreamResult>>,
+}
+
+async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, ComputeError> {
     let request: PipelineRequest = parse(sql.body.clone()).await?;
     request.validate().map_err(failure::for_request)?;
+    if !guess::likely_to_write(guess::statements(&request.requests)) {
+        // Leaves its line, so that one database's readers can use many threads.
+        tokio::task::yield_now().await;
+    }
     let likely_to_commit = |open| guess::likely_to_commit(open, guess::statements(&request.requests));
-    let (mut exchange, mut session) =
+    let (exchange, mut session) =
         Exchange::begin(host, &sql, gateway, request.baton.as_deref(), likely_to_commit).await?;
-    let mut results = match session.pipeline(&request.requests, exchange.access).await {
+    let results = match session.pipeline(&request.requests, exchange.access).await {
         Ok(results) => results,
         Err(error) => return Err(exchange.refuse(session, error)),
     };
-    let position = match exchange.conclude(&mut session).await {
+    let is_divisible =
+        session.commit_marks().first().is_some_and(|first| first.position < session.report().seen);
+    Ok(Box::new(Ran {
+        exchange,
+        session,
+        encoded: to_json(&results),
+        divisible: is_divisible.then_some(results),
+    }))
+}
+
+pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
+    let mut ran = Box::pin(run(host, sql, gateway)).await?;
+    let position = match ran.exchange.conclude(&mut ran.session).await {
         Ok(position) => position,
         Err(Cut { kept: None, failure }) => return Err(failure),
         Err(Cut { kept: Some(kept), failure }) => {
-            fail_after(&mut results, kept, &failure::for_statement(failure));
+            if let Some(results) = &mut ran.divisible {
+                fail_after(results, kept, &failure::for_statement(failure));
+                ran.encoded = to_json(results);
+            }
             kept.position
         }
     };
-    let baton = exchange.hand_on(session, position)?;
-    let body = Bytes::from(to_json(&PipelineResponse { baton, base_url: None, results }));
+    let Ran { mut exchange, session, encoded, .. } = *ran;
+    let body = response(exchange.hand_on(session, position)?, &encoded);
     if body.len() <= PART_BYTES {
         return Ok(SqlAnswer { position, body, more: None });
     }
@@ -44,6 +74,13 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
         exchange.visit.context().parts.outlet(first).finish(position, body).await;
     });
     reply.await.unwrap_or(Err(ComputeError::OutcomeUnknown))
+}
+
+/// A [`tidewell_hrana::PipelineResponse`] around results that are JSON already.
+fn response(baton: Option<String>, results: &[u8]) -> Bytes {
+    let baton = baton.map(|baton| to_json(&baton));
+    let baton = baton.as_deref().unwrap_or(b"null");
+    [br#"{"baton":"#, baton, br#","base_url":null,"results":"#, results, b"}"].concat().into()
 }
 
 /// Replaces the result of every statement after `kept`. A skipped step too, since its condition saw the others.
@@ -67,9 +104,18 @@ fn fail_after(results: &mut [StreamResult], kept: CommitMark, error: &Error) {
 #[cfg(test)]
 mod tests {
     use tidewell_core::Position;
-    use tidewell_hrana::{BatchResult, StmtResult};
+    use tidewell_hrana::{BatchResult, PipelineResponse, StmtResult};
 
     use super::*;
+
+    #[test]
+    fn assembles_what_the_protocols_type_would_give() {
+        for baton in [None, Some("a\"b".to_owned())] {
+            let results = vec![StreamResult::from(Ok(StreamResponse::Close))];
+            let assembled = response(baton.clone(), &to_json(&results));
+            assert_eq!(assembled, to_json(&PipelineResponse { baton, base_url: None, results }));
+        }
+    }
 
     #[test]
     fn keeps_results_up_to_the_last_durable_commit() {
