@@ -61,7 +61,11 @@ had that flaw all along. The handler now lets a statement that has ended go.
 before, and 5 ms after, against 4 to 6 ms with no flood. Before, it still took 244 ms after the flooded database had been deleted.
 
 **The parser, after all.** It has no progress handler, but it allocates as it goes and stops when memory is refused. So the allocator
-refuses once one call has outlasted a statement's time. Full-text phrases and snippets allocate nothing in their inner loops.
+refuses once one call has outlasted a statement's time. Phrases turned out to be bounded already, since each term
+holds its own copy of the positions: 200,000 terms on a million tokens ran out of memory in 3.5 s, in FTS4 and FTS5 alike.
+
+**The snippet** of FTS5 allocates nothing in its inner loop, and no public call reaches the built-in function to put a guard before it. But
+`fts5_api` can replace it, which the earlier look had missed. Ours scores only the hits within a snippet's length, and is tested against SQLite's.
 
 **A second look for a public way to bound `LIKE`** found none. `sqlite3_create_function` masks the planner's flag out, and
 leaving the built-in in place would bring back calls of minutes. The private layout is checked at each open, and the tests compare plans.

@@ -47,10 +47,11 @@ pub(super) fn register(handle: &Handle) -> Result<(), SqliteError> {
         super::json_patch::register(&to)?;
         super::text::register(&to)?;
         register_additions(&to)?;
-        // Last, since it reads the schema, which may use the others.
+        // Last, since these read the schema, which may use the others.
         // SAFETY: the connection has only just been opened.
         handle.patterns.set(Some(unsafe { super::like::install(handle.db)? }));
-        Ok(())
+        // SAFETY: the connection is open.
+        unsafe { super::snippet::install(handle.db) }
     };
     all().or_else(|code| handle.check(code))
 }

@@ -152,3 +152,57 @@ async fn a_connections_first_read_of_the_schema_is_within_its_limits() {
     });
     assert_eq!(db.stream().fails("SELECT 1").await, code::SQLITE_INTERRUPT);
 }
+
+#[tokio::test]
+async fn snippets_agree_with_plain_sqlite() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let (plain, mut stream) = (Connection::open_in_memory().unwrap(), TestDb::new("SELECT 1").await.stream());
+    let mut statements = Vec::new();
+    let options =
+        ["tokenize = porter", "tokenize = trigram", "detail = column", "columnsize = 0", "content = ''"];
+    for (table, option) in options.iter().enumerate() {
+        statements.push(format!("CREATE VIRTUAL TABLE t{table} USING fts5 (a, b, {option})"));
+        for _ in 0..40 {
+            let [a, b] = [(); 2].map(|()| {
+                let pieces = ["aaa ", "aaa", "bbb ", "ccc. ", "éée: ", "ddd, ", "xxx ", "yyy ", "zzz\n", " "];
+                let text: String =
+                    (0..rng.random_range(0..50)).map(|_| *pieces.choose(rng).unwrap()).collect();
+                if rng.random_bool(0.1) { "NULL".into() } else { format!("'{text}'") }
+            });
+            statements.push(format!("INSERT INTO t{table} VALUES ({a}, {b})"));
+        }
+        let queries = [
+            "aaa",
+            "aaa ccc",
+            "bbb OR ddd OR éée",
+            "aaa + aaa",
+            "aaa + bbb OR bbb + ccc OR bbb",
+            "aaa*",
+            "NEAR(aaa ddd, 2)",
+            "b: ccc",
+        ];
+        for (query, column) in queries.iter().flat_map(|query| [-1, 0, 1, 2].map(|column| (query, column))) {
+            statements.extend([0, 1, 2, 3, 7, 20, 100].map(|length| {
+                format!(
+                    "SELECT snippet(t{table}, {column}, '[', ']', '…', {length}) FROM t{table} ('{query}')"
+                )
+            }));
+        }
+    }
+    statements.extend(
+        ["NULL, NULL, NULL, NULL, 5", "0"].map(|rest| format!("SELECT snippet(t0, {rest}) FROM t0 ('aaa')")),
+    );
+    for sql in statements {
+        let answer =
+            stream.run(Stmt::new(&sql)).await.map(|result| result.rows).map_err(|error| error.message);
+        assert_eq!(answer, plain_answer(&plain, &sql), "{sql}");
+    }
+}
+
+/// SQLite's own would take hours.
+#[tokio::test]
+async fn a_snippet_of_a_million_hits_ends() {
+    let script = "CREATE VIRTUAL TABLE t USING fts5 (a); INSERT INTO t VALUES (replace(printf('%.*c', 1000000, 'a'), 'a', 'a. '))";
+    let mut stream = TestDb::new(script).await.stream();
+    assert_eq!(stream.ok("SELECT snippet(t, 0, '[', ']', '…', 2) FROM t ('a')").await, "[a]. [a]…");
+}
