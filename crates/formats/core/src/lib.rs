@@ -11,6 +11,6 @@ mod shape;
 
 pub use format::{Format, FormatError, checksum};
 pub use ids::*;
-pub use object::{HeadRef, ObjectRef};
+pub use object::{Clue, HeadRef, ObjectRef, Signposts};
 pub use record::{Body, Content, PageChange, Record};
 pub use shape::TreeShape;

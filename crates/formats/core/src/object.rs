@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Timestamp};
+use crate::{DatabaseId, Generation, Position, Timestamp};
 
 /// An exact key, with what a reader needs to refuse any other bytes found there.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,4 +26,33 @@ pub struct HeadRef {
     pub stored_bytes: u64,
     /// When the head next needs work even if nothing more is written: history to expire or garbage to delete.
     pub due: Option<Timestamp>,
+    /// Named here so that a wake can read them without waiting for the head.
+    pub signposts: Option<Signposts>,
+}
+
+/// An object that is a hash table from clues to pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signposts {
+    /// The ancestor that owns the object, if it isn't the database's own.
+    pub owner: Option<DatabaseId>,
+    pub generation: Generation,
+    pub nonce: u64,
+    pub buckets: u32,
+    /// The [`Clue::class_bit`] of each clue in it.
+    pub classes: u8,
+}
+
+/// The hash of something that a request seeks. Only the engine knows of what.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Clue(pub u64);
+
+impl Clue {
+    /// `class`, which is under 8, spares a request to a table that has no clue of that kind.
+    pub fn new(hash: u64, class: u8) -> Self {
+        Self(hash & !7 | u64::from(class))
+    }
+
+    pub fn class_bit(self) -> u8 {
+        1 << (self.0 & 7)
+    }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, Position};
+use tidewell_core::{DatabaseId, Generation, HeadRef, Position, Signposts};
 
 use crate::catalog::Placement;
 
@@ -100,7 +100,16 @@ pub struct Restore {
     pub position: Position,
 }
 
+/// From the page server of `generation`: make and upload signposts for this head, if it has any use for them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub database: DatabaseId,
+    pub generation: Generation,
+    pub head: HeadRef,
+}
+
 crate::calls! {
+    0x0410: Survey => Result<Option<Signposts>, ComputeError>;
     0x0400: Sql => Result<SqlAnswer, ComputeError>;
     0x0401: SqlMore => Result<SqlAnswer, ComputeError>;
     0x0402: Inspect => Result<Inspection, ComputeError>;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, HeadRef, PageNo, Position, Timestamp};
+use tidewell_core::{Clue, DatabaseId, HeadRef, PageNo, Position, Timestamp};
 
 use crate::Notice;
 use crate::row::Row;
@@ -28,6 +28,18 @@ pub struct Prepare(pub Row);
 
 impl Notice for Prepare {
     const METHOD: u16 = 0x0300;
+}
+
+/// What a waking database's first request seeks, so that its signposts are read beside its head.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Clues {
+    pub database: DatabaseId,
+    pub head: HeadRef,
+    pub clues: Vec<Clue>,
+}
+
+impl Notice for Clues {
+    const METHOD: u16 = 0x0310;
 }
 
 /// Reads pages, each at a committed position. The server waits until it has applied that much.

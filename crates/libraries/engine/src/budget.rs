@@ -16,7 +16,7 @@ const SPILL_PER_DATABASE_BYTE: u64 = 4;
 /// The disk's free space is looked at after each such step, so a database that holds less is never refused for it.
 const SPILL_STEP_BYTES: u64 = 128 << 20;
 /// How many of a database's waiting writers scout at once. Each holds a connection.
-const SCOUTS_IN_LINE_MAX: usize = 32;
+const SCOUTS_IN_LINE_MAX: usize = 256;
 
 static PROCESS_MEMORY_BYTES: AtomicI64 = AtomicI64::new(0);
 

@@ -102,9 +102,9 @@ proptest! {
     fn heads_ledgers_chunks_and_manifests(damage in damage(), noise in vec(any::<u8>(), 0..80)) {
         let (extent, _) = Extent::seal(Vec::new(), OBJECT, 0);
         let epoch = Epoch { start: Point::default(), snapshot: Some(extent), log: vec![(Point::default(), extent)] };
-        let mut ledger = Ledger::inherited(&epoch, &Snapshot::empty(size()));
+        let mut ledger = Ledger::inherited(&epoch, &Snapshot::empty(size()), None);
         ledger.close(epoch.clone(), [].into_iter(), Point::default());
-        let root = Root { author: DatabaseId(1), id: OBJECT, page_size: size(), epoch, ledger_length: 0 };
+        let root = Root { author: DatabaseId(1), id: OBJECT, page_size: size(), epoch, ledger_length: 0, signposts: None, images: 0, images_surveyed: 0 };
         prop_assert_eq!(&Root::decode(&root.encode()).unwrap().epoch, &root.epoch);
         prop_assert!(Ledger::decode(&ledger.encode()).unwrap().epochs().eq([&root.epoch]));
         _ = Root::decode(&damaged_inside(&root, &damage));

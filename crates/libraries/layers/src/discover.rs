@@ -45,7 +45,15 @@ impl Head {
             let object =
                 ObjectRef { key: key.to_owned(), length: end as u64, checksum: checksum(&bytes[..end]) };
             let due = Some(Timestamp(0));
-            let mut reference = HeadRef { object, position, floor, page_count, stored_bytes: 0, due };
+            let mut reference = HeadRef {
+                object,
+                position,
+                floor,
+                page_count,
+                stored_bytes: 0,
+                due,
+                signposts: root.signposts,
+            };
             let head = Self::open(store, database, &reference).await?;
             head.view(position).await?;
             reference.stored_bytes = head.ledger().await?.needed_bytes() + bytes.len() as u64;

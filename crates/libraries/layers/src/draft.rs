@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_core::{Format, Generation, HeadRef, ObjectRef, Position, Timestamp, checksum};
+use tidewell_core::{Format, Generation, HeadRef, ObjectRef, Position, Signposts, Timestamp, checksum};
 
 use crate::cache::Key;
 use crate::head::{Epoch, Point, Root, Shelf, StoredChunk};
@@ -29,6 +29,8 @@ pub(crate) struct Draft {
     ledger: Ledger,
     floor: Position,
     closed_an_epoch: bool,
+    signposts: Option<Signposts>,
+    images_surveyed: u64,
     /// Chunks too large for the head, each an object of its own, not yet uploaded.
     apart: Vec<(ObjectId, Bytes)>,
     inline_chunks: Vec<(Extent, Bytes)>,
@@ -45,6 +47,8 @@ impl Draft {
             ledger: Ledger::default(),
             floor,
             closed_an_epoch: false,
+            signposts: None,
+            images_surveyed: 0,
             apart: Vec::new(),
             inline_chunks: Vec::new(),
             shelf,
@@ -59,7 +63,13 @@ impl Draft {
         ledger.forget_deleted(deleted_through);
         ledger.own(head.root.id, head.object_bytes());
         let blank = Self::first(head.shelf.clone(), generation, epoch.start, head.reference.floor);
-        Ok(Self { epoch, snapshot: reader.snapshot, ledger, ..blank })
+        let Root { signposts, images_surveyed, .. } = *head.root;
+        Ok(Self { epoch, snapshot: reader.snapshot, ledger, signposts, images_surveyed, ..blank })
+    }
+
+    /// Replaces the signposts with those of a survey that was made at this count of images.
+    pub fn signpost(&mut self, signposts: Option<Signposts>, images_surveyed: u64) {
+        (self.signposts, self.images_surveyed) = (signposts, images_surveyed);
     }
 
     fn inline(&mut self, piece: &[u8]) -> Extent {
@@ -127,7 +137,8 @@ impl Draft {
     pub async fn finish(mut self, retention: &Retention) -> Result<Head> {
         let Shelf { store, database, page_size } = self.shelf.clone();
         let floor = self.ledger.expire(&self.epoch, self.floor, self.closed_an_epoch, retention);
-        let packs = self.snapshot.own_packs().map(|pack| pack.id);
+        let packs =
+            self.snapshot.own_packs().map(|pack| pack.id).chain(self.ledger.own_signposts(self.signposts));
         let used: BTreeSet<_> =
             packs.chain(self.epoch.extents().map(|piece| piece.object)).chain([self.id]).collect();
         self.ledger.discard_unused(&used, Timestamp(retention.now.0 + retention.grace_ms));
@@ -140,6 +151,9 @@ impl Draft {
             page_size,
             epoch: self.epoch.clone(),
             ledger_length,
+            signposts: self.signposts,
+            images: self.snapshot.outline.images,
+            images_surveyed: self.images_surveyed,
         });
         let (mut body, encoded) = (std::mem::take(&mut self.body), root.encode());
         body.extend_from_slice(&encoded);
@@ -153,7 +167,8 @@ impl Draft {
         let Point { position, page_count, .. } = self.epoch.end();
         let stored_bytes = self.ledger.needed_bytes() + object.length + u64::from(ledger_length);
         let due = self.ledger.due(Timestamp(0), retention);
-        let reference = HeadRef { object, position, floor, page_count, stored_bytes, due };
+        let reference =
+            HeadRef { object, position, floor, page_count, stored_bytes, due, signposts: self.signposts };
         let mut head = Head { shelf: self.shelf, root: root.clone(), reference };
         if !head.is_settled() {
             head.reference.due = Some(AT_ONCE);

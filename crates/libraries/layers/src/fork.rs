@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_core::{DatabaseId, Format, Generation, HeadRef, ObjectRef, PageNo, Position, Timestamp};
+use tidewell_core::{
+    DatabaseId, Format, Generation, HeadRef, ObjectRef, PageNo, Position, Signposts, Timestamp,
+};
 
 use crate::checkpoint::{Changes, Checkpoint};
 use crate::draft::{AT_ONCE, Draft};
@@ -14,8 +16,11 @@ use crate::head::{Epoch, Point, Shelf};
 use crate::ledger::Ledger;
 use crate::merge::BLOCKS_AT_REST;
 use crate::object::{ObjectId, in_object};
+use crate::reader::Reader;
 use crate::records::{Chunk, Records};
-use crate::{Head, Result, Retention, Spool, Store};
+use crate::snapshot::Outline;
+use crate::survey::Source;
+use crate::{Head, Result, Retention, Spool, Store, Trees, signposts};
 
 /// Objects written before there is a row carry the generation that the row starts with.
 const GENERATION: Generation = Generation(0);
@@ -26,30 +31,50 @@ async fn finish(draft: Draft) -> Result<HeadRef> {
     Ok(draft.finish(&keep_all).await?.reference)
 }
 
-/// Stores a spool of every page as a database at position 0. `roots` are the root pages of all its trees.
-pub async fn import(
-    store: &Store,
-    database: DatabaseId,
-    spool: Arc<Spool>,
-    roots: Vec<PageNo>,
-) -> Result<HeadRef> {
-    let shelf = Shelf { store: store.clone(), database, page_size: spool.page_size() };
-    let start = Point { position: Position(0), timestamp: Timestamp::now(), page_count: spool.page_count() };
-    let checkpoint = Checkpoint {
-        base: shelf.reader(None).await?,
-        page_count: start.page_count,
-        shape: spool.shape(),
-        changes: Changes::Spool(spool),
-        generation: GENERATION,
-        blocks_max: BLOCKS_AT_REST,
-        roots: Some(roots),
-        learned: Vec::new(),
-    };
-    let mut draft = Draft::first(shelf, GENERATION, start, start.position);
-    draft.restate(Arc::new(checkpoint.run().await?));
-    let head = finish(draft).await;
-    store.evict(database);
-    head
+/// A spool of every page, stored as a database at position 0, which still lacks its head.
+pub struct Import(Trees);
+
+impl Import {
+    /// `roots` are the root pages of all its trees.
+    pub async fn begin(
+        store: &Store,
+        database: DatabaseId,
+        spool: Arc<Spool>,
+        roots: Vec<PageNo>,
+    ) -> Result<Self> {
+        let base =
+            Shelf { store: store.clone(), database, page_size: spool.page_size() }.reader(None).await?;
+        let checkpoint = Checkpoint {
+            base: base.clone(),
+            page_count: spool.page_count(),
+            shape: spool.shape(),
+            changes: Changes::Spool(spool.clone()),
+            generation: GENERATION,
+            blocks_max: BLOCKS_AT_REST,
+            roots: Some(roots),
+            learned: Vec::new(),
+        };
+        let reader = Reader { snapshot: Arc::new(checkpoint.run().await?), ..base };
+        Ok(Self(Trees { reader, source: Source::Import(spool) }))
+    }
+
+    /// What a survey needs.
+    pub fn trees(&self) -> (Trees, Generation) {
+        (self.0.clone(), GENERATION)
+    }
+
+    pub async fn finish(self, signposts: Option<Signposts>) -> Result<HeadRef> {
+        let Reader { store, database, snapshot } = self.0.reader;
+        let Outline { page_size, page_count, images, .. } = snapshot.outline;
+        let start = Point { position: Position(0), timestamp: Timestamp::now(), page_count };
+        let shelf = Shelf { store: store.clone(), database, page_size };
+        let mut draft = Draft::first(shelf, GENERATION, start, start.position);
+        draft.restate(snapshot);
+        draft.signpost(signposts, images);
+        let head = finish(draft).await;
+        store.evict(database);
+        head
+    }
 }
 
 impl Head {
@@ -66,12 +91,19 @@ impl Head {
         let Shelf { store, database, .. } = &self.shelf;
         let epoch = &self.epoch_at(position).await?;
         let snapshot = self.shelf.reader(epoch.snapshot).await?.snapshot;
+        // No pin holds an ancestor's signposts, so a branch's copy goes without until it is next written.
+        let signposts = self.root.signposts.filter(|signposts| signposts.owner.is_none());
         // Where it can, the store copies the head too.
         let new_head = position != self.reference.position
+            || signposts != self.root.signposts
             || snapshot.outline.packs.iter().any(|pack| pack.owner.is_some());
-        // No pin holds a superseded head, so those go first, well within their grace time.
+        // No pin holds a superseded head or signposts, so those go first, well within their grace time.
         let heads: BTreeSet<_> = epoch.extents().map(|extent| extent.object).chain([self.root.id]).collect();
-        let heads = heads.into_iter().filter(|_| !new_head).map(|id| (id, None));
+        let heads = heads
+            .into_iter()
+            .filter(|_| !new_head)
+            .chain(signposts.as_ref().map(signposts::object))
+            .map(|id| (id, None));
         let objects: Vec<_> =
             heads.chain(snapshot.outline.packs.iter().map(|pack| (pack.id, pack.owner))).collect();
         let copy = |(id, owner): (ObjectId, Option<DatabaseId>)| async move {
@@ -79,10 +111,10 @@ impl Head {
         };
         let copies = stream::iter(objects).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect::<()>();
         if new_head {
-            return Ok(tokio::try_join!(self.fork(epoch, position, target, |_| None), copies)?.0);
+            return Ok(tokio::try_join!(self.fork(epoch, position, target, signposts, |_| None), copies)?.0);
         }
         copies.await?;
-        let mut ledger = Ledger::inherited(epoch, &snapshot);
+        let mut ledger = Ledger::inherited(epoch, &snapshot, signposts);
         ledger.own(self.root.id, self.object_bytes());
         Ok(HeadRef {
             object: ObjectRef { key: self.root.id.key(target), ..self.reference.object },
@@ -99,7 +131,10 @@ impl Head {
     /// was made.
     pub async fn branch(&self, position: Position, child: DatabaseId) -> Result<HeadRef> {
         let parent = self.shelf.database;
-        self.fork(&self.epoch_at(position).await?, position, child, |owner| owner.or(Some(parent))).await
+        self.fork(&self.epoch_at(position).await?, position, child, self.root.signposts, |owner| {
+            owner.or(Some(parent))
+        })
+        .await
     }
 
     async fn fork(
@@ -107,6 +142,7 @@ impl Head {
         epoch: &Epoch,
         position: Position,
         child: DatabaseId,
+        signposts: Option<Signposts>,
         owner: impl Fn(Option<DatabaseId>) -> Option<DatabaseId>,
     ) -> Result<HeadRef> {
         let mut epoch = epoch.clone();
@@ -118,7 +154,9 @@ impl Head {
 
         let mut draft =
             Draft::first(Shelf { database: child, ..self.shelf.clone() }, GENERATION, epoch.start, position);
-        draft.restate(Arc::new(reader.snapshot.reowned(owner)));
+        draft.restate(Arc::new(reader.snapshot.reowned(&owner)));
+        let surveyed = if signposts == self.root.signposts { self.root.images_surveyed } else { 0 };
+        draft.signpost(signposts.map(|it| Signposts { owner: owner(it.owner), ..it }), surveyed);
         for (&(end, extent), chunk) in epoch.log.iter().zip(chunks) {
             if end.position <= position {
                 draft.push_chunk(end, chunk.into());

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
-    DatabaseId, Format, FormatError, HeadRef, PageSize, Position, Record, Timestamp, checksum,
+    DatabaseId, Format, FormatError, HeadRef, PageSize, Position, Record, Signposts, Timestamp, checksum,
 };
 
 use crate::block::word;
@@ -78,12 +78,16 @@ pub(crate) struct Root {
     pub page_size: PageSize,
     pub epoch: Epoch,
     pub ledger_length: u32,
+    pub signposts: Option<Signposts>,
+    /// The snapshot's count of images, and what it was when the signposts were made.
+    pub images: u64,
+    pub images_surveyed: u64,
 }
 
 impl Format for Root {
     const NAME: &'static str = "head";
     const MAGIC: [u8; 4] = *b"TWhd";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
 }
 
 impl Cached for Root {
@@ -190,6 +194,11 @@ impl Head {
         Ok(Self { shelf, root, reference: reference.clone() })
     }
 
+    pub(crate) fn is_cached(store: &Store, database: DatabaseId, reference: &HeadRef) -> bool {
+        ObjectId::parse(database, &reference.object.key)
+            .is_some_and(|object| store.cache().has::<Root>(Key { database, object, offset: 0 }))
+    }
+
     pub fn reference(&self) -> &HeadRef {
         &self.reference
     }
@@ -220,7 +229,7 @@ impl Head {
         let Shelf { store, database, .. } = &self.shelf;
         if self.root.author != *database {
             let reader = self.shelf.reader(self.root.epoch.snapshot).await?;
-            return Ok(Arc::new(Ledger::inherited(&self.root.epoch, &reader.snapshot)));
+            return Ok(Arc::new(Ledger::inherited(&self.root.epoch, &reader.snapshot, self.root.signposts)));
         }
         let extent = self.ledger_extent();
         let fetch = extent.fetch(store, &self.reference.object.key, |bytes| Ledger::decode(&bytes));

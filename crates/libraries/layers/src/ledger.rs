@@ -7,11 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, Position, Timestamp};
+use tidewell_core::{Format, Position, Signposts, Timestamp};
 
 use crate::cache::Cached;
 use crate::head::{Epoch, Point};
 use crate::object::ObjectId;
+use crate::signposts;
 use crate::snapshot::Snapshot;
 
 /// Less garbage than this isn't worth waking an idle database for. It goes at the next visit.
@@ -82,8 +83,9 @@ impl Past {
 
 impl Ledger {
     /// The ledger of a copy, which owns just what its first head uses.
-    pub fn inherited(epoch: &Epoch, snapshot: &Snapshot) -> Self {
+    pub fn inherited(epoch: &Epoch, snapshot: &Snapshot, signposts: Option<Signposts>) -> Self {
         let mut ledger = Self::default();
+        ledger.own_signposts(signposts);
         snapshot.own_packs().for_each(|pack| ledger.own(pack.id, pack.length));
         epoch.extents().for_each(|extent| ledger.own(extent.object, extent.range().end));
         ledger
@@ -95,6 +97,13 @@ impl Ledger {
 
     pub fn own(&mut self, object: ObjectId, bytes: u64) {
         self.objects.entry(object).or_insert(Owned { bytes, epochs: None }).bytes = bytes;
+    }
+
+    /// Gives their object, unless it is an ancestor's.
+    pub fn own_signposts(&mut self, signposts: Option<Signposts>) -> Option<ObjectId> {
+        let own = signposts.filter(|signposts| signposts.owner.is_none())?;
+        self.own(signposts::object(&own), signposts::object_bytes(&own));
+        Some(signposts::object(&own))
     }
 
     /// Whether the object is needed, or is garbage whose time is the ledger's to say.

@@ -22,7 +22,8 @@ type Uploaded = Option<(usize, PartId)>;
 pub(crate) struct Packer {
     store: Store,
     prefix: String,
-    large_objects: bool,
+    /// An object ends with the first part that takes it to this length.
+    object_bytes: u32,
     object: ObjectId,
     offset: u32,
     unsent: Vec<Bytes>,
@@ -39,7 +40,7 @@ impl Packer {
         Self {
             store: store.background(),
             prefix,
-            large_objects,
+            object_bytes: if large_objects { LARGE_OBJECT_BYTES } else { 0 },
             object: ObjectId::new(generation),
             offset: 0,
             unsent: Vec::new(),
@@ -51,6 +52,11 @@ impl Packer {
         }
     }
 
+    /// For under 4 GiB of pieces.
+    pub fn of_one_object(store: &Store, prefix: String, generation: Generation) -> Self {
+        Self { object_bytes: u32::MAX, ..Self::new(store, prefix, generation, true) }
+    }
+
     /// Gives the piece back sealed, with its place. It is durable once [`Self::finish`] returns.
     pub async fn append(&mut self, piece: Vec<u8>) -> Result<(Extent, Bytes)> {
         let (extent, sealed) = Extent::seal(piece, self.object, self.offset);
@@ -59,7 +65,7 @@ impl Packer {
         self.unsent_bytes += sealed.len();
         self.unsent.push(sealed.clone());
         if self.unsent_bytes >= PART_BYTES {
-            if self.large_objects && self.offset < LARGE_OBJECT_BYTES {
+            if self.offset < self.object_bytes {
                 self.send_part().await?;
             } else {
                 self.end_object().await?;

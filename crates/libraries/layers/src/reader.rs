@@ -97,6 +97,13 @@ impl Reader {
         GroupKey::led_by(page).filter(|&group| self.snapshot.table.has(group))
     }
 
+    /// Brings the group that a page leads into the cache.
+    pub async fn prefetch(&self, page: PageNo) {
+        if let Some(group) = self.group_led_by(page) {
+            self.stack(group).await.ok();
+        }
+    }
+
     /// Notes a page that is being served. If it has children in its group, one of them is likely to be read next.
     pub fn remember(&self, page: PageNo, image: &[u8]) {
         if let Some(children) = self.snapshot.outline.shape.and_then(|shape| shape.children(page, image))

@@ -52,12 +52,14 @@ pub(crate) struct Outline {
     /// By number: the index in `packs`, the offset and the length.
     pub sheets: BTreeMap<u32, (u16, u32, u32)>,
     pub crown: Crown,
+    /// How many pages have ever been written whole, which new pages are.
+    pub images: u64,
 }
 
 impl Format for Outline {
     const NAME: &'static str = "snapshot";
     const MAGIC: [u8; 4] = *b"TWsn";
-    const VERSION: u16 = 2;
+    const VERSION: u16 = 3;
 }
 
 pub(crate) struct Snapshot {
@@ -78,7 +80,7 @@ impl Cached for Snapshot {
 impl Snapshot {
     pub fn empty(page_size: PageSize) -> Self {
         let (packs, sheets, crown) = Default::default();
-        let outline = Outline { page_size, page_count: 0, shape: None, packs, sheets, crown };
+        let outline = Outline { page_size, page_count: 0, shape: None, packs, sheets, crown, images: 0 };
         Self::assemble(&outline, &Table::default(), &BTreeMap::new())
     }
 

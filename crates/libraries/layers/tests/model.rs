@@ -99,7 +99,8 @@ impl World {
         let spool = Spool::new(std::env::temp_dir(), size(), Some(SHAPE)).unwrap();
         spool.write(PageNo(1), &pages.concat()).unwrap();
         let roots = (1..=count as u32).step_by(2).map(PageNo).collect();
-        let head = import(&self.store, id, spool.into(), roots).await.unwrap();
+        let head =
+            Import::begin(&self.store, id, spool.into(), roots).await.unwrap().finish(None).await.unwrap();
         // An import takes its time from the real clock.
         self.now = Timestamp::now();
         self.add(id, Some(head), (self.now, pages.into())).await;

@@ -9,11 +9,11 @@ use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt};
 use tidewell_core::{DatabaseId, HeadRef, PageNo, PageSize};
 use tidewell_engine::TREE_SHAPE;
-use tidewell_layers::{Spool, Store};
+use tidewell_layers::{Import, Spool, Store};
 use tokio::task::JoinSet;
 
 use crate::file::{HEADER_BYTES, Header, Pages, normalize};
-use crate::{Error, THREADS_MAX, verify, work};
+use crate::{Error, THREADS_MAX, survey, verify, work};
 
 /// A whole number of pages of any size.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -41,14 +41,19 @@ pub async fn import(
 
     // A task of its own, so that a caller who gives up can't stop it between its uploads and their removal.
     let (reply, outcome) = tokio::sync::oneshot::channel();
-    let store = store.clone();
+    let (store, temp_dir) = (store.clone(), temp_dir.to_owned());
     tokio::spawn(async move {
         let remove = async || {
             if let Err(error) = tidewell_layers::delete_database(&store, database).await {
                 tracing::warn!(%database, %error, "an unfinished import's objects were not deleted");
             }
         };
-        let head = tidewell_layers::import(&store, database, spool, roots).await;
+        let upload = async {
+            let import = Import::begin(&store, database, spool, roots).await?;
+            let (trees, generation) = import.trees();
+            Ok::<_, Error>(import.finish(survey(trees, generation, &temp_dir).await?).await?)
+        };
+        let head = upload.await;
         if head.is_err() {
             remove().await;
         }

@@ -7,6 +7,7 @@
 mod export;
 mod file;
 mod import;
+mod survey;
 
 use std::sync::{Arc, LazyLock};
 
@@ -17,6 +18,7 @@ use tidewell_layers::Spool;
 pub use export::{Export, check, export};
 pub use file::Verified;
 pub use import::{Imported, import};
+pub use survey::survey;
 
 /// Spools are compressed and checked on this many threads at most, however many transfers are under way.
 const THREADS_MAX: usize = 8;

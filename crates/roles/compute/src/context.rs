@@ -10,17 +10,21 @@ use tidewell_log_client::LogClient;
 use tidewell_node::Node;
 use tidewell_node::metrics::{Counter, Gauge, Histogram};
 use tidewell_wire::baton::BatonKey;
+use tokio::sync::Semaphore;
 
 use crate::Options;
 use crate::pages::Cache;
 use crate::requests::Parts;
 
+const SURVEYS_AT_ONCE: usize = 4;
+
 pub struct Context {
     pub node: Arc<Node>,
     pub options: Options,
     pub log: LogClient,
-    /// Only for transactions that are too large for the log.
+    /// Only for surveys, and transactions that are too large for the log.
     pub store: Store,
+    pub surveys: Semaphore,
     pub cache: Cache,
     pub engine: Arc<Config>,
     pub batons: BatonKey,
@@ -42,6 +46,7 @@ impl Context {
         Ok(Arc::new(Self {
             log: LogClient::new(node.clone()),
             store: Store::new(node.store()?, StoreOptions::default()),
+            surveys: Semaphore::new(SURVEYS_AT_ONCE),
             cache: Cache::new(options.cache_mb << 20),
             engine: Arc::new(engine.with_threads(node.args.thread_count()?)),
             batons: BatonKey::new(node.credentials.secret.as_bytes()),

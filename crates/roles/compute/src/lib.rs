@@ -17,6 +17,7 @@ mod replica;
 mod requests;
 mod streams;
 mod supervisor;
+mod survey;
 mod wake;
 
 use std::sync::Arc;
@@ -105,6 +106,11 @@ fn routes(host: &Arc<Host>) -> Router {
             host,
             |host, RowsChanged(rows)| async move { rows.iter().for_each(|row| host.row_changed(row)) },
         ))
+        .call(on(host, |host, request| async move {
+            // On tokio's threads, away from requests.
+            let survey = tokio::spawn(survey::run(host.context.clone(), request));
+            survey.await.map_err(failure::unavailable)?
+        }))
         .call(on(host, |host, Evict(database)| async move { host.evict(database) }))
         .call(on(host, |host, Restore { target, position }| async move {
             let visit = host.visit(&target, None).await?;

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use tidewell_core::Timestamp;
+use tidewell_hrana::Stmt;
 use tidewell_log_client::{End, Writer};
 use tidewell_wire::catalog::Placement;
-use tidewell_wire::compute::ComputeError;
-use tidewell_wire::page::{Description, Prepare};
+use tidewell_wire::compute::{ComputeError, Target};
+use tidewell_wire::page::{Clues, Description, Prepare};
 use tidewell_wire::row::Usage;
 
 use crate::claim::Claim;
@@ -25,6 +26,18 @@ pub fn begin(context: &Context, placement: &Placement) -> Writer {
 
 fn prepare(context: &Context, placement: &Placement) {
     context.node.link(&placement.page_server).notify(&Prepare(placement.row.clone()));
+}
+
+/// Tells the page server what a request seeks, if it is one that may wake its database.
+pub fn send_clues<'a>(context: &Context, target: &Target, statements: impl Iterator<Item = &'a Stmt>) {
+    if let Some(placement) = &target.placement
+        && let Some(head) = placement.row.head.as_ref().filter(|head| head.signposts.is_some())
+        && let clues = tidewell_engine::clues(statements)
+        && !clues.is_empty()
+    {
+        let notice = Clues { database: target.database, head: head.clone(), clues };
+        context.node.link(&placement.page_server).notify(&notice);
+    }
 }
 
 /// Waits until the database can be served: by `writer`, or else as a replica.

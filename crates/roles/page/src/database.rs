@@ -106,7 +106,8 @@ impl Database {
     }
 
     async fn run(self: Arc<Self>, server: Arc<Server>) {
-        let station = Assignment { server: server.clone(), database: self.clone() };
+        let station =
+            Assignment { server: server.clone(), database: self.clone(), surveying: Default::default() };
         if self.row().deleted {
             return Box::pin(keeper::purge(&station)).await;
         }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use tidewell_core::{NodeName, PageNo, Position, Timestamp, TreeShape};
+use tidewell_core::{NodeName, PageNo, Position, Signposts, Timestamp, TreeShape};
 use tidewell_layers::{Backlog, Depth, Head, Listing, Retention, Store, Timeline, Upload, delete_database};
 use tidewell_wire::catalog::{Answer, Applied, Command};
 use tidewell_wire::row::{Pin, Row};
@@ -50,6 +50,9 @@ pub trait Station {
     async fn apply(&self, command: &Command) -> Answer<Applied>;
     /// Tries once to read the row, and learns from it.
     async fn reread(&self);
+    /// Has a compute make signposts. Gives them with the surveyed head's [`Head::images_written`], or `None` if that
+    /// failed. If the future is dropped the survey goes on, and the next call joins it.
+    async fn survey(&self, head: &Head) -> Option<(Option<Signposts>, u64)>;
 }
 
 /// What is the same for all of a server's databases.
@@ -169,6 +172,9 @@ impl<'a, S: Station> Keeper<'a, S> {
         let sweep_at =
             station.demands().sweep_at.or(sweep_soon.then_some(Timestamp(now + retention.grace_ms)));
         sweep_at.inspect(|&time| head.due_by(time));
+        if depth == Depth::Settle && head.wants_survey() {
+            head.due_by(Timestamp(0));
+        }
         let answer = self.swap(row, head, &retention).await?;
 
         let backlog = timeline.backlog();
@@ -211,8 +217,32 @@ impl<'a, S: Station> Keeper<'a, S> {
         Ok(())
     }
 
+    async fn record_survey(
+        &self,
+        row: &Row,
+        head: &Head,
+        survey: (Option<Signposts>, u64),
+    ) -> anyhow::Result<()> {
+        let retention = self.retention(row, &self.pins().await?);
+        let mut head = head.with_signposts(survey.0, survey.1, row.generation, &retention).await?;
+        // The rest of the tidying is still to do.
+        head.due_by(Timestamp(0));
+        self.station.learn(Some(self.swap(row, head, &retention).await?));
+        Ok(())
+    }
+
     async fn tidy(&self, row: &Row) -> anyhow::Result<()> {
         let Self { station, timeline } = *self;
+        if let Some(head) = timeline.head().filter(|head| head.wants_survey() && timeline.backlog().settled) {
+            // A survey can take minutes, and other chores don't wait for it.
+            tokio::select! {
+                biased;
+                survey = station.survey(&head) => if let Some(survey) = survey {
+                    return self.record_survey(row, &head, survey).await;
+                },
+                () = station.news(None) => return Ok(()),
+            }
+        }
         let turn = station.turn().await;
         let (listing, deleted) =
             tokio::join!(Listing::take(station.terms().store, row.id), self.delete_garbage());

@@ -14,6 +14,7 @@ mod reads;
 pub mod schedule;
 mod server;
 mod station;
+mod survey;
 
 use tidewell_core::TreeShape;
 use tidewell_node::{Node, NodeArgs};

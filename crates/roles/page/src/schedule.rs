@@ -156,7 +156,15 @@ mod tests {
     fn an_idle_row_that_is_still_assigned_is_due_whatever_this_clock_says() {
         let object = ObjectRef { key: "head".into(), length: 1, checksum: 0 };
         let (position, due) = (Position(5), Some(Timestamp(NOW.0 + 300_000)));
-        let head = Some(HeadRef { object, position, floor: position, page_count: 1, stored_bytes: 1, due });
+        let head = Some(HeadRef {
+            object,
+            position,
+            floor: position,
+            page_count: 1,
+            stored_bytes: 1,
+            due,
+            signposts: None,
+        });
         assert_eq!(next_chore(&Row { head, ..row() }, &backlog(5, 5), &Demands::default(), NOW), Chore::Tidy);
     }
 

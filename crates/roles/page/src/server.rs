@@ -14,7 +14,7 @@ use tidewell_wire::Call;
 use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::fleet::Vitals;
 use tidewell_wire::log::Trim;
-use tidewell_wire::page::{Evict, PageError, Prepare, UploadSoon};
+use tidewell_wire::page::{Clues, Evict, PageError, Prepare, UploadSoon};
 use tidewell_wire::row::Row;
 use tokio::sync::Semaphore;
 
@@ -68,7 +68,7 @@ impl Server {
     }
 
     pub fn routes(self: &Arc<Self>) -> Router {
-        let (prepared, pressed) = (self.clone(), self.clone());
+        let (prepared, told, pressed) = (self.clone(), self.clone(), self.clone());
         self.log
             .routes(Router::new())
             .call(self.handler(reads::read_pages))
@@ -82,6 +82,7 @@ impl Server {
                 rows.into_iter().for_each(|row| server.learn(row));
             }))
             .notice(move |Prepare(row), _| prepared.prepare(row))
+            .notice(move |clues, _| told.follow(clues))
             .notice(move |UploadSoon(databases), _| {
                 for database in databases.into_iter().filter_map(|id| pressed.attached(id)) {
                     database.demand(|demands| demands.log_pressure = true);
@@ -191,6 +192,17 @@ impl Server {
             let _permit = server.reads.try_acquire().ok()?;
             Head::open(&server.store, row.id, &row.head?).await.ok().map(drop)
         });
+    }
+
+    fn follow(self: &Arc<Self>, Clues { database, head, clues }: Clues) {
+        if let Some(fetches) = Head::follow(&self.store, database, head, &clues) {
+            let server = self.clone();
+            tokio::spawn(async move {
+                if let Ok(_permit) = server.reads.try_acquire() {
+                    fetches.await;
+                }
+            });
+        }
     }
 
     async fn evict(self: Arc<Self>, Evict(id): Evict) {

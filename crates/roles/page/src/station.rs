@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_core::{PageNo, Position, Timestamp};
+use tidewell_core::{PageNo, Position, Signposts, Timestamp};
+use tidewell_layers::Head;
 use tidewell_wire::catalog::{Answer, Applied, Command, ReadPins};
 use tidewell_wire::row::{Pin, Row};
 use tokio::time::{sleep, timeout};
@@ -12,6 +13,7 @@ use crate::database::Database;
 use crate::keeper::{Event, Station, Terms};
 use crate::schedule::Demands;
 use crate::server::Server;
+use crate::survey::{self, Surveying};
 
 /// A transaction may sit idle for a minute, and its snapshot must last.
 const AWAKE_HISTORY_MS: u64 = 75_000;
@@ -19,6 +21,7 @@ const AWAKE_HISTORY_MS: u64 = 75_000;
 pub struct Assignment {
     pub server: Arc<Server>,
     pub database: Arc<Database>,
+    pub surveying: tokio::sync::Mutex<Option<Surveying>>,
 }
 
 impl Station for Assignment {
@@ -94,6 +97,14 @@ impl Station for Assignment {
 
     async fn pause(&self, about: Duration) {
         sleep(about.mul_f64(rand::random_range(0.5..1.5))).await;
+    }
+
+    async fn survey(&self, head: &Head) -> Option<(Option<Signposts>, u64)> {
+        let mut surveying = self.surveying.lock().await;
+        let outcome = surveying.get_or_insert_with(|| survey::begin(&self.server, &self.row(), head)).await;
+        *surveying = None;
+        let warn = |error: &_| tracing::warn!(database = %self.database.id, %error, "its survey failed");
+        outcome.ok()?.inspect_err(warn).ok()
     }
 
     async fn turn(&self) -> impl Sized {

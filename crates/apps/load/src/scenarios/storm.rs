@@ -101,12 +101,12 @@ impl Visit {
             Request::Key => "key",
             Request::Index => "index",
             Request::Transaction => "transaction",
-            Request::Join => return vec!["cold join".into()],
+            Request::Join => "join",
         };
         let Dataset { schema, size_mb, .. } = self.dataset;
         vec![
             format!("cold {request}"),
-            format!("by schema, {}", schema.layout().name),
+            format!("by schema, {} {request}", schema.layout().name),
             format!("by size, {size_mb} MiB {request}"),
         ]
     }

@@ -196,6 +196,11 @@ impl Station for Desk {
         self.wait(Wait::Delay(about / 8)).await;
     }
 
+    /// No simulated database is large enough to want one.
+    async fn survey(&self, _: &tidewell_layers::Head) -> Option<(Option<tidewell_core::Signposts>, u64)> {
+        None
+    }
+
     async fn turn(&self) -> impl Sized {}
 
     async fn pins(&self) -> Answer<Vec<row::Pin>> {

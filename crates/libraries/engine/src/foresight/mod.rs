@@ -3,9 +3,11 @@
 //! Nothing here can change an answer: all that comes of it is calls to [`crate::Snapshot::prefetch`].
 
 mod branch;
+mod clues;
 mod pretend;
 mod read_ahead;
 mod scout;
 
+pub use clues::{KEY_COLUMNS_MAX, KeyPart, clue, clues};
 pub(crate) use read_ahead::ReadAhead;
 pub(crate) use scout::{Lookout, Plan, scout, scout_in_line};

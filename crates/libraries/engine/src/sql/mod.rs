@@ -13,3 +13,4 @@ pub use alter_column::{AlterColumn, quoted};
 pub use arguments::bind;
 pub use kind::{Kind, mentions_integrity_check, statements};
 pub use policy::{Mode, Policy};
+pub use tokens::{Token, tokens};

@@ -80,6 +80,7 @@ impl Checkpoint {
         }));
         let sheets =
             contents.sheets.iter().map(|(&sheet, at)| (sheet, (number(at), at.offset, at.length))).collect();
+        let images = this.changes.pages().into_iter().filter(|&page| this.changes.is_image(page)).count();
         let outline = Outline {
             page_size: this.base.size(),
             page_count: this.page_count,
@@ -87,6 +88,7 @@ impl Checkpoint {
             packs,
             sheets,
             crown,
+            images: this.base.snapshot.outline.images + images as u64,
         };
         let wake_set = wake_set::gather(&outline, |page| this.image(page)).await?;
         Ok(Snapshot::assemble(&outline, &table, &wake_set))

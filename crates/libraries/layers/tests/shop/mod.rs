@@ -100,7 +100,8 @@ impl Shop {
         self.reread();
         let spool = Spool::new(self.folder.path(), self.size, self.shape).unwrap();
         spool.write(PageNo(1), &self.file).unwrap();
-        self.head = Some(import(&self.store, ID, spool.into(), [1, 2, 3].map(PageNo).into()).await.unwrap());
+        let import = Import::begin(&self.store, ID, spool.into(), [1, 2, 3].map(PageNo).into());
+        self.head = Some(import.await.unwrap().finish(None).await.unwrap());
     }
 
     /// Commits all that has been written as one record, and uploads it, keeping no history.

@@ -11,7 +11,9 @@ mod tree_page;
 mod verify;
 
 pub use header::{HEADER_BYTES, Header, empty_database, normalize};
-pub use verify::{Pages, Verified, verify};
+pub use schema::{SchemaRow, with_schema};
+pub use tree_page::{TreePage, fields};
+pub use verify::{Pages, SCHEMA_BYTES_MAX, Verified, verify};
 
 use crate::Error;
 

@@ -52,9 +52,17 @@ fn decode(bytes: &[u8], encoding: u32) -> String {
 }
 
 /// Gives the rules of each tree. Refuses a schema that SQLite can't load, since no statement would work on it.
+pub fn load(rows: &[SchemaRow], header: &Header) -> Result<HashMap<String, Rules>, Error> {
+    with_schema(rows, |blank| rules(blank, rows, header))
+}
+
+/// Loads a schema for `ask` to look into.
 ///
 /// SQLite sees only the rows' text. They are put in a blank database, with blank pages for their roots.
-pub fn load(rows: &[SchemaRow], header: &Header) -> Result<HashMap<String, Rules>, Error> {
+pub fn with_schema<T>(
+    rows: &[SchemaRow],
+    ask: impl FnOnce(&Connection) -> rusqlite::Result<T>,
+) -> Result<T, Error> {
     let load = || {
         let blank = Connection::open_in_memory()?;
         let ((_loading, ended), interrupter) = (mpsc::channel::<()>(), blank.get_interrupt_handle());
@@ -75,7 +83,7 @@ pub fn load(rows: &[SchemaRow], header: &Header) -> Result<HashMap<String, Rules
         }
         blank.execute_batch("PRAGMA writable_schema = RESET")?;
         blank.prepare("SELECT name FROM sqlite_schema")?;
-        rules(&blank, rows, header)
+        ask(&blank)
     };
     load().map_err(|error| damaged(format!("{:.300}", error.to_string())))
 }

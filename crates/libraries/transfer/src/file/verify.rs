@@ -20,7 +20,7 @@ use crate::Error;
 
 /// SQLite's own limit.
 const DEPTH_MAX: u32 = 20;
-const SCHEMA_BYTES_MAX: u64 = 64 << 20;
+pub const SCHEMA_BYTES_MAX: u64 = 64 << 20;
 
 pub trait Pages: Sync {
     fn read(&self, page: PageNo) -> Result<Bytes, Error>;

@@ -56,6 +56,7 @@ fn head(floor: u64, position: u64) -> HeadRef {
         page_count: 1,
         stored_bytes: 100,
         due: None,
+        signposts: None,
     }
 }
 

@@ -40,7 +40,15 @@ fn row_name(row: u64) -> String {
 fn head(database: DatabaseId, position: Position) -> HeadRef {
     let key = format!("db/{database}/1-{:016x}", rand::random::<u64>());
     let object = ObjectRef { key, length: 1 << 20, checksum: rand::random() };
-    HeadRef { object, position, floor: Position(0), page_count: 1 << 20, stored_bytes: 3 << 30, due: None }
+    HeadRef {
+        object,
+        position,
+        floor: Position(0),
+        page_count: 1 << 20,
+        stored_bytes: 3 << 30,
+        due: None,
+        signposts: None,
+    }
 }
 
 async fn beat(catalog: Catalog, info: NodeInfo) {

@@ -29,6 +29,7 @@ const GATHERED_BYTES_MAX: usize = 16 << 20;
 pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
     let CursorRequest { baton, batch } = parse(sql.body.clone()).await?;
     batch.validate().map_err(failure::for_request)?;
+    crate::wake::send_clues(&host.context, &sql.target, batch.steps.iter().map(|step| &step.stmt));
     let likely_to_commit = |open| guess::likely_to_commit(open, batch.steps.iter().map(|step| &step.stmt));
     let (exchange, session) =
         Exchange::begin(host, &sql, gateway, baton.as_deref(), likely_to_commit).await?;

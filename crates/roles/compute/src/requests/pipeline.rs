@@ -29,6 +29,7 @@ struct Ran {
 async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, ComputeError> {
     let request: PipelineRequest = parse(sql.body.clone()).await?;
     request.validate().map_err(failure::for_request)?;
+    crate::wake::send_clues(&host.context, &sql.target, guess::statements(&request.requests));
     if !guess::likely_to_write(guess::statements(&request.requests)) {
         // Leaves its line, so that one database's readers can use many threads.
         tokio::task::yield_now().await;

@@ -1,0 +1,193 @@
+//! Signposts: a stored hash table from *clues* to the pages that lead to them, which a wake reads beside the head.
+//!
+//! A row that is sought through an index takes three rounds: the head, the index's group, and the row's. The value
+//! sought is known from the start, so its signpost arrives with the head, and both groups are then fetched together.
+//!
+//! ```text
+//! each 4 KiB bucket: | "TWg1" | 679 × (fingerprint: u16, page: u32, or zeros) | 2 zeros | seal |
+//! ```
+//!
+//! What a clue stands for is the engine's business, which makes the table in a *survey* and hands it over. A table
+//! is never updated, only replaced. One that is out of date, wrong or gone costs time and never a wrong answer.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tidewell_core::{Clue, DatabaseId, FormatError, Generation, HeadRef, PageNo, Signposts};
+
+use crate::block::word;
+use crate::object::{Extent, ObjectId, prefix};
+use crate::pack::Packer;
+use crate::{Head, Result, Store, blocking};
+
+const MAGIC: &[u8; 4] = b"TWg1";
+const BUCKET_BYTES: u32 = 4096;
+const UNSEALED_BYTES: usize = 4080;
+const POST_BYTES: usize = 6;
+/// Of 679. One signpost in 30,000 then finds its bucket full, and is left out.
+const POSTS_A_BUCKET: u64 = 610;
+const BUCKETS_MAX: u64 = (u32::MAX / BUCKET_BYTES) as u64;
+/// The table is at most this part of its database.
+const DATABASE_BYTES_A_BYTE: u64 = 16;
+/// A clue that leads to more places than this is no help.
+const PAGES_A_CLUE_MAX: usize = 2;
+const CLUES_MAX: usize = 4;
+/// The writer sorts by a clue's top byte on disk, and by the rest in memory.
+const PARTS: usize = 256;
+const RUN_POSTS: usize = 1024;
+const SCRATCH_POST_BYTES: usize = 12;
+
+pub(crate) fn object(signposts: &Signposts) -> ObjectId {
+    ObjectId { generation: signposts.generation, nonce: signposts.nonce }
+}
+
+pub(crate) fn object_bytes(signposts: &Signposts) -> u64 {
+    u64::from(signposts.buckets) * u64::from(BUCKET_BYTES)
+}
+
+fn bucket_of(clue: Clue, buckets: u32) -> u32 {
+    (((clue.0 >> 32) * u64::from(buckets)) >> 32) as u32
+}
+
+fn fingerprint(clue: Clue) -> [u8; 2] {
+    ((clue.0 >> 16) as u16).to_le_bytes()
+}
+
+pub(crate) fn search(bucket: &Bytes, clue: Clue) -> Result<Vec<PageNo>, FormatError> {
+    let posts = bucket.strip_prefix(MAGIC).ok_or(FormatError::Magic("bucket of signposts"))?;
+    let matching = posts.as_chunks::<POST_BYTES>().0.iter().filter(|post| post[..2] == fingerprint(clue));
+    Ok(matching.map(|post| PageNo(word(post, 2))).take(PAGES_A_CLUE_MAX).collect())
+}
+
+impl Head {
+    /// Fetches into the cache the groups that these clues lead to. Nothing comes of a failure.
+    ///
+    /// It does nothing once the head is cached: the index's group can then be asked for as soon as a signpost.
+    pub fn follow(
+        store: &Store,
+        database: DatabaseId,
+        head: HeadRef,
+        clues: &[Clue],
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        let signposts = head.signposts.filter(|_| !Self::is_cached(store, database, &head))?;
+        let known = clues.iter().filter(|clue| signposts.classes & clue.class_bit() != 0);
+        let (store, clues): (_, Vec<_>) = (store.clone(), known.take(CLUES_MAX).copied().collect());
+        Some(async move {
+            let (store, head) = (&store, &head);
+            let follow = async |clue| {
+                let offset = bucket_of(clue, signposts.buckets) * BUCKET_BYTES;
+                let extent = Extent {
+                    owner: signposts.owner,
+                    object: object(&signposts),
+                    offset,
+                    length: BUCKET_BYTES,
+                };
+                let pages =
+                    extent.fetch(store, &extent.key(database), |bucket| search(&bucket, clue)).await?;
+                let head = Self::open(store, database, head).await?;
+                let reader = head.shelf.reader(head.root.epoch.snapshot).await?;
+                join_all(pages.into_iter().map(|page| reader.prefetch(page))).await;
+                Result::<()>::Ok(())
+            };
+            join_all(clues.into_iter().map(follow)).await;
+        })
+    }
+}
+
+/// Gathers signposts in any order, in bounded memory.
+pub struct SignpostWriter {
+    scratch: Arc<File>,
+    scratch_bytes: u64,
+    parts: Vec<Part>,
+    count: u64,
+    classes: u8,
+}
+
+#[derive(Clone, Default)]
+struct Part {
+    unwritten: Vec<u8>,
+    /// Where its full runs are in the scratch file.
+    runs: Vec<u64>,
+}
+
+impl Part {
+    fn sorted(mut self, scratch: &File) -> Result<Vec<(Clue, PageNo)>> {
+        let mut run = vec![0; RUN_POSTS * SCRATCH_POST_BYTES];
+        for offset in self.runs {
+            scratch.read_exact_at(&mut run, offset)?;
+            self.unwritten.extend_from_slice(&run);
+        }
+        let post = |bytes: &[u8; SCRATCH_POST_BYTES]| {
+            (Clue(u64::from(word(bytes, 0)) | u64::from(word(bytes, 4)) << 32), PageNo(word(bytes, 8)))
+        };
+        let mut posts: Vec<_> = self.unwritten.as_chunks().0.iter().map(post).collect();
+        posts.sort_unstable();
+        posts.dedup();
+        let helpful = posts.chunk_by(|a, b| a.0 == b.0).filter(|same| same.len() <= PAGES_A_CLUE_MAX);
+        Ok(helpful.flatten().copied().collect())
+    }
+}
+
+impl SignpostWriter {
+    pub fn new(folder: &Path) -> Result<Self> {
+        let scratch = Arc::new(tempfile::tempfile_in(folder)?);
+        Ok(Self { scratch, scratch_bytes: 0, parts: vec![Part::default(); PARTS], count: 0, classes: 0 })
+    }
+
+    /// `page` should be one for which [`crate::Trees::is_above_groups`] is first false on the way down. It blocks.
+    pub fn add(&mut self, clue: Clue, page: PageNo) -> Result<()> {
+        let part = &mut self.parts[(clue.0 >> 56) as usize];
+        part.unwritten.extend_from_slice(&clue.0.to_le_bytes());
+        part.unwritten.extend_from_slice(&page.0.to_le_bytes());
+        if part.unwritten.len() == RUN_POSTS * SCRATCH_POST_BYTES {
+            self.scratch.write_all_at(&part.unwritten, self.scratch_bytes)?;
+            part.runs.push(self.scratch_bytes);
+            self.scratch_bytes += part.unwritten.len() as u64;
+            part.unwritten.clear();
+        }
+        self.count += 1;
+        self.classes |= clue.class_bit();
+        Ok(())
+    }
+
+    /// Uploads the table, if there is anything in it.
+    pub(crate) async fn finish(
+        self,
+        store: &Store,
+        database: DatabaseId,
+        generation: Generation,
+        database_bytes: u64,
+    ) -> Result<Option<Signposts>> {
+        let room = database_bytes / DATABASE_BYTES_A_BYTE / u64::from(BUCKET_BYTES);
+        let buckets = self.count.div_ceil(POSTS_A_BUCKET).min(room).min(BUCKETS_MAX) as u32;
+        if buckets == 0 {
+            return Ok(None);
+        }
+        let mut packer = Packer::of_one_object(store, prefix(database), generation);
+        let (mut bucket, mut number) = (MAGIC.to_vec(), 0);
+        let mut parts = self.parts.into_iter();
+        while number < buckets {
+            // After the last part, a signpost past the end closes the buckets that remain.
+            let posts = match (parts.next(), self.scratch.clone()) {
+                (Some(part), scratch) => blocking(move || part.sorted(&scratch)).await?,
+                (None, _) => vec![(Clue(0), PageNo(0))],
+            };
+            for (clue, page) in posts {
+                while number < if page.0 == 0 { buckets } else { bucket_of(clue, buckets) } {
+                    bucket.resize(UNSEALED_BYTES, 0);
+                    packer.append(std::mem::replace(&mut bucket, MAGIC.to_vec())).await?;
+                    number += 1;
+                }
+                if bucket.len() + POST_BYTES <= UNSEALED_BYTES {
+                    bucket.extend(fingerprint(clue).into_iter().chain(page.0.to_le_bytes()));
+                }
+            }
+        }
+        let (ObjectId { nonce, .. }, _) = packer.finish().await?.pop_first().expect("it has a bucket");
+        Ok(Some(Signposts { owner: None, generation, nonce, buckets, classes: self.classes }))
+    }
+}

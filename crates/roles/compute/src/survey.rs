@@ -1,0 +1,35 @@
+//! Surveys a database for its page server, which doesn't know SQLite. The database needn't be awake here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_core::Signposts;
+use tidewell_layers::Head;
+use tidewell_wire::compute::{ComputeError, Survey};
+use tidewell_wire::row::Row;
+use tokio::time::sleep;
+
+use crate::context::Context;
+use crate::failure;
+
+/// Shorter than the pause between a deleted database's listings, so that no upload lands after the last.
+const RECHECK: Duration = Duration::from_secs(1);
+
+pub async fn run(context: Arc<Context>, request: Survey) -> Result<Option<Signposts>, ComputeError> {
+    let Survey { database, generation, head } = request;
+    let survey = async {
+        let _turn = context.surveys.acquire().await;
+        let trees = Head::trees(&context.store.with_own_cache(), database, &head).await?;
+        tidewell_transfer::survey(trees, generation, &context.node.args.data_dir).await
+    };
+    let unwanted = async {
+        let wants = |row: &Row| row.generation == generation && !row.deleted;
+        while context.node.catalog.row(database).await.map_or(true, |row| row.as_ref().is_some_and(wants)) {
+            sleep(RECHECK).await;
+        }
+    };
+    tokio::select! {
+        signposts = survey => signposts.map_err(failure::unavailable),
+        () = unwanted => Err(ComputeError::NotHere),
+    }
+}
