@@ -131,11 +131,12 @@ fn invalid() -> Failure {
 
 /// The token of an `Authorization` header, or nothing.
 pub fn bearer(headers: &HeaderMap) -> &str {
-    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()).unwrap_or_default();
-    match value.split_at_checked("bearer".len()) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => token,
-        _ => "",
-    }
+    headers.get(header::AUTHORIZATION).and_then(|value| bearer_in(value.as_bytes())).unwrap_or_default()
+}
+
+pub fn bearer_in(authorization: &[u8]) -> Option<&str> {
+    let (scheme, token) = str::from_utf8(authorization).ok()?.split_at_checked("bearer".len())?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
 pub struct Authority {

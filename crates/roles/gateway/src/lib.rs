@@ -38,6 +38,9 @@ pub struct Options {
     /// Serve plain HTTP beyond loopback, behind a proxy that ends TLS. --plaintext allows it too
     #[arg(long, conflicts_with = "tls_cert")]
     pub plain_http: bool,
+    /// The most client connections, of which one team may hold half. Never over seven eighths of the limit on open files
+    #[arg(long, default_value_t = 100_000, value_name = "N", value_parser = clap::value_parser!(u32).range(2..))]
+    pub connections_max: u32,
     /// The most wakes that may be under way at once. Fewer are, while computes answer slowly
     #[arg(long, default_value_t = 2048, value_name = "N")]
     pub wakes_max: usize,

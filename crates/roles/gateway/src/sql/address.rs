@@ -2,7 +2,8 @@
 
 use std::net::IpAddr;
 
-use axum::http::{HeaderMap, Request, header};
+use axum::http::{Request, header};
+use tidewell_wire::compute;
 
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
@@ -26,6 +27,17 @@ pub enum Endpoint {
     Unknown,
 }
 
+impl Endpoint {
+    /// What a compute calls it, if computes speak it.
+    pub fn forwarded(self) -> Option<compute::Endpoint> {
+        match self {
+            Self::Pipeline => Some(compute::Endpoint::Pipeline),
+            Self::Cursor => Some(compute::Endpoint::Cursor),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub struct Address {
     /// The name in the path.
@@ -47,7 +59,7 @@ impl Address {
     }
 
     /// Skips empty segments, since some clients double the slash after a base URL.
-    fn parse(path: &str) -> Self {
+    pub fn parse(path: &str) -> Self {
         let mut segments = path.split('/').filter(|segment| !segment.is_empty()).peekable();
         let name = segments.next_if_eq(&"db").and_then(|_| segments.next());
         let replica = segments.next_if_eq(&"replica").is_some();
@@ -67,9 +79,9 @@ impl Address {
     }
 
     /// Fills in a name that the path left to the `x-namespace` header or the host.
-    pub fn complete(&mut self, headers: &HeaderMap, domain: Option<&str>) {
+    pub fn complete<'a>(&mut self, header: impl Fn(&'static str) -> Option<&'a [u8]>, domain: Option<&str>) {
         if self.name.is_none() {
-            let text = |name| headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
+            let text = |name| header(name).map(String::from_utf8_lossy);
             self.name = text("x-namespace").map(Into::into).or_else(|| name_in_host(&text("host")?, domain));
         }
     }

@@ -17,22 +17,31 @@ use super::address::{Address, Endpoint};
 use super::forward::{Answer, Query};
 use super::translate::Translator;
 use super::{socket, stranded};
-use crate::auth::bearer;
+use crate::auth::{Grant, bearer};
 use crate::body::{Lingering, SQL_BYTES_MAX, Unread};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::server::Place;
 
 pub const POSITION: HeaderName = HeaderName::from_static("tidewell-position");
-const MIN_POSITION: HeaderName = HeaderName::from_static("tidewell-min-position");
+pub const MIN_POSITION: &str = "tidewell-min-position";
 pub const JSON: &str = "application/json";
 
-pub async fn answer(gateway: &Arc<Gateway>, mut address: Address, request: Request<Incoming>) -> Response {
+pub async fn answer(
+    gateway: &Arc<Gateway>,
+    place: &Arc<Place>,
+    mut address: Address,
+    request: Request<Incoming>,
+) -> Response {
     let (head, body) = request.into_parts();
     let body = Lingering::new(Body::new(body));
-    address.complete(&head.headers, gateway.options.domain.as_deref());
+    address.complete(
+        |name| head.headers.get(name).map(HeaderValue::as_bytes),
+        gateway.options.domain.as_deref(),
+    );
     let outcome = match address.endpoint {
         Endpoint::Base if head.headers.contains_key(header::UPGRADE) => {
-            Box::pin(socket::upgrade(gateway, address, head)).await
+            Box::pin(socket::upgrade(gateway, place.clone(), address, head)).await
         }
         Endpoint::Probe => Ok("Tidewell speaks this version of the libSQL protocol.\n".into_response()),
         Endpoint::MissingSlash => Err(Failure::not_found(
@@ -46,31 +55,50 @@ pub async fn answer(gateway: &Arc<Gateway>, mut address: Address, request: Reque
             "METHOD_NOT_ALLOWED",
             "this endpoint takes POST",
         )),
-        _ => post(gateway, &address, &head, body).await,
+        _ => post(gateway, place, &address, &head, body).await,
     };
     outcome.inspect_err(|failure| gateway.metrics.failed(failure)).into_response()
 }
 
-async fn post(gateway: &Arc<Gateway>, address: &Address, head: &Parts, body: Lingering) -> Result<Response> {
-    let grant = match gateway.authority.authenticate(bearer(&head.headers)).await {
-        Err(failure) if failure.status == StatusCode::UNAUTHORIZED => return Err(failure),
-        // A team's token whose revocation can't be checked just now.
-        grant => grant,
-    };
+async fn post(
+    gateway: &Arc<Gateway>,
+    place: &Place,
+    address: &Address,
+    head: &Parts,
+    body: Lingering,
+) -> Result<Response> {
+    let grant = admit(gateway, place, bearer(&head.headers)).await?;
     let min_position = min_position(&head.headers)?;
     let to = grant.as_ref().ok().and_then(|grant| address.destination(grant).ok());
     let payer = to.map(|to| gateway.bodies.payer(to)).unwrap_or_default();
     let body = gateway.bodies.read(payer, body, SQL_BYTES_MAX).await;
-    let endpoint = match address.endpoint {
-        Endpoint::Pipeline => compute::Endpoint::Pipeline,
-        Endpoint::Cursor => compute::Endpoint::Cursor,
-        other => {
-            let (grant, body) = (grant?, body.map_err(|unread| unread.failure)?);
-            let translator = Translator { gateway, to: address.destination(&grant)?, min_position };
-            return Box::pin(translate(translator, other, &body)).await;
-        }
-    };
-    let answer = match (grant, body) {
+    if let Some(endpoint) = address.endpoint.forwarded() {
+        return relay(gateway, address, endpoint, grant, body, min_position).await.map(pass_through);
+    }
+    let (grant, body) = (grant?, body.map_err(|unread| unread.failure)?);
+    let translator = Translator { gateway, to: address.destination(&grant)?, min_position };
+    Box::pin(translate(translator, address.endpoint, &body)).await
+}
+
+/// Fails at once for a bad token. The inner failure is one that may pass, which an open transaction must be told of
+/// in its own way: the team has too many connections, or its token's revocation can't be checked just now.
+pub async fn admit(gateway: &Gateway, place: &Place, token: &str) -> Result<Result<Grant>> {
+    match gateway.authority.authenticate(token).await {
+        Err(failure) if failure.status == StatusCode::UNAUTHORIZED => Err(failure),
+        grant => Ok(grant.and_then(|grant| place.claim(&grant).map(|()| grant))),
+    }
+}
+
+/// Answers a request for an endpoint that computes speak.
+pub async fn relay(
+    gateway: &Arc<Gateway>,
+    address: &Address,
+    endpoint: compute::Endpoint,
+    grant: Result<Grant>,
+    body: Result<Bytes, Unread>,
+    min_position: Option<Position>,
+) -> Result<Answer> {
+    match (grant, body) {
         (Ok(grant), Ok(body)) => {
             gateway.forward(Query { to: address.destination(&grant)?, endpoint, body, min_position }).await
         }
@@ -78,8 +106,7 @@ async fn post(gateway: &Arc<Gateway>, address: &Address, head: &Parts, body: Lin
             let baton = stranded::leading_baton(gateway, &start);
             stranded::answer(gateway, baton.as_ref(), endpoint, &start, failure)
         }
-    };
-    answer.map(pass_through)
+    }
 }
 
 async fn translate(translator: Translator<'_>, endpoint: Endpoint, body: &[u8]) -> Result<Response> {
@@ -99,7 +126,7 @@ pub fn min_position(headers: &HeaderMap) -> Result<Option<Position>> {
     headers.get(MIN_POSITION).map(parse).transpose()
 }
 
-fn pass_through(mut answer: Answer) -> Response {
+pub fn pass_through(mut answer: Answer) -> Response {
     let position = answer.position;
     respond(position, JSON, answer.take_whole().map_or_else(|| streamed(answer.into_parts()), Body::from))
 }

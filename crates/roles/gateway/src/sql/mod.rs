@@ -12,4 +12,4 @@ mod translate;
 
 pub use address::Address;
 pub use forward::trivial_query;
-pub use http::{POSITION, answer};
+pub use http::{MIN_POSITION, POSITION, admit, answer, pass_through, relay};

@@ -5,7 +5,7 @@ use tidewell_testkit::{Api, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::{execute, refused, until_metric};
+use super::{execute, refused, second_gateway, until_metric, with_new_token};
 use crate::start;
 
 #[tokio::test]
@@ -104,4 +104,86 @@ async fn an_oversized_statement_fails_its_transaction_instead_of_dropping_out_of
         refused(stream.execute(sql, &[]).await, 200, "TRANSACTION_ABORTED");
     }
     assert_eq!(shop.value("SELECT count(*) FROM t").await, 0);
+}
+
+fn post(database: &str, token: &str, sql: &str) -> String {
+    let body = json!({"requests": [execute(sql), {"type": "close"}]}).to_string();
+    let head = format!("POST /db/{database}/v2/pipeline HTTP/1.1\r\nauthorization: Bearer {token}");
+    format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+}
+
+/// Reads one answer of a stated length, and gives its status and body.
+async fn answer(socket: &mut TcpStream) -> (u16, String) {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        head.push(socket.read_u8().await.unwrap().into());
+    }
+    let length = head.lines().find_map(|line| line.strip_prefix("Content-Length: ")).unwrap();
+    let mut body = vec![0; length.parse().unwrap()];
+    socket.read_exact(&mut body).await.unwrap();
+    (head[9..12].parse().unwrap(), String::from_utf8(body).unwrap())
+}
+
+#[tokio::test]
+async fn requests_of_every_kind_follow_each_other_on_one_connection() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await;
+    let mut socket = TcpStream::connect(cluster.node("gateway-1").address).await.unwrap();
+    socket.set_nodelay(true).unwrap();
+    let select = |text: &str| post("shop", &api.token, &format!("SELECT '{text}'"));
+    let requests = [
+        (select("first"), 200, "first"),
+        (post("shop", "tw_wrong", "SELECT 1"), 401, "not valid"),
+        (post("absent", &api.token, "SELECT 1"), 404, "no database"),
+        (select(&format!("{}second", " ".repeat(40_000))), 200, "second"),
+        ("GET /db/shop/v2 HTTP/1.1\r\n\r\n".into(), 200, "speaks"),
+        (select("third"), 200, "third"),
+    ];
+    let all: String = requests.iter().map(|request| request.0.as_str()).collect();
+    for piece in all.as_bytes().chunks(97) {
+        socket.write_all(piece).await.unwrap();
+    }
+    for (_, status, text) in requests {
+        let answer = answer(&mut socket).await;
+        assert!(answer.0 == status && answer.1.contains(text), "{answer:?}");
+    }
+}
+
+#[tokio::test]
+async fn one_team_cannot_take_every_connection() {
+    let cluster = start(&["--gateways", "2", "--node-option", "gateway-1=--connections-max=16"]).await;
+    let (api, address) = (second_gateway(&cluster), cluster.node("gateway-1").address);
+    let mut tokens = Vec::new();
+    for team in ["red", "blue"] {
+        let own = with_new_token(&api, "teams", json!({"name": team})).await;
+        own.create(team).await;
+        let for_database = with_new_token(&own, &format!("databases/{team}/tokens"), json!({})).await;
+        tokens.push([own.token, for_database.token]);
+    }
+    let ask = async |socket: &mut TcpStream, database, token: &str| {
+        socket.write_all(post(database, token, "SELECT 1").as_bytes()).await.unwrap();
+        answer(socket).await.0
+    };
+    // The team uses both kinds of token, keeps even the connections that were refused, and opens silent ones too.
+    let (mut served, mut others) = (Vec::new(), Vec::new());
+    for token in tokens[0].iter().cycle().take(20) {
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        match ask(&mut socket, "red", token).await {
+            200 => served.push(socket),
+            429 => others.push(socket),
+            status => panic!("{status}"),
+        }
+    }
+    assert!((7..=8).contains(&served.len()), "{} were served", served.len());
+    for _ in 0..16 {
+        others.push(TcpStream::connect(&address).await.unwrap());
+    }
+    for token in &tokens[1] {
+        others.push(TcpStream::connect(&address).await.unwrap());
+        assert_eq!(ask(others.last_mut().unwrap(), "blue", token).await, 200);
+    }
+    for socket in &mut served {
+        assert_eq!(ask(socket, "red", &tokens[0][0]).await, 200);
+    }
 }

@@ -22,6 +22,7 @@ const STREAMS_MAX: usize = 1024;
 const ALLOWANCE_BYTES: usize = 8 << 20;
 /// What the smallest request counts for, which bounds their number too.
 const SHARE_BYTES_MIN: usize = 4096;
+const MESSAGES_PER_TURN: u64 = 16;
 const CLOSE_REASON_BYTES_MAX: usize = 123;
 const FAREWELL_TIME: Duration = Duration::from_secs(1);
 
@@ -79,7 +80,11 @@ impl Connection {
         outbox.send((Message::Close(closing.map(|closing| closing.0)), Share::default())).await.ok();
         drop(self);
         // Unread requests would turn the close into a reset, and the client would never see its reason.
-        let unread = async { while let Ok(Some(_)) = intake.next(&gateway.bodies, None).await {} };
+        let unread = async {
+            while let Ok(Some(_)) = intake.next(&gateway.bodies, None).await {
+                tokio::task::yield_now().await;
+            }
+        };
         timeout(FAREWELL_TIME, unread).await.ok();
     }
 
@@ -87,7 +92,11 @@ impl Connection {
         let gateway = self.socket.gateway.clone();
         let stopping = gateway.stopping.child_token();
         let hello_by = Instant::now() + gateway.bodies.stall_time;
-        loop {
+        for count in 1_u64.. {
+            // A client that keeps the socket full would otherwise keep the thread.
+            if count.is_multiple_of(MESSAGES_PER_TURN) {
+                tokio::task::yield_now().await;
+            }
             let next = tokio::select! {
                 biased;
                 next = intake.next(&gateway.bodies, self.token.as_ref().map(|(_, payer)| *payer)) => next?,
@@ -98,7 +107,7 @@ impl Connection {
                     return Err(Closing::new(close_code::AWAY, "the gateway is stopping"));
                 }
             };
-            let Some(message) = next else { return Ok(()) };
+            let Some(message) = next else { break };
             match self.socket.decode(&message)? {
                 Some(ClientMessage::Hello { jwt }) => self.hello(jwt.unwrap_or_default()).await?,
                 Some(ClientMessage::Request { request_id, request }) => {
@@ -107,6 +116,7 @@ impl Connection {
                 None => {}
             }
         }
+        Ok(())
     }
 
     /// Resolves when closing the socket would fail no request and end no transaction.
@@ -117,8 +127,9 @@ impl Connection {
     }
 
     async fn hello(&mut self, token: String) -> Result<(), Closing> {
-        let Socket { gateway, address, .. } = &*self.socket;
+        let Socket { gateway, place, address, .. } = &*self.socket;
         let grant = gateway.authority.authenticate(&token).await;
+        let grant = grant.and_then(|grant| place.claim(&grant).map(|()| grant));
         let payer = match grant
             .and_then(|grant| address.destination(&grant).map(|to| gateway.bodies.payer(to)))
         {

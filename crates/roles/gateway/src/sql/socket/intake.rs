@@ -4,6 +4,8 @@
 //! of bytes instead. A message that grows large draws on the gateway's budget, and must keep up its pace.
 
 use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
 use axum::extract::ws::{Message, WebSocket, close_code};
@@ -13,11 +15,11 @@ use tokio::time::timeout;
 
 use super::connection::Closing;
 use crate::body::{Bodies, PACE_BYTES, Payer, SMALL_BYTES};
-use crate::server::Admitted;
+use crate::server::Place;
 
 pub struct Intake {
     pub source: SplitStream<WebSocket>,
-    pub admitted: Admitted,
+    pub place: Arc<Place>,
 }
 
 enum Progress {
@@ -28,12 +30,12 @@ enum Progress {
 impl Intake {
     /// Gives `None` once the client has closed the socket. There is no `payer` before `hello`.
     pub async fn next(&mut self, bodies: &Bodies, payer: Option<Payer>) -> Result<Option<Message>, Closing> {
-        let mut covered = self.admitted.received_bytes() + SMALL_BYTES;
+        let mut covered = self.place.received_bytes.load(Relaxed) + SMALL_BYTES;
         let mut charges = Vec::new();
         loop {
             let progress = poll_fn(|task| match self.source.poll_next_unpin(task) {
                 Poll::Ready(message) => Poll::Ready(Progress::Whole(message)),
-                Poll::Pending => match self.admitted.received_bytes().saturating_sub(covered) {
+                Poll::Pending => match self.place.received_bytes.load(Relaxed).saturating_sub(covered) {
                     0 => Poll::Pending,
                     bytes => Poll::Ready(Progress::Grown(bytes)),
                 },

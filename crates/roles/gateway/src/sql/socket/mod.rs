@@ -28,7 +28,7 @@ use super::http::min_position;
 use crate::body::{Charge, SQL_BYTES_MAX, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::server::Admitted;
+use crate::server::Place;
 
 /// The best first. Each JSON version takes the later ones' requests too.
 const SUBPROTOCOLS: [&str; 4] = ["hrana3-protobuf", "hrana3", "hrana2", "hrana1"];
@@ -37,6 +37,7 @@ const READ_BUFFER_BYTES: usize = 4096;
 /// What a socket's tasks share.
 struct Socket {
     gateway: Arc<Gateway>,
+    place: Arc<Place>,
     address: Address,
     min_position: Option<Position>,
     protobuf: bool,
@@ -48,20 +49,28 @@ struct Socket {
 type Share = (Option<OwnedSemaphorePermit>, Option<Charge>);
 type Outgoing = (Message, Share);
 
-pub async fn upgrade(gateway: &Arc<Gateway>, address: Address, mut head: Parts) -> Result<Response> {
+pub async fn upgrade(
+    gateway: &Arc<Gateway>,
+    place: Arc<Place>,
+    address: Address,
+    mut head: Parts,
+) -> Result<Response> {
     let upgrade = WebSocketUpgrade::from_request_parts(&mut head, &()).await.map_err(Failure::bad_request)?;
     let upgrade = upgrade.protocols(SUBPROTOCOLS).read_buffer_size(READ_BUFFER_BYTES);
     let protobuf = upgrade.selected_protocol().is_some_and(|chosen| chosen == SUBPROTOCOLS[0]);
     let (outbox, outgoing) = mpsc::channel(8);
     let min_position = min_position(&head.headers)?;
-    let socket = Arc::new(Socket { gateway: gateway.clone(), address, min_position, protobuf, outbox });
-    let admitted = head.extensions.remove::<Admitted>().expect("the server marks every GET");
-    let running = gateway.tasks.token();
+    let socket =
+        Arc::new(Socket { gateway: gateway.clone(), place, address, min_position, protobuf, outbox });
+    let (executor, running) = (gateway.node.network.executor().clone(), gateway.tasks.token());
     Ok(upgrade.max_message_size(SQL_BYTES_MAX).max_frame_size(SQL_BYTES_MAX).on_upgrade(
         async move |connection| {
-            let _running = running;
-            let (sink, source) = connection.split();
-            tokio::join!(Connection::new(socket).run(Intake { source, admitted }), write(sink, outgoing));
+            executor.spawn(async move {
+                let _running = running;
+                let (sink, source) = connection.split();
+                let intake = Intake { source, place: socket.place.clone() };
+                tokio::join!(Connection::new(socket).run(intake), write(sink, outgoing));
+            });
         },
     ))
 }

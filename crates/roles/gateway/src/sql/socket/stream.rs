@@ -45,8 +45,9 @@ pub fn no_cursor(id: i32) -> Error {
 impl Stream {
     pub fn start(socket: Arc<Socket>) -> mpsc::UnboundedSender<Job> {
         let (sender, jobs) = mpsc::unbounded_channel();
-        let tasks = socket.gateway.tasks.clone();
-        tasks.spawn(Self { socket, baton: None, grant: None, cursor: None }.run(jobs));
+        let gateway = socket.gateway.clone();
+        let stream = Self { socket, baton: None, grant: None, cursor: None };
+        gateway.node.network.executor().spawn(gateway.tasks.track_future(stream.run(jobs)));
         sender
     }
 

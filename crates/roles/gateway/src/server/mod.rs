@@ -1,8 +1,13 @@
 //! Accepts connections, sorts their requests, and lets them finish when the process is told to stop.
 
+mod direct;
+mod places;
+mod plain;
+mod socket;
+
 use std::convert::Infallible;
+use std::io::Cursor;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -14,23 +19,24 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use nix::sys::resource::{Resource, getrlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
-use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::io::InspectReader;
 
+use self::direct::Direct;
+pub use self::places::Place;
+use self::places::Places;
+use self::socket::Socket;
+use crate::auth::bearer;
+use crate::body::Lingering;
 use crate::gateway::Gateway;
-use crate::metrics::Counted;
 use crate::{Options, api, sql};
 
-/// Further clients wait in the listen queue.
-const CONNECTIONS_MAX: usize = 100_000;
 /// Longer than any client's pool keeps a connection, so that a request never races with a close.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(600);
 const HEAD_BYTES_MAX: usize = 128 << 10;
@@ -38,6 +44,7 @@ const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub struct Server {
     listener: TcpListener,
+    places: Arc<Places>,
     site: Arc<Site>,
 }
 
@@ -47,27 +54,19 @@ struct Site {
     tls: Option<TlsAcceptor>,
 }
 
-/// One connection's place under the limit. A WebSocket takes it along from its upgrade request.
-#[derive(Clone)]
-pub struct Admitted(Arc<Place>);
+trait Duplex: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
 
-struct Place {
-    _held: (OwnedSemaphorePermit, Counted),
-    received_bytes: AtomicUsize,
-}
-
-impl Admitted {
-    /// All that has been read from the connection, which shows how large an unfinished message has grown.
-    pub fn received_bytes(&self) -> usize {
-        self.0.received_bytes.load(Relaxed)
-    }
-}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Duplex for S {}
 
 impl Server {
     pub fn bind(gateway: Arc<Gateway>) -> anyhow::Result<Self> {
         let tls = tls_acceptor(&gateway.options)?;
         let management = TowerToHyperService::new(api::router(gateway.clone())?);
-        Ok(Self { listener: gateway.node.bind()?, site: Arc::new(Site { gateway, management, tls }) })
+        // The gateway's own links and files need descriptors too.
+        let files_max = getrlimit(Resource::RLIMIT_NOFILE)?.0;
+        let count = u64::from(gateway.options.connections_max).min(files_max - files_max / 8);
+        let places = Places::new(count as usize, gateway.metrics.connections.clone());
+        Ok(Self { listener: gateway.node.bind()?, places, site: Arc::new(Site { gateway, management, tls }) })
     }
 
     pub async fn run(self) -> anyhow::Result<()> {
@@ -84,15 +83,13 @@ impl Server {
     }
 
     async fn accept(self) {
-        let (gateway, places) = (&self.site.gateway, Arc::new(Semaphore::new(CONNECTIONS_MAX)));
-        while let Ok(permit) = places.clone().acquire_owned().await {
-            let executor = gateway.node.network.executor();
+        let gateway = &self.site.gateway;
+        let executor = gateway.node.network.executor();
+        loop {
             match self.listener.accept().await.and_then(|(socket, _)| executor.adopt(socket)) {
                 Ok(socket) => {
-                    let held = (permit, Counted::by(&gateway.metrics.connections));
-                    let admitted =
-                        Admitted(Arc::new(Place { _held: held, received_bytes: AtomicUsize::new(0) }));
-                    executor.spawn(gateway.tasks.track_future(self.site.clone().open(socket, admitted)));
+                    let place = self.places.admit().await;
+                    executor.spawn(gateway.tasks.track_future(self.site.clone().open(socket, place)));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "can't accept a connection");
@@ -104,31 +101,29 @@ impl Server {
 }
 
 impl Site {
-    async fn open(self: Arc<Self>, socket: TcpStream, admitted: Admitted) {
-        socket.set_nodelay(true).ok();
-        let (stall_time, place) = (self.gateway.bodies.stall_time, admitted.0.clone());
-        let socket =
-            InspectReader::new(socket, move |read| _ = place.received_bytes.fetch_add(read.len(), Relaxed));
-        let mut socket = TimeoutStream::new(socket);
-        socket.set_write_timeout(Some(stall_time));
-        let socket = Box::pin(socket);
-        let Some(tls) = &self.tls else { return self.serve(socket, admitted).await };
+    async fn open(self: Arc<Self>, socket: TcpStream, place: Arc<Place>) {
+        let stall_time = self.gateway.bodies.stall_time;
+        let socket = Socket::new(socket, place.clone(), stall_time);
+        let Some(tls) = &self.tls else { return self.serve(socket, &place).await };
         // Boxed, so that a plain connection's task doesn't carry room for TLS.
         Box::pin(async {
             if let Ok(Ok(socket)) = timeout(stall_time, tls.accept(socket)).await {
-                self.serve(socket, admitted).await;
+                self.serve(socket, &place).await;
             }
         })
         .await;
     }
 
-    async fn serve(&self, socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, admitted: Admitted) {
-        let service = service_fn(|mut request: Request<Incoming>| {
-            if request.method() == Method::GET {
-                request.extensions_mut().insert(admitted.clone());
-            }
-            self.answer(request)
-        });
+    async fn serve(&self, mut socket: impl Duplex, place: &Arc<Place>) {
+        if let Some(received) = Direct::serve(&self.gateway, place, &mut socket).await {
+            let (reader, writer) = tokio::io::split(socket);
+            let socket = tokio::io::join(Cursor::new(received).chain(reader), writer);
+            Box::pin(self.serve_with_hyper(socket, place)).await;
+        }
+    }
+
+    async fn serve_with_hyper(&self, socket: impl Duplex, place: &Arc<Place>) {
+        let service = service_fn(|request| self.answer(request, place));
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIME_MAX)
@@ -146,14 +141,14 @@ impl Site {
     }
 
     /// Dropped, with whatever it waits for, if the client closes the connection.
-    async fn answer(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
+    async fn answer(&self, request: Request<Incoming>, place: &Arc<Place>) -> Result<Response, Infallible> {
         let from_browser = request.headers().contains_key(header::ORIGIN);
         let mut response = if request.method() == Method::OPTIONS {
             preflight(&request)
         } else if let Some(address) = sql::Address::of(&request) {
-            sql::answer(&self.gateway, address, request).await
+            sql::answer(&self.gateway, place, address, request).await
         } else {
-            Box::pin(self.management.call(request.map(Body::new))).await?
+            Box::pin(self.manage(request.map(Body::new), place)).await?
         };
         // Any origin may call: authority comes from the bearer token alone, never from a cookie.
         if from_browser {
@@ -163,6 +158,18 @@ impl Site {
             headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, exposed);
         }
         Ok(response)
+    }
+
+    async fn manage(&self, request: Request<Body>, place: &Place) -> Result<Response, Infallible> {
+        // Each call says for itself what is wrong with a token, and some need none.
+        if let Ok(grant) = self.gateway.authority.authenticate(bearer(request.headers())).await
+            && let Err(failure) = place.claim(&grant)
+        {
+            self.gateway.metrics.failed(&failure);
+            drop(Lingering::new(request.into_body()));
+            return Ok(failure.into_response());
+        }
+        self.management.call(request).await
     }
 }
 

@@ -1,0 +1,205 @@
+//! Serves a connection without hyper, for as long as its requests are [plain](super::plain).
+//!
+//! With hundreds of connections taking turns, a request's cost is mostly the cold memory that it touches. Here that is
+//! one allocation for the request and one for the answer, and an idle connection holds no buffer. At the first other
+//! request, or one that arrives slowly, hyper takes the connection over for good, with what has been read of it.
+
+use std::cell::RefCell;
+use std::future::{pending, poll_fn};
+use std::io::Write;
+use std::mem::{self, MaybeUninit};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use axum::body::HttpBody;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::plain::{self, Plain, Sorted};
+use super::{IDLE_TIME_MAX, Place};
+use crate::body::SMALL_BYTES;
+use crate::gateway::Gateway;
+use crate::sql;
+
+const READ_BYTES: usize = 16 << 10;
+/// For the rest of a request, since many clients write the head and the body apart.
+const PATIENCE: Duration = Duration::from_secs(1);
+const ANSWER_HEAD_BYTES: usize = 160;
+
+/// Each method gives `None` once the connection is of no more use.
+pub struct Direct<'a, S> {
+    gateway: &'a Arc<Gateway>,
+    place: &'a Place,
+    socket: &'a mut S,
+    received: Vec<u8>,
+}
+
+impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
+    /// Gives the start of the first request that isn't plain.
+    pub async fn serve(gateway: &'a Arc<Gateway>, place: &'a Place, socket: &'a mut S) -> Option<Vec<u8>> {
+        let mut this = Self { gateway, place, socket, received: Vec::new() };
+        // A token of its own, since each look at one takes its lock.
+        let stopping = gateway.stopping.child_token();
+        let (mut stopped, mut idle) = (pin!(stopping.cancelled()), pin!(sleep(IDLE_TIME_MAX)));
+        loop {
+            if this.received.is_empty() {
+                tokio::select! {
+                    biased;
+                    received = this.receive() => received?,
+                    () = &mut stopped => break,
+                    () = &mut idle => break,
+                }
+            }
+            let mut deadline = None;
+            let request = loop {
+                match plain::sort(&this.received, gateway.options.domain.as_deref()) {
+                    Sorted::Plain(request) => break request,
+                    Sorted::Other => return Some(this.received),
+                    Sorted::Unfinished => {
+                        let deadline = *deadline.get_or_insert_with(|| Instant::now() + PATIENCE);
+                        match timeout_at(deadline, this.receive()).await {
+                            Ok(received) => received?,
+                            Err(_) => return Some(this.received),
+                        }
+                    }
+                }
+            };
+            if !this.answer(request, || stopping.is_cancelled()).await? {
+                break;
+            }
+            idle.as_mut().reset(Instant::now() + IDLE_TIME_MAX);
+        }
+        this.socket.shutdown().await.ok();
+        None
+    }
+
+    /// Reads through the stack, which is warm, and keeps only what arrived.
+    fn receive(&mut self) -> impl Future<Output = Option<()>> {
+        poll_fn(|task| {
+            let mut room = [MaybeUninit::uninit(); READ_BYTES];
+            let mut buffer = ReadBuf::uninit(&mut room);
+            let read = ready!(Pin::new(&mut *self.socket).poll_read(task, &mut buffer));
+            self.received.extend_from_slice(buffer.filled());
+            Poll::Ready(read.ok().filter(|()| !buffer.filled().is_empty()))
+        })
+    }
+
+    /// Resolves if the client closes the connection, so that what it waited for can be dropped.
+    async fn gone(&mut self) {
+        while self.received.len() < SMALL_BYTES {
+            if self.receive().await.is_none() {
+                return;
+            }
+        }
+        pending().await
+    }
+
+    /// Gives whether the connection is kept.
+    async fn answer(&mut self, request: Plain, is_stopping: impl Fn() -> bool) -> Option<bool> {
+        let Plain { address, endpoint, min_position, token, body } = request;
+        let next = self.received.split_off(body.end);
+        let bytes = Bytes::from(mem::replace(&mut self.received, next));
+        let (gateway, place) = (self.gateway, self.place);
+        let token = str::from_utf8(&bytes[token]).expect("it was read as text");
+        let body = bytes.slice(body);
+        let mut outcome = tokio::select! {
+            biased;
+            outcome = async {
+                let grant = sql::admit(gateway, place, token).await?;
+                sql::relay(gateway, &address, endpoint, grant, Ok(body), min_position).await
+            } => outcome,
+            () = self.gone() => return None,
+        };
+        let is_kept = !is_stopping();
+        match outcome.as_mut().ok().and_then(|answer| Some((answer.position, answer.take_whole()?))) {
+            Some((position, body)) => {
+                let mut out = Vec::with_capacity(ANSWER_HEAD_BYTES + body.len());
+                out.extend_from_slice(b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n");
+                _ = write!(out, "Tidewell-Position: {}\r\nContent-Length: {}\r\n", position.0, body.len());
+                end_head(&mut out, is_kept);
+                out.extend_from_slice(&body);
+                drop(body);
+                self.send(&mut out).await?;
+            }
+            None => {
+                let outcome = outcome.inspect_err(|failure| gateway.metrics.failed(failure));
+                Box::pin(self.respond(outcome.map(sql::pass_through).into_response(), is_kept)).await?;
+            }
+        }
+        Some(is_kept)
+    }
+
+    /// Writes a failure, or an answer in parts. One that breaks off gets no final chunk.
+    async fn respond(&mut self, response: Response, is_kept: bool) -> Option<()> {
+        let (head, mut body) = response.into_parts();
+        let mut out = format!("HTTP/1.1 {}\r\n", head.status).into_bytes();
+        for (name, value) in &head.headers {
+            let mut previous = b'-';
+            out.extend(name.as_str().bytes().map(|letter| match mem::replace(&mut previous, letter) {
+                b'-' => letter.to_ascii_uppercase(),
+                _ => letter,
+            }));
+            out.extend([b": ", value.as_bytes(), b"\r\n"].concat());
+        }
+        let length = body.size_hint().exact();
+        _ = match length {
+            Some(length) => write!(out, "Content-Length: {length}\r\n"),
+            None => write!(out, "Transfer-Encoding: chunked\r\n"),
+        };
+        end_head(&mut out, is_kept);
+        while let Some(frame) = tokio::select! {
+            biased;
+            frame = body.frame() => frame,
+            () = self.gone() => return None,
+        } {
+            let part = frame.ok()?.into_data().ok()?;
+            if length.is_some() {
+                out.extend_from_slice(&part);
+            } else if !part.is_empty() {
+                _ = write!(out, "{:X}\r\n", part.len());
+                out.extend_from_slice(&part);
+                out.extend_from_slice(b"\r\n");
+            }
+            drop(part);
+            self.send(&mut out).await?;
+        }
+        if length.is_none() {
+            out.extend_from_slice(b"0\r\n\r\n");
+        }
+        self.send(&mut out).await
+    }
+
+    async fn send(&mut self, out: &mut Vec<u8>) -> Option<()> {
+        self.socket.write_all(out).await.ok()?;
+        out.clear();
+        self.socket.flush().await.ok()?;
+        // A client that sends its requests back to back may never make this task wait.
+        if !self.received.is_empty() {
+            tokio::task::yield_now().await;
+        }
+        Some(())
+    }
+}
+
+fn end_head(out: &mut Vec<u8>, is_kept: bool) {
+    thread_local! {
+        /// A second of Unix time, and its header.
+        static DATE: RefCell<(u64, String)> = RefCell::default();
+    }
+    if !is_kept {
+        out.extend_from_slice(b"Connection: close\r\n");
+    }
+    let now = SystemTime::now().max(UNIX_EPOCH);
+    let second = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    DATE.with_borrow_mut(|date| {
+        if date.0 != second || date.1.is_empty() {
+            *date = (second, format!("Date: {}\r\n\r\n", httpdate::HttpDate::from(now)));
+        }
+        out.extend_from_slice(date.1.as_bytes());
+    });
+}

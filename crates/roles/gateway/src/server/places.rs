@@ -1,0 +1,195 @@
+//! Who may hold the gateway's connections.
+//!
+//! A connection starts as a *stranger*. Each request with a valid token moves it to that token's tenant: the team, or
+//! the database if it has no team. A tenant may take another only while it holds fewer than all tenants together have
+//! left, so one gets at most half, and some always remain for the next. A request past that is refused, and its
+//! connection stays what it was. When every place is taken, the oldest stranger is cut off to let a newcomer in.
+
+use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Weak};
+use std::task::Context;
+use std::time::{Duration, Instant};
+
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tidewell_node::metrics::Gauge;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use crate::auth::Grant;
+use crate::failure::{Failure, Result};
+use crate::metrics::Counted;
+
+/// How long a new connection has to show a token before it may be cut off.
+const GRACE: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// Other tenants are odd hashes.
+const STRANGER: u64 = 0;
+const ADMIN: u64 = 2;
+
+pub struct Places {
+    count: usize,
+    free: Arc<Semaphore>,
+    open: Gauge,
+    hasher: RandomState,
+    register: Mutex<Register>,
+}
+
+#[derive(Default)]
+struct Register {
+    last_number: u64,
+    strangers: BTreeMap<u64, (Instant, Weak<Place>)>,
+    held: HashMap<u64, usize>,
+    held_in_all: usize,
+}
+
+/// One connection's place. A WebSocket takes it along from its upgrade request.
+pub struct Place {
+    places: Arc<Places>,
+    number: u64,
+    /// Changed only under the register's lock.
+    tenant: AtomicU64,
+    is_cut_off: AtomicBool,
+    task: AtomicWaker,
+    /// All that has been read from the connection, which shows how large an unfinished message has grown.
+    pub received_bytes: AtomicUsize,
+    _held: (OwnedSemaphorePermit, Counted),
+}
+
+impl Places {
+    pub fn new(count: usize, open: Gauge) -> Arc<Self> {
+        let (free, hasher) = (Semaphore::new(count).into(), RandomState::new());
+        Arc::new(Self { count, free, open, hasher, register: Mutex::default() })
+    }
+
+    /// Waits for a place, and makes one if it can.
+    pub async fn admit(self: &Arc<Self>) -> Arc<Place> {
+        let permit = loop {
+            if self.free.available_permits() == 0 {
+                self.cut_off_a_stranger();
+            }
+            if let Ok(Ok(permit)) = timeout(LOOK_EVERY, self.free.clone().acquire_owned()).await {
+                break permit;
+            }
+        };
+        let mut register = self.register.lock();
+        register.last_number += 1;
+        let place = Arc::new(Place {
+            places: self.clone(),
+            number: register.last_number,
+            tenant: STRANGER.into(),
+            is_cut_off: false.into(),
+            task: AtomicWaker::new(),
+            received_bytes: 0.into(),
+            _held: (permit, Counted::by(&self.open)),
+        });
+        register.strangers.insert(place.number, (Instant::now(), Arc::downgrade(&place)));
+        place
+    }
+
+    fn cut_off_a_stranger(&self) {
+        let mut register = self.register.lock();
+        let oldest = register.strangers.first_entry().filter(|oldest| oldest.get().0.elapsed() >= GRACE);
+        let oldest = oldest.and_then(|oldest| oldest.remove().1.upgrade());
+        // Dropping a place takes the lock.
+        drop(register);
+        if let Some(place) = oldest {
+            place.is_cut_off.store(true, SeqCst);
+            place.task.wake();
+        }
+    }
+}
+
+impl Register {
+    /// Gives false for a stranger that has been cut off.
+    fn release(&mut self, number: u64, tenant: u64) -> bool {
+        let Some(held) = self.held.get_mut(&tenant) else { return self.strangers.remove(&number).is_some() };
+        *held -= 1;
+        if *held == 0 {
+            self.held.remove(&tenant);
+        }
+        self.held_in_all -= 1;
+        true
+    }
+}
+
+impl Place {
+    /// Counts the connection as the grant's, if its tenant's share allows.
+    pub fn claim(&self, grant: &Grant) -> Result<()> {
+        let places = &*self.places;
+        let tenant = match grant {
+            Grant::Admin => ADMIN,
+            Grant::Team { name, .. } | Grant::Database { owner: Some(name), .. } => {
+                places.hasher.hash_one(name) | 1
+            }
+            Grant::Database { id, .. } => places.hasher.hash_one(id) | 1,
+        };
+        if self.tenant.load(Relaxed) == tenant {
+            return Ok(());
+        }
+        let mut register = places.register.lock();
+        let held = register.held.get(&tenant).copied().unwrap_or(0);
+        let has_room = tenant == ADMIN || held == 0 || held < places.count - register.held_in_all;
+        if !(has_room && register.release(self.number, self.tenant.load(Relaxed))) {
+            return Err(Failure::overloaded("the team has too many connections to this gateway", 1000));
+        }
+        *register.held.entry(tenant).or_default() += 1;
+        register.held_in_all += 1;
+        self.tenant.store(tenant, Relaxed);
+        Ok(())
+    }
+
+    /// If it isn't, the task is woken once it is.
+    pub fn is_cut_off(&self, task: &Context<'_>) -> bool {
+        if self.tenant.load(Relaxed) != STRANGER {
+            return false;
+        }
+        self.task.register(task.waker());
+        self.is_cut_off.load(SeqCst)
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.places.register.lock().release(self.number, self.tenant.load(Relaxed));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn team(name: &str) -> Grant {
+        Grant::Team { name: name.into(), id: 1, epoch: 0 }
+    }
+
+    async fn take_all(places: &Arc<Places>, grant: &Grant) -> Vec<Arc<Place>> {
+        let mut taken = Vec::new();
+        loop {
+            let place = places.admit().await;
+            if place.claim(grant).is_err() {
+                return taken;
+            }
+            taken.push(place);
+        }
+    }
+
+    #[tokio::test]
+    async fn each_team_leaves_as_many_as_it_takes() {
+        let places = Places::new(64, Gauge::default());
+        let (red, blue) = (take_all(&places, &team("red")).await, take_all(&places, &team("blue")).await);
+        assert_eq!((red.len(), blue.len()), (32, 16));
+        // A connection that a proxy shares out goes with its latest request.
+        red[0].claim(&team("red")).unwrap();
+        red[0].claim(&team("green")).unwrap();
+        assert!(red[0].claim(&team("red")).is_err());
+        drop((red, blue));
+        assert_eq!(take_all(&places, &team("blue")).await.len(), 32);
+        let register = places.register.lock();
+        assert!(register.held.is_empty() && register.strangers.is_empty() && register.held_in_all == 0);
+    }
+}
