@@ -1,6 +1,6 @@
 //! Benchmarks that drive a cluster from outside.
 //!
-//! This crate depends on no other Tidewell crate, so one build can drive any version of the server.
+//! This crate depends on none of the server's crates, so one build can drive any version of the server.
 //! `client` speaks the protocols, `cluster` finds or starts a cluster and watches its processes, `data`
 //! makes databases whose right answers are known, `pace` decides when requests go, and each of
 //! `scenarios` puts these together and fills a [`Report`].
@@ -102,7 +102,7 @@ impl Cli {
             Command::Strain(options) => strain::run(options, &bench().await?).await,
             Command::Writers(options) => writers::run(options, &bench().await?).await,
             Command::Idle(options) => idle::run(options, &bench().await?).await,
-            Command::Versus(options) => versus::run(options, bench, report).await,
+            Command::Versus(options) => versus::run(options, &self.target, bench, report).await,
             Command::Failover(options) => failover::run(options, &bench().await?).await,
             Command::UploadLag(options) => upload_lag::run(options, &bench().await?).await,
             Command::Churn(options) => churn::run(options, &bench().await?).await,

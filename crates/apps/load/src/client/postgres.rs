@@ -58,7 +58,9 @@ impl Postgres {
                 .sql
                 .replace('?', "$")
                 .replace("INTEGER PRIMARY", "BIGSERIAL PRIMARY")
-                .replace("BLOB", "BYTEA");
+                .replace("BLOB", "BYTEA")
+                // The tables that are updated keep room in each page, so that an update needn't touch the index.
+                .replace("name TEXT NOT NULL)", "name TEXT NOT NULL) WITH (fillfactor = 90)");
             let types = statement.args.iter().map(|value| match value {
                 Value::Integer(_) => INT8,
                 Value::Blob(_) => BYTEA,

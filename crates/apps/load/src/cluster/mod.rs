@@ -1,9 +1,11 @@
 //! Finds the cluster to drive, or starts one that lasts for the run.
 
+pub mod delay;
 pub mod postgres;
 pub mod usage;
 
 use std::{
+    net::SocketAddr,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::Arc,
@@ -18,6 +20,7 @@ use nix::{
 use parking_lot::Mutex;
 use serde::Deserialize;
 
+use self::delay::Relays;
 use crate::client::{
     admin::{Admin, Store},
     hrana::Database,
@@ -32,6 +35,10 @@ pub struct Target {
     /// Flags for its `tidewell up`, such as --up "--computes 4"
     #[arg(long, global = true, allow_hyphen_values = true, default_value = "", hide_default_value = true)]
     up: String,
+    /// Hold every message between its gateways, computes, log nodes and page servers for this long, in each direction.
+    /// `versus` does the same between PostgreSQL's servers
+    #[arg(long, global = true, default_value_t = 0, value_name = "MICROSECONDS")]
+    delay_us: u32,
     /// A running cluster's folder or cluster.json. With --tidewell, the folder to keep the cluster in
     #[arg(long, global = true, env = "TIDEWELL_DIR")]
     dir: Option<PathBuf>,
@@ -50,6 +57,12 @@ pub struct Target {
     /// The most connections to keep to the gateways
     #[arg(long, global = true, default_value_t = 8000)]
     connections: usize,
+}
+
+impl Target {
+    pub fn relays(&self) -> Relays {
+        Relays::new(Duration::from_micros(self.delay_us.into()))
+    }
 }
 
 #[derive(Deserialize)]
@@ -72,6 +85,7 @@ pub struct Node {
     pub name: String,
     pub role: String,
     pub pid: i32,
+    address: SocketAddr,
     pub data_dir: PathBuf,
     pub metrics_url: String,
     command: Vec<String>,
@@ -105,6 +119,7 @@ struct Own {
     binary: PathBuf,
     flags: String,
     dir: PathBuf,
+    relays: Relays,
     _scratch: Option<tempfile::TempDir>,
 }
 
@@ -130,6 +145,22 @@ impl Own {
         *self.process.lock() = Some(process);
         Ok(())
     }
+
+    fn stop(&self) {
+        tokio::task::block_in_place(|| drop(self.process.lock().take()));
+    }
+
+    /// Starts again with a relay before each node that others find through the catalog. Nodes keep their ports.
+    async fn delay(&mut self) -> Result<()> {
+        for node in Description::read(&self.dir.join("cluster.json"))?.nodes {
+            if ["compute", "log", "page"].contains(&node.role.as_str()) {
+                let relay = self.relays.before(node.address)?;
+                self.flags += &format!(" --node-option {}=--advertise={relay}", node.name);
+            }
+        }
+        self.stop();
+        self.start(0).await
+    }
 }
 
 pub struct Cluster {
@@ -147,10 +178,11 @@ impl Cluster {
         if let Some(binary) = target.tidewell.clone() {
             let scratch = dir.is_none().then(tempfile::tempdir).transpose()?;
             let dir = dir.get_or_insert_with(|| scratch.iter().map(|made| made.path()).collect()).clone();
-            let process = Mutex::default();
-            own.insert(Own { process, binary, flags: target.up.clone(), dir, _scratch: scratch })
-                .start(0)
-                .await?;
+            let (process, flags, relays) = (Mutex::default(), target.up.clone(), target.relays());
+            own.insert(Own { process, binary, flags, dir, relays, _scratch: scratch }).start(0).await?;
+        }
+        if target.delay_us > 0 {
+            own.as_mut().context("--delay-us needs --tidewell")?.delay().await?;
         }
         let description = dir.map(|path| if path.is_dir() { path.join("cluster.json") } else { path });
         let (urls, token, stores) = match (&description, &target.token) {
@@ -193,7 +225,7 @@ impl Cluster {
     /// Stops and starts a cluster of our own, and gives the time that the start took.
     pub async fn restart(&self) -> Result<Option<Duration>> {
         let Some(own) = &self.own else { return Ok(None) };
-        tokio::task::block_in_place(|| drop(own.process.lock().take()));
+        own.stop();
         let start = Instant::now();
         own.start(self.port).await?;
         Ok(Some(start.elapsed()))

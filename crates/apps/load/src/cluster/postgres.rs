@@ -16,7 +16,7 @@ use nix::{
     unistd::{Uid, User, chown},
 };
 
-use super::{Process, usage};
+use super::{Process, delay::Relays, usage};
 use crate::client::{Session, Statement, postgres::Postgres};
 
 /// Everything fits in memory, and no checkpoint falls within a run. Nothing weakens durability.
@@ -38,6 +38,7 @@ jit = off
 pub struct Peer {
     pub port: u16,
     servers: Vec<Process>,
+    relays: Relays,
     programs: PathBuf,
     /// PostgreSQL refuses to run as root, so root starts it as the package's own user.
     user: Option<User>,
@@ -45,7 +46,7 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub async fn start(programs: Option<&Path>) -> Result<Self> {
+    pub async fn start(programs: Option<&Path>, relays: Relays) -> Result<Self> {
         let installed = || {
             Some(
                 fs::read_dir("/usr/lib/postgresql")
@@ -65,6 +66,7 @@ impl Peer {
         let mut peer = Self {
             port: 0,
             servers: Vec::new(),
+            relays,
             programs,
             user: user.transpose()?,
             dir: tempfile::tempdir()?,
@@ -77,9 +79,9 @@ impl Peer {
         let settings = peer.dir.path().join("primary/postgresql.conf");
         fs::OpenOptions::new().append(true).open(settings)?.write_all(SETTINGS.as_bytes())?;
         peer.port = peer.serve("primary").await?;
+        let primary = peer.relays.before(([127, 0, 0, 1], peer.port).into())?;
         for standby in ["a", "b"] {
-            let source =
-                format!("postgresql://postgres@127.0.0.1:{}/postgres?application_name={standby}", peer.port);
+            let source = format!("postgresql://postgres@{primary}/postgres?application_name={standby}");
             peer.run(
                 "pg_basebackup",
                 &format!("-D {standby} -d {source} -R -C -S {standby} -c fast --no-sync"),

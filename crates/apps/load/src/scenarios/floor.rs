@@ -2,24 +2,26 @@
 
 use std::{
     io::{Read, Write},
-    net::{TcpListener, TcpStream},
+    net::{SocketAddr, TcpListener, TcpStream},
     os::unix::fs::FileExt,
     time::Instant,
 };
 
 use anyhow::Result;
 
-use crate::{Report, report::Waits};
+use crate::{Report, cluster::delay::Relays, report::Waits};
 
-const SAMPLES: u64 = 2000;
-/// Client to gateway, gateway to compute, compute to log node.
-const ROUND_TRIPS_PER_COMMIT: f64 = 3.0;
+const SAMPLES: u64 = 1000;
 
-pub fn measure(report: &Report) -> Result<()> {
-    let (sync, round_trip) = (sync()?.quantile_ms(0.5), round_trip()?.quantile_ms(0.5));
+pub fn measure(report: &Report, mut relays: Relays) -> Result<()> {
+    let sync = sync()?.quantile_ms(0.5);
+    let to_client = round_trip(Ok)?.quantile_ms(0.5);
+    let between_nodes = round_trip(|address| relays.before(address))?.quantile_ms(0.5);
     report.figure("floor, p50 ms", "fdatasync", sync);
-    report.figure("floor, p50 ms", "loopback round trip", round_trip);
-    report.figure("floor, p50 ms", "one sync and three trips", sync + ROUND_TRIPS_PER_COMMIT * round_trip);
+    report.figure("floor, p50 ms", "loopback round trip", to_client);
+    report.figure("floor, p50 ms", "between nodes", between_nodes);
+    // Client to gateway, gateway to compute, compute to log node.
+    report.figure("floor, p50 ms", "one sync and three trips", sync + to_client + 2.0 * between_nodes);
     Ok(())
 }
 
@@ -40,9 +42,9 @@ fn sync() -> Result<Waits> {
     time(|sample| file.write_all_at(&block, sample * block.len() as u64).and_then(|()| file.sync_data()))
 }
 
-fn round_trip() -> Result<Waits> {
+fn round_trip(route: impl FnOnce(SocketAddr) -> Result<SocketAddr>) -> Result<Waits> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
-    let mut near = TcpStream::connect(listener.local_addr()?)?;
+    let mut near = TcpStream::connect(route(listener.local_addr()?)?)?;
     let (mut far, _) = listener.accept()?;
     near.set_nodelay(true)?;
     far.set_nodelay(true)?;

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     Report,
     client::{Session, Statement, hrana::Database, postgres::Postgres},
-    cluster::postgres::Peer,
+    cluster::{Target, postgres::Peer},
     data::ledger::{BULK_COMMIT_BYTES, Ledger, Work},
     report::Waits,
 };
@@ -109,11 +109,12 @@ impl System for Peer {
             .command(&format!("CREATE DATABASE \"{name}\""))
             .await?;
         let mut first = Postgres::connect(self.port, &name).await?;
+        // Not after the tables are filled, or a short run would log a whole page for most of its updates.
+        first.command("CHECKPOINT").await?;
         ledger.create(&mut first).await?;
         // Random bytes don't compress, and whoever stores them would tell PostgreSQL not to try.
         first.command("ALTER TABLE IF EXISTS files ALTER data SET STORAGE EXTERNAL").await?;
         first.command("VACUUM ANALYZE accounts").await?;
-        first.command("CHECKPOINT").await?;
         let mut clients = vec![(first, ledger.clone())];
         for _ in 1..count {
             clients.push((Postgres::connect(self.port, &name).await?, ledger.clone()));
@@ -132,11 +133,16 @@ impl System for Peer {
     }
 }
 
-pub async fn run(options: &Options, bench: impl AsyncFn() -> Result<Bench>, report: &Report) -> Result<()> {
+pub async fn run(
+    options: &Options,
+    target: &Target,
+    bench: impl AsyncFn() -> Result<Bench>,
+    report: &Report,
+) -> Result<()> {
     let tidewell = if options.only == Some(Side::Postgres) { None } else { Some(bench().await?) };
     let peer = match options.only {
         Some(Side::Tidewell) => None,
-        _ => Some(Peer::start(options.postgres_bin.as_deref()).await?),
+        _ => Some(Peer::start(options.postgres_bin.as_deref(), target.relays()).await?),
     };
     for &case in if options.cases.is_empty() { Case::value_variants() } else { &options.cases } {
         if let Some(tidewell) = &tidewell {
@@ -146,7 +152,7 @@ pub async fn run(options: &Options, bench: impl AsyncFn() -> Result<Bench>, repo
             measure(peer, case, options, report).await?;
         }
     }
-    tokio::task::block_in_place(|| floor::measure(report))
+    tokio::task::block_in_place(|| floor::measure(report, target.relays()))
 }
 
 async fn measure<S: System>(system: &S, case: Case, options: &Options, report: &Report) -> Result<()> {

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use nix::sys::signal::Signal;
 
 use super::{
     Bench,
@@ -38,6 +39,9 @@ pub struct Options {
     /// Seconds of the same load beforehand, not measured
     #[arg(long, default_value = "2", value_parser = seconds)]
     warm_up: Duration,
+    /// Afterwards go on for as long again, and kill the busiest log node a third of the way through
+    #[arg(long)]
+    kill_log_node: bool,
 }
 
 pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
@@ -99,7 +103,28 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         "with the final suspend",
         all_commits / bench.cpu_s()?.since(&cpu_before).total(),
     );
+    if options.kill_log_node {
+        drive(options.warm_up, &Waits::default(), &Waits::default()).await?;
+        let waits = Waits::default();
+        tokio::try_join!(
+            drive(options.seconds, &waits, &waits),
+            kill_log_node(bench, options.seconds / 3, &waits)
+        )?;
+        report.waits("kill: 3. after that").add(&waits);
+    }
     bench.say("checking every commit from cold");
     crowd.audit(bench).await?;
     hot.audit(bench).await
+}
+
+/// Files the commits that end in the `period` before the kill, and in the one after it, apart.
+async fn kill_log_node(bench: &Bench, period: Duration, waits: &Waits) -> Result<()> {
+    let victim = bench.busiest("log").await?.remove(0);
+    tokio::time::sleep(period).await;
+    bench.say(format_args!("killing {}", victim.name));
+    bench.report.waits("kill: 1. before").add(&waits.take());
+    victim.signal(Signal::SIGKILL)?;
+    tokio::time::sleep(period).await;
+    bench.report.waits("kill: 2. just after").add(&waits.take());
+    Ok(())
 }

@@ -10,8 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tidewell_relay::Way;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
@@ -96,7 +95,7 @@ impl Network {
 
     async fn connect(
         &self,
-        mut near: TcpStream,
+        near: TcpStream,
         caller: NodeId,
         callee: NodeId,
         target: SocketAddr,
@@ -106,32 +105,16 @@ impl Network {
         let before = resets(&rules.borrow());
         let carry = async {
             self.passage(caller, callee).await;
-            let mut far = TcpStream::connect(target).await?;
-            near.set_nodelay(true)?;
-            far.set_nodelay(true)?;
-            let ((near_in, near_out), (far_in, far_out)) = (near.split(), far.split());
-            tokio::join!(
-                self.pump(near_in, far_out, caller, callee),
-                self.pump(far_in, near_out, callee, caller)
-            );
-            Ok(())
+            let hold = |way| match way {
+                Way::ToTarget => self.passage(caller, callee),
+                Way::Back => self.passage(callee, caller),
+            };
+            tidewell_relay::carry(near, target, 1, hold).await
         };
         tokio::select! {
             biased;
             _ = async { rules.wait_for(|rules| resets(rules) != before).await.map(drop) } => Ok(()),
             ended = carry => ended,
-        }
-    }
-
-    async fn pump(&self, mut input: ReadHalf<'_>, mut output: WriteHalf<'_>, from: NodeId, to: NodeId) {
-        let mut buffer = vec![0; 256 << 10];
-        loop {
-            let length = input.read(&mut buffer).await.unwrap_or(0);
-            self.passage(from, to).await;
-            if length == 0 || output.write_all(&buffer[..length]).await.is_err() {
-                let _ = output.shutdown().await;
-                return;
-            }
         }
     }
 
