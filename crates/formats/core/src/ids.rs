@@ -2,11 +2,11 @@
 
 use std::fmt;
 use std::str::FromStr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 
 macro_rules! counter {
     ($(#[$doc:meta])* $name:ident($int:ty)) => {
@@ -134,9 +134,9 @@ impl Timestamp {
     }
 }
 
-/// A node's name, unique in its cluster and kept across restarts.
+/// A node's name, unique in its cluster and kept across restarts. One of up to 23 bytes is held inline.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NodeName(Arc<str>);
+pub struct NodeName(SmolStr);
 
 impl NodeName {
     pub fn as_str(&self) -> &str {

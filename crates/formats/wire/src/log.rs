@@ -94,6 +94,10 @@ pub enum Reply {
         from: Position,
         records: Vec<Bytes>,
     },
+    /// Sent to the writer unasked: a reader waits here for the commit point to reach `position`. Only a hint.
+    Awaited {
+        position: Position,
+    },
 }
 
 /// Covers every append that the node has accepted, synced or not.

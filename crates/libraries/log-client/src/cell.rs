@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_core::DatabaseId;
@@ -13,6 +12,12 @@ use tidewell_writer::{Context, Input, Machine, Output};
 use tokio::sync::Notify;
 
 use crate::client::Shared;
+use crate::timers::Alarms;
+
+thread_local! {
+    /// Where a step puts its outputs. One for each machine would be cold.
+    static OUT: std::cell::Cell<Vec<Output>> = const { std::cell::Cell::new(Vec::new()) };
+}
 
 /// A machine that can tell when those who wait on it should look again.
 pub trait Watched: Machine + Send + 'static {
@@ -41,9 +46,7 @@ pub struct Cell<M> {
 
 struct State<M> {
     machine: M,
-    out: Vec<Output>,
-    /// The earliest time for which a timer is set.
-    timer: Option<Duration>,
+    alarms: Alarms,
     /// Those who wait for a mark, lowest first.
     waiting: VecDeque<(u64, Waker)>,
 }
@@ -55,10 +58,10 @@ impl<M: Watched> Cell<M> {
             shared: shared.clone(),
             tag: rand::random(),
             database,
-            state: Mutex::new(State { machine, out: Vec::new(), timer: None, waiting: VecDeque::new() }),
+            state: Mutex::new(State { machine, alarms: Alarms::default(), waiting: VecDeque::new() }),
             progressed: Notify::new(),
         });
-        shared.cells.write().insert(cell.tag, Arc::<Self>::downgrade(&cell));
+        shared.cells(cell.tag).write().insert(cell.tag, Arc::<Self>::downgrade(&cell));
         cell.clone().step(Input::Tick);
         cell
     }
@@ -68,17 +71,15 @@ impl<M: Watched> Cell<M> {
     }
 
     pub fn with<T>(&self, act: impl FnOnce(&mut M, &mut Context<'_>) -> T) -> T {
-        let fleet = self.shared.node.fleet();
+        let (view, mut out) = (self.shared.node.view(), OUT.take());
         let mut state = self.state.lock();
-        let State { machine, out, timer, waiting } = &mut *state;
+        let State { machine, alarms, waiting } = &mut *state;
         let (now, before) = (self.shared.timers.now(), machine.progress());
-        let result = act(machine, &mut Context { now, fleet: &fleet, out });
+        let result = act(machine, &mut Context { now, fleet: &view.fleet, out: &mut out });
         // Still under the lock, so that messages leave in the order in which the machine made them.
         out.drain(..).for_each(|output| self.carry_out(output));
-        if let Some(at) = machine.deadline()
-            && timer.is_none_or(|timer| at < timer || timer <= now)
-        {
-            *timer = Some(at);
+        OUT.set(out);
+        if let Some(at) = machine.deadline().filter(|at| alarms.note(*at, now)) {
             self.shared.timers.set(at, self.tag);
         }
         while let Some((_, waker)) = waiting.pop_front_if(|(mark, _)| *mark <= machine.mark()) {
@@ -154,6 +155,6 @@ impl<M: Watched> Stepped for Cell<M> {
 
 impl<M> Drop for Cell<M> {
     fn drop(&mut self) {
-        self.shared.cells.write().remove(&self.tag);
+        self.shared.cells(self.tag).write().remove(&self.tag);
     }
 }

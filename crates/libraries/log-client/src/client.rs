@@ -24,9 +24,18 @@ const SWEEP_PAUSE: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct LogClient(Arc<Shared>);
 
+const PARTS: u64 = 16;
+
+type Cells = RwLock<HashMap<u64, Weak<dyn Stepped>>>;
+
+#[derive(Default)]
+#[repr(align(64))]
+struct Part(Cells);
+
 pub struct Shared {
     pub node: Arc<Node>,
-    pub cells: RwLock<HashMap<u64, Weak<dyn Stepped>>>,
+    /// By tag, and in parts, so that threads seldom touch one lock.
+    cells: Vec<Part>,
     pub timers: Timers,
     down: Mutex<BTreeSet<NodeName>>,
     went_down: Notify,
@@ -35,7 +44,8 @@ pub struct Shared {
 impl LogClient {
     /// Pass the process's router through [`LogClient::routes`] too.
     pub fn new(node: Arc<Node>) -> Self {
-        let (cells, down, went_down) = Default::default();
+        let (down, went_down) = Default::default();
+        let cells = (0..PARTS).map(|_| Part::default()).collect();
         let shared = Arc::new(Shared { node, cells, timers: Timers::new(), down, went_down });
         tokio::spawn(shared.clone().tick());
         tokio::spawn(shared.clone().sweep());
@@ -67,8 +77,12 @@ impl LogClient {
 }
 
 impl Shared {
+    pub fn cells(&self, tag: u64) -> &Cells {
+        &self.cells[(tag % PARTS) as usize].0
+    }
+
     pub fn step(&self, tag: u64, input: Input) {
-        let cell = self.cells.read().get(&tag).and_then(Weak::upgrade);
+        let cell = self.cells(tag).read().get(&tag).and_then(Weak::upgrade);
         if let Some(cell) = cell {
             cell.step(input);
         }
@@ -104,7 +118,8 @@ impl Shared {
             }
             let down = std::mem::take(&mut *self.down.lock());
             down.iter().for_each(|node| self.node.suspect(node));
-            let tags: Vec<u64> = self.cells.read().keys().copied().collect();
+            let mut tags: Vec<u64> = Vec::new();
+            self.cells.iter().for_each(|part| tags.extend(part.0.read().keys()));
             for tag in tags {
                 down.iter().for_each(|node| self.step(tag, Input::LinkDown(node.clone())));
                 self.step(tag, Input::Tick);

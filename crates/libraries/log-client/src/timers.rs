@@ -46,3 +46,29 @@ impl Timers {
         }
     }
 }
+
+/// The times for which one machine's timer is set, soonest first. One that is forgotten costs only a needless tick.
+#[derive(Default)]
+pub struct Alarms([Duration; 3]);
+
+impl Alarms {
+    /// Gives whether `at` needs a timer. It doesn't if one rings by then, since the machine is asked again after each.
+    pub fn note(&mut self, at: Duration, now: Duration) -> bool {
+        if self.0.iter().any(|alarm| now < *alarm && *alarm <= at) {
+            return false;
+        }
+        if self.0[0] > now {
+            self.0.rotate_right(1);
+        }
+        self.0[0] = at;
+        true
+    }
+}
+
+#[test]
+fn a_far_alarm_still_serves_after_a_near_one_has_rung() {
+    let mut alarms = Alarms::default();
+    let notes = [(150, 0), (160, 1), (5, 1), (170, 20), (300, 150), (150, 150), (150, 151)];
+    let needed = notes.map(|(at, now)| alarms.note(Duration::from_millis(at), Duration::from_millis(now)));
+    assert_eq!(needed, [true, false, true, false, true, true, true]);
+}

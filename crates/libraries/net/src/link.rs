@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Instant;
@@ -59,6 +60,8 @@ struct Shared {
     state: Mutex<State>,
     /// Locked before `state`, and held across a write, so that senders don't wait for the system call.
     sink: Mutex<Option<Sink>>,
+    /// Follows `State::closed`, for those who needn't take the lock.
+    is_closed: AtomicBool,
     closing: Notify,
 }
 
@@ -84,8 +87,8 @@ struct Sink {
 impl Link {
     pub(crate) fn new(dialed: Option<String>, flusher: Arc<Flusher>) -> Self {
         let state = Mutex::new(State { scheduled: true, ..State::default() });
-        let (peer, sink, closing) = Default::default();
-        Self(Arc::new(Shared { dialed, peer, flusher, state, sink, closing }))
+        let (peer, sink, is_closed, closing) = Default::default();
+        Self(Arc::new(Shared { dialed, peer, flusher, state, sink, is_closed, closing }))
     }
 
     /// The address that this end dialed, if it did.
@@ -103,7 +106,7 @@ impl Link {
     }
 
     pub fn is_closed(&self) -> bool {
-        self.closed_at().is_some()
+        self.0.is_closed.load(SeqCst)
     }
 
     pub(crate) fn closed_at(&self) -> Option<Instant> {
@@ -279,6 +282,7 @@ impl Link {
             return;
         }
         state.closed = Some((Instant::now(), unsent));
+        self.0.is_closed.store(true, SeqCst);
         state.outbox = Outbox::default();
         let calls = std::mem::take(&mut state.calls);
         drop(state);

@@ -42,6 +42,7 @@ async fn beat(node: &Node) {
             node.fleet.send_if_modified(|fleet| {
                 let newer = update.version > fleet.version;
                 if newer {
+                    node.stamp.renew();
                     let fleet = Arc::make_mut(fleet);
                     fleet.version = update.version;
                     fleet.nodes.extend(update.changed.into_iter().map(|node| (node.info.name.clone(), node)));

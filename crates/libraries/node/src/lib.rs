@@ -13,6 +13,7 @@ pub mod metrics;
 mod node;
 mod store;
 mod store_client;
+mod view;
 
 pub use args::{NodeArgs, StoreArgs};
 pub use catalog::Catalog;

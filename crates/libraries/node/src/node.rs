@@ -11,7 +11,7 @@ use object_store::aws::AmazonS3;
 use parking_lot::Mutex;
 use tidewell_core::{Incarnation, NodeName, Timestamp};
 use tidewell_executor::Executor;
-use tidewell_net::{Identity, Link, Network, Router};
+use tidewell_net::{Identity, Network, Router};
 use tidewell_wire::Ping;
 use tidewell_wire::fleet::{Fleet, NodeInfo, ReadClock, Role, Suspect, Vitals};
 use tidewell_wire::row::Process;
@@ -20,6 +20,7 @@ use tokio::sync::{Notify, watch};
 use tracing_subscriber::EnvFilter;
 
 use crate::metrics::Metrics;
+use crate::view::Stamp;
 use crate::{Catalog, Credentials, HEARTBEAT_INTERVAL, NodeArgs, disk, heartbeat};
 
 /// Deep enough for a storm of clients that all connect at once.
@@ -35,6 +36,7 @@ pub struct Node {
     pub catalog: Catalog,
     pub metrics: Metrics,
     pub(crate) fleet: watch::Sender<Arc<Fleet>>,
+    pub(crate) stamp: Stamp,
     pub(crate) beat_now: Notify,
     vitals: OnceLock<VitalsSource>,
     suspected: Mutex<HashMap<NodeName, Instant>>,
@@ -95,6 +97,7 @@ impl Node {
             network,
             metrics,
             fleet: watch::Sender::default(),
+            stamp: Stamp::new(),
             beat_now: Notify::new(),
             vitals: OnceLock::new(),
             suspected: Mutex::default(),
@@ -150,17 +153,6 @@ impl Node {
     /// Brings the next heartbeat forward.
     pub fn refresh_fleet(&self) {
         self.beat_now.notify_one();
-    }
-
-    /// The link to a node. It is already broken if this node hasn't heard of that one yet.
-    pub fn link(&self, name: &NodeName) -> Link {
-        match self.fleet.borrow().nodes.get(name) {
-            Some(node) => self.network.link(&node.info.address),
-            None => {
-                self.refresh_fleet();
-                self.network.unreachable()
-            }
-        }
     }
 
     /// Tells the catalog's leader that a node isn't answering. Cheap to call for every failed request.

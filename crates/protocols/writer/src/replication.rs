@@ -10,8 +10,10 @@ use tidewell_wire::row::Segment;
 use crate::machine::{Context, backoff, earliest};
 use crate::tail::Tail;
 
-/// A commit point that no append has carried is sent alone after this long.
+/// A commit point that no append has carried is sent alone after this long, if a reader waits for it.
 const ANNOUNCE_AFTER: Duration = Duration::from_millis(4);
+/// And otherwise after this long, by when the next append has often spared three messages.
+const ANNOUNCE_UNAWAITED_AFTER: Duration = Duration::from_millis(200);
 const RESEND_AFTER: Duration = Duration::from_millis(150);
 const RESEND_AFTER_MAX: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(20);
@@ -49,7 +51,7 @@ pub struct Replication {
     pub segment: Segment,
     pub record_bytes_max: u64,
     members: [Progress; 3],
-    announce_at: Option<Duration>,
+    unannounced_since: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -57,6 +59,8 @@ struct Progress {
     sent: Position,
     synced: Position,
     announced: Position,
+    /// A reader waits there for the commit point to reach this.
+    awaited: Position,
     nonce_sent: u64,
     nonce_sent_at: Duration,
     nonce_confirmed: u64,
@@ -85,7 +89,7 @@ impl Replication {
             allowance_bytes,
             ..Progress::default()
         });
-        Self { segment, record_bytes_max, members, announce_at: None }
+        Self { segment, record_bytes_max, members, unannounced_since: None }
     }
 
     pub fn synced(&self) -> Position {
@@ -141,6 +145,8 @@ impl Replication {
                 member.paused_until.get_or_insert(now + backoff(PAUSE, member.resends, RESEND_AFTER));
             }
             Reply::Rejected => member.lost = true,
+            // It says nothing of the node's disk, so it doesn't end a silence.
+            Reply::Awaited { position } => return member.awaited = member.awaited.max(position),
             _ => return,
         }
         member.silent_since = None;
@@ -164,7 +170,8 @@ impl Replication {
         let Goal { tail, nonce, .. } = *goal;
         // A segment that is still catching up vouches only for what it holds itself.
         let commit = goal.commit.min(self.synced());
-        let announce = self.announce_at.take_if(|at| *at <= cx.now).is_some();
+        let announce = cx.is_due(self.announce_at());
+        self.unannounced_since.take_if(|_| announce);
         for (member, address) in self.members.iter_mut().zip(&self.segment.members) {
             member.lost |= tail.bytes_above(member.synced.min(commit)) - tail.bytes_above(commit)
                 > LAG_BYTES_MAX
@@ -201,10 +208,15 @@ impl Replication {
                 member.announced = commit;
                 send(Request::Commit { handle, commit });
             } else if member.announced < commit {
-                self.announce_at.get_or_insert(now + ANNOUNCE_AFTER);
+                self.unannounced_since.get_or_insert(now);
             }
             member.note_debts(goal, now);
         }
+    }
+
+    fn announce_at(&self) -> Option<Duration> {
+        let is_awaited = self.members.iter().any(|member| !member.lost && member.announced < member.awaited);
+        Some(self.unannounced_since? + if is_awaited { ANNOUNCE_AFTER } else { ANNOUNCE_UNAWAITED_AFTER })
     }
 
     /// Has the commit point announced again, in case the last announcement was lost.
@@ -253,7 +265,9 @@ impl Replication {
 
     pub fn deadline(&self) -> Option<Duration> {
         let members = self.members.iter().filter(|member| !member.lost);
-        earliest(members.flat_map(|member| [member.resend_at, member.paused_until]).chain([self.announce_at]))
+        earliest(
+            members.flat_map(|member| [member.resend_at, member.paused_until]).chain([self.announce_at()]),
+        )
     }
 }
 

@@ -1,9 +1,15 @@
 //! A network delay between nodes on one machine: each is reached through a relay that holds every byte for as long.
 
-use std::{net::SocketAddr, time::{Duration, Instant}};
+use std::{
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
-use tokio::{net::TcpListener, task::{JoinSet, spawn_blocking}};
+use tokio::{
+    net::TcpListener,
+    task::{JoinSet, spawn_blocking},
+};
 
 /// Far more than a delay's worth, so that the relay doesn't limit the rate.
 const PIECES_HELD_MAX: usize = 1024;

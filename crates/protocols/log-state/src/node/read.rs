@@ -9,7 +9,7 @@ use tidewell_wire::log::{FromLog, Reply, Until};
 use super::{LogNode, Output};
 use crate::files::{FileId, Place};
 use crate::frame::Frame;
-use crate::segment::{Address, Waiter};
+use crate::segment::{Address, Grant, Waiter};
 
 const REPLY_BYTES_MAX: u32 = 8 << 20;
 const REPLY_RECORDS_MAX: usize = 8192;
@@ -134,6 +134,10 @@ impl<P: Clone + PartialEq> LogNode<P> {
             waiter.deadline += Duration::from_nanos(1);
         }
         segment.waiters.push(waiter);
+        if let Some(Grant { writer, .. }) = &segment.grant {
+            let hint = FromLog { tag: writer.tag, segment: id, reply: Reply::Awaited { position: from } };
+            self.outputs.push(Output::Reply(writer.peer.clone(), hint));
+        }
         if segment.waiters.len() > WAITERS_MAX {
             let oldest = segment.waiters.remove(0);
             self.finish_wait(id, oldest, commit);

@@ -45,7 +45,7 @@ impl Peers {
     }
 
     pub fn is_alive(&self, peer: &NodeName) -> bool {
-        self.node.fleet().nodes.get(peer).is_some_and(|node| node.alive)
+        self.node.view().fleet.nodes.get(peer).is_some_and(|node| node.alive)
     }
 
     /// Gives `NotSent` rather than send to a peer that is thought to be dead.

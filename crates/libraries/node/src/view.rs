@@ -1,0 +1,70 @@
+//! Each thread's own copy of a node's fleet and links.
+//!
+//! A commit asks for both several times. Through a shared lock and reference count, each time would move a cache line
+//! between cores. Here it only reads a stamp that seldom changes.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use tidewell_core::NodeName;
+use tidewell_net::Link;
+use tidewell_wire::fleet::Fleet;
+
+use crate::Node;
+
+/// Names one version of one node's fleet, since a process may hold several nodes.
+pub(crate) struct Stamp(AtomicU64);
+
+impl Stamp {
+    pub fn new() -> Self {
+        static LAST: AtomicU64 = AtomicU64::new(0);
+        Self((LAST.fetch_add(1, Relaxed) + 1).into())
+    }
+
+    /// Call it under the fleet's lock, so that whoever is woken by the change sees it.
+    pub fn renew(&self) {
+        self.0.store(Self::new().0.into_inner(), Release);
+    }
+}
+
+/// Not to be kept across a wait.
+#[derive(Default)]
+pub struct View {
+    stamp: u64,
+    pub fleet: Arc<Fleet>,
+    links: RefCell<HashMap<NodeName, Link>>,
+}
+
+impl Node {
+    pub fn view(&self) -> Rc<View> {
+        thread_local! {
+            static VIEW: RefCell<Rc<View>> = RefCell::default();
+        }
+        let stamp = self.stamp.0.load(Acquire);
+        VIEW.with_borrow_mut(|view| {
+            if view.stamp != stamp {
+                *view = Rc::new(View { stamp, fleet: self.fleet(), links: RefCell::default() });
+            }
+            view.clone()
+        })
+    }
+
+    /// The link to a node. It is already broken if this node hasn't heard of that one yet.
+    pub fn link(&self, name: &NodeName) -> Link {
+        let view = self.view();
+        if let Some(link) = view.links.borrow().get(name).filter(|link| !link.is_closed()) {
+            return link.clone();
+        }
+        let Some(node) = view.fleet.nodes.get(name) else {
+            self.refresh_fleet();
+            return self.network.unreachable();
+        };
+        let link = self.network.link(&node.info.address);
+        view.links.borrow_mut().insert(name.clone(), link.clone());
+        link
+    }
+}
