@@ -21,8 +21,8 @@ use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::{Call, Message};
 use tokio::time::{timeout, timeout_at};
 
-use super::Backoff;
 use super::routes::{Flight, Route};
+use super::{Backoff, Pending};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -51,6 +51,9 @@ pub trait Errand: Sync {
     fn baton(&self) -> Option<&Baton> {
         None
     }
+
+    /// The client went away after `call` was sent.
+    fn abandoned(&self, _compute: &NodeName, _call: &Self::Call, _reply: Pending<Self::Call>) {}
 
     /// How long it is worth holding, if less than usual.
     fn hold_time_max(&self) -> Duration {
@@ -150,7 +153,7 @@ impl Gateway {
         let seat = route.seat();
         let compute = self.holder(to, errand).unwrap_or(seat.compute());
         let target = Target { database: route.tenancy.database, replica: to.replica, placement: None };
-        let mut attempt = self.attempt(compute, errand.call(target, false)).await;
+        let mut attempt = self.attempt(compute, errand, errand.call(target, false)).await;
         if attempt.is_err() && Box::pin(self.is_superseded(to, errand, route, &attempt)).await {
             attempt = Err(Miss::Moved);
         }
@@ -174,13 +177,13 @@ impl Gateway {
             placement: placement.cloned().map(Box::new),
         };
         if let Some(holder) = self.holder(to, errand).filter(|holder| **holder != placement.compute) {
-            match self.attempt(holder, errand.call(target(None), resent)).await {
+            match self.attempt(holder, errand, errand.call(target(None), resent)).await {
                 Err(Miss::Moved | Miss::Unsent(_)) => {}
                 attempt => return attempt,
             }
         }
         let call = errand.call(target(Some(placement)), resent);
-        let mut attempt = std::pin::pin!(self.attempt(&placement.compute, call));
+        let mut attempt = std::pin::pin!(self.attempt(&placement.compute, errand, call));
         let attempt = match timeout(TURN_TIME_MAX, &mut attempt).await {
             Ok(attempt) => attempt,
             Err(_) => {
@@ -215,11 +218,12 @@ impl Gateway {
         Some(&baton.held_by.as_ref()?.node).filter(|node| self.peers.is_alive(node))
     }
 
-    async fn attempt<T, C>(&self, compute: &NodeName, call: C) -> Attempt<T>
-    where
-        C: Call<Reply = Result<T, ComputeError>>,
-    {
-        match self.peers.call(compute, &call).await {
+    async fn attempt<E: Errand>(&self, compute: &NodeName, errand: &E, call: E::Call) -> Attempt<E::Answer> {
+        match self
+            .peers
+            .call_or_bequeath(compute, &call, |reply| errand.abandoned(compute, &call, reply))
+            .await
+        {
             Ok(Ok(answer)) => Ok((answer, compute.clone())),
             Ok(Err(ComputeError::NotHere)) => Err(Miss::Moved),
             Ok(Err(error)) => Err(Miss::Refused(error.into())),
@@ -242,7 +246,7 @@ impl Gateway {
             if route.breadth() <= busy.breadth() {
                 return;
             }
-            if gateway.attempt(&compute, crate::sql::trivial_query(target)).await.is_ok() {
+            if let Ok(Ok(_)) = gateway.peers.call(&compute, &crate::sql::trivial_query(target)).await {
                 gateway
                     .routes
                     .remember(Destination { grant: &Grant::Admin, name: &name, replica: true }, route);

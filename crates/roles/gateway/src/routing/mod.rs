@@ -13,5 +13,5 @@ mod routes;
 
 pub use backoff::Backoff;
 pub use deliver::{Destination, Errand};
-pub use peers::Peers;
+pub use peers::{Peers, Pending};
 pub use routes::Routes;

@@ -8,7 +8,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::RwLock;
+use scopeguard::ScopeGuard;
 use tidewell_core::NodeName;
 use tidewell_net::CallError;
 use tidewell_node::Node;
@@ -33,6 +35,8 @@ enum Health {
     Lost,
 }
 
+pub type Pending<C> = BoxFuture<'static, Result<<C as Call>::Reply, CallError>>;
+
 pub struct Peers {
     node: Arc<Node>,
     metrics: Arc<Metrics>,
@@ -54,6 +58,16 @@ impl Peers {
         peer: &NodeName,
         request: &C,
     ) -> Result<C::Reply, CallError> {
+        self.call_or_bequeath(peer, request, drop).await
+    }
+
+    /// As [`Peers::call`]. If this is dropped after the request was sent, `heir` gets the reply to wait for.
+    pub async fn call_or_bequeath<C: Call>(
+        self: &Arc<Self>,
+        peer: &NodeName,
+        request: &C,
+        heir: impl FnOnce(Pending<C>),
+    ) -> Result<C::Reply, CallError> {
         let doubted = self.watched.read().get(peer).is_some_and(|it| *it.borrow() != Health::Answering);
         if doubted && self.until(peer, |health| health != Health::Silent).await == Health::Lost {
             return Err(CallError::NotSent);
@@ -62,18 +76,20 @@ impl Peers {
             self.node.refresh_fleet();
             return Err(CallError::NotSent);
         }
-        let mut reply = std::pin::pin!(self.node.link(peer).call(request));
-        let outcome = match timeout(OVERDUE_AFTER, &mut reply).await {
+        let reply: Pending<C> = Box::pin(self.node.link(peer).call(request));
+        let mut reply = scopeguard::guard(reply, heir);
+        let outcome = match timeout(OVERDUE_AFTER, &mut *reply).await {
             Ok(outcome) => outcome,
             Err(_) => {
                 let _overdue = Counted::by(&self.metrics.calls_overdue);
                 tokio::select! {
                     biased;
-                    outcome = reply => outcome,
+                    outcome = &mut *reply => outcome,
                     _ = self.until(peer, |health| health == Health::Lost) => Err(CallError::Lost),
                 }
             }
         };
+        drop(ScopeGuard::into_inner(reply));
         outcome.inspect_err(|_| self.node.suspect(peer))
     }
 

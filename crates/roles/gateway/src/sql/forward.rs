@@ -7,18 +7,23 @@ use bytes::Bytes;
 use futures::Stream;
 use serde::Deserialize;
 use tidewell_core::{NodeName, Position};
+use tidewell_hrana::{PipelineRequest, StreamRequest, to_json};
 use tidewell_wire::baton::Baton;
 use tidewell_wire::compute::{Endpoint, Sql, SqlAnswer, SqlMore, Target};
+use tokio::time::timeout;
 
 use super::stranded;
 use crate::auth::Grant;
 use crate::body::chew;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::routing::{Destination, Errand};
+use crate::routing::{Destination, Errand, Pending};
 
 /// The position may never come, and the client can fall back on the primary.
 const MIN_POSITION_HOLD_TIME: Duration = Duration::from_secs(5);
+
+/// After this, a departed client's stream is left to the compute's own time-outs.
+const ABANDONED_WAIT_MAX: Duration = Duration::from_secs(60);
 
 pub struct Query<'a> {
     pub to: Destination<'a>,
@@ -28,7 +33,7 @@ pub struct Query<'a> {
 }
 
 struct Forwarding<'a> {
-    gateway: &'a Gateway,
+    gateway: &'a Arc<Gateway>,
     query: &'a Query<'a>,
     /// Parsed only for a replica, or after a failure.
     baton: OnceLock<Option<Baton>>,
@@ -89,6 +94,24 @@ impl Errand for Forwarding<'_> {
         let body = &self.query.body;
         let read = || chew(body.len(), || tidewell_hrana::from_json::<OnlyBaton>(body)).ok()?.baton;
         self.baton.get_or_init(|| self.gateway.batons.read(&read()?)).as_ref()
+    }
+
+    /// Nobody will get the answer's baton, so a transaction that it leaves open would hold the write lock for nothing.
+    fn abandoned(&self, compute: &NodeName, call: &Sql, reply: Pending<Sql>) {
+        let (gateway, compute) = (self.gateway.clone(), compute.clone());
+        let target = Target { placement: None, ..call.target.clone() };
+        let like = Sql { read_only: call.read_only, token_epoch: call.token_epoch, ..trivial_query(target) };
+        tokio::spawn(timeout(ABANDONED_WAIT_MAX, async move {
+            let SqlAnswer { position, body, more } = reply.await.ok()?.ok()?;
+            let rest = more.map(|token| Rest { gateway: gateway.clone(), compute: compute.clone(), token });
+            drop(Answer { position, first: None, rest });
+            let baton = stranded::leading_baton(&gateway, &body).filter(|baton| baton.held_by.is_some())?;
+            let close = PipelineRequest {
+                baton: Some(gateway.batons.seal(&baton)),
+                requests: vec![StreamRequest::Close],
+            };
+            gateway.peers.call(&compute, &Sql { body: to_json(&close).into(), ..like }).await.ok()
+        }));
     }
 
     fn hold_time_max(&self) -> Duration {

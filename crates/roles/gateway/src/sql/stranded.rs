@@ -40,7 +40,7 @@ pub fn answer(
     Ok(Answer::whole(baton.position, body.into()))
 }
 
-/// Finds the baton in the start of a body that is too large to parse. Clients that send one send it first.
+/// Finds the baton in the start of a body that is too large to parse. Computes, and clients that send one, put it first.
 pub fn leading_baton(gateway: &Gateway, start: &[u8]) -> Option<Baton> {
     let mut quoted = start.split(|byte| *byte == b'"').skip(1).step_by(2);
     quoted.next().filter(|key| key == b"baton")?;

@@ -107,7 +107,11 @@ async fn an_oversized_statement_fails_its_transaction_instead_of_dropping_out_of
 }
 
 fn post(database: &str, token: &str, sql: &str) -> String {
-    let body = json!({"requests": [execute(sql), {"type": "close"}]}).to_string();
+    request(database, token, json!([execute(sql), {"type": "close"}]))
+}
+
+fn request(database: &str, token: &str, requests: Value) -> String {
+    let body = json!({"requests": requests}).to_string();
     let head = format!("POST /db/{database}/v2/pipeline HTTP/1.1\r\nauthorization: Bearer {token}");
     format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())
 }
@@ -158,7 +162,8 @@ async fn one_team_cannot_take_every_connection() {
     for team in ["red", "blue"] {
         let own = with_new_token(&api, "teams", json!({"name": team})).await;
         own.create(team).await;
-        let for_database = with_new_token(&own, &format!("databases/{team}/tokens"), json!({})).await;
+        let for_database =
+            with_new_token(&own, &format!("databases/{team}/tokens"), json!({"access": "read_write"})).await;
         tokens.push([own.token, for_database.token]);
     }
     let ask = async |socket: &mut TcpStream, database, token: &str| {
@@ -186,4 +191,26 @@ async fn one_team_cannot_take_every_connection() {
     for socket in &mut served {
         assert_eq!(ask(socket, "red", &tokens[0][0]).await, 200);
     }
+}
+
+#[tokio::test]
+async fn a_transaction_that_begins_after_its_client_has_left_is_closed() {
+    let cluster = start(&["--computes", "1"]).await;
+    let api = cluster.api();
+    let mut first = api.create("shop").await.stream();
+    first.rows("BEGIN IMMEDIATE").await;
+    let metric = async |name| cluster.metric("compute-1", name).await.unwrap();
+    let before = metric("tidewell_compute_requests_total").await;
+    let mut socket = TcpStream::connect(cluster.node("gateway-1").address).await.unwrap();
+    let begin = request("shop", &api.token, json!([execute("BEGIN IMMEDIATE")]));
+    socket.write_all(begin.as_bytes()).await.unwrap();
+    until_metric(&cluster, "tidewell_gateway_calls_overdue", 1.0).await;
+    drop(socket);
+    until_metric(&cluster, "tidewell_gateway_calls_overdue", 0.0).await;
+    first.rows("COMMIT").await;
+    eventually("a close follows the BEGIN and the COMMIT", async || {
+        metric("tidewell_compute_requests_total").await == before + 3.0
+    })
+    .await;
+    assert_eq!(metric("tidewell_compute_held_streams").await, 0.0);
 }
