@@ -6,6 +6,7 @@
 //! The keeper reaches the clock, the catalog and the rest of the server only through a [`Station`], so the
 //! simulator runs this same code.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,8 +21,8 @@ use crate::schedule::{self, Chore, Demands, Standing};
 
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const RETRY_PAUSES_MAX: u32 = 6;
-/// A deleted database's objects are listed again after at least half this long, in case an upload was under way.
-const PURGE_PAUSE: Duration = Duration::from_secs(4);
+/// A deleted database's objects are listed again after this long, in case an upload was under way.
+const PURGE_PAUSE: Duration = Duration::from_secs(2);
 
 /// What surrounds one database's keeper.
 #[expect(async_fn_in_trait, reason = "the server's futures are `Send`, and the simulator's are not")]
@@ -42,8 +43,8 @@ pub trait Station {
 
     /// Waits until something changes, or at most until that time.
     async fn news(&self, until: Option<Timestamp>);
-    /// Waits for between a half and one and a half times this, so that databases that fail together don't retry together.
-    async fn pause(&self, about: Duration);
+    /// Waits for `length` times a number drawn from `spread`, so that databases that fail together don't retry together.
+    async fn pause(&self, length: Duration, spread: RangeInclusive<f64>);
     /// Waits for a turn at the store, which lasts until the result is dropped.
     async fn turn(&self) -> impl Sized;
     async fn pins(&self) -> Answer<Vec<Pin>>;
@@ -130,7 +131,9 @@ impl<'a, S: Station> Keeper<'a, S> {
                 // In an outage every database fails, and those that hold up nothing can wait longer.
                 let demands = station.demands();
                 let urgent = demands.log_pressure || demands.flush > row.uploaded();
-                station.pause(RETRY_PAUSE * failures.min(if urgent { 1 } else { RETRY_PAUSES_MAX })).await;
+                station
+                    .pause(RETRY_PAUSE * failures.min(if urgent { 1 } else { RETRY_PAUSES_MAX }), 0.2..=1.5)
+                    .await;
                 // A zombie fails this way, on objects that its successor has deleted.
                 if failures.is_power_of_two() {
                     station.reread().await;
@@ -268,7 +271,7 @@ async fn until_answered(station: &impl Station, command: &Command) -> Applied {
     loop {
         match station.apply(command).await {
             Ok(applied) => return applied,
-            Err(_) => station.pause(RETRY_PAUSE / 2).await,
+            Err(_) => station.pause(RETRY_PAUSE, 0.1..=1.0).await,
         }
     }
 }
@@ -294,6 +297,6 @@ pub async fn purge(station: &impl Station) {
             }
             Err(error) => tracing::warn!(database = %row.id, %error, "can't delete its objects"),
         }
-        station.pause(PURGE_PAUSE).await;
+        station.pause(PURGE_PAUSE, 1.0..=1.1).await;
     }
 }

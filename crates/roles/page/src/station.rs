@@ -1,5 +1,6 @@
 //! The real surroundings of a database's keeper: this server, the catalog and the clock.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,8 +96,8 @@ impl Station for Assignment {
         timeout(until.map_or(Duration::MAX, left), self.database.keeper_has_news.notified()).await.ok();
     }
 
-    async fn pause(&self, about: Duration) {
-        sleep(about.mul_f64(rand::random_range(0.5..1.5))).await;
+    async fn pause(&self, length: Duration, spread: RangeInclusive<f64>) {
+        sleep(length.mul_f64(rand::random_range(spread))).await;
     }
 
     async fn survey(&self, head: &Head) -> Option<(Option<Signposts>, u64)> {

@@ -6,6 +6,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::pin::Pin;
 use std::rc::Rc;
@@ -191,9 +192,9 @@ impl Station for Desk {
         self.wait(Wait::Delay(Duration::ZERO)).await;
     }
 
-    /// A run lasts only seconds, so pauses are shorter.
-    async fn pause(&self, about: Duration) {
-        self.wait(Wait::Delay(about / 8)).await;
+    /// A run lasts only seconds, so pauses are shorter. Every delay here is random.
+    async fn pause(&self, length: Duration, _: RangeInclusive<f64>) {
+        self.wait(Wait::Delay(length / 8)).await;
     }
 
     /// No simulated database is large enough to want one.
