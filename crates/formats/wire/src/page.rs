@@ -39,7 +39,7 @@ pub struct Clues {
 }
 
 impl Notice for Clues {
-    const METHOD: u16 = 0x0310;
+    const METHOD: u16 = 0x0320;
 }
 
 /// Reads pages, each at a committed position. The server waits until it has applied that much.
