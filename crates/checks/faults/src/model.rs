@@ -72,14 +72,38 @@ fn pad(value: &str, bytes: &str) -> String {
     format!("substr((SELECT bytes FROM noise), {value} % 20000 + 1, {bytes})")
 }
 
+const NOISE: [&str; 3] = [
+    "CREATE TABLE IF NOT EXISTS noise (one INTEGER PRIMARY KEY, bytes)",
+    "INSERT OR IGNORE INTO noise VALUES (1, randomblob(32768))",
+    "CREATE TABLE IF NOT EXISTS ballast (k INTEGER PRIMARY KEY, v, pad)",
+];
+
+/// Replaces the ballast: bulk that is outside the model, and that an audit verifies by itself.
+pub fn ballast(op: Op, rows: u64) -> [Statement; 2] {
+    let fill = format!(
+        "WITH RECURSIVE n(k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n LIMIT {rows})
+         INSERT INTO ballast SELECT k, k + {op}, {} FROM n",
+        pad(&format!("(k + {op})"), &PAD_BYTES_MAX.to_string())
+    );
+    ["DELETE FROM ballast", &fill].map(Statement::new)
+}
+
+/// A SQLite file with nothing but ballast, to be imported and then given the [`schema`].
+pub fn file(page_bytes: u64, auto_vacuum: bool, rows: u64) -> anyhow::Result<Vec<u8>> {
+    let file = tempfile::NamedTempFile::new()?;
+    let settings = format!("PRAGMA page_size = {page_bytes}; PRAGMA auto_vacuum = {}", u8::from(auto_vacuum));
+    let [_, fill] = ballast(0, rows);
+    let script = [&settings, "PRAGMA synchronous = OFF", &NOISE.join(";"), &fill.sql].join(";");
+    rusqlite::Connection::open(&file)?.execute_batch(&script)?;
+    Ok(std::fs::read(file)?)
+}
+
 /// Sets up an empty database. Run twice, it changes nothing the second time.
 pub fn schema(life: Life) -> Vec<Statement> {
     let new_pad = pad("v", "NEW.bytes");
     let statements = [
         "CREATE TABLE IF NOT EXISTS identity (one INTEGER PRIMARY KEY, life)",
         &format!("INSERT OR IGNORE INTO identity VALUES (1, {life})"),
-        "CREATE TABLE IF NOT EXISTS noise (one INTEGER PRIMARY KEY, bytes)",
-        "INSERT OR IGNORE INTO noise VALUES (1, randomblob(32768))",
         "CREATE TABLE IF NOT EXISTS number (k INTEGER PRIMARY KEY)",
         &format!(
             "WITH RECURSIVE n(k) AS (SELECT 0 UNION ALL SELECT k + 1 FROM n LIMIT {KEYS})
@@ -101,8 +125,13 @@ pub fn schema(life: Life) -> Vec<Statement> {
         "CREATE TRIGGER IF NOT EXISTS first_change AFTER INSERT ON journal BEGIN
            INSERT INTO change VALUES (NEW.life, NEW.op, NEW.low, NEW.high, NEW.bytes);
          END",
+        "CREATE VIEW IF NOT EXISTS doomed (position, life, op, low, high, bytes, report) AS SELECT 0, 0, 0, 0, 0, 0, 0",
+        "CREATE TRIGGER IF NOT EXISTS doom INSTEAD OF INSERT ON doomed BEGIN
+           INSERT INTO journal VALUES (NEW.position, 0, NEW.life, NEW.op, NEW.low, NEW.high, NEW.bytes);
+           SELECT RAISE(ABORT, NEW.report);
+         END",
     ];
-    statements.map(Statement::new).into()
+    NOISE.into_iter().chain(statements).map(Statement::new).collect()
 }
 
 /// Gives a branch or copy a life of its own. Run twice, it changes nothing the second time.
@@ -125,18 +154,42 @@ pub fn write(life: Life, op: Op, changes: &[Change]) -> Vec<Statement> {
     changes.iter().enumerate().map(statement).collect()
 }
 
+/// Makes a change, and then fails. Its message is the position and state that it saw, as a JSON array.
+pub fn doomed_write(life: Life, op: Op, change: &Change) -> Statement {
+    let sql = format!(
+        "INSERT INTO doomed VALUES (tidewell_position() + 1, ?1, ?2, ?3, ?4, ?5,
+           json_array(tidewell_position(), {LAST_OP}))"
+    );
+    Statement::with(&sql, [life, op, change.keys.start, change.keys.end, change.bytes])
+}
+
+/// Has a query run as part of a write that changes nothing.
+pub fn as_empty_write(query: Statement) -> Statement {
+    Statement { sql: format!("UPDATE identity SET life = life RETURNING ({})", query.sql), ..query }
+}
+
+/// Has a query run only after rows that outweigh every buffer on their way to the client.
+pub fn after_padding(query: Statement) -> Statement {
+    let padding = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 400)
+        SELECT hex(zeroblob(50000)) FROM n";
+    Statement { sql: format!("{padding} UNION ALL {}", query.sql), ..query }
+}
+
 /// One statement that returns a [`Seen`](crate::record::Seen) and the database's life, as JSON.
 ///
 /// It returns the journal back to position `known` and a little further, so that the record holds the whole
 /// history of every state that anyone saw, unanswered writes included.
 pub fn view(keys: Range<u64>, known: u64, audit: bool) -> Statement {
     let right_pad = pad("c.v", "length(c.pad)");
+    let right_ballast = pad("v", &PAD_BYTES_MAX.to_string());
     let audit = match audit {
-        true => {
+        true => format!(
             "SELECT json_object('writes', count(*), 'op_sum', coalesce(sum(op), 0),
-               'integrity', (SELECT group_concat(integrity_check) FROM pragma_integrity_check)) FROM journal"
-        }
-        false => "NULL",
+               'integrity', (SELECT group_concat(integrity_check) FROM pragma_integrity_check)
+                 || (SELECT iif(sum(pad IS NOT {right_ballast}) OR count(*) != max(k) OR min(v - k) != max(v - k),
+                   ', but the ballast is wrong', '') FROM ballast)) FROM journal"
+        ),
+        false => "NULL".into(),
     };
     let sql = format!(
         "SELECT json_object(

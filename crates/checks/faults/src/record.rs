@@ -66,6 +66,26 @@ pub enum What {
         call: String,
         failure: Option<Failure>,
     },
+    /// The positions that one stream's requests made or saw, in the order in which they were sent.
+    Turns {
+        positions: Vec<u64>,
+    },
+    /// A stream's setting, last rowid and count of temporary objects.
+    Recall {
+        expected: Vec<u64>,
+        result: Result<Vec<u64>, Failure>,
+    },
+    Show {
+        result: Result<Status, Failure>,
+    },
+    /// A write with a token that doesn't allow it.
+    Trespass {
+        failure: Option<Failure>,
+    },
+    /// A node of this role had a full disk for the length of the event.
+    FullDisk {
+        role: String,
+    },
     /// A fault, for whoever reads the record.
     Note(String),
     /// A breach that was plain at the time, such as a crash.
@@ -110,6 +130,24 @@ pub struct Ack {
     pub header: Option<u64>,
     /// What the transaction read after its last change.
     pub seen: Option<Seen>,
+    /// The write returned no row, so the link's position is the header's, and its parent isn't known.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub blind: bool,
+}
+
+impl Ack {
+    pub fn new(link: Link, header: Option<u64>) -> Self {
+        Self { link, header, seen: None, blind: false }
+    }
+}
+
+/// Part of what `GET databases/NAME` gives.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub state: String,
+    pub term: u64,
+    pub position: u64,
+    pub uploaded_position: u64,
 }
 
 /// One statement's view of a database.

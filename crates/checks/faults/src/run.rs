@@ -17,8 +17,8 @@ use crate::workload::{self, Database, Session, Workload};
 pub async fn in_lab(dir: &Path, lab: &lab::Options, load: &workload::Options) -> Result<Report> {
     let lab = Lab::start(dir, lab).await?;
     lab.session.record.note(format!("seed {}", load.seed));
-    let workload = Workload::start(lab.session.clone(), load);
-    let recovered = Nemesis::new(&lab, &workload, load.seed).run(Duration::from_secs(load.seconds)).await;
+    let workload = Workload::start(lab.session.clone(), load).with_surges(load);
+    let recovered = Nemesis::new(&lab, &workload).run(load.seed, load.seconds).await;
     workload.stop().await;
     conclude(&lab, &if recovered { workload.databases() } else { Vec::new() }).await
 }
@@ -46,7 +46,7 @@ pub async fn conclude(lab: &Lab, databases: &[Arc<Database>]) -> Result<Report> 
 /// Load on someone else's cluster, whose faults must end when the load does.
 pub async fn against(client: Client, path: &Path, load: &workload::Options) -> Result<Report> {
     let session = Session::new(client, Arc::new(Recorder::create(path)?));
-    let workload = Workload::start(session.clone(), load);
+    let workload = Workload::start(session.clone(), load).with_surges(load);
     session.record.note(format!("seed {}", load.seed));
     tokio::time::sleep(Duration::from_secs(load.seconds)).await;
     workload.stop().await;

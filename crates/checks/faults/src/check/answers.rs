@@ -21,19 +21,42 @@ pub fn check(events: &[Event], report: &mut Report) {
             times.1 = times.1.min(if failure.is_none() { event.end } else { Micros::MAX });
         }
     }
+    let of_compute = |event: &&Event| matches!(&event.what, What::FullDisk { role } if role == "compute");
+    let full_disks: Vec<&Event> = events.iter().filter(of_compute).collect();
     for event in events {
         let (kind, failure) = match &event.what {
             What::Create { from: None, .. } => ("create", None),
             What::Create { .. } => ("branch or copy", None),
             What::Write { result, .. } => ("write", result.as_ref().err()),
-            What::Read { how, failure, .. } if how == "export" => ("export", failure.as_ref()),
+            What::Read { how, failure, .. } if ["export", "slow cursor"].contains(&&**how) => {
+                (&**how, failure.as_ref())
+            }
             What::Read { source: Source::Primary, failure, .. } => ("read", failure.as_ref()),
             What::Read { failure, .. } => ("replica read", failure.as_ref()),
             What::Restore { failure, .. } => ("restore", failure.as_ref()),
             What::Vacuum { failure } => ("vacuum", failure.as_ref()),
             What::Delete { failure } => ("delete", failure.as_ref()),
             What::Call { failure, .. } => ("other call", failure.as_ref()),
-            What::Note(_) => continue,
+            What::Show { result } => ("status", result.as_ref().err()),
+            What::Recall { expected, result } => {
+                if result.as_ref().is_ok_and(|got| got != expected) {
+                    report.breach(Promise::Streams, event, "the stream's state is not its own".into());
+                }
+                ("stream's state", result.as_ref().err())
+            }
+            What::Turns { positions } => {
+                if !positions.is_sorted() {
+                    report.breach(Promise::Streams, event, "a stream's requests ran out of order".into());
+                }
+                continue;
+            }
+            What::Trespass { failure } => {
+                if failure.is_none() {
+                    report.breach(Promise::Access, event, "a token wrote where it may not".into());
+                }
+                ("forbidden write", failure.as_ref())
+            }
+            What::Note(_) | What::FullDisk { .. } => continue,
             What::Broken { promise, .. } => {
                 report.breach(*promise, event, "seen during the run".into());
                 continue;
@@ -44,6 +67,8 @@ pub fn check(events: &[Event], report: &mut Report) {
             None => "ok",
             Some(failure) if delete_sent < event.end && says_gone(failure) => "gone",
             Some(failure) if is_before_setup(event, failure, &sources) => "before its first commit",
+            Some(failure) if is_turned_away(event, failure) => "turned away",
+            Some(failure) if met_full_disk(event, failure, &full_disks) => "SQLITE_FULL, on a full disk",
             Some(failure) => {
                 if let Err(why) = documented(event, failure) {
                     report.breach(Promise::Errors, event, format!("{why}: {failure:?}"));
@@ -66,6 +91,17 @@ fn says_gone(failure: &Failure) -> bool {
         || failure.code.ends_with("NOT_FOUND")
         || failure.code == "STREAM_EXPIRED"
         || texts.iter().any(|text| failure.message.contains(text))
+}
+
+fn is_turned_away(event: &Event, failure: &Failure) -> bool {
+    let codes = ["SQLITE_READONLY", "FORBIDDEN", "NOT_FOUND"];
+    matches!(event.what, What::Trespass { .. }) && codes.contains(&&*failure.code)
+}
+
+/// What spills may fail while a compute's disk is full.
+fn met_full_disk(event: &Event, failure: &Failure, full_disks: &[&Event]) -> bool {
+    failure.code == "SQLITE_FULL"
+        && full_disks.iter().any(|full| full.start < event.end && event.start < full.end)
 }
 
 /// A replica that is asked for no position may show a database as it was created: empty, or as its source.

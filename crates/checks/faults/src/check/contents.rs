@@ -17,7 +17,8 @@ enum Step {
 pub fn check(events: &[Event], writes: &Writes, report: &mut Report) {
     let mut views: HashMap<Op, Vec<(&Event, &Seen)>> = HashMap::new();
     for event in events {
-        for (_, seen) in event.views() {
+        // An error's message names a state, and shows none of it.
+        for (_, seen) in event.views().into_iter().filter(|(_, seen)| !seen.keys.is_empty()) {
             views.entry(seen.state).or_default().push((event, seen));
         }
     }

@@ -7,6 +7,7 @@
 mod answers;
 mod contents;
 mod order;
+mod status;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -16,7 +17,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Event, Link, Op, Seen, Source, What};
+use crate::record::{Event, Life, Link, Op, Seen, Source, What};
 
 const EXAMPLES_MAX: usize = 6;
 
@@ -40,6 +41,12 @@ pub enum Promise {
     PointInTime,
     /// A deleted database stays gone.
     Deletion,
+    /// A stream runs its requests in order, keeps its own settings, and has no other's.
+    Streams,
+    /// A database's status is current, and never goes back.
+    Status,
+    /// A read-only token, or another database's, doesn't write.
+    Access,
     /// Every error is a documented one, in its documented form.
     Errors,
     /// No node ends by itself.
@@ -133,17 +140,40 @@ impl<'a> Writes<'a> {
         let mut writes = Self { sent: sent.collect(), placed: BTreeMap::new() };
         for event in events {
             let acknowledged = match &event.what {
-                What::Write { result: Ok(ack), .. } => Some(&ack.link),
+                What::Write { result: Ok(ack), .. } if !ack.blind => Some(&ack.link),
                 _ => None,
             };
             for link in event.views().into_iter().flat_map(|(_, seen)| &seen.links).chain(acknowledged) {
                 writes.place(*link, event, report);
             }
         }
+        writes.place_blind(events, report);
         let unanswered = |op: &&Op| matches!(writes.sent[op].what, What::Write { result: Err(_), .. });
         let count = writes.placed.keys().filter(unanswered).count() as u64;
         report.counts.insert("write: committed, though its client wasn't told".into(), count);
         writes
+    }
+
+    /// A write that returned no row goes on top of whatever is known to be at the position before its own.
+    fn place_blind(&mut self, events: &[Event], report: &mut Report) {
+        let written = self.placed.values().map(|link| ((self.sent[&link.op].life, link.position), link.op));
+        let mut states: HashMap<(Life, u64), Op> = written.collect();
+        let mut blind = Vec::new();
+        for event in events {
+            states.extend(event.views().iter().map(|(position, seen)| ((event.life, *position), seen.state)));
+            match &event.what {
+                What::Write { result: Ok(ack), .. } if ack.blind => blind.push((ack.link, event)),
+                _ => {}
+            }
+        }
+        blind.sort_by_key(|(link, _)| link.position);
+        for (link, event) in blind {
+            let before = || states.get(&(event.life, link.position.wrapping_sub(1))).copied();
+            if let Some(parent) = self.placed.get(&link.op).map(|seen| seen.parent).or_else(before) {
+                self.place(Link { parent, ..link }, event, report);
+            }
+            states.insert((event.life, link.position), link.op);
+        }
     }
 
     fn place(&mut self, link: Link, witness: &Event, report: &mut Report) {

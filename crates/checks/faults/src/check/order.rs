@@ -26,7 +26,10 @@ pub fn check(events: &[Event], writes: &Writes, report: &mut Report) {
             timeline.answered(event, position);
         }
         match &event.what {
-            What::Write { result: Ok(ack), .. } => timeline.answered(event, ack.link.position),
+            What::Write { result: Ok(ack), .. } => {
+                timeline.learn(ack.link.position, ack.link.op, event, report);
+                timeline.answered(event, ack.link.position);
+            }
             What::Create { seen, .. } => timeline.first = seen.position,
             _ => {}
         }
@@ -39,11 +42,13 @@ pub fn check(events: &[Event], writes: &Writes, report: &mut Report) {
     }
     for (life, timeline) in &timelines {
         check_steps(*life, timeline, &by_life[life], writes, report);
+        super::status::check(timeline, &by_life[life], report);
     }
 }
 
 fn check_real_time(event: &Event, timeline: &Timeline, writes: &Writes, report: &mut Report) {
     let based_on = match &event.what {
+        What::Write { result: Ok(ack), .. } => Some(ack.link.position.saturating_sub(1)),
         What::Write { op, .. } => writes.placed.get(op).map(|link| link.position - 1),
         What::Read { seen, .. } if !event.is_from_replica() => seen.first().map(|seen| seen.position),
         _ => None,

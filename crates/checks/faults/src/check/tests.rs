@@ -2,7 +2,7 @@
 
 use super::{Promise, check};
 use crate::model::{Cells, Change, KEYS};
-use crate::record::{Ack, Audit, Event, Failure, Life, Link, Op, Seen, Source, Target, What};
+use crate::record::{Ack, Audit, Event, Failure, Life, Link, Op, Seen, Source, Status, Target, What};
 
 const REPLICA: Source = Source::Replica { min_position: None };
 
@@ -72,11 +72,7 @@ impl History {
     }
 
     fn commit(&mut self, position: u64, op: Op, parent: Op) -> &mut Self {
-        self.write(
-            op,
-            true,
-            Ok(Ack { link: Link { position, op, parent }, header: Some(position), seen: None }),
-        )
+        self.write(op, true, Ok(Ack::new(Link { position, op, parent }, Some(position))))
     }
 
     fn fail(&mut self, op: Op, status: u16, code: &str) -> &mut Self {
@@ -248,4 +244,64 @@ fn errors_must_be_documented_ones() {
     }
     let crash = What::Broken { promise: Promise::NoCrash, evidence: String::new() };
     History::new().add(0, crash).breaks(Promise::NoCrash);
+}
+
+#[test]
+fn a_write_that_returns_no_row_is_held_to_its_header() {
+    let blind = |position| {
+        let (mut history, link) = (History::new(), Link { position, op: 12, parent: 0 });
+        history.write(12, true, Ok(Ack { blind: true, ..Ack::new(link, Some(position)) }));
+        history
+    };
+    blind(4).holds();
+    blind(4).read(4, THREE).holds();
+    blind(4).see(Source::Primary, vec![Seen { links: Vec::new(), ..view(4, THREE) }]).holds();
+    blind(4).read(3, TWO).breaks(Promise::RealTime);
+    blind(4).commit(4, 13, 11).concurrently().breaks(Promise::OneHistory);
+    blind(3).breaks(Promise::RealTime);
+    blind(5).breaks(Promise::Positions);
+    blind(5).read(4, THREE).concurrently().breaks(Promise::Refusal);
+}
+
+#[test]
+fn a_stream_keeps_its_order_and_its_state() {
+    History::new().add(1, What::Turns { positions: vec![2, 2, 3] }).holds();
+    History::new().add(1, What::Turns { positions: vec![3, 2] }).breaks(Promise::Streams);
+    let recall = |got: [u64; 3]| What::Recall { expected: vec![11, 3, 0], result: Ok(got.into()) };
+    History::new().add(1, recall([11, 3, 0])).holds();
+    History::new().add(1, recall([0, 3, 0])).breaks(Promise::Streams);
+    History::new().add(1, recall([11, 3, 1])).breaks(Promise::Streams);
+}
+
+#[test]
+fn a_status_is_current() {
+    let show = |state: &str, term, position, uploaded_position| What::Show {
+        result: Ok(Status { state: state.into(), term, position, uploaded_position }),
+    };
+    let suspend = || What::Call { call: "suspend".into(), failure: None };
+    History::new().add(1, show("waking", 1, 2, 2)).add(1, suspend()).add(1, show("idle", 1, 3, 3)).holds();
+    History::new().add(1, show("active", 1, 2, 2)).breaks(Promise::Status);
+    History::new().add(1, show("active", 1, 4, 2)).read(3, TWO).breaks(Promise::Status);
+    History::new().add(1, show("active", 1, 3, 4)).breaks(Promise::Status);
+    History::new().add(1, suspend()).add(1, show("idle", 1, 3, 2)).breaks(Promise::Status);
+    History::new().add(1, show("active", 2, 3, 2)).add(1, show("active", 1, 3, 2)).breaks(Promise::Status);
+    History::new().add(1, show("active", 1, 3, 2)).add(1, show("active", 1, 3, 1)).breaks(Promise::Status);
+}
+
+#[test]
+fn a_token_writes_only_where_it_may() {
+    History::new().add(1, What::Trespass { failure: Some(error(403, "FORBIDDEN")) }).holds();
+    History::new().add(1, What::Trespass { failure: None }).breaks(Promise::Access);
+    History::new().fail(12, 403, "FORBIDDEN").breaks(Promise::Errors);
+}
+
+#[test]
+fn only_a_computes_full_disk_excuses_sqlite_full_and_only_while_it_lasts() {
+    let full = |role: &str| What::FullDisk { role: role.into() };
+    History::new().add(0, full("compute")).fail(12, 200, "SQLITE_FULL").concurrently().holds();
+    History::new().add(0, full("compute")).fail(12, 200, "SQLITE_FULL").breaks(Promise::Errors);
+    History::new().add(0, full("page")).fail(12, 200, "SQLITE_FULL").concurrently().breaks(Promise::Errors);
+    let mut history = History::new();
+    history.add(0, full("compute")).fail(12, 200, "SQLITE_FULL").concurrently();
+    history.read(4, THREE).breaks(Promise::Refusal);
 }

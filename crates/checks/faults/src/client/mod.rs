@@ -53,6 +53,11 @@ impl Client {
         Self { gateways: vec![self.gateways[gateway].clone()], ..self.clone() }
     }
 
+    /// It shares this client's connections.
+    pub fn with_token(&self, token: &str) -> Self {
+        Self { token: token.into(), ..self.clone() }
+    }
+
     fn url(&self, path: &str) -> String {
         format!("{}{path}", fastrand::choice(&self.gateways).unwrap().trim_end_matches('/'))
     }
@@ -67,6 +72,12 @@ impl Client {
         let request = self.request(method, &format!("/api/v1/{path}"));
         let answer = send(if body.is_null() { request } else { request.json(&body) }).await?.bytes().await?;
         if answer.is_empty() { Ok(Value::Null) } else { parse(&answer) }
+    }
+
+    /// Creates a database from a SQLite file. `settings` is a query string.
+    pub async fn import(&self, name: &str, settings: &str, file: &[u8]) -> Result<(), Failure> {
+        let request = self.request("PUT", &format!("/api/v1/databases/{name}/file?{settings}"));
+        send(request.body(file.to_vec())).await.map(drop)
     }
 
     /// The database as a SQLite file, and the position that it shows.

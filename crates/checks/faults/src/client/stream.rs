@@ -1,5 +1,7 @@
 //! One libSQL stream, over the pipeline, the cursor or a WebSocket.
 
+use std::collections::BTreeSet;
+
 use futures::{SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
@@ -74,6 +76,50 @@ impl Stream {
         (0..statements.len()).map(outcome).collect()
     }
 
+    /// Runs a query in a cursor, and reads none of its rows until `stall` is over. Gives the last row's value.
+    pub async fn run_slowly(
+        &mut self,
+        query: &Statement,
+        stall: impl Future<Output = ()>,
+    ) -> Result<String, Failure> {
+        let steps = self.cursor(json!({"steps": [{"stmt": query.json()}]}), 1, stall).await?;
+        only(steps)
+    }
+
+    /// Deals the statements out to `streams` streams of one socket, and sends all before it reads any answer. Each
+    /// one's index and outcome go to `answered` as soon as they are known.
+    pub async fn volley(
+        mut self,
+        statements: &[Statement],
+        streams: usize,
+        mut answered: impl FnMut(usize, Result<String, Failure>),
+    ) {
+        let mut waiting: BTreeSet<usize> = (0..statements.len()).collect();
+        let exchange = async {
+            self.connect(streams).await?;
+            for (index, statement) in statements.iter().enumerate() {
+                let request =
+                    json!({"type": "execute", "stream_id": index % streams, "stmt": statement.json()});
+                self.transmit(json!({"type": "request", "request_id": index + 1, "request": request}))
+                    .await?;
+            }
+            while !waiting.is_empty() {
+                let message = self.receive().await?;
+                match message["request_id"].as_i64().filter(|id| *id > 0).map(|id| id as usize - 1) {
+                    Some(index) if waiting.remove(&index) => answered(index, steps(&message).and_then(only)),
+                    None if message["error"].is_null() => {}
+                    None => return Err(failure(200, &message["error"])),
+                    Some(_) => return Err(malformed(format!("nobody waits for {message}"))),
+                }
+            }
+            Ok(())
+        };
+        let late = |late| Err(Failure::local(Failure::NO_ANSWER, late));
+        if let Err(failure) = tokio::time::timeout(TIMEOUT, exchange).await.unwrap_or_else(late) {
+            waiting.into_iter().for_each(|index| answered(index, Err(failure.clone())));
+        }
+    }
+
     async fn send(
         &mut self,
         statements: &[Statement],
@@ -93,7 +139,7 @@ impl Stream {
         match self.transport {
             Transport::Pipeline if chained => self.pipeline(vec![request], last).await,
             Transport::Pipeline => self.pipeline(statements.iter().map(execute).collect(), last).await,
-            Transport::Cursor => Ok((self.cursor(batch, statements.len()).await?, None)),
+            Transport::Cursor => Ok((self.cursor(batch, statements.len(), async {}).await?, None)),
             Transport::Socket => {
                 let answer = tokio::time::timeout(TIMEOUT, self.exchange(request)).await;
                 Ok((answer.map_err(|late| Failure::local(Failure::NO_ANSWER, late))??, None))
@@ -133,8 +179,15 @@ impl Stream {
         Ok((results?.concat(), Some(header)))
     }
 
-    async fn cursor(&mut self, batch: Value, count: usize) -> Result<Vec<Step>, Failure> {
-        let body = self.post("cursor", json!({"baton": self.baton, "batch": batch})).await?.text().await?;
+    async fn cursor(
+        &mut self,
+        batch: Value,
+        count: usize,
+        stall: impl Future<Output = ()>,
+    ) -> Result<Vec<Step>, Failure> {
+        let response = self.post("cursor", json!({"baton": self.baton, "batch": batch})).await?;
+        stall.await;
+        let body = response.text().await?;
         let mut lines = body.lines().map(|line| parse(line.as_bytes()));
         self.baton = lines.next().ok_or_else(|| malformed("an empty cursor"))??["baton"].take();
         let mut steps = vec![None; count];
@@ -161,35 +214,53 @@ impl Stream {
     }
 
     async fn exchange(&mut self, mut request: Value) -> Result<Vec<Step>, Failure> {
-        let mut messages = Vec::new();
         if self.socket.is_none() {
-            let mut upgrade =
-                self.client.url(&self.path).replacen("http", "ws", 1).into_client_request().unwrap();
-            upgrade.headers_mut().insert("Sec-WebSocket-Protocol", "hrana3".parse().unwrap());
-            let connected = tokio_tungstenite::connect_async_with_config(upgrade, None, true).await;
-            self.socket = Some(connected.map_err(|error| Failure::local(Failure::NOT_SENT, error))?.0);
-            messages.push(json!({"type": "hello", "jwt": self.client.token}));
-            let open = json!({"type": "open_stream", "stream_id": 0});
-            messages.push(json!({"type": "request", "request_id": 0, "request": open}));
+            self.connect(1).await?;
         }
         request["stream_id"] = 0.into();
-        messages.push(json!({"type": "request", "request_id": 1, "request": request}));
-        let socket = self.socket.as_mut().unwrap();
-        let lost = |error| Failure::local(Failure::NO_ANSWER, error);
-        for message in messages {
-            socket.send(Message::text(message.to_string())).await.map_err(lost)?;
-        }
-        while let Some(message) = socket.next().await {
-            let Message::Text(message) = message.map_err(lost)? else { continue };
-            let message = parse(message.as_bytes())?;
+        self.transmit(json!({"type": "request", "request_id": 1, "request": request})).await?;
+        loop {
+            let message = self.receive().await?;
             if !message["error"].is_null() {
                 return Err(failure(200, &message["error"]));
             } else if message["request_id"] == 1 {
                 return steps(&message);
             }
         }
+    }
+
+    /// Opens a socket, with streams numbered from 0. The requests for those have ids of 0 and below.
+    async fn connect(&mut self, streams: usize) -> Result<(), Failure> {
+        let mut upgrade =
+            self.client.url(&self.path).replacen("http", "ws", 1).into_client_request().unwrap();
+        upgrade.headers_mut().insert("Sec-WebSocket-Protocol", "hrana3".parse().unwrap());
+        let connected = tokio_tungstenite::connect_async_with_config(upgrade, None, true).await;
+        self.socket = Some(connected.map_err(|error| Failure::local(Failure::NOT_SENT, error))?.0);
+        self.transmit(json!({"type": "hello", "jwt": self.client.token})).await?;
+        for stream in 0..streams as i64 {
+            let open = json!({"type": "open_stream", "stream_id": stream});
+            self.transmit(json!({"type": "request", "request_id": -stream, "request": open})).await?;
+        }
+        Ok(())
+    }
+
+    async fn transmit(&mut self, message: Value) -> Result<(), Failure> {
+        let sent = self.socket.as_mut().unwrap().send(Message::text(message.to_string())).await;
+        sent.map_err(|error| Failure::local(Failure::NO_ANSWER, error))
+    }
+
+    async fn receive(&mut self) -> Result<Value, Failure> {
+        while let Some(message) = self.socket.as_mut().unwrap().next().await {
+            if let Message::Text(text) = message.map_err(|error| Failure::local(Failure::NO_ANSWER, error))? {
+                return parse(text.as_bytes());
+            }
+        }
         Err(Failure::local(Failure::NO_ANSWER, "the socket closed"))
     }
+}
+
+fn only(steps: Vec<Step>) -> Result<String, Failure> {
+    steps.into_iter().flatten().next().unwrap_or_else(|| Err(malformed("a statement has no result")))
 }
 
 /// Reads the result of an `execute` or a `batch`.

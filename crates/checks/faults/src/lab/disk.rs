@@ -1,5 +1,6 @@
 //! What can happen to a node's folder.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -7,7 +8,8 @@ use std::process::Command;
 
 use fastrand::Rng;
 
-use super::{Lab, NodeId};
+use super::{Lab, NodeId, Volume};
+use crate::record::What;
 use crate::sleep_ms;
 
 impl Lab {
@@ -28,8 +30,24 @@ impl Lab {
 
     fn change_disk(&self, id: NodeId, change: impl FnOnce(&Path)) {
         self.kill(id);
+        self.make_room(id);
         change(&self.nodes[id].dir);
         self.nodes[id].volume.iter().for_each(|volume| volume.sync().expect("a volume can be synced"));
+    }
+
+    /// Leaves the node no free space, if it has a volume.
+    pub fn fill_disk(&self, id: NodeId) {
+        let node = &self.nodes[id];
+        node.full_since.lock().get_or_insert(self.session.record.now());
+        node.running.lock().iter_mut().for_each(|process| process.met_full_disk = true);
+        node.volume.iter().for_each(Volume::fill);
+    }
+
+    pub(super) fn make_room(&self, id: NodeId) {
+        let node = &self.nodes[id];
+        let Some(since) = node.full_since.lock().take() else { return };
+        node.volume.iter().for_each(|volume| volume.make_room().expect("a volume can be emptied"));
+        self.session.record.add(since, 0, What::FullDisk { role: node.role.into() });
     }
 
     /// Keeps a copy of the node's disk as it is at one instant.
@@ -66,9 +84,12 @@ impl Lab {
     pub fn cut_power(&self, nodes: &[NodeId]) {
         nodes.iter().for_each(|id| self.pause(*id));
         nodes.iter().for_each(|id| self.kill(*id));
-        for volume in nodes.iter().filter_map(|id| self.nodes[*id].volume.as_ref()) {
-            volume.lose_power().expect("a volume can be mounted again");
-        }
+        let distinct: BTreeSet<_> = nodes.iter().collect();
+        std::thread::scope(|scope| {
+            for volume in distinct.into_iter().filter_map(|id| self.nodes[*id].volume.as_ref()) {
+                scope.spawn(|| volume.lose_power().expect("a volume can be mounted again"));
+            }
+        });
     }
 
     /// Stops every node for good, so that the lab's folder can be removed.

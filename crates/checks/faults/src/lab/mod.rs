@@ -13,6 +13,7 @@ mod disk;
 mod network;
 mod volume;
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -21,6 +22,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 pub use network::{Network, NodeId};
@@ -34,7 +36,7 @@ use volume::Volume;
 
 use crate::check::Promise;
 use crate::client::Client;
-use crate::record::Recorder;
+use crate::record::{Micros, Recorder};
 use crate::workload::Session;
 use crate::{PATIENCE, patiently, sleep_ms};
 
@@ -57,12 +59,25 @@ pub struct Options {
     /// Each log node's limit. A small one brings stalls, refusals and large transactions within reach
     #[arg(long, value_name = "MB", default_value_t = 32)]
     pub log_disk_limit_mb: u64,
-    /// Also cut nodes' power, which drops what they haven't synced. It needs root, to mount a disk image for each
+    /// Also fill nodes' disks, and cut their power, which drops what they haven't synced. It needs root, to mount a
+    /// disk image for each
     #[arg(long)]
     pub power_loss: bool,
+    /// Start each process with its clock up to 5 minutes off, using this libfaketimeMT.so
+    #[arg(long, value_name = "FILE")]
+    pub faketime: Option<PathBuf>,
+    /// Leave out the seed's earlier episodes, to get to a failure sooner
+    #[arg(long, value_name = "NUMBER", default_value_t = 0)]
+    pub first_episode: usize,
     /// An option of `tidewell node` for one role, as in page=--threads=4. May be repeated
     #[arg(long, value_name = "ROLE=OPTION")]
     pub node_option: Vec<String>,
+}
+
+/// The nodes that have any of the roles.
+pub fn nodes_of(roles: &[&str]) -> Vec<NodeId> {
+    let all = ROLES.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
+    all.enumerate().filter(|(_, role)| roles.contains(role)).map(|(id, _)| id).collect()
 }
 
 pub struct Node {
@@ -72,6 +87,9 @@ pub struct Node {
     volume: Option<Volume>,
     ip: Ipv4Addr,
     running: Mutex<Option<Process>>,
+    full_since: Mutex<Option<Micros>>,
+    /// Its last process ended for want of space, and a service manager would start another.
+    ran_out_of_space: AtomicBool,
 }
 
 struct Process {
@@ -79,6 +97,7 @@ struct Process {
     /// A dead node refuses connections, so its proxy ends with it.
     proxy: Option<JoinHandle<()>>,
     asked_to_end: bool,
+    met_full_disk: bool,
 }
 
 impl Node {
@@ -118,10 +137,19 @@ impl Lab {
         for (role, number) in ROLES.into_iter().flat_map(|(role, count)| (1..=count).map(move |n| (role, n)))
         {
             let (name, ip) = (format!("{role}-{number}"), [127, block[0], block[1], nodes.len() as u8 + 1]);
-            let durable = options.power_loss && ["store", "catalog", "log", "page"].contains(&role);
-            let volume = durable.then(|| Volume::create(dir.join(format!("{name}.volume")))).transpose()?;
+            let volume =
+                options.power_loss.then(|| Volume::create(dir.join(format!("{name}.volume")))).transpose()?;
             let dir = volume.as_ref().map_or(dir, |volume| &volume.root).join(&name);
-            nodes.push(Node { dir, volume, name, role, ip: ip.into(), running: Mutex::default() });
+            nodes.push(Node {
+                dir,
+                volume,
+                name,
+                role,
+                ip: ip.into(),
+                running: Mutex::default(),
+                full_since: Mutex::default(),
+                ran_out_of_space: false.into(),
+            });
         }
         let gateways = nodes.iter().filter(|node| node.role == "gateway").map(|node| node.url(LISTEN_PORT));
         let record = Arc::new(Recorder::create(&dir.join("record.jsonl"))?);
@@ -158,7 +186,7 @@ impl Lab {
     }
 
     pub fn role(&self, role: &str) -> Vec<NodeId> {
-        self.all().into_iter().filter(|id| self.nodes[*id].role == role).collect()
+        nodes_of(&[role])
     }
 
     pub fn except(&self, side: &[NodeId]) -> Vec<NodeId> {
@@ -177,7 +205,7 @@ impl Lab {
         let mut command = Command::new(&self.options.tidewell);
         let members =
             self.role("catalog").into_iter().map(|id| self.nodes[id].address(PROXY_PORT).to_string());
-        command.args(["node", node.role, "--name", &node.name, "--machine", &node.name, "--threads", "2"]);
+        command.args(["node", node.role, "--name", &node.name, "--machine", &node.name]);
         command.arg("--data-dir").arg(&node.dir).arg("--credentials").arg(self.dir.join("credentials.json"));
         command.arg(format!("--listen={}", node.address(LISTEN_PORT)));
         command.arg(format!("--metrics-listen={}", node.address(METRICS_PORT)));
@@ -189,16 +217,23 @@ impl Lab {
             _ => command.arg(format!("--advertise={}", node.address(PROXY_PORT))),
         };
         // Small caches and short timers, so that seconds of load reach what would otherwise take hours.
-        match node.role {
-            "log" => command.arg(format!("--log-disk-limit-mb={}", self.options.log_disk_limit_mb)),
-            "page" => {
-                command.args(["--cache-mb=16", &format!("--upload-age-ms={UPLOAD_AGE_MS}"), "--grace-ms=500"])
-            }
-            "compute" => command.arg("--cache-mb=8"),
-            _ => &mut command,
-        };
-        let extra = self.options.node_option.iter().filter_map(|option| option.split_once('='));
-        command.args(extra.filter(|(role, _)| *role == node.role).map(|(_, option)| option));
+        let usual = [
+            format!("{}=--threads=2", node.role),
+            format!("log=--log-disk-limit-mb={}", self.options.log_disk_limit_mb),
+            format!("page=--upload-age-ms={UPLOAD_AGE_MS}"),
+            "page=--cache-mb=16".into(),
+            "page=--grace-ms=500".into(),
+            "compute=--cache-mb=8".into(),
+        ];
+        let options =
+            usual.iter().chain(&self.options.node_option).filter_map(|option| option.split_once('='));
+        let options = options.filter(|(role, _)| *role == node.role).map(|(_, option)| option);
+        let last_of_each: BTreeMap<_, _> = options.map(|option| (option.split('=').next(), option)).collect();
+        command.args(last_of_each.values());
+        if let Some(library) = &self.options.faketime {
+            command.env("LD_PRELOAD", library).env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+            command.env("FAKETIME", format!("{:+}", fastrand::i32(-300..=300)));
+        }
         command.env("TIDEWELL_PARENT_PID", std::process::id().to_string()).stdin(Stdio::null());
         command
     }
@@ -214,6 +249,7 @@ impl Lab {
             return;
         }
         self.kill(id);
+        node.ran_out_of_space.store(false, Relaxed);
         let mut proxy = None;
         if !["store", "gateway"].contains(&node.role) {
             let listener =
@@ -226,13 +262,17 @@ impl Lab {
         let child = self.command(node).stdout(log.try_clone().unwrap()).stderr(log).spawn();
         let child = child.expect("a node can be started");
         self.network.started(id, child.id());
-        *node.running.lock() = Some(Process { child, proxy, asked_to_end: false });
+        let met_full_disk = node.full_since.lock().is_some();
+        *node.running.lock() = Some(Process { child, proxy, asked_to_end: false, met_full_disk });
     }
 
     /// Sends SIGKILL, and returns once the process is gone.
     pub fn kill(&self, id: NodeId) {
         let node = &self.nodes[id];
-        let Some(Process { mut child, proxy, asked_to_end }) = node.running.lock().take() else { return };
+        let Some(Process { mut child, proxy, asked_to_end, met_full_disk }) = node.running.lock().take()
+        else {
+            return;
+        };
         proxy.inspect(JoinHandle::abort);
         let obeyed = |status: &ExitStatus| {
             asked_to_end && (status.success() || status.signal() == Some(Signal::SIGTERM as i32))
@@ -242,7 +282,14 @@ impl Lab {
             let mut tail: Vec<_> = log.lines().rev().take(4).collect();
             tail.reverse();
             let evidence = format!("{} ended by itself ({status}): {}", node.name, tail.join(" | "));
-            self.session.record.broken(0, Promise::NoCrash, evidence);
+            // A log node or catalog member can't trust its files after a failed write, and says so as it ends.
+            if met_full_disk && ["log", "catalog"].contains(&node.role) && evidence.contains("No space left")
+            {
+                node.ran_out_of_space.store(true, Relaxed);
+                self.session.record.note(format!("{} ran out of space, and ended", node.name));
+            } else {
+                self.session.record.broken(0, Promise::NoCrash, evidence);
+            }
         }
         let _ = child.kill();
         let _ = child.wait();
@@ -309,6 +356,7 @@ impl Lab {
     pub async fn heal(&self) {
         self.network.heal();
         for id in self.all() {
+            self.make_room(id);
             self.resume(id);
             self.start_node(id).await;
         }
@@ -321,6 +369,9 @@ impl Lab {
     pub async fn require_health(&self) -> bool {
         let last = Mutex::new(None);
         let healthy = || async {
+            for id in self.all().into_iter().filter(|id| self.nodes[*id].ran_out_of_space.load(Relaxed)) {
+                self.start_node(id).await;
+            }
             for gateway in 0..self.role("gateway").len() {
                 let listed = self.session.client.through(gateway).healthy().await;
                 let lacking = |names: Vec<String>| {

@@ -10,9 +10,10 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 
 /// The image is sparse.
-const SIZE_BYTES: u64 = 2 << 30;
+const SIZE_BYTES: u64 = 4 << 30;
 /// The journal is committed by a sync, and not by the passing of time.
 const MOUNT_OPTIONS: &str = "loop,discard,noinit_itable,commit=600";
+const FILLER: &str = "filler";
 
 pub struct Volume {
     image: PathBuf,
@@ -31,6 +32,18 @@ impl Volume {
 
     fn mount(&self) -> Result<()> {
         run("mount", &["-o", MOUNT_OPTIONS], &[&self.image, &self.root])
+    }
+
+    /// Takes all the free space, in a file beside the node's folder.
+    pub fn fill(&self) {
+        // It fails, and keeps what it got.
+        let _ = run("fallocate", &["--length", &SIZE_BYTES.to_string()], &[&self.root.join(FILLER)]);
+    }
+
+    pub fn make_room(&self) -> Result<()> {
+        // A loss of power may have dropped the file, and must not bring it back.
+        let _ = fs::remove_file(self.root.join(FILLER));
+        Ok(File::open(&self.root)?.sync_all()?)
     }
 
     pub fn sync(&self) -> Result<()> {

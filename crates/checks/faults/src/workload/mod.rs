@@ -4,7 +4,9 @@
 //! that suspends, restores, branches, deletes and creates its databases underneath them.
 
 mod operator;
+mod probes;
 mod session;
+mod surges;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,7 +23,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::check::Promise;
 use crate::client::Transport;
-use crate::model::{Change, KEYS, PAD_BYTES_MAX};
+use crate::model::{self, Change, KEYS, PAD_BYTES_MAX};
 use crate::record::{Source, Target};
 use crate::{PATIENCE, patiently, sleep_ms};
 
@@ -31,7 +33,7 @@ const FAMILY_SIZE_MAX: usize = 3;
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "workload")]
 pub struct Options {
-    /// Decides the transactions and the faults, though not their exact timing
+    /// Decides the schedule of faults, and the draws of the load
     #[arg(long, default_value_t = fastrand::u32(..).into(), hide_default_value = true)]
     pub seed: u64,
     /// How long the load and the faults go on
@@ -61,6 +63,8 @@ struct Family {
 pub struct Workload {
     pub session: Session,
     families: Vec<Arc<Mutex<Family>>>,
+    /// Left alone between surges.
+    resting: Vec<Arc<Mutex<Family>>>,
     stop: CancellationToken,
     tasks: TaskTracker,
 }
@@ -84,14 +88,19 @@ impl Workload {
             tasks.spawn(stop.clone().run_until_cancelled_owned(traffic));
             families.push(family);
         }
-        Self { session, families, stop, tasks }
+        Self { session, families, resting: Vec::new(), stop, tasks }
     }
 
     pub fn databases(&self) -> Vec<Arc<Database>> {
-        self.families.iter().flat_map(|family| family.lock().live.clone()).collect()
+        [surges::live(&self.families), surges::live(&self.resting)].concat()
     }
 
-    /// Requires a commit of every database that isn't deleted meanwhile.
+    /// Starts work that [`Self::stop`] waits for.
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn(work);
+    }
+
+    /// Requires a commit of every database that isn't resting, or deleted meanwhile.
     pub async fn require_progress(&self) -> bool {
         let commit = async |database: Arc<Database>| {
             let deleted = || !self.databases().iter().any(|live| live.life == database.life);
@@ -100,7 +109,7 @@ impl Workload {
             });
             self.session.require(&database, "a commit", done.await)
         };
-        join_all(self.databases().into_iter().map(commit)).await.into_iter().all(|done| done)
+        join_all(surges::live(&self.families).into_iter().map(commit)).await.into_iter().all(|done| done)
     }
 
     /// Starts nothing more, and waits for what is under way.
@@ -151,6 +160,8 @@ async fn traffic(session: Session, family: Arc<Mutex<Family>>, rate: f64, mut rn
         // A lull every few seconds lets even the busiest fall asleep, and brings a burst of wakes.
         let lull = if rng.f64() * rate < 0.15 { rng.f64() } else { 0.0 };
         tokio::time::sleep(Duration::from_secs_f64(lull - (1.0 - rng.f64()).ln() / rate)).await;
+        // However the cluster fares, each moment takes the same draws.
+        let mut rng = rng.fork();
         let database = {
             let family = family.lock();
             let deleted = family.deleted.clone().filter(|_| rng.u8(..50) == 0);
@@ -159,7 +170,7 @@ async fn traffic(session: Session, family: Arc<Mutex<Family>>, rate: f64, mut rn
         let (Some(database), Ok(permit)) = (database, in_flight.clone().try_acquire_owned()) else {
             continue;
         };
-        let (session, rng) = (session.clone(), rng.fork());
+        let session = session.clone();
         tasks.spawn(async move {
             transact(&session, &database, rng).await;
             drop(permit);
@@ -186,7 +197,7 @@ async fn transact(session: &Session, database: &Database, mut rng: Rng) {
     }
     let begin = if rng.bool() { "BEGIN" } else { "BEGIN IMMEDIATE" };
     let think_ms = if rng.u8(..20) == 0 { 100 } else { 2 };
-    let style = match rng.u8(..100) {
+    let style = match rng.u8(..112) {
         0..22 => Style::Single,
         22..44 => Style::Batch,
         44..46 => Style::Abandoned { after_us: rng.u64(..8000) },
@@ -197,6 +208,17 @@ async fn transact(session: &Session, database: &Database, mut rng: Rng) {
             let pause_ms = if rng.u8(..10) == 0 { 1500 } else { 30 };
             let pause = || sleep_ms(rng.u64(..pause_ms));
             return drop(session.read_several(database, source, ranges, choice < 60, transport, pause).await);
+        }
+        100..103 => return drop(session.write(database, changes, Style::Blind, Transport::Pipeline).await),
+        103..105 => Style::Undoing,
+        105..108 => return drop(session.fail(database, changes.remove(0), transport).await),
+        108..110 => return drop(session.write_nothing(database, keys(&mut rng, 32), transport).await),
+        110 if transport != Transport::Cursor => {
+            return drop(session.remember(database, transport, &mut rng).await);
+        }
+        111 if rng.u8(..4) == 0 => {
+            session.volley(database, rng.u64(2..12), &mut rng).await;
+            return;
         }
         66..72 => return session.write_each(database, changes, transport).await,
         61 if rng.u8(..8) == 0 => return drop(session.export(database).await),
@@ -232,12 +254,13 @@ async fn manage(
     let mut fresh_names = (0..).map(|number| format!("{prefix}-{number}"));
     let mut freed_name = None;
     while !stop.is_cancelled() {
-        let live = family.lock().live.clone();
+        let (live, mut rng) = (family.lock().live.clone(), rng.fork());
         let chosen = rng.choice(&live);
         let point = chosen.and_then(|database| point(database, operator.clocks_agree, &mut rng));
         let room = live.len() < FAMILY_SIZE_MAX;
-        let origin = match (chosen, rng.u8(..20), point) {
-            (None, ..) => Some(Origin::Empty),
+        let origin = match (chosen, rng.u8(..21), point) {
+            (None, ..) => Some(if rng.bool() { Origin::Empty } else { import(&mut rng) }),
+            (_, 20, _) if room => Some(import(&mut rng)),
             (_, 0, _) if room => Some(Origin::Empty),
             (Some(source), 1, _) if room => Some(Origin::Copy(source)),
             (Some(source), 2, _) if room => Some(Origin::Branch(
@@ -258,8 +281,13 @@ async fn manage(
                     (9..11, Some(point)) => _ = operator.restore(database, point).await,
                     (11, _) => operator.vacuum(database).await,
                     (12..18, _) => _ = operator.session.suspend(database, action < 15).await,
+                    (18, _) => {
+                        let transport = if rng.bool() { Transport::Pipeline } else { Transport::Socket };
+                        operator.session.trespass(database, rng.choice(&live).unwrap(), transport).await
+                    }
                     _ => {}
                 }
+                operator.session.show(database).await;
                 None
             }
         };
@@ -270,6 +298,11 @@ async fn manage(
         }
         stop.run_until_cancelled(sleep_ms(rng.u64(..3000))).await;
     }
+}
+
+fn import(rng: &mut Rng) -> Origin<'static> {
+    let page_bytes = rng.choice([512, 1024, 4096, 16_384, 65_536]).unwrap();
+    Origin::Import(model::file(page_bytes, rng.bool(), rng.u64(..200)).expect("a file can be made"))
 }
 
 /// Mostly a recent point, but some are at the edge of the history window or past it.

@@ -19,6 +19,8 @@ const RETRY_MS: u64 = 100;
 /// How a new database begins.
 pub enum Origin<'a> {
     Empty,
+    /// From a [`model::file`].
+    Import(Vec<u8>),
     Copy(&'a Database),
     Branch(&'a Database, Point),
 }
@@ -52,7 +54,7 @@ impl Operator {
         let Session { client, record, .. } = self.session.clone();
         let (life, start) = (self.session.new_id(), record.now());
         let (source, from, point) = match origin {
-            Origin::Empty => (None, Value::Null, None),
+            Origin::Empty | Origin::Import(_) => (None, Value::Null, None),
             Origin::Copy(source) => (Some(source), json!({"database": source.name, "copy": true}), None),
             Origin::Branch(source, point) => {
                 let mut from = self.fields(point.target);
@@ -63,7 +65,14 @@ impl Operator {
         let (idle, history) = (self.idle_timeout_ms, self.history_ms);
         let body = json!({"name": name, "idle_timeout_ms": idle, "history_ms": history, "from": from});
         let (mut unanswered, mut sent) = (false, start);
-        while let Err(failure) = client.call("POST", "databases", body.clone()).await {
+        let settings = format!("idle_timeout_ms={idle}&history_ms={history}");
+        let ask = || async {
+            match &origin {
+                Origin::Import(file) => client.import(name, &settings, file).await,
+                _ => client.call("POST", "databases", body.clone()).await.map(drop),
+            }
+        };
+        while let Err(failure) = ask().await {
             if failure.status == 409 && unanswered && !failure.message.contains("window") {
                 break;
             }
@@ -75,7 +84,11 @@ impl Operator {
         }
 
         let database = Database::new(name, life, 0);
-        let setup = source.map_or_else(|| model::schema(life), |source| model::adopt(life, source.life));
+        let mut setup = source.map_or_else(|| model::schema(life), |source| model::adopt(life, source.life));
+        if let Origin::Import(_) = origin {
+            // The schema would hide it if the file's tables were missing.
+            setup.insert(0, Statement::new("SELECT count(*) FROM ballast"));
+        }
         let stream = || Stream::new(&client, name, Source::Primary, Transport::Pipeline);
         sent = record.now();
         while let Err(failure) = transaction(&mut stream(), setup.clone()).await {

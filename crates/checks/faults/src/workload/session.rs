@@ -59,9 +59,15 @@ impl Database {
 pub enum Style {
     /// One statement, outside any transaction.
     Single,
+    /// The same, returning no row. It needs the pipeline, whose header gives its position.
+    Blind,
     /// A whole transaction in one request.
     Batch,
-    /// The same, but the client hangs up after this long.
+    /// A batch that also makes a change, and rolls that back to a savepoint.
+    Undoing,
+    /// A batch that also replaces the ballast.
+    WithBallast { rows: u64 },
+    /// A batch, but the client hangs up after this long.
     Abandoned { after_us: u64 },
     /// A request for each statement.
     Interactive { begin: &'static str, think_ms: u64, end: &'static str },
@@ -103,19 +109,33 @@ impl Session {
         style: Style,
         transport: Transport,
     ) -> Result<u64, Failure> {
-        if style == Style::Single {
+        let single = [Style::Single, Style::Blind].contains(&style);
+        if single {
             changes.truncate(1);
         }
         let (op, start) = (self.new_id(), self.record.now());
         let mut stream = Stream::new(&self.client, &database.name, Source::Primary, transport);
         let mut statements = model::write(database.life, op, &changes);
-        if style != Style::Single {
+        match style {
+            Style::Blind => statements[0].sql = statements[0].sql.split("RETURNING").next().unwrap().into(),
+            Style::WithBallast { rows } => _ = statements.splice(1..1, model::ballast(op, rows)),
+            Style::Undoing => {
+                let mut again = model::write(database.life, op, &[changes[0].clone(), changes[0].clone()]);
+                let undone =
+                    [Statement::new("SAVEPOINT s"), again.remove(1), Statement::new("ROLLBACK TO s")];
+                statements.splice(1..1, undone);
+            }
+            _ => {}
+        }
+        if !single {
             statements.push(model::view(changes.last().unwrap().keys.clone(), database.known(), false));
         }
         let mut commit_sent = true;
         let answer = match style {
-            Style::Single => stream.run(&statements, true).await,
-            Style::Batch => transaction(&mut stream, statements).await,
+            Style::Single | Style::Blind => stream.run(&statements, true).await,
+            Style::Batch | Style::Undoing | Style::WithBallast { .. } => {
+                transaction(&mut stream, statements).await
+            }
             Style::Abandoned { after_us } => {
                 let cut = tokio::time::timeout(
                     Duration::from_micros(after_us),
@@ -130,8 +150,12 @@ impl Session {
             }
         };
         let result = answer.and_then(|Answer { values, header }| {
-            let view = (style != Style::Single).then(|| self.seen(database, values.last().unwrap(), None));
-            Ok(Ack { link: decode(&values[0])?, header, seen: view.transpose()? })
+            if style == Style::Blind {
+                let link = Link { position: header.expect("the pipeline has the header"), op, parent: 0 };
+                return Ok(Ack { blind: true, ..Ack::new(link, header) });
+            }
+            let view = (!single).then(|| self.seen(database, values.last().unwrap(), None));
+            Ok(Ack { seen: view.transpose()?, ..Ack::new(decode(&values[0])?, header) })
         });
         let position = result.as_ref().map(|ack| ack.link.position).map_err(Failure::clone);
         let how = format!("{style:?} {transport:?}");
@@ -147,13 +171,7 @@ impl Session {
             writes.iter().flat_map(|(op, changes)| model::write(database.life, *op, changes)).collect();
         let stream = Stream::new(&self.client, &database.name, Source::Primary, transport);
         for ((op, changes), value) in writes.into_iter().zip(stream.run_each(&statements).await) {
-            let result = value.and_then(|value| Ok(Ack { link: decode(&value)?, header: None, seen: None }));
-            let how = format!("Each {transport:?}");
-            self.record.add(
-                start,
-                database.life,
-                What::Write { op, how, changes, commit_sent: true, result },
-            );
+            let _ = self.record_write(database, start, op, &format!("Each {transport:?}"), changes, value);
         }
     }
 
@@ -277,7 +295,7 @@ impl Session {
         self.seen(database, &answer.values[0], answer.header)
     }
 
-    fn seen(&self, database: &Database, json: &str, header: Option<u64>) -> Result<Seen, Failure> {
+    pub(super) fn seen(&self, database: &Database, json: &str, header: Option<u64>) -> Result<Seen, Failure> {
         #[derive(serde::Deserialize)]
         struct Identity {
             life: Life,
@@ -293,7 +311,7 @@ impl Session {
         Ok(seen)
     }
 
-    fn record_read(
+    pub(super) fn record_read(
         &self,
         database: &Database,
         start: Micros,
@@ -339,6 +357,6 @@ fn query_file(bytes: &[u8], position: u64, statement: Statement) -> anyhow::Resu
     Ok(rusqlite::Connection::open(path)?.query_row(&sql, arguments, |row| row.get(0))?)
 }
 
-fn decode<T: DeserializeOwned>(json: &str) -> Result<T, Failure> {
+pub(super) fn decode<T: DeserializeOwned>(json: &str) -> Result<T, Failure> {
     serde_json::from_str(json).map_err(|error| malformed(format!("{error}: {json}")))
 }

@@ -1,0 +1,40 @@
+//! What `GET databases/NAME` says, against what clients have been told by other means.
+
+use super::timeline::Timeline;
+use super::{Promise, Report};
+use crate::record::{Event, Micros, What};
+
+/// `events` are one life's, in the order of their ends. Its status is asked for by one caller at a time.
+pub fn check(timeline: &Timeline, events: &[&Event], report: &mut Report) {
+    let mut suspends: Vec<(Micros, u64)> = Vec::new();
+    let (mut term, mut uploaded) = (0, 0);
+    for event in events {
+        match &event.what {
+            What::Call { call, failure: None } if ["suspend", "evict"].contains(&&**call) => {
+                suspends.push((event.end, timeline.at_least(event.start)));
+            }
+            What::Show { result: Ok(status) } => {
+                let settled =
+                    suspends.iter().rfind(|(end, _)| *end < event.start).map_or(0, |suspend| suspend.1);
+                let rules = [
+                    (
+                        status.state == "waking" || status.position >= timeline.at_least(event.start),
+                        "is stale",
+                    ),
+                    (
+                        status.position <= timeline.at_most(event.end),
+                        "shows a position that was not committed",
+                    ),
+                    (status.uploaded_position <= status.position, "has uploaded past its position"),
+                    (status.uploaded_position >= settled, "lacks an upload that a suspend waited for"),
+                    (status.term >= term && status.uploaded_position >= uploaded, "went back"),
+                ];
+                for (_, why) in rules.iter().filter(|(held, _)| !held) {
+                    report.breach(Promise::Status, event, format!("the status {why}"));
+                }
+                (term, uploaded) = (status.term, status.uploaded_position);
+            }
+            _ => {}
+        }
+    }
+}

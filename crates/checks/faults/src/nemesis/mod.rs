@@ -1,0 +1,189 @@
+//! Carries out a [`Plan`] of faults. After each episode everything heals, and the cluster must turn healthy and
+//! commit to every database.
+
+mod plan;
+mod zombie;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use plan::{Harm, Plan, Step, Victims};
+use serde_json::Value;
+
+use crate::lab::{Lab, NodeId, nodes_of};
+use crate::workload::{Database, Operator, Workload};
+use crate::{patiently, sleep_ms};
+
+const DRAIN_WAIT: Duration = Duration::from_secs(5);
+
+pub struct Nemesis<'a> {
+    lab: &'a Lab,
+    workload: &'a Workload,
+    drained: Vec<NodeId>,
+    operator: Operator,
+    /// Made for this episode.
+    databases: Vec<Arc<Database>>,
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(lab: &'a Lab, workload: &'a Workload) -> Self {
+        let operator = Operator::new(lab.session.clone(), 600_000, 1000);
+        Self { lab, workload, drained: Vec::new(), operator, databases: Vec::new() }
+    }
+
+    /// Leaves the cluster healed. Returns false if it didn't recover.
+    pub async fn run(&mut self, seed: u64, seconds: u64) -> bool {
+        let (end, options) = (Instant::now() + Duration::from_secs(seconds), &self.lab.options);
+        let episodes = Plan::new(seed, seconds, options.power_loss).enumerate().skip(options.first_episode);
+        for (number, steps) in episodes.take_while(|_| Instant::now() < end) {
+            self.note(format!("episode {number}"));
+            for step in steps.into_iter().chain([Step::Heal]) {
+                self.take(step, end).await;
+            }
+            self.end_drains().await;
+            if !(self.lab.require_health().await && self.workload.require_progress().await) {
+                return false;
+            }
+            self.lab.session.audit_all(&self.databases).await;
+            for database in std::mem::take(&mut self.databases) {
+                self.operator.delete(&database).await;
+            }
+        }
+        true
+    }
+
+    async fn take(&mut self, step: Step, end: Instant) {
+        let lab = self.lab;
+        match step {
+            Step::Wait { ms } => {
+                if ms > 30_000 {
+                    self.note("leave it so".into());
+                }
+                // Past the end of the run, only the long faults are cut short.
+                sleep_ms(ms.min(end.saturating_duration_since(Instant::now()).as_millis() as u64 + 5000))
+                    .await
+            }
+            Step::SaveDisk(node) => lab.save_disk(node).await,
+            Step::LoseDisk { node, seed } => {
+                if !nodes_of(&["log", "catalog"]).contains(&node) || lab.require_health().await {
+                    self.lose_disk(node, &mut Rng::with_seed(seed)).await;
+                }
+            }
+            Step::Harm(Victims::Nodes(victims), harm) => self.harm(victims, harm).await,
+            Step::Harm(Victims::CatalogLeader, harm) => {
+                let members = lab.role("catalog");
+                self.harm(vec![lab.leader_among(&members).await.unwrap_or(members[0])], harm).await
+            }
+            Step::Store(fault) => {
+                self.note(format!("store {fault}"));
+                lab.store_faults(fault).await;
+            }
+            Step::Drain(node) => {
+                self.note(format!("drain {}", lab.nodes[node].name));
+                self.drained.push(node);
+                let path = format!("nodes/{}/drain", lab.nodes[node].name);
+                let _ = tokio::time::timeout(DRAIN_WAIT, lab.session.client.call("POST", &path, Value::Null))
+                    .await;
+            }
+            Step::Flood { ms, seed } => {
+                self.note(format!("flood for {ms} ms"));
+                self.workload.flood(Duration::from_millis(ms), Rng::with_seed(seed));
+            }
+            Step::Zombie { seed } => _ = self.make_zombie(Rng::with_seed(seed)).await,
+            Step::Heal => {
+                self.note("heal".into());
+                lab.heal().await;
+            }
+        }
+    }
+
+    async fn harm(&self, victims: Vec<NodeId>, harm: Harm) {
+        let (lab, names) = (self.lab, self.lab.names(&victims));
+        let each = |note: String, act: &dyn Fn(NodeId)| {
+            self.note(note);
+            victims.iter().copied().for_each(act);
+        };
+        match harm {
+            Harm::Kill => each(format!("kill {names}"), &|node| lab.kill(node)),
+            Harm::Terminate => each(format!("terminate {names}"), &|node| lab.terminate(node)),
+            Harm::Pause => each(format!("pause {names}"), &|node| lab.pause(node)),
+            Harm::FillDisk => each(format!("fill the disk of {names}"), &|node| lab.fill_disk(node)),
+            Harm::Delay { ms } => {
+                each(format!("delay {names} by up to {ms} ms"), &|node| lab.network.delay(node, ms))
+            }
+            Harm::Restart => {
+                each(format!("restart {names}"), &|node| lab.kill(node));
+                for node in victims {
+                    lab.start_node(node).await;
+                }
+            }
+            Harm::CutPower => {
+                self.note(format!("cut the power of {names}"));
+                tokio::task::block_in_place(|| lab.cut_power(&victims));
+            }
+            Harm::BreakConnections { gaps_ms } => {
+                self.note(format!("break the connections of {names}, five times"));
+                for ms in gaps_ms {
+                    victims.iter().for_each(|node| lab.network.reset(*node));
+                    sleep_ms(ms).await;
+                }
+            }
+            Harm::Cut { company, others, outward, both_ways } => {
+                self.cut([victims, company].concat(), others, outward, both_ways)
+            }
+        }
+    }
+
+    fn cut(&self, side: Vec<NodeId>, mut others: Vec<NodeId>, outward: bool, both_ways: bool) {
+        let lab = self.lab;
+        // A node may be parted from the rest of its role, and a role from itself.
+        if others.iter().any(|other| !side.contains(other)) {
+            others.retain(|other| !side.contains(other));
+        }
+        let (from, to) = if outward { (side, others) } else { (others, side) };
+        self.note(format!(
+            "cut {} {} {}",
+            lab.names(&from),
+            if both_ways { "<->" } else { "->" },
+            lab.names(&to)
+        ));
+        if both_ways { lab.network.cut(&from, &to) } else { lab.network.cut_one_way(&from, &to) }
+    }
+
+    async fn lose_disk(&self, id: NodeId, rng: &mut Rng) {
+        let node = &self.lab.nodes[id];
+        let (how, retire, restart) = (rng.u8(..3), rng.bool(), rng.u8(..4) > 0);
+        if how == 0 && ["log", "page"].contains(&node.role) {
+            self.note(format!("damage the disk of {}", node.name));
+            self.lab.damage_disk(id, rng);
+        } else if how < 2 && self.lab.has_saved_disk(id) {
+            self.note(format!("give {} an old disk", node.name));
+            self.lab.put_back_disk(id);
+        } else if node.role == "log" && retire {
+            self.note(format!("destroy and retire the disk of {}", node.name));
+            self.lab.wipe(id);
+            self.lab.forget_saved_disk(id);
+            let path = format!("nodes/{}/retire", node.name);
+            patiently(|| async { self.lab.session.client.call("POST", &path, Value::Null).await.ok() }).await;
+        } else {
+            self.note(format!("give {} an empty disk", node.name));
+            self.lab.wipe(id);
+        }
+        if restart {
+            self.lab.start_node(id).await;
+        }
+    }
+
+    async fn end_drains(&mut self) {
+        for node in std::mem::take(&mut self.drained) {
+            let path = format!("nodes/{}/drain", self.lab.nodes[node].name);
+            patiently(|| async { self.lab.session.client.call("DELETE", &path, Value::Null).await.ok() })
+                .await;
+        }
+    }
+
+    fn note(&self, text: String) {
+        self.lab.session.record.note(text);
+    }
+}

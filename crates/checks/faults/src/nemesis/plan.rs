@@ -1,0 +1,273 @@
+//! The schedule of faults, drawn from the seed alone. No draw depends on a clock or on what the cluster does.
+//!
+//! An episode is up to four overlapping faults, sometimes after a flurry of short ones, a zombie or a squeeze on the
+//! logs. Any number of nodes may be killed, paused or cut off at once. The one limit is the documented one: a log or
+//! catalog disk is lost only while all nodes are healthy, and so one at a time.
+
+use fastrand::Rng;
+use serde_json::{Value, json};
+
+use crate::lab::{NodeId, nodes_of};
+
+/// A dead node may be listed as healthy for this long, so an earlier list proves nothing.
+const HEALTH_LAG_MS: u64 = 5000;
+/// Past a gateway's hold and a writer's wait, and past the history that an awake database always keeps.
+const LONG_FAULTS_S: [u64; 4] = [35, 35, 35, 150];
+/// The roles on the commit path come up most.
+const ROLES: [&str; 12] = [
+    "log", "log", "log", "compute", "compute", "compute", "page", "page", "catalog", "catalog", "gateway",
+    "store",
+];
+const EVERY_ROLE: [&str; 6] = ["store", "catalog", "log", "page", "compute", "gateway"];
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    Wait {
+        ms: u64,
+    },
+    SaveDisk(NodeId),
+    /// The seed decides how.
+    LoseDisk {
+        node: NodeId,
+        seed: u64,
+    },
+    Harm(Victims, Harm),
+    Store(Value),
+    Drain(NodeId),
+    /// Heavy writers, which go on through the steps that follow.
+    Flood {
+        ms: u64,
+        seed: u64,
+    },
+    /// A compute is replaced with reads and writes in its hands.
+    Zombie {
+        seed: u64,
+    },
+    Heal,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Victims {
+    Nodes(Vec<NodeId>),
+    CatalogLeader,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Harm {
+    Kill,
+    Restart,
+    Terminate,
+    Pause,
+    CutPower,
+    FillDisk,
+    Delay {
+        ms: u64,
+    },
+    BreakConnections {
+        gaps_ms: [u64; 5],
+    },
+    /// Parts the victims and their `company` from those of `others` that are neither.
+    Cut {
+        company: Vec<NodeId>,
+        others: Vec<NodeId>,
+        outward: bool,
+        both_ways: bool,
+    },
+}
+
+/// An endless list of episodes. The cluster is to be healed after each.
+pub struct Plan {
+    rng: Rng,
+    run_seconds: u64,
+    has_volumes: bool,
+    /// The waits since the last episode that lost a disk. Real time can only be longer.
+    since_loss_ms: u64,
+    steps: Vec<Step>,
+}
+
+impl Iterator for Plan {
+    type Item = Vec<Step>;
+
+    fn next(&mut self) -> Option<Vec<Step>> {
+        let old = self.node_of(&["log", "catalog", "page"]);
+        if self.rng.bool() {
+            self.steps.push(Step::SaveDisk(old));
+        }
+        self.wait(200..1500);
+        let losing = self.rng.u8(..6) > 0 && self.since_loss_ms > HEALTH_LAG_MS / 2;
+        if losing {
+            let rest = HEALTH_LAG_MS.saturating_sub(self.since_loss_ms);
+            self.wait(rest..rest + 1);
+            let node =
+                if nodes_of(&["page"]).contains(&old) { self.node_of(&["log", "catalog"]) } else { old };
+            self.steps.push(Step::LoseDisk { node, seed: self.rng.u64(..) });
+        }
+        match self.rng.u8(..20) {
+            0..4 => self.flurry(),
+            4 | 5 if !losing => self.steps.push(Step::Zombie { seed: self.rng.u64(..) }),
+            6 | 7 => self.squeeze(),
+            _ => {}
+        }
+        for _ in 0..self.rng.u8(1..5) {
+            self.fault();
+            let longest_ms = self.pick(&[30, 500, 2500, 4000]);
+            self.wait(0..longest_ms);
+        }
+        // Now and then, outlast every time-out that a node has.
+        let long_s = self.pick(&LONG_FAULTS_S);
+        if self.rng.u8(..40) == 0 && long_s * 3 < self.run_seconds {
+            self.wait(long_s * 1000..long_s * 1000 + 1);
+        }
+        if losing {
+            self.since_loss_ms = 0;
+        }
+        Some(std::mem::take(&mut self.steps))
+    }
+}
+
+impl Plan {
+    pub fn new(seed: u64, run_seconds: u64, has_volumes: bool) -> Self {
+        let rng = Rng::with_seed(!seed);
+        Self { rng, run_seconds, has_volumes, since_loss_ms: HEALTH_LAG_MS, steps: Vec::new() }
+    }
+
+    /// Many short faults, so that one lands in the middle of the hand-over that the last one began.
+    fn flurry(&mut self) {
+        for _ in 0..12 {
+            self.fault();
+            let longest_ms = self.pick(&[10, 100, 600]);
+            self.wait(0..longest_ms);
+            if self.rng.bool() {
+                self.steps.push(Step::Heal);
+            }
+        }
+    }
+
+    /// Uploads fall behind heavy writers, so that the episode's faults meet full logs.
+    fn squeeze(&mut self) {
+        let throttle = match self.pick(&[0, 100_000, 1_000_000, 4_000_000]) {
+            0 => json!({"put_error_rate": 1}),
+            bytes => json!({"put_bytes_per_s": bytes}),
+        };
+        let ms = self.pick(&[3000, 6000, 14_000]);
+        self.steps.extend([Step::Store(throttle), Step::Flood { ms: ms + 3000, seed: self.rng.u64(..) }]);
+        self.wait(ms..ms + 1);
+    }
+
+    fn fault(&mut self) {
+        let mut victims = self.victims();
+        let harm = match self.rng.u8(..if self.has_volumes { 33 } else { 22 }) {
+            0..3 => Harm::Kill,
+            3..6 => Harm::Restart,
+            6..9 => Harm::Pause,
+            9..14 => self.partition(),
+            14 => Harm::Delay { ms: self.pick(&[5, 50, 400]) },
+            15 => Harm::BreakConnections { gaps_ms: [(); 5].map(|()| self.rng.u64(..200)) },
+            16 | 17 => {
+                let faults = [
+                    json!({"put_error_rate": 1}),
+                    json!({"error_rate": 0.4}),
+                    json!({"latency_ms": [50, 1500]}),
+                    json!({"put_bytes_per_s": 100_000}),
+                ];
+                return self.steps.push(Step::Store(self.rng.choice(faults).unwrap()));
+            }
+            18 => {
+                let node = self.node_of(&["page", "compute", "gateway"]);
+                return self.steps.push(Step::LoseDisk { node, seed: self.rng.u64(..) });
+            }
+            19 => {
+                let node = self.node_of(&["log", "page", "compute", "catalog"]);
+                return self.steps.push(Step::Drain(node));
+            }
+            20 | 21 => Harm::Terminate,
+            22..30 => {
+                if self.rng.u8(..3) == 0 {
+                    victims = Victims::Nodes(nodes_of(&EVERY_ROLE));
+                }
+                Harm::CutPower
+            }
+            30.. => Harm::FillDisk,
+        };
+        self.steps.push(Step::Harm(victims, harm));
+    }
+
+    /// Mostly one node; sometimes a few, a whole role, or everything.
+    fn victims(&mut self) -> Victims {
+        Victims::Nodes(match self.rng.u8(..20) {
+            0 => nodes_of(&EVERY_ROLE),
+            1 | 2 => nodes_of(&[self.pick(&ROLES)]),
+            3..7 => vec![self.any_node(), self.any_node(), self.any_node()],
+            7 | 8 => return Victims::CatalogLeader,
+            _ => vec![self.any_node()],
+        })
+    }
+
+    fn partition(&mut self) -> Harm {
+        let (mut company, mut others) = (Vec::new(), nodes_of(&EVERY_ROLE));
+        match self.rng.u8(..5) {
+            // A zombie needs a gateway that still sends to it.
+            0 | 1 => {
+                company = vec![self.node_of(&["gateway"]), self.node_of(&["compute"])];
+                // Without the log it can't commit, but still gets pages, of its successor's making too.
+                others = nodes_of(self.pick(&[&EVERY_ROLE[..], &["catalog"], &["catalog", "log"]]));
+            }
+            2 => others = nodes_of(&[self.pick(&ROLES)]),
+            3 => others.retain(|_| self.rng.bool()),
+            _ => {}
+        }
+        Harm::Cut { company, others, outward: self.rng.bool(), both_ways: self.rng.bool() }
+    }
+
+    fn wait(&mut self, ms: std::ops::Range<u64>) {
+        let ms = self.rng.u64(ms);
+        self.since_loss_ms += ms;
+        self.steps.push(Step::Wait { ms });
+    }
+
+    fn any_node(&mut self) -> NodeId {
+        let role = self.pick(&ROLES);
+        self.node_of(&[role])
+    }
+
+    fn node_of(&mut self, roles: &[&str]) -> NodeId {
+        self.pick(&nodes_of(roles))
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        *self.rng.choice(choices).unwrap()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seed_repeats_its_schedule() {
+        let schedule = |seed| Plan::new(seed, 1800, true).take(200).collect::<Vec<_>>();
+        assert_eq!(schedule(7), schedule(7));
+        assert_ne!(schedule(7), schedule(8));
+    }
+
+    #[test]
+    fn a_durable_disk_is_lost_only_once_the_last_loss_must_show() {
+        let (durable, mut waited_ms, mut losses) = (nodes_of(&["log", "catalog"]), HEALTH_LAG_MS, 0);
+        for episode in Plan::new(7, 1800, true).take(2000) {
+            let (mut lost, mut harmed) = (false, false);
+            for step in episode {
+                match step {
+                    Step::Wait { ms } => waited_ms += ms,
+                    Step::SaveDisk(_) => {}
+                    Step::LoseDisk { node, .. } if durable.contains(&node) => {
+                        assert!(waited_ms >= HEALTH_LAG_MS && !lost && !harmed);
+                        (lost, losses) = (true, losses + 1);
+                    }
+                    _ => harmed = true,
+                }
+            }
+            waited_ms *= u64::from(!lost);
+        }
+        assert!(losses > 600, "only {losses} disks were lost");
+    }
+}
