@@ -30,7 +30,7 @@ impl Lab {
 
     fn change_disk(&self, id: NodeId, change: impl FnOnce(&Path)) {
         self.kill(id);
-        self.make_room(id);
+        self.mend_disk(id);
         change(&self.nodes[id].dir);
         self.nodes[id].volume.iter().for_each(|volume| volume.sync().expect("a volume can be synced"));
     }
@@ -43,8 +43,19 @@ impl Lab {
         node.volume.iter().for_each(Volume::fill);
     }
 
-    pub(super) fn make_room(&self, id: NodeId) {
+    /// Makes the node's writes wait, if it has a volume. It still answers whatever needs no write.
+    pub fn stall_disk(&self, id: NodeId) {
+        self.nodes[id].volume.iter().for_each(|volume| volume.stall().expect("a volume can be frozen"));
+    }
+
+    pub(super) fn end_stall(&self, id: NodeId) {
+        self.nodes[id].volume.iter().for_each(|volume| volume.end_stall().expect("a volume can be thawed"));
+    }
+
+    /// Ends a stall, and gives a full disk its space back.
+    pub(super) fn mend_disk(&self, id: NodeId) {
         let node = &self.nodes[id];
+        self.end_stall(id);
         let Some(since) = node.full_since.lock().take() else { return };
         node.volume.iter().for_each(|volume| volume.make_room().expect("a volume can be emptied"));
         self.session.record.add(since, 0, What::FullDisk { role: node.role.into() });
@@ -83,11 +94,14 @@ impl Lab {
     /// Kills the nodes at one instant, and drops what those with a volume hadn't synced.
     pub fn cut_power(&self, nodes: &[NodeId]) {
         nodes.iter().for_each(|id| self.pause(*id));
-        nodes.iter().for_each(|id| self.kill(*id));
-        let distinct: BTreeSet<_> = nodes.iter().collect();
         std::thread::scope(|scope| {
-            for volume in distinct.into_iter().filter_map(|id| self.nodes[*id].volume.as_ref()) {
-                scope.spawn(|| volume.lose_power().expect("a volume can be mounted again"));
+            for &id in nodes.iter().collect::<BTreeSet<_>>() {
+                scope.spawn(move || match &self.nodes[id].volume {
+                    Some(volume) => {
+                        volume.lose_power(|| self.kill(id)).expect("a volume can be mounted again")
+                    }
+                    None => self.kill(id),
+                });
             }
         });
     }

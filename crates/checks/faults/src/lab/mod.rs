@@ -59,7 +59,7 @@ pub struct Options {
     /// Each log node's limit. A small one brings stalls, refusals and large transactions within reach
     #[arg(long, value_name = "MB", default_value_t = 32)]
     pub log_disk_limit_mb: u64,
-    /// Also fill nodes' disks, and cut their power, which drops what they haven't synced. It needs root, to mount a
+    /// Also fill and stall nodes' disks, and cut their power, which drops what they haven't synced. It needs root, to mount a
     /// disk image for each
     #[arg(long)]
     pub power_loss: bool,
@@ -98,6 +98,8 @@ struct Process {
     proxy: Option<JoinHandle<()>>,
     asked_to_end: bool,
     met_full_disk: bool,
+    /// Where its lines begin in the node's log.
+    log_offset: usize,
 }
 
 impl Node {
@@ -259,17 +261,19 @@ impl Lab {
                 Some(tokio::spawn(self.network.clone().proxy(listener, None, id, node.address(LISTEN_PORT))));
         }
         let log = File::options().create(true).append(true).open(self.log_path(node)).unwrap();
+        let log_offset = log.metadata().unwrap().len() as usize;
         let child = self.command(node).stdout(log.try_clone().unwrap()).stderr(log).spawn();
         let child = child.expect("a node can be started");
         self.network.started(id, child.id());
         let met_full_disk = node.full_since.lock().is_some();
-        *node.running.lock() = Some(Process { child, proxy, asked_to_end: false, met_full_disk });
+        *node.running.lock() = Some(Process { child, proxy, asked_to_end: false, met_full_disk, log_offset });
     }
 
     /// Sends SIGKILL, and returns once the process is gone.
     pub fn kill(&self, id: NodeId) {
         let node = &self.nodes[id];
-        let Some(Process { mut child, proxy, asked_to_end, met_full_disk }) = node.running.lock().take()
+        let Some(Process { mut child, proxy, asked_to_end, met_full_disk, log_offset }) =
+            node.running.lock().take()
         else {
             return;
         };
@@ -282,8 +286,10 @@ impl Lab {
             let mut tail: Vec<_> = log.lines().rev().take(4).collect();
             tail.reverse();
             let evidence = format!("{} ended by itself ({status}): {}", node.name, tail.join(" | "));
-            // A log node or catalog member can't trust its files after a failed write, and says so as it ends.
-            if met_full_disk && ["log", "catalog"].contains(&node.role) && evidence.contains("No space left")
+            // A node that keeps data can't trust its files after a failed write, and says so as it ends.
+            if met_full_disk
+                && ["log", "catalog", "store"].contains(&node.role)
+                && log.get(log_offset..).is_some_and(|own| own.contains("No space left"))
             {
                 node.ran_out_of_space.store(true, Relaxed);
                 self.session.record.note(format!("{} ran out of space, and ended", node.name));
@@ -292,6 +298,7 @@ impl Lab {
             }
         }
         let _ = child.kill();
+        self.end_stall(id);
         let _ = child.wait();
     }
 
@@ -356,22 +363,31 @@ impl Lab {
     pub async fn heal(&self) {
         self.network.heal();
         for id in self.all() {
-            self.make_room(id);
+            self.mend_disk(id);
             self.resume(id);
             self.start_node(id).await;
         }
         let calm =
             json!({"latency_ms": [0, 10], "error_rate": 0.01, "put_error_rate": 0, "put_bytes_per_s": null});
-        patiently(|| async { self.store_faults(calm.clone()).await.then_some(()) }).await;
+        patiently(|| async {
+            self.restart_those_out_of_space().await;
+            self.store_faults(calm.clone()).await.then_some(())
+        })
+        .await;
+    }
+
+    /// A node may end for a failed write just after its disk was given room again.
+    async fn restart_those_out_of_space(&self) {
+        for id in self.all().into_iter().filter(|id| self.nodes[*id].ran_out_of_space.load(Relaxed)) {
+            self.start_node(id).await;
+        }
     }
 
     /// Waits until every gateway lists every node as healthy.
     pub async fn require_health(&self) -> bool {
         let last = Mutex::new(None);
         let healthy = || async {
-            for id in self.all().into_iter().filter(|id| self.nodes[*id].ran_out_of_space.load(Relaxed)) {
-                self.start_node(id).await;
-            }
+            self.restart_those_out_of_space().await;
             for gateway in 0..self.role("gateway").len() {
                 let listed = self.session.client.through(gateway).healthy().await;
                 let lacking = |names: Vec<String>| {

@@ -6,6 +6,7 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 
@@ -18,11 +19,12 @@ const FILLER: &str = "filler";
 pub struct Volume {
     image: PathBuf,
     pub root: PathBuf,
+    stalled: AtomicBool,
 }
 
 impl Volume {
     pub fn create(root: PathBuf) -> Result<Self> {
-        let volume = Self { image: root.with_extension("image"), root };
+        let volume = Self { image: root.with_extension("image"), root, stalled: false.into() };
         fs::create_dir(&volume.root)?;
         File::create_new(&volume.image)?.set_len(SIZE_BYTES)?;
         run("mkfs.ext4", &["-q", "-J", "size=16", "-E", "lazy_journal_init"], &[&volume.image])?;
@@ -34,8 +36,28 @@ impl Volume {
         run("mount", &["-o", MOUNT_OPTIONS], &[&self.image, &self.root])
     }
 
+    /// Makes every write wait. A process that waits so can't even be killed.
+    pub fn stall(&self) -> Result<()> {
+        if self.stalled.swap(true, Relaxed) { Ok(()) } else { run("fsfreeze", &["--freeze"], &[&self.root]) }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stalled.load(Relaxed)
+    }
+
+    pub fn end_stall(&self) -> Result<()> {
+        if self.stalled.swap(false, Relaxed) {
+            run("fsfreeze", &["--unfreeze"], &[&self.root])
+        } else {
+            Ok(())
+        }
+    }
+
     /// Takes all the free space, in a file beside the node's folder.
     pub fn fill(&self) {
+        if self.is_stalled() {
+            return;
+        }
         // It fails, and keeps what it got.
         let _ = run("fallocate", &["--length", &SIZE_BYTES.to_string()], &[&self.root.join(FILLER)]);
     }
@@ -50,10 +72,15 @@ impl Volume {
         run("sync", &["--file-system"], &[&self.root])
     }
 
-    /// Drops what wasn't synced. No process may be using the volume.
-    pub fn lose_power(&self) -> Result<()> {
+    /// Drops what wasn't synced. `kill` must end the process that uses the volume.
+    pub fn lose_power(&self, kill: impl Fn()) -> Result<()> {
+        // Killing ends a stall, and the writes that were waiting must not reach the copy.
+        if !self.is_stalled() {
+            kill();
+        }
         let copy = self.image.with_extension("copy");
         run("cp", &["--sparse=always"], &[&self.image, &copy])?;
+        kill();
         self.unmount()?;
         fs::rename(copy, &self.image)?;
         self.mount()
@@ -61,6 +88,7 @@ impl Volume {
 
     /// Lazily, since the lab may be measuring the folder.
     pub fn unmount(&self) -> Result<()> {
+        self.end_stall()?;
         run("umount", &["--lazy"], &[&self.root])
     }
 }

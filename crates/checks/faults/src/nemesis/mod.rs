@@ -109,6 +109,7 @@ impl<'a> Nemesis<'a> {
             Harm::Terminate => each(format!("terminate {names}"), &|node| lab.terminate(node)),
             Harm::Pause => each(format!("pause {names}"), &|node| lab.pause(node)),
             Harm::FillDisk => each(format!("fill the disk of {names}"), &|node| lab.fill_disk(node)),
+            Harm::StallDisk => each(format!("stall the disk of {names}"), &|node| lab.stall_disk(node)),
             Harm::Delay { ms } => {
                 each(format!("delay {names} by up to {ms} ms"), &|node| lab.network.delay(node, ms))
             }

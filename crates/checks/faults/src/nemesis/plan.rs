@@ -1,7 +1,7 @@
 //! The schedule of faults, drawn from the seed alone. No draw depends on a clock or on what the cluster does.
 //!
-//! An episode is up to four overlapping faults, sometimes after a flurry of short ones, a zombie or a squeeze on the
-//! logs. Any number of nodes may be killed, paused or cut off at once. The one limit is the documented one: a log or
+//! An episode is up to four overlapping faults, sometimes after a flurry of short ones, or after an aimed one.
+//! Any number of nodes may be killed, paused or cut off at once. The one limit is the documented one: a log or
 //! catalog disk is lost only while all nodes are healthy, and so one at a time.
 
 use fastrand::Rng;
@@ -60,6 +60,7 @@ pub enum Harm {
     Pause,
     CutPower,
     FillDisk,
+    StallDisk,
     Delay {
         ms: u64,
     },
@@ -106,6 +107,7 @@ impl Iterator for Plan {
             0..4 => self.flurry(),
             4 | 5 if !losing => self.steps.push(Step::Zombie { seed: self.rng.u64(..) }),
             6 | 7 => self.squeeze(),
+            8 | 9 if self.has_volumes => self.lose_unwritten(),
             _ => {}
         }
         for _ in 0..self.rng.u8(1..5) {
@@ -154,9 +156,17 @@ impl Plan {
         self.wait(ms..ms + 1);
     }
 
+    /// Records wait for the disk, and then are gone with the computes that sent them. No answer may have shown one.
+    fn lose_unwritten(&mut self) {
+        let role = self.pick(&["log", "log", "log", "catalog"]);
+        self.steps.push(Step::Harm(Victims::Nodes(nodes_of(&[role])), Harm::StallDisk));
+        self.wait(50..900);
+        self.steps.push(Step::Harm(Victims::Nodes(nodes_of(&[role, "compute"])), Harm::CutPower));
+    }
+
     fn fault(&mut self) {
         let mut victims = self.victims();
-        let harm = match self.rng.u8(..if self.has_volumes { 33 } else { 22 }) {
+        let harm = match self.rng.u8(..if self.has_volumes { 36 } else { 22 }) {
             0..3 => Harm::Kill,
             3..6 => Harm::Restart,
             6..9 => Harm::Pause,
@@ -187,7 +197,8 @@ impl Plan {
                 }
                 Harm::CutPower
             }
-            30.. => Harm::FillDisk,
+            30..33 => Harm::FillDisk,
+            33.. => Harm::StallDisk,
         };
         self.steps.push(Step::Harm(victims, harm));
     }

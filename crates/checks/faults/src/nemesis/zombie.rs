@@ -4,6 +4,8 @@
 //! before the cut and is still running, commits of its own that are stranded at positions which its successor then
 //! fills, and a page server that it still reaches. This lines them up, and leaves the verdict to the record.
 
+use std::time::Duration;
+
 use fastrand::Rng;
 use serde_json::Value;
 use tokio::sync::oneshot;
@@ -29,9 +31,9 @@ impl Nemesis<'_> {
         far.suspend(&database, true).await.then_some(())?;
 
         let (stalled, has_stalled) = oneshot::channel();
-        let (_go_on, may_go_on) = oneshot::channel::<()>();
+        let (go_on, may_go_on) = oneshot::channel::<()>();
         let (session, reading) = (near.clone(), database.clone());
-        self.workload.spawn(async move {
+        let cursor = self.workload.spawn(async move {
             let stall = async {
                 let _ = stalled.send(());
                 let _ = may_go_on.await;
@@ -51,14 +53,17 @@ impl Nemesis<'_> {
         }
         sleep_ms(200).await;
         patiently(|| async { overwrite(KEYS / 2..KEYS).await.ok() }).await?;
-        // The successor's page server then has that commit.
-        far.suspend(&database, false).await;
+        // An export waits until the page server has that commit.
+        let _ = far.export(&database).await;
         for first in (0..KEYS).step_by(128) {
             let (near, database) = (near.clone(), database.clone());
             self.workload
                 .spawn(async move { _ = near.read(&database, Primary, first..first + 128, Pipeline).await });
         }
         sleep_ms(700).await;
+        drop(go_on);
+        // A zombie may also rightly keep its client waiting, for as long as the cut lasts.
+        let _ = tokio::time::timeout(Duration::from_secs(5), cursor).await;
         Some(())
     }
 }

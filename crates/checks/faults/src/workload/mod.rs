@@ -18,6 +18,7 @@ pub use operator::{Operator, Origin, Point};
 use parking_lot::Mutex;
 pub use session::{Database, Session, Style};
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -96,8 +97,8 @@ impl Workload {
     }
 
     /// Starts work that [`Self::stop`] waits for.
-    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
-        self.tasks.spawn(work);
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+        self.tasks.spawn(work)
     }
 
     /// Requires a commit of every database that isn't resting, or deleted meanwhile.
