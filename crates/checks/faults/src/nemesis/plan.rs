@@ -105,7 +105,7 @@ impl Iterator for Plan {
         }
         match self.rng.u8(..20) {
             0..4 => self.flurry(),
-            4 | 5 if !losing => self.steps.push(Step::Zombie { seed: self.rng.u64(..) }),
+            4 | 5 | 10 | 11 if !losing => self.steps.push(Step::Zombie { seed: self.rng.u64(..) }),
             6 | 7 => self.squeeze(),
             8 | 9 if self.has_volumes => self.lose_unwritten(),
             _ => {}
