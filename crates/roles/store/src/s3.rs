@@ -7,6 +7,7 @@ use std::fmt::Write as _;
 use std::ops::Range;
 
 use anyhow::Result;
+use data_encoding::HEXLOWER;
 use jiff::Timestamp;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use percent_encoding::percent_decode_str;
@@ -19,7 +20,6 @@ use crate::faults::{Direction, Fate, wait_until};
 use crate::http::{Connection, Request};
 use crate::objects::{Change, Condition, Content, Object, Outcome};
 use crate::server::Store;
-use crate::signature::hex;
 use crate::upload::Upload;
 
 /// Bytes move in pieces of this size, each when the caps allow.
@@ -217,7 +217,7 @@ impl<'a> Call<'a> {
             upload = upload.append(piece).await?;
         }
         self.due += paced - started;
-        if hash.map(|hash| hex(&hash.finalize())).as_deref() != promised {
+        if hash.map(|hash| HEXLOWER.encode(&hash.finalize())).as_deref() != promised {
             return Err(Refusal(400, "XAmzContentSHA256Mismatch").into());
         }
         Ok(upload)

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 
+use data_encoding::HEXLOWER;
 use hmac::{Hmac, KeyInit, Mac};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use sha2::{Digest, Sha256};
@@ -15,11 +16,6 @@ const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b
 pub struct Keys {
     pub access_key: String,
     pub secret_key: String,
-}
-
-pub fn hex(bytes: &[u8]) -> String {
-    let digit = |nibble: u8| char::from(b"0123456789abcdef"[usize::from(nibble)]);
-    bytes.iter().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]).collect()
 }
 
 /// Compares digests, so that the time taken says nothing about a secret.
@@ -55,9 +51,13 @@ impl Keys {
         write!(canonical, "\n{signed_headers}\n{}", request.header("x-amz-content-sha256")?).ok()?;
 
         let date = request.header("x-amz-date")?;
-        let message = format!("AWS4-HMAC-SHA256\n{date}\n{scope}\n{}", hex(&Sha256::digest(canonical)));
+        let message =
+            format!("AWS4-HMAC-SHA256\n{date}\n{scope}\n{}", HEXLOWER.encode(&Sha256::digest(canonical)));
         let secret = format!("AWS4{}", self.secret_key).into_bytes();
         let key = scope.split('/').fold(secret, |key, part| sign(&key, part));
-        Some(access_key == self.access_key && same_secret(&hex(&sign(&key, &message)), field("Signature=")?))
+        Some(
+            access_key == self.access_key
+                && same_secret(&HEXLOWER.encode(&sign(&key, &message)), field("Signature=")?),
+        )
     }
 }

@@ -38,7 +38,7 @@ fn plain(value: &Value) -> String {
         Value::Float(float) => format!("{float:?}"),
         Value::Text(text) => text.clone(),
         Value::Blob(blob) => {
-            format!("x'{}'", blob.iter().map(|byte| format!("{byte:02x}")).collect::<String>())
+            format!("x'{}'", data_encoding::HEXLOWER.encode(blob))
         }
     }
 }
