@@ -4,7 +4,7 @@
 //! DIR/cluster.json       there while the cluster answers
 //! DIR/credentials.json   the secrets
 //! DIR/ports.json         the ports of the last run
-//! DIR/logs/NODE.log
+//! DIR/logs/NODE.log      and NODE.log.1 before it
 //! DIR/NODE/              each node's data
 //! ```
 
@@ -16,6 +16,7 @@ macro_rules! say {
     }};
 }
 
+mod logs;
 mod plan;
 mod ports;
 mod supervisor;
@@ -34,12 +35,12 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep_until;
 
 use crate::manifest::{DEFAULT_DIR, Manifest, credentials_path};
+use logs::{Logs, ROTATION_PERIOD};
 use ports::Ports;
 use supervisor::{Death, Supervisor};
 
 /// After this long, a cluster that answers is announced even though some nodes are not healthy.
 const HEALTH_PATIENCE: Duration = Duration::from_secs(20);
-const LOG_TAIL_LINES: usize = 8;
 /// The status with which a command refuses its options.
 const USAGE_STATUS: i32 = 2;
 
@@ -119,7 +120,8 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
     ports.save()?;
 
     let mut child_ended = signal(SignalKind::child())?;
-    let mut supervisor = Supervisor::start(manifest.clone(), dir)?;
+    let (logs, mut rotation) = (Logs::create(dir)?, tokio::time::interval(ROTATION_PERIOD));
+    let mut supervisor = Supervisor::start(manifest.clone(), &logs)?;
     let mut answering = std::pin::pin!(wait_until_answering(&manifest));
     let mut announced = false;
     loop {
@@ -131,13 +133,19 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
                 greet(&manifest, options, dir);
                 announced = true;
             }
-            _ = child_ended.recv() => for Death { name, status, log } in supervisor.reap() {
+            _ = child_ended.recv() => for Death { name, status } in supervisor.reap() {
+                let log = logs.path(&name);
                 // A node that refuses its options will never start. Any other trouble is one node's, and
                 // mustn't keep a cluster that holds databases from coming back.
                 if !announced && (is_new || status.code() == Some(USAGE_STATUS)) {
-                    bail!("{name} ended as it started ({status}). {} ends:\n{}", log.display(), tail(&log));
+                    bail!("{name} ended as it started ({status}). {} ends:\n{}", log.display(), logs.tail(&name));
                 }
-                say!("{name} ended ({status}); its log is {}", log.display());
+                let next = if options.no_restart { "stays dead" } else { "is being started again" };
+                say!("{name} ended ({status}) and {next}. Its log is {}", log.display());
+            },
+            _ = rotation.tick() => for node in &manifest.nodes {
+                // A log that can't be rotated is no reason to stop a cluster, or to fill the terminal.
+                let _ = logs.rotate(&node.name);
             },
             () = sleep_until(restart.unwrap_or_else(Instant::now).into()), if restart.is_some() => {
                 supervisor.restart_due();
@@ -147,12 +155,6 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
             }
         }
     }
-}
-
-fn tail(log: &Path) -> String {
-    let text = fs::read_to_string(log).unwrap_or_default();
-    let lines: Vec<_> = text.lines().collect();
-    lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
 }
 
 /// Waits until every gateway answers, and the catalog has heard from every present process.

@@ -1,7 +1,5 @@
 //! Keeps the nodes' processes: starts them, notices their deaths, starts them again and stops them.
 
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
@@ -9,6 +7,7 @@ use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use super::logs::Logs;
 use crate::manifest::Manifest;
 
 const RESTART_DELAY_MIN: Duration = Duration::from_millis(50);
@@ -16,9 +15,9 @@ const RESTART_DELAY_MAX: Duration = Duration::from_secs(2);
 /// How long a node has between SIGTERM and SIGKILL.
 const STOP_TIME: Duration = Duration::from_secs(5);
 
-pub struct Supervisor {
+pub struct Supervisor<'a> {
     pub manifest: Manifest,
-    logs: PathBuf,
+    logs: &'a Logs,
     /// One for each of the manifest's nodes.
     slots: Vec<Slot>,
 }
@@ -33,13 +32,11 @@ struct Slot {
 pub struct Death {
     pub name: String,
     pub status: ExitStatus,
-    pub log: PathBuf,
 }
 
-impl Supervisor {
-    pub fn start(manifest: Manifest, dir: &Path) -> Result<Self> {
-        let mut supervisor = Self { manifest, logs: dir.join("logs"), slots: Vec::new() };
-        fs::create_dir_all(&supervisor.logs)?;
+impl<'a> Supervisor<'a> {
+    pub fn start(manifest: Manifest, logs: &'a Logs) -> Result<Self> {
+        let mut supervisor = Self { manifest, logs, slots: Vec::new() };
         for index in 0..supervisor.manifest.nodes.len() {
             let child = Some(supervisor.spawn(index)?);
             supervisor.slots.push(Slot { child, started: Instant::now(), delay: RESTART_DELAY_MIN });
@@ -47,13 +44,9 @@ impl Supervisor {
         Ok(supervisor)
     }
 
-    fn log(&self, index: usize) -> PathBuf {
-        self.logs.join(format!("{}.log", self.manifest.nodes[index].name))
-    }
-
     fn spawn(&mut self, index: usize) -> Result<Child> {
-        let log = File::options().create(true).append(true).open(self.log(index))?;
         let node = &mut self.manifest.nodes[index];
+        let log = self.logs.open(&node.name)?;
         let mut command = Command::new(&node.command[0]);
         command.args(&node.command[1..]).env(crate::PARENT_VARIABLE, std::process::id().to_string());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
@@ -71,11 +64,7 @@ impl Supervisor {
             slot.child = None;
             let young = slot.started.elapsed() < RESTART_DELAY_MAX;
             slot.delay = if young { RESTART_DELAY_MAX.min(slot.delay * 2) } else { RESTART_DELAY_MIN };
-            deaths.push(Death {
-                name: self.manifest.nodes[index].name.clone(),
-                status,
-                log: self.log(index),
-            });
+            deaths.push(Death { name: self.manifest.nodes[index].name.clone(), status });
         }
         deaths
     }
@@ -96,7 +85,7 @@ impl Supervisor {
     }
 }
 
-impl Drop for Supervisor {
+impl Drop for Supervisor<'_> {
     fn drop(&mut self) {
         let mut children: Vec<Child> = self.slots.drain(..).filter_map(|slot| slot.child).collect();
         for child in &children {

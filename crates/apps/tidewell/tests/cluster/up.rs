@@ -89,6 +89,18 @@ async fn one_node_that_cannot_start_does_not_keep_the_cluster_down() {
 }
 
 #[tokio::test]
+async fn a_full_log_file_is_set_aside_and_its_node_writes_on() {
+    let cluster = start(&["--catalog-nodes", "1"]).await;
+    let [log, older] = ["log", "log.1"].map(|ending| cluster.dir().join(format!("logs/catalog-1.{ending}")));
+    let before = fs::read(&log).unwrap();
+    fs::File::options().append(true).open(&log).unwrap().set_len(16 << 20).unwrap();
+    eventually("the file is emptied", async || fs::metadata(&log).unwrap().len() < 1 << 20).await;
+    assert!(fs::read(older).unwrap().starts_with(&before));
+    cluster.kill("compute-1").await;
+    eventually("the node logs again", async || fs::read(&log).unwrap().starts_with(b"{")).await;
+}
+
+#[tokio::test]
 async fn nodes_end_when_it_is_killed() {
     let cluster = start(&[]).await;
     let status = fs::read_to_string(format!("/proc/{}/status", cluster.node("log-1").pid)).unwrap();
