@@ -65,6 +65,10 @@ impl Target {
         };
         let parsed = Url::parse(&url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
         let base = parsed.with_context(|| format!("{url} is not an http:// or https:// URL"))?;
+        if let Some((gateway, _)) = base.as_str().split_once("/db/").filter(|_| base.path().contains("/db/"))
+        {
+            bail!("{url} is one database's URL: give the cluster's, which is {gateway}");
+        }
         if base.scheme() == "http" {
             // The system's certificates are slow to load, and a bare container has none.
             http = http.tls_certs_only([]);

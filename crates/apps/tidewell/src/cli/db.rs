@@ -111,7 +111,7 @@ pub struct Point {
     #[arg(long, value_name = "N")]
     position: Option<u64>,
     /// A time in the history window, such as 2027-01-05T12:00:00Z
-    #[arg(long, value_name = "RFC3339")]
+    #[arg(long, value_name = "TIME", value_parser = super::time::moment)]
     timestamp: Option<String>,
 }
 

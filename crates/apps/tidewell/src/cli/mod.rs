@@ -10,6 +10,7 @@ mod print;
 pub mod shell;
 mod statements;
 pub mod teams;
+mod time;
 pub mod usage;
 
 use anyhow::Result;

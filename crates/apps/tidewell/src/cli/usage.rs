@@ -5,6 +5,7 @@ use reqwest::Method;
 
 use super::Target;
 use super::print::{Report, line};
+use super::time::moment_or_day;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -28,11 +29,11 @@ struct Scope {
     /// One team
     #[arg(long, value_name = "NAME")]
     team: Option<String>,
-    /// The start, such as 2027-01-01T00:00:00Z
-    #[arg(long, value_name = "RFC3339")]
+    /// The start, such as 2027-01-01T12:00:00Z, or 2027-01-01 for the start of that day in UTC
+    #[arg(long, value_name = "TIME", value_parser = moment_or_day)]
     from: Option<String>,
     /// The end
-    #[arg(long, value_name = "RFC3339")]
+    #[arg(long, value_name = "TIME", value_parser = moment_or_day)]
     to: Option<String>,
 }
 

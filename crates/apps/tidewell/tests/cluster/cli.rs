@@ -43,6 +43,9 @@ async fn a_cluster_is_found_by_folder_or_by_url() {
     .await;
     fails(list().args(["--url", &manifest.url]), "TIDEWELL_TOKEN").await;
     fails(list().args(["--url", &manifest.url]).env("TIDEWELL_TOKEN", "guess"), "token").await;
+    let pasted = format!("{}/db/shop/", manifest.url);
+    fails(list().args(["--url", &pasted]).env("TIDEWELL_TOKEN", "guess"), "one database's URL").await;
+    fails(&mut cluster.command(&["sql", "SELECT 1"]), "name comes first").await;
     succeeds(list().arg("--dir").arg(cluster.dir()).env("TIDEWELL_URL", "not a URL")).await;
     fails(&mut list(), "tidewell up").await;
     cluster.kill("gateway-1").await;
@@ -80,6 +83,11 @@ async fn a_database_is_managed_from_creation_to_deletion() {
 
     words(&cluster, "db suspend shop --evict").await;
     assert_eq!(as_json(&cluster, "db usage shop").await["commits"], 4);
+    assert!(
+        words(&cluster, "usage --database shop --from 2000-01-01 --to 2000-01-02 --csv")
+            .await
+            .starts_with("hour")
+    );
     assert!(words(&cluster, "usage --database shop --csv").await.lines().count() > 1);
     assert!(words(&cluster, "db list --prefix sh").await.ends_with("shop  idle   8.00 KiB\n"));
     words(&cluster, "db delete twin").await;

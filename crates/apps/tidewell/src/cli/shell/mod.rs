@@ -58,6 +58,10 @@ pub async fn run(options: Options) -> Result<()> {
     if let Some(option) = options.sql.as_ref().filter(|sql| sql.starts_with('-') && !sql.contains('\n')) {
         bail!("there is no option {option}");
     }
+    // Without its name, `tidewell sql "SELECT 1"` would wait for a script, or find none and succeed.
+    if options.name.trim().contains(char::is_whitespace) {
+        bail!("the database's name comes first, as in: tidewell sql NAME {:?}", options.name);
+    }
     let stream = Stream::new(options.target.connect()?, &options.name, options.replica);
     let mode = [(options.json, Mode::Json), (options.csv, Mode::Csv)].into_iter().find(|choice| choice.0);
     let mut shell =
