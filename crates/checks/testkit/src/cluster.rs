@@ -64,7 +64,14 @@ impl Cluster {
 
     /// The same, except that `tidewell up` restarts dead nodes.
     pub async fn start_supervised(binary: impl AsRef<Path>, flags: &[&str]) -> Self {
-        let mut cluster = Self {
+        let mut cluster = Self::stopped(binary, flags).await;
+        cluster.start_again().await;
+        cluster
+    }
+
+    /// An empty folder, to fill before `start_again`.
+    pub async fn stopped(binary: impl AsRef<Path>, flags: &[&str]) -> Self {
+        Self {
             _slot: SLOTS.acquire().await.unwrap(),
             binary: binary.as_ref().into(),
             flags: TEST_FLAGS.iter().chain(flags).map(|flag| flag.to_string()).collect(),
@@ -72,9 +79,7 @@ impl Cluster {
             up: None,
             added: Vec::new(),
             restarted: HashMap::new(),
-        };
-        cluster.start_again().await;
-        cluster
+        }
     }
 
     /// Runs `tidewell up` on the same folder, after `stop` or `crash`.

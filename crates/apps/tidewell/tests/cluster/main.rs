@@ -6,6 +6,7 @@ mod cli;
 mod clients;
 mod commits;
 mod disks;
+mod formats;
 mod gateway;
 mod imports;
 mod kills;
