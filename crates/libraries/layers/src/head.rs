@@ -14,7 +14,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
-    DatabaseId, Format, FormatError, HeadRef, PageSize, Position, Record, Signposts, Timestamp, checksum,
+    DatabaseId, Format, FormatError, HeadRef, PageNo, PageSize, Position, Record, Signposts, Timestamp,
+    checksum,
 };
 
 use crate::block::word;
@@ -210,6 +211,14 @@ impl Head {
 
     pub fn page_size(&self) -> PageSize {
         self.root.page_size
+    }
+
+    /// Whether any of a wake's first pages cost it a request, as they would the next.
+    pub async fn lacks_any(&self, touched: &[PageNo]) -> Result<bool> {
+        let snapshot = self.shelf.reader(self.root.epoch.snapshot).await?.snapshot;
+        Ok(touched
+            .iter()
+            .any(|&page| page.0 <= snapshot.outline.page_count && snapshot.wake_set.get(page).is_none()))
     }
 
     pub(crate) fn is_settled(&self) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_core::{DatabaseId, PageNo, Position};
+use tidewell_core::{DatabaseId, PageNo, Position, Timestamp};
 use tidewell_layers::Timeline;
 use tidewell_log_client::Follower;
 use tidewell_wire::page::PageError;
@@ -24,6 +24,10 @@ use crate::{ingest, keeper::RETRY_PAUSE};
 
 /// How many of a wake's first pages are offered to the wake set.
 const TOUCHED_MAX: usize = 64;
+/// A wake that only reads would otherwise upload nothing, so just one in this many teaches the wake set.
+const WAKES_A_LESSON: u64 = 8;
+/// Long enough for a wake's first requests.
+const LESSON_MS: u64 = 2000;
 /// A read of an old position holds it for at least this long, and at most twice as long.
 const HOLD_TIME: Duration = Duration::from_secs(60);
 
@@ -208,7 +212,11 @@ impl Database {
     }
 
     pub fn touch(&self, pages: impl IntoIterator<Item = PageNo>) {
-        let touched = &mut self.notes.lock().touched;
+        let Notes { touched, demands, .. } = &mut *self.notes.lock();
+        if touched.is_empty() && self.row().term.0 % WAKES_A_LESSON == WAKES_A_LESSON / 2 {
+            demands.learn_at = Some(Timestamp(Timestamp::now().0 + LESSON_MS));
+            self.keeper_has_news.notify_one();
+        }
         for page in pages {
             if touched.len() < TOUCHED_MAX && !touched.contains(&page) {
                 touched.push(page);

@@ -119,6 +119,7 @@ impl<'a, S: Station> Keeper<'a, S> {
                 match schedule::next_chore(&row, &timeline.backlog(), &station.demands(), station.now()) {
                     Chore::Upload(depth) => Box::pin(self.upload(&row, depth)).await,
                     Chore::Tidy => Box::pin(self.tidy(&row)).await,
+                    Chore::Learn => Box::pin(self.learn(&row)).await,
                     Chore::Wait(until) => {
                         station.news(until).await;
                         continue;
@@ -218,6 +219,16 @@ impl<'a, S: Station> Keeper<'a, S> {
         let count = self.timeline.delete_garbage(self.station.now()).await?;
         self.station.report(Event::Deleted(Deletion::Garbage, count));
         Ok(())
+    }
+
+    async fn learn(&self, row: &Row) -> anyhow::Result<()> {
+        self.station.amend(|demands| demands.learn_at = None);
+        match self.timeline.head() {
+            Some(head) if head.lacks_any(&self.station.touched()).await? => {
+                self.upload(row, Depth::Settle).await
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn record_survey(

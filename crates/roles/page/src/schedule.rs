@@ -23,6 +23,8 @@ pub struct Demands {
     pub upload_by: Option<Timestamp>,
     /// When there may be strays to delete.
     pub sweep_at: Option<Timestamp>,
+    /// When this wake's first reads are to be offered to the wake set, if it has written nothing by then.
+    pub learn_at: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +32,8 @@ pub enum Chore {
     Upload(Depth),
     /// Delete garbage and strays, expire history, and record when that is next due.
     Tidy,
+    /// Upload a head whose wake set has what this wake read first, unless it has that already.
+    Learn,
     /// Nothing until this time, or until something changes.
     Wait(Option<Timestamp>),
 }
@@ -46,6 +50,7 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
     // Only a due head keeps an idle row assigned. The catalog's clock decides that, and it may be ahead.
     let idle = row.owner.is_none() && row.replicas.is_empty() && row.segments.is_empty();
     let due = due.map(|due| if idle { now } else { due });
+    let learn_at = demands.learn_at.filter(|_| backlog.settled && !unuploaded);
     let tidy_at = due.into_iter().chain(demands.sweep_at).min();
 
     if at_rest && (unuploaded || !backlog.settled) && !demands.memory_pressure {
@@ -58,8 +63,10 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
         Chore::Upload(Depth::Settle)
     } else if tidy_at.is_some_and(|time| time <= now) {
         Chore::Tidy
+    } else if learn_at.is_some_and(|time| time <= now) {
+        Chore::Learn
     } else {
-        Chore::Wait(tidy_at.into_iter().chain(demands.upload_by.filter(|_| !aged)).min())
+        Chore::Wait(tidy_at.into_iter().chain(learn_at).chain(demands.upload_by.filter(|_| !aged)).min())
     }
 }
 
@@ -166,6 +173,17 @@ mod tests {
             signposts: None,
         });
         assert_eq!(next_chore(&Row { head, ..row() }, &backlog(5, 5), &Demands::default(), NOW), Chore::Tidy);
+    }
+
+    #[test]
+    fn only_a_wake_that_has_written_nothing_uploads_just_to_learn() {
+        let demands = |time| Demands { learn_at: Some(Timestamp(time)), ..Demands::default() };
+        assert_eq!(
+            next_chore(&row(), &backlog(5, 5), &demands(2000), NOW),
+            Chore::Wait(Some(Timestamp(2000)))
+        );
+        assert_eq!(next_chore(&row(), &backlog(5, 5), &demands(1000), NOW), Chore::Learn);
+        assert_eq!(next_chore(&row(), &backlog(4, 1), &demands(1000), NOW), Chore::Wait(None));
     }
 
     #[test]

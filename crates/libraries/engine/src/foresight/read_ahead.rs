@@ -1,8 +1,9 @@
 //! Read-ahead for scans.
 //!
 //! Neighbours in a tree are rarely neighbours in the file, so a scan is recognized by the tree: SQLite reads one
-//! child of a branch after another. The further such a run has got, the more of the children ahead are asked for. It
-//! works at every level and in both directions. Pages with no parent, such as a long blob's, are followed by number.
+//! child of a branch after another, in either direction. Such a *run* then gets a *lane* for its own level and for
+//! each above. A lane goes along its level ahead of SQLite, the further ahead the longer the scan has lasted. Pages
+//! with no parent, such as a long blob's, are followed by number.
 //!
 //! A run begins only at a miss, so a warm statement pays for no more than noting which branches it passed.
 
@@ -16,32 +17,55 @@ use crate::Snapshot;
 
 const RECENT_BRANCHES_MAX: usize = 24;
 const RUNS_MAX: usize = 8;
+const LANES_MAX: usize = 24;
 /// Balancing a tree reads up to three neighbours, and is no scan.
 const STEPS_BEFORE_TRUST: usize = 2;
 const PAGES_PER_STEP: usize = 8;
 const BYTES_AHEAD_MAX: usize = 2 << 20;
 /// Fewer, because fetching a branch also brings its leaves to the page server.
 const BRANCHES_PER_STEP: usize = 2;
-const BRANCHES_AHEAD_MAX: usize = 32;
+const BRANCHES_AHEAD_MAX: usize = 48;
+/// A scan may pass over a few pages that SQLite still has.
+const SKIPS_MAX: usize = 3;
 /// A chain of overflow pages skips the pages that its tree took meanwhile.
 const CHAIN_GAP_MAX: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct ReadAhead {
-    /// Kept between statements, as SQLite keeps the pages themselves. The latest is first.
+    /// Kept between statements, as SQLite keeps the pages themselves. The latest is first, here and below.
     recent_branches: VecDeque<u32>,
     runs: VecDeque<Run>,
+    lanes: VecDeque<Lane>,
     chain: Chain,
 }
 
-struct Run {
-    parent: Branch,
-    of_branches: bool,
+/// A branch page, and one of its children.
+#[derive(Clone)]
+struct Place {
+    page: u32,
+    branch: Branch,
     index: usize,
+}
+
+/// What may be the start of a scan.
+struct Run {
+    place: Place,
     /// Zero until the second child shows it.
     direction: isize,
     steps: usize,
-    asked_ahead: usize,
+}
+
+struct Lane {
+    /// The way down to the last page in `ahead`.
+    path: Vec<Place>,
+    direction: isize,
+    of_branches: bool,
+    /// The pages that SQLite should read next at this level, and how many of them have been asked for.
+    ahead: VecDeque<u32>,
+    asked: usize,
+    steps: usize,
+    /// The steps that take it to the end of its first branch. Most scans end there, so till then it asks no further.
+    steps_to_edge: usize,
 }
 
 #[derive(Default)]
@@ -54,27 +78,37 @@ struct Chain {
 impl ReadAhead {
     pub fn end_statement(&mut self) {
         self.runs.clear();
+        self.lanes.clear();
         self.chain = Chain::default();
     }
 
     /// SQLite has read this page.
     pub fn note(&mut self, snapshot: &dyn Snapshot, page: u32, image: &Bytes, was_missed: bool) {
         let is_branch = Branch::is_one(page, image);
-        let is_expected = |run: &mut Run| run.advance_to(page);
-        if let Some(index) = self.runs.iter_mut().position(is_expected) {
-            let mut run = self.runs.remove(index).expect("it was just found");
-            run.ask(snapshot, image.len());
-            self.runs.push_front(run);
+        if let Some(index) = self.lanes.iter_mut().position(|lane| lane.advance_to(page)) {
+            let mut lane = self.lanes.remove(index).expect("it was just found");
+            lane.ask(snapshot, image.len());
+            self.lanes.push_front(lane);
+        } else if let Some(index) = self.runs.iter_mut().position(|run| run.advance_to(page)) {
+            if self.runs[index].steps == STEPS_BEFORE_TRUST {
+                let run = self.runs.remove(index).expect("it was just found");
+                self.open_lanes(snapshot, run, is_branch, image.len());
+            }
         } else if self.chain.advance_to(page)
             && (was_missed || page <= self.chain.asked_to)
             && self.chain.steps >= STEPS_BEFORE_TRUST
         {
             self.chain.ask(snapshot, image.len());
-        } else if was_missed || is_branch && self.runs.iter().any(|run| run.steps >= STEPS_BEFORE_TRUST) {
-            self.begin_run(snapshot, page, is_branch, image.len());
+        } else if was_missed {
+            self.begin_run(snapshot, page, image);
         }
         if is_branch {
             self.remember(page);
+            // A lane that ran out for want of this page can go on.
+            self.lanes
+                .iter_mut()
+                .filter(|lane| lane.ahead.is_empty())
+                .for_each(|lane| lane.ask(snapshot, image.len()));
         }
     }
 
@@ -84,55 +118,121 @@ impl ReadAhead {
         self.recent_branches.push_front(branch);
     }
 
-    fn begin_run(&mut self, snapshot: &dyn Snapshot, page: u32, of_branches: bool, page_bytes: usize) {
-        let mut recent = self.recent_branches.iter().filter(|recent| **recent <= snapshot.page_count());
-        let found = recent.find_map(|&recent| {
-            let parent = Branch::new(recent, &snapshot.cached(PageNo(recent))?)?;
-            Some((recent, parent.index_of(page)?, parent))
-        });
-        let Some((parent_page, index, parent)) = found else {
+    fn parent_of(&self, snapshot: &dyn Snapshot, child: u32) -> Option<Place> {
+        self.recent_branches.iter().find_map(|&page| {
+            let branch = cached_branch(snapshot, page)?;
+            Some(Place { page, index: branch.index_of(child)?, branch })
+        })
+    }
+
+    fn begin_run(&mut self, snapshot: &dyn Snapshot, page: u32, image: &Bytes) {
+        let Some(place) = self.parent_of(snapshot, page) else {
             if self.chain.last != page {
                 self.chain = Chain { last: page, ..Chain::default() };
             }
+            // An overflow page starts with the number of the next.
+            if image.starts_with(&page.wrapping_add(1).to_be_bytes()) {
+                prefetch(snapshot, (1..=PAGES_PER_STEP as u32).map(|ahead| page.saturating_add(ahead)));
+            }
             return;
         };
-        self.remember(parent_page);
-        let mut run = Run { parent, of_branches, index, direction: 0, steps: 0, asked_ahead: 0 };
-        // A scan that has left one branch by its edge and enters another by the opposite one keeps its pace.
-        let continues = |old: &Run| {
-            old.of_branches == of_branches
-                && old.direction != 0
-                && old.child(old.direction).is_none()
-                && run.child(-old.direction).is_none()
-        };
-        if let Some(old) = self.runs.iter().position(continues).and_then(|index| self.runs.remove(index)) {
-            (run.direction, run.steps) = (old.direction, old.steps);
-            run.ask(snapshot, page_bytes);
-        }
+        self.remember(place.page);
         if self.runs.len() == RUNS_MAX {
             // Lookups beside a scan begin many runs that never take a step.
             let idle = self.runs.iter().rposition(|run| run.steps == 0);
             self.runs.remove(idle.unwrap_or(RUNS_MAX - 1));
         }
-        self.runs.push_front(run);
+        self.runs.push_front(Run { place, direction: 0, steps: 0 });
+    }
+
+    fn open_lanes(&mut self, snapshot: &dyn Snapshot, run: Run, of_branches: bool, page_bytes: usize) {
+        let ancestors = std::iter::successors(Some(run.place), |below| self.parent_of(snapshot, below.page));
+        let mut path: Vec<_> = ancestors.take(RECENT_BRANCHES_MAX).collect();
+        path.reverse();
+        for depth in 1..=path.len() {
+            let (place, is_own) = (&path[depth - 1], depth == path.len());
+            let steps = if is_own { run.steps } else { 0 };
+            let left =
+                if run.direction > 0 { place.branch.child_count() - 1 - place.index } else { place.index };
+            let mut lane = Lane {
+                path: path[..depth].to_vec(),
+                direction: run.direction,
+                of_branches: of_branches || !is_own,
+                ahead: VecDeque::new(),
+                asked: 0,
+                steps,
+                steps_to_edge: steps + left,
+            };
+            lane.ask(snapshot, page_bytes);
+            if !self.lanes.iter().any(|other| other.ahead.front() == lane.ahead.front()) {
+                self.lanes.truncate(LANES_MAX - 1);
+                self.lanes.push_front(lane);
+            }
+        }
+    }
+}
+
+fn cached_branch(snapshot: &dyn Snapshot, page: u32) -> Option<Branch> {
+    let exists = (1..=snapshot.page_count()).contains(&page);
+    Branch::new(page, &exists.then(|| snapshot.cached(PageNo(page)))??)
+}
+
+impl Place {
+    fn neighbour(&self, direction: isize) -> Option<u32> {
+        self.branch.child(self.index.checked_add_signed(direction)?)
     }
 }
 
 impl Run {
-    fn child(&self, offset: isize) -> Option<u32> {
-        self.parent.child(self.index.checked_add_signed(offset)?)
-    }
-
     fn advance_to(&mut self, page: u32) -> bool {
         let mut directions = [1, -1].into_iter().filter(|direction| self.direction != -direction);
-        let Some(direction) = directions.find(|direction| self.child(*direction) == Some(page)) else {
+        let Some(direction) = directions.find(|direction| self.place.neighbour(*direction) == Some(page))
+        else {
             return false;
         };
-        self.index = self.index.wrapping_add_signed(direction);
+        self.place.index = self.place.index.wrapping_add_signed(direction);
         self.direction = direction;
         self.steps += 1;
-        self.asked_ahead = self.asked_ahead.saturating_sub(1);
         true
+    }
+}
+
+impl Lane {
+    fn advance_to(&mut self, page: u32) -> bool {
+        let Some(skipped) = self.ahead.iter().take(SKIPS_MAX + 1).position(|next| *next == page) else {
+            return false;
+        };
+        self.ahead.drain(..=skipped);
+        self.asked = self.asked.saturating_sub(skipped + 1);
+        self.steps += skipped + 1;
+        true
+    }
+
+    /// Moves `path` on by one page. If a branch on the way isn't cached, it is asked for instead.
+    fn next_page(&mut self, snapshot: &dyn Snapshot) -> Option<u32> {
+        let turn = self.path.iter().rposition(|place| place.neighbour(self.direction).is_some())?;
+        let (mut page, mut below) = (self.path[turn].neighbour(self.direction)?, Vec::new());
+        for _ in turn + 1..self.path.len() {
+            let Some(branch) = cached_branch(snapshot, page) else {
+                prefetch(snapshot, [page].into_iter());
+                return None;
+            };
+            let index = if self.direction > 0 { 0 } else { branch.child_count() - 1 };
+            let child = branch.child(index)?;
+            below.push(Place { page, branch, index });
+            page = child;
+        }
+        self.path[turn].index = self.path[turn].index.wrapping_add_signed(self.direction);
+        self.path.splice(turn + 1.., below);
+        Some(page)
+    }
+
+    fn plan(&mut self, snapshot: &dyn Snapshot, pages: usize) {
+        while self.ahead.len() < pages
+            && let Some(page) = self.next_page(snapshot)
+        {
+            self.ahead.push_back(page);
+        }
     }
 
     fn ask(&mut self, snapshot: &dyn Snapshot, page_bytes: usize) {
@@ -140,12 +240,13 @@ impl Run {
             true => (self.steps * BRANCHES_PER_STEP).min(BRANCHES_AHEAD_MAX),
             false => (self.steps * PAGES_PER_STEP).min(BYTES_AHEAD_MAX / page_bytes),
         };
+        let window = window.min(self.steps_to_edge.checked_sub(self.steps).unwrap_or(usize::MAX));
         // Asking only when a quarter has been used up makes for few, large requests.
-        if self.steps >= STEPS_BEFORE_TRUST && self.asked_ahead <= window * 3 / 4 {
-            let ahead = (self.asked_ahead + 1..=window)
-                .map_while(|ahead| self.child(ahead as isize * self.direction));
-            prefetch(snapshot, ahead);
-            self.asked_ahead = window;
+        if self.asked <= window * 3 / 4 {
+            self.plan(snapshot, window.max(1));
+            let end = window.min(self.ahead.len()).max(self.asked);
+            prefetch(snapshot, self.ahead.range(self.asked..end).copied());
+            self.asked = end;
         }
     }
 }

@@ -16,12 +16,14 @@ async fn shop() -> TestDb {
          CREATE TABLE orders (id INTEGER PRIMARY KEY, user INTEGER REFERENCES users, code TEXT, note);
          CREATE TABLE sparse (id INTEGER PRIMARY KEY, user, note);
          CREATE TABLE files (content);
+         CREATE TABLE deep (id PRIMARY KEY, note) WITHOUT ROWID;
          CREATE INDEX orders_user ON orders (user);
          CREATE INDEX orders_code ON orders (code);
          CREATE INDEX sparse_user ON sparse (user);
          {0} INSERT INTO users SELECT i, (i * 7919 % 10007) || '@example.com', 100, zeroblob(900) FROM n;
          {1} INSERT INTO orders SELECT i, i * 31 % 5000 + 1, i * 7919 % 100003, zeroblob(300) FROM n;
          {1} INSERT INTO sparse SELECT i * 90000000000000, i % 5000, zeroblob(100) FROM n;
+         {1} INSERT INTO deep SELECT i * 7919 % 100003, zeroblob(300) FROM n;
          INSERT INTO files VALUES (zeroblob(8000000));",
         numbers(5000),
         numbers(100_000)
@@ -106,6 +108,7 @@ async fn scans_read_ahead() {
         ("SELECT sum(length(code)) FROM orders NOT INDEXED", 80, 9000),
         ("SELECT id FROM orders WHERE note = 1 ORDER BY id DESC", 80, 9000),
         ("SELECT sum(length(note)) FROM orders WHERE id BETWEEN 50000 AND 51000", 10, 500),
+        ("SELECT sum(length(note)) FROM deep", 80, 10_000),
         ("SELECT length(hex(content)) FROM files", 80, 2000),
     ] {
         let (trips, pages, _) = cold(&shop, false, &execute(sql)).await;
