@@ -23,12 +23,30 @@ impl StoreArgs {
             .with_region(&self.store_region)
             .with_access_key_id(&credentials.store_access_key)
             .with_secret_access_key(&credentials.store_secret_key)
-            // Every object carries its own checksums, so hashing it again would only cost CPU.
-            .with_unsigned_payload(true)
+            .with_unsigned_payload(self.store_url.iter().all(|url| keeps_bytes_intact(url)))
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_http_connector(Endpoints(self.store_url.iter().map(host).collect::<anyhow::Result<_>>()?))
             // A bulk delete has its keys in the body, where they can't be routed.
             .with_disable_bulk_delete(self.store_url.len() > 1);
         Ok(Arc::new(store.build()?))
+    }
+}
+
+/// An object's own checksums find damage only after the log has let go of it. So where nothing better than TCP's
+/// checksum guards an upload, its hash is signed, and the store refuses it if it arrives changed.
+fn keeps_bytes_intact(url: &str) -> bool {
+    url.parse::<http::Uri>().is_ok_and(|url| {
+        let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
+        let is_loopback = host.parse().map_or(host == "localhost", |ip: std::net::IpAddr| ip.is_loopback());
+        is_loopback || url.scheme() == Some(&http::uri::Scheme::HTTPS)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_tls_and_loopback_excuse_an_upload_from_its_hash() {
+        let urls = ["https://s3.example", "http://127.0.0.1:9", "http://[::1]:9", "http://s3.example:8333"];
+        assert_eq!(urls.map(super::keeps_bytes_intact), [true, true, true, false]);
     }
 }
