@@ -26,10 +26,20 @@ small differences mean nothing: the last row moved by 225 ms with no change to i
 | at a time since the last upload | 1,112, 1,466 | 1,011, 1,269 | 726, 1,269 |
 | at an uploaded position | 698, 812 | 473, 746 | 412, 600 |
 
-## What is left
+## Forking on the page server
 
-After the upload, the gateway still fetches a head that the page server has just written. Forking on the page server would save that request,
-but an idle database has no page server, so there would be two paths. It wasn't built.
+After the upload, the gateway still fetched a head that the page server had just written. Doing the work there had been set aside, since an idle
+database has no page server and there would be two paths. But both paths are one call of the same function on the same recorded head, so the
+page server needs no state for it, and the gateway does it itself whenever that call fails. Looking up a time moved in the same way, and the
+read-ahead of steps 2 and 3 went. What is left in series is the upload and the branch's own head.
+
+Median and worst of 20, in ms, at 2 GB, side by side on a busy machine (`calls --sizes-mb 1,2000 --rounds 20`):
+
+| branch | at the gateway | on the page server |
+| --- | --- | --- |
+| just after a commit | 573, 786 | 468, 644 |
+| at a time since the last upload | 800, 1,064 | 449, 626 |
+| at an uploaded position | 475, 699 | 212, 328 |
 
 ## What we got wrong
 

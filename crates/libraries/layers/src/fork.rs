@@ -152,8 +152,9 @@ impl Head {
         let (reader, chunks) =
             tokio::try_join!(self.shelf.reader(epoch.snapshot), self.shelf.chunks(&epoch))?;
 
-        let mut draft =
-            Draft::first(Shelf { database: child, ..self.shelf.clone() }, GENERATION, epoch.start, position);
+        // Nothing of the child stays cached here, where its eviction wouldn't look.
+        let shelf = Shelf { database: child, store: self.shelf.store.with_own_cache(), ..self.shelf };
+        let mut draft = Draft::first(shelf, GENERATION, epoch.start, position);
         draft.restate(Arc::new(reader.snapshot.reowned(&owner)));
         let surveyed = if signposts == self.root.signposts { self.root.images_surveyed } else { 0 };
         draft.signpost(signposts.map(|it| Signposts { owner: owner(it.owner), ..it }), surveyed);
