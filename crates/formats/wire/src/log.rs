@@ -79,6 +79,9 @@ pub enum Reply {
     Busy {
         next: Position,
     },
+    /// Comes with the answer to a `Want` that has to wait, if something else has taken the node's disk. Uploads may
+    /// never cure that, so the writer goes by its other two nodes, and leaves this one if it then falls behind.
+    Cramped,
     /// The handle is sealed or unknown, for good.
     Rejected,
     Confirmed {

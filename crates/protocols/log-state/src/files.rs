@@ -4,21 +4,21 @@
 //! so space can be accounted for at once: a file's removal always precedes the creation that uses its room, and
 //! a moved record's new copy always precedes the removal of the old.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::str::FromStr;
 
-use bytes::Bytes;
 use rand::RngExt;
 use rand::rngs::StdRng;
+use tidewell_core::{Position, SegmentId};
 
 use crate::Config;
 use crate::frame::Frame;
+use crate::index::Stored;
 
 /// Emptied files kept for reuse: writing over written blocks needs no change to the file system's metadata.
 const SPARES_MAX: usize = 16;
-/// What a cached record costs beyond its frame.
-const CACHE_ENTRY_BYTES: u64 = 48;
+const RECENT_BYTES: u64 = size_of::<Recent>() as u64;
 
 /// A file's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,6 +89,13 @@ pub struct Batch {
     pub(crate) acks: Vec<crate::segment::Ack>,
 }
 
+impl Batch {
+    /// How many writers it answers.
+    pub fn writers(&self) -> usize {
+        self.acks.len()
+    }
+}
+
 /// Who asks for room, and so which reserves it may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Claim {
@@ -98,6 +105,21 @@ pub(crate) enum Claim {
     Repair,
     TakeOver,
     Rewrite,
+}
+
+/// A record that was cached when it was appended. It may have been trimmed or moved since.
+#[derive(Clone, Copy)]
+pub(crate) struct Recent {
+    pub segment: SegmentId,
+    pub position: Position,
+    pub offset: u32,
+    pub bytes: u32,
+}
+
+impl Recent {
+    pub fn place(&self, file: u64) -> Place {
+        Place { file, offset: self.offset, bytes: self.bytes }
+    }
 }
 
 struct File {
@@ -121,8 +143,8 @@ pub(crate) struct Files {
     /// distinct even if someone copies a backup over the folder.
     number_gap: u64,
     queue: Vec<DiskOp>,
-    /// Every unsynced record, and the most recent synced ones.
-    cache: BTreeMap<Place, Bytes>,
+    /// By file, and in its order: every unsynced record, and the most recent synced ones.
+    recent: BTreeMap<u64, VecDeque<Recent>>,
     /// The size of `files`. Spares come on top, and give way when room is needed.
     used_bytes: u64,
     pub live_bytes: u64,
@@ -142,7 +164,7 @@ impl Files {
             next_number: number_gap,
             number_gap,
             queue: Vec::new(),
-            cache: BTreeMap::new(),
+            recent: BTreeMap::new(),
             used_bytes: 0,
             live_bytes: 0,
             unsynced_bytes: 0,
@@ -192,8 +214,9 @@ impl Files {
         FileId { number, salt: self.files[&number].salt }
     }
 
-    pub fn cached(&self, place: Place) -> Option<&Bytes> {
-        self.cache.get(&place)
+    /// Whether something else has taken disk that the limit would have given the log.
+    pub fn is_cramped(&self) -> bool {
+        self.bytes_max < self.config.files_bytes_max
     }
 
     /// Takes in a file found at start-up, whose good frames end at `end`. It is never appended to again.
@@ -208,7 +231,7 @@ impl Files {
     }
 
     /// Queues a frame, if there is room for it.
-    pub fn append(&mut self, frame: Frame, claim: Claim, rng: &mut StdRng) -> Option<Place> {
+    pub fn append(&mut self, frame: Frame, claim: Claim, rng: &mut StdRng) -> Option<Stored> {
         let bytes = frame.bytes();
         let number = self.file_for(bytes, claim, rng)?;
         let id = self.id(number);
@@ -218,13 +241,16 @@ impl Files {
         let place = Place { file: number, offset: offset as u32, bytes: bytes as u32 };
         self.hold(place);
         self.unsynced_bytes += bytes;
-        self.cache_bytes += bytes + CACHE_ENTRY_BYTES;
-        self.cache.insert(place, frame.record.clone());
+        self.cache_bytes += bytes + RECENT_BYTES;
+        let Frame { segment, position, .. } = frame;
+        let recent = Recent { segment, position, offset: place.offset, bytes: place.bytes };
+        self.recent.entry(number).or_default().push_back(recent);
+        let cached = Some(frame.record.clone());
         match self.queue.last_mut() {
             Some(DiskOp::Write { file, frames, .. }) if *file == id => frames.push(frame),
             _ => self.queue.push(DiskOp::Write { file: id, offset, frames: vec![frame] }),
         }
-        Some(place)
+        Some(Stored { place, cached })
     }
 
     fn file_for(&mut self, bytes: u64, claim: Claim, rng: &mut StdRng) -> Option<u64> {
@@ -268,14 +294,37 @@ impl Files {
     }
 
     /// Counts a frame as dead, and frees its file if it was the last.
-    pub fn release(&mut self, place: Place) {
+    pub fn release(&mut self, mut stored: Stored) {
+        self.uncache(&mut stored);
+        let place = stored.place;
         self.files.get_mut(&place.file).expect("a held frame's file exists").live_bytes -=
             u64::from(place.bytes);
         self.live_bytes -= u64::from(place.bytes);
-        if self.cache.remove(&place).is_some() {
-            self.cache_bytes -= u64::from(place.bytes) + CACHE_ENTRY_BYTES;
-        }
         self.free_if_empty(place.file);
+    }
+
+    pub fn uncache(&mut self, stored: &mut Stored) {
+        if stored.cached.take().is_some() {
+            self.cache_bytes -= u64::from(stored.place.bytes);
+        }
+    }
+
+    /// While the cache is too large: the file of its oldest record, if that is synced.
+    pub fn file_to_uncache(&self) -> Option<u64> {
+        let (&file, recent) =
+            self.recent.first_key_value().filter(|_| self.cache_bytes > self.config.cache_bytes_max)?;
+        (recent[0].place(file).end() <= self.files[&file].synced).then_some(file)
+    }
+
+    /// Forgets a file's oldest recent record, which the caller must uncache.
+    pub fn take_recent(&mut self, file: u64) -> Option<Recent> {
+        let recent = self.recent.get_mut(&file)?;
+        let oldest = recent.pop_front();
+        if recent.is_empty() {
+            self.recent.remove(&file);
+        }
+        self.cache_bytes -= RECENT_BYTES;
+        oldest
     }
 
     pub fn free_if_empty(&mut self, number: u64) {
@@ -285,6 +334,8 @@ impl Files {
         let id = self.id(number);
         let bytes = self.files.remove(&number).expect("it was just seen").bytes;
         self.used_bytes -= bytes;
+        self.cache_bytes -=
+            self.recent.remove(&number).map_or(0, |recent| recent.len() as u64 * RECENT_BYTES);
         if bytes == self.config.file_bytes && self.spares.len() < SPARES_MAX && self.active.is_some() {
             self.spares.push(id);
         } else {
@@ -338,12 +389,6 @@ impl Files {
             if let Some(file) = self.files.get_mut(&file.number) {
                 file.synced = offset + bytes;
             }
-        }
-        while self.cache_bytes > self.config.cache_bytes_max
-            && let Some(oldest) = self.cache.first_entry()
-            && oldest.key().end() <= self.files[&oldest.key().file].synced
-        {
-            self.cache_bytes -= u64::from(oldest.remove_entry().0.bytes) + CACHE_ENTRY_BYTES;
         }
     }
 }

@@ -7,7 +7,8 @@
 //! | module | job |
 //! | --- | --- |
 //! | `frame` | the bytes in a file, and how to find the good ones among the bad |
-//! | `files` | which file each record goes to, the space that takes, and the recent records in memory |
+//! | `files` | which file each record goes to, the space that takes, and which records stay in memory |
+//! | `index` | where each of a segment's records is |
 //! | `admission` | how fast each database may write |
 //! | `node` | the writer's requests and seals; its children serve reads, and give space back |
 
@@ -15,6 +16,7 @@ mod admission;
 mod config;
 mod files;
 pub mod frame;
+mod index;
 mod node;
 mod segment;
 

@@ -8,12 +8,13 @@ mod reclaim;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use rustc_hash::FxHashMap;
 use tidewell_core::{DatabaseId, DiskId, Handle, Incarnation, Position, SegmentId, Term};
 use tidewell_wire::log::{FromLog, Reply, Request, SealAnswer, ToLog};
 
@@ -23,6 +24,7 @@ use crate::Config;
 use crate::admission::Credit;
 use crate::files::{Batch, Claim, FileId, Files, Place};
 use crate::frame::{Frame, Scan};
+use crate::index::{Index, Stored};
 use crate::segment::{Ack, Address, Database, Grant, Segment, Want};
 
 /// A writer that still waits repeats its `Want` well within this.
@@ -65,8 +67,9 @@ pub struct LogNode<P> {
     incarnation: Incarnation,
     rng: StdRng,
     files: Files,
-    segments: BTreeMap<SegmentId, Segment<P>>,
-    databases: BTreeMap<DatabaseId, Database>,
+    /// The hasher has no seed, so a simulation repeats.
+    segments: FxHashMap<SegmentId, Segment<P>>,
+    databases: FxHashMap<DatabaseId, Database>,
     /// Segments with appends that no batch has taken yet.
     dirty: Vec<SegmentId>,
     /// Segments whose writers wait for an allowance.
@@ -92,8 +95,8 @@ impl<P: Clone + PartialEq> LogNode<P> {
             disk,
             incarnation,
             rng,
-            segments: BTreeMap::new(),
-            databases: BTreeMap::new(),
+            segments: FxHashMap::default(),
+            databases: FxHashMap::default(),
             dirty: Vec::new(),
             wanting: BTreeSet::new(),
             read_deadlines: BTreeSet::new(),
@@ -116,7 +119,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
             let segment = self.segment_entry(Duration::ZERO, frame.segment, frame.database, frame.term);
             segment.commit = segment.commit.max(frame.commit);
             self.files.hold(place);
-            self.index(frame.segment, frame.position, place);
+            self.index(frame.segment, frame.position, Stored { place, cached: None });
         }
         self.files.free_if_empty(file.number);
     }
@@ -128,9 +131,8 @@ impl<P: Clone + PartialEq> LogNode<P> {
 
     /// Each segment that holds records, with its last.
     pub fn held(&self) -> Vec<(DatabaseId, SegmentId, Position)> {
-        let last = |(id, segment): (&SegmentId, &Segment<P>)| {
-            Some((segment.database, *id, *segment.records.keys().next_back()?))
-        };
+        let last =
+            |(id, segment): (&SegmentId, &Segment<P>)| Some((segment.database, *id, segment.records.last()?));
         self.segments.iter().filter_map(last).collect()
     }
 
@@ -236,6 +238,9 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// The batch is durable: acknowledges its appends.
     pub fn synced(&mut self, now: Duration, batch: &Batch) {
         self.files.synced(&batch.ops);
+        while let Some(file) = self.files.file_to_uncache() {
+            self.uncache_oldest(file);
+        }
         for ack in &batch.acks {
             // A seal since then is no reason to hold back: its answer covered these appends.
             let Some(grant) = self.grant_mut(ack.segment).filter(|grant| grant.handle == ack.handle) else {
@@ -247,6 +252,22 @@ impl<P: Clone + PartialEq> LogNode<P> {
             let reply = self.progress(now, ack.segment);
             self.reply(writer, ack.segment, reply);
         }
+    }
+
+    /// Drops a file's oldest recent record from memory. Gives `None` if there are no more, and otherwise its frame,
+    /// if that is still live there.
+    fn uncache_oldest(&mut self, file: u64) -> Option<Option<Frame>> {
+        let recent = self.files.take_recent(file)?;
+        let mut live = || {
+            let Segment { database, term, commit, ref mut records, .. } =
+                *self.segments.get_mut(&recent.segment)?;
+            let stored =
+                records.get_mut(recent.position).filter(|stored| stored.place == recent.place(file))?;
+            let record = stored.cached.clone()?;
+            self.files.uncache(stored);
+            Some(Frame { database, segment: recent.segment, term, position: recent.position, commit, record })
+        };
+        Some(live())
     }
 
     /// When [`Self::tick`] next has something to do.
@@ -342,7 +363,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         SealAnswer {
             trusted: grant.is_some_and(|grant| grant.handle == handle),
             disk: self.disk,
-            held: segment.map(Segment::held).unwrap_or_default(),
+            held: segment.map(|segment| segment.records.ranges()).unwrap_or_default(),
             commit: segment.map_or(Position(0), |segment| segment.commit),
         }
     }
@@ -360,6 +381,10 @@ impl<P: Clone + PartialEq> LogNode<P> {
             Some(Want { bytes, expires: now + WANT_LASTS, granted: false });
         if !self.try_grant(now, id) {
             self.wanting.insert(id);
+            if self.files.is_cramped() {
+                let writer = self.grant_mut(id).expect("the handle is open").writer.clone();
+                self.reply(writer, id, Reply::Cramped);
+            }
         }
         self.progress(now, id)
     }
@@ -418,24 +443,25 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// Queues a frame for the disk and makes it the segment's record, if there is room.
     fn store(&mut self, now: Duration, frame: Frame, claim: Claim) -> bool {
         let (id, position) = (frame.segment, frame.position);
-        let Some(place) = self.files.append(frame, claim, &mut self.rng) else { return false };
+        let Some(stored) = self.files.append(frame, claim, &mut self.rng) else { return false };
         self.written_at = now;
-        self.index(id, position, place);
+        self.index(id, position, stored);
         true
     }
 
-    fn index(&mut self, id: SegmentId, position: Position, place: Place) {
+    fn index(&mut self, id: SegmentId, position: Position, stored: Stored) {
         let segment = self.segments.get_mut(&id).expect("a stored frame's segment is known");
-        let (database, replaced) = (segment.database, segment.records.insert(position, place));
-        self.database_mut(database).live_bytes += u64::from(place.bytes);
+        let (database, bytes) = (segment.database, stored.place.bytes);
+        let replaced = segment.records.insert(position, stored);
+        self.database_mut(database).live_bytes += u64::from(bytes);
         self.release(database, replaced);
     }
 
-    fn release(&mut self, database: DatabaseId, places: impl IntoIterator<Item = Place>) {
+    fn release(&mut self, database: DatabaseId, records: impl IntoIterator<Item = Stored>) {
         let database = self.databases.get_mut(&database).expect("a segment's database is known");
-        for place in places {
-            database.live_bytes -= u64::from(place.bytes);
-            self.files.release(place);
+        for stored in records {
+            database.live_bytes -= u64::from(stored.place.bytes);
+            self.files.release(stored);
         }
     }
 
@@ -461,7 +487,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 database,
                 term,
                 grant: None,
-                records: BTreeMap::new(),
+                records: Index::default(),
                 commit: Position(0),
                 closed: false,
                 heard_at: now,

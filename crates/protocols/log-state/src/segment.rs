@@ -1,13 +1,11 @@
 //! What a log node keeps in memory for a segment and for a database.
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewell_core::{DatabaseId, Handle, Position, SegmentId, Term};
 
 use crate::admission::Credit;
-use crate::files::Place;
+use crate::index::Index;
 
 /// Where replies go.
 #[derive(Clone, PartialEq)]
@@ -21,7 +19,7 @@ pub(crate) struct Segment<P> {
     pub term: Term,
     /// Absent if this process didn't open the segment, or has since lost a record of it.
     pub grant: Option<Grant<P>>,
-    pub records: BTreeMap<Position, Place>,
+    pub records: Index,
     /// The highest commit point heard.
     pub commit: Position,
     /// The row shows it closed.
@@ -75,18 +73,6 @@ pub(crate) struct Ack {
 impl<P> Segment<P> {
     pub fn is_open(&self) -> bool {
         self.grant.as_ref().is_some_and(|grant| !grant.sealed)
-    }
-
-    /// The positions held, synced or not.
-    pub fn held(&self) -> Vec<RangeInclusive<Position>> {
-        let mut ranges: Vec<RangeInclusive<Position>> = Vec::new();
-        for &position in self.records.keys() {
-            match ranges.last_mut() {
-                Some(last) if last.end().next() == position => *last = *last.start()..=position,
-                _ => ranges.push(position..=position),
-            }
-        }
-        ranges
     }
 }
 

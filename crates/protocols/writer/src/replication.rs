@@ -75,6 +75,8 @@ struct Progress {
     silent_since: Option<Duration>,
     quiet: bool,
     owes_allowance: bool,
+    /// Something else has taken its disk.
+    cramped: bool,
     /// A commit point that it had not reached, and when.
     behind: Option<(Position, Duration)>,
 }
@@ -100,9 +102,9 @@ impl Replication {
         self.of_two(|member| member.nonce_confirmed)
     }
 
-    /// The least that an answering member allows. One that is paused must not hold up the other two.
+    /// The least that an answering member allows. One that is paused or cramped must not hold up the other two.
     pub fn allowance_bytes(&self) -> u64 {
-        let answering = self.members.iter().filter(|member| !member.lost && !member.quiet);
+        let answering = self.members.iter().filter(|member| !member.lost && !member.quiet && !member.cramped);
         let of_two = self.of_two(|member| if member.lost { 0 } else { member.allowance_bytes });
         answering.map(|member| member.allowance_bytes).fold(of_two, u64::min)
     }
@@ -144,6 +146,7 @@ impl Replication {
                 // Every append behind the dropped one is refused too, and one resend serves them all.
                 member.paused_until.get_or_insert(now + backoff(PAUSE, member.resends, RESEND_AFTER));
             }
+            Reply::Cramped => member.cramped = true,
             Reply::Rejected => member.lost = true,
             // It says nothing of the node's disk, so it doesn't end a silence.
             Reply::Awaited { position } => return member.awaited = member.awaited.max(position),

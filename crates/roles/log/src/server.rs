@@ -23,11 +23,18 @@ const READS_WAITING_MAX: usize = 4096;
 /// sync itself, and holds up confirmations and reads by no more than this.
 const INLINE_TIME_MAX: Duration = Duration::from_micros(700);
 const INLINE_BYTES_MAX: u64 = 64 << 10;
+/// A sync costs as much CPU as tens of appends, here and at each compute that it answers. So while this many writers
+/// commit in `CROWD_GAP`, syncs start that far apart. A few writers, however fast, never wait for that.
+const CROWD_WRITERS: f64 = 20.0;
+const CROWD_GAP: Duration = Duration::from_millis(1);
 
 struct Shared {
     state: LogNode<Link>,
     batches_taken: u64,
     last_sync: Duration,
+    /// When the last batch was taken, and a running mean of the writers that commit in a gap.
+    taken_at: Duration,
+    crowd: f64,
     /// When the timer will next tick.
     alarm: Duration,
 }
@@ -36,7 +43,13 @@ impl Shared {
     /// Whether a batch waits that is not for the executor to write.
     fn has_slow_batch(&self) -> bool {
         self.state.has_batch()
-            && (self.state.unsynced_bytes() > INLINE_BYTES_MAX || self.last_sync >= INLINE_TIME_MAX)
+            && (self.state.unsynced_bytes() > INLINE_BYTES_MAX
+                || self.last_sync >= INLINE_TIME_MAX
+                || self.is_crowded())
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.crowd >= CROWD_WRITERS
     }
 }
 
@@ -70,6 +83,8 @@ impl Server {
                 state,
                 batches_taken: 0,
                 last_sync: Duration::ZERO,
+                taken_at: Duration::ZERO,
+                crowd: 0.0,
                 alarm: Duration::ZERO,
             }),
             slow_batch: Condvar::new(),
@@ -162,7 +177,12 @@ impl Server {
 
     fn write_in_background(self: &Arc<Self>) {
         loop {
-            self.slow_batch.wait_while(&mut self.shared.lock(), |shared| !shared.has_slow_batch());
+            let mut shared = self.shared.lock();
+            self.slow_batch.wait_while(&mut shared, |shared| !shared.has_slow_batch());
+            let turn = (shared.is_crowded() && shared.state.unsynced_bytes() <= INLINE_BYTES_MAX)
+                .then(|| shared.taken_at + CROWD_GAP);
+            drop(shared);
+            turn.inspect(|turn| std::thread::sleep(turn.saturating_sub(self.started.elapsed())));
             self.write_batch(&mut self.disk.lock());
             self.start_batch();
         }
@@ -172,6 +192,11 @@ impl Server {
         let mut shared = self.shared.lock();
         let Some(batch) = shared.state.take_batch() else { return };
         shared.batches_taken += 1;
+        let now = self.started.elapsed();
+        let gaps = (now - std::mem::replace(&mut shared.taken_at, now)).div_duration_f64(CROWD_GAP);
+        // A few writers that each commit several times in a gap are no crowd, so a short gap counts as half of one.
+        let writers = batch.writers() as f64;
+        shared.crowd += ((writers / gaps.max(0.5)).min(4.0 * CROWD_WRITERS) - shared.crowd) / 16.0;
         drop(shared);
         let started = Instant::now();
         if let Err(error) = batch.ops.iter().try_for_each(|op| disk.apply(op)) {

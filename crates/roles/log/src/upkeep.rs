@@ -81,6 +81,19 @@ pub async fn rewrite(server: Arc<Server>) {
 
 /// Gives false if there was no room to finish.
 async fn empty(server: &Arc<Server>, file: FileId, bytes: u64) -> anyhow::Result<bool> {
+    loop {
+        let Ok(more) = server.update(|state, now| state.rewrite_cached(now, file, REWRITE_SLICE_BYTES))
+        else {
+            return Ok(false);
+        };
+        server.durable().await;
+        if !more {
+            break;
+        }
+    }
+    if !server.apply(|state, _| state.needs(file)) {
+        return Ok(true);
+    }
     let folder = server.folder.clone();
     let scan = tokio::task::spawn_blocking(move || {
         let contents = match folder.read(file, 0, bytes) {

@@ -204,6 +204,9 @@ impl Process {
 
     fn rewrite(&mut self, io: &mut Io<'_>, disk: &Disk) {
         let Some((file, bytes)) = self.state.sparse_file() else { return };
+        if self.state.rewrite_cached(io.env.now, file, 1000) != Ok(false) || !self.state.needs(file) {
+            return;
+        }
         let scan = frame::scan(&disk.read(file, 0, bytes), file.salt).expect("there is one version");
         if self.state.rewrite(io.env.now, file, &scan.frames).is_ok() {
             self.state.rewritten(file);

@@ -9,6 +9,7 @@ use tidewell_wire::log::{FromLog, Reply, Until};
 use super::{LogNode, Output};
 use crate::files::{FileId, Place};
 use crate::frame::Frame;
+use crate::index::Stored;
 use crate::segment::{Address, Grant, Waiter};
 
 const REPLY_BYTES_MAX: u32 = 8 << 20;
@@ -182,14 +183,14 @@ impl<P: Clone + PartialEq> LogNode<P> {
         let Waiter { reader, from, bytes_max, nonce, .. } = waiter;
         let mut sources = Vec::new();
         let mut bytes = 0;
-        let held = self.segments.get(&id).into_iter().flat_map(|segment| segment.records.range(from..));
-        for (&position, &place) in held.take(REPLY_RECORDS_MAX) {
+        let held = self.segments.get(&id).into_iter().flat_map(|segment| segment.records.from(from));
+        for (position, &Stored { place, ref cached }) in held.take(REPLY_RECORDS_MAX) {
             bytes += place.bytes;
             let enough = !sources.is_empty() && bytes > bytes_max.min(REPLY_BYTES_MAX);
             if enough || position > last || position.0 - from.0 != sources.len() as u64 {
                 break;
             }
-            sources.push(match self.files.cached(place) {
+            sources.push(match cached {
                 Some(record) => Source::Memory(record.clone()),
                 None => Source::Disk(self.files.id(place.file), place),
             });
@@ -207,14 +208,14 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// Returns whether it was lost.
     pub fn damaged(&mut self, damage: Damage) -> bool {
         let Some(segment) = self.segments.get_mut(&damage.segment) else { return false };
-        if segment.records.get(&damage.position) != Some(&damage.place) {
+        if segment.records.place(damage.position) != Some(damage.place) {
             return false;
         }
-        segment.records.remove(&damage.position);
+        let lost = segment.records.remove(damage.position..=damage.position);
         // A trusted answer must list all that the node acknowledged, and this one no longer could.
         let grant = segment.grant.take();
         let database = segment.database;
-        self.release(database, [damage.place]);
+        self.release(database, lost);
         self.wake_readers(damage.segment);
         self.counts.damaged_frames += 1;
         if let Some(grant) = grant {

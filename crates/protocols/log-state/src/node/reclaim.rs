@@ -27,13 +27,13 @@ const POLL_DOUBLINGS_MAX: u32 = 3;
 const BUSY_POLL_FACTOR: u32 = 40;
 /// Commits wait while a sweep runs, so it goes in steps.
 const SWEPT_AT_ONCE: usize = 512;
+const CACHED_LOOKED_AT_MAX: usize = 4096;
 const SWEEP_PAUSE: Duration = Duration::from_millis(2);
 
 /// A sweep under way.
 #[derive(Default)]
 pub(super) struct Sweep {
-    /// The database id that it has reached.
-    from: u128,
+    left: Vec<DatabaseId>,
     urgent: Vec<(Reverse<u64>, DatabaseId)>,
     due: Vec<DatabaseId>,
 }
@@ -61,9 +61,8 @@ impl<P: Clone + PartialEq> LogNode<P> {
         let uploaded = known.uploaded;
         for id in known.segments.clone() {
             let records = &mut self.segments.get_mut(&id).expect("a listed segment exists").records;
-            let kept = records.split_off(&Position(uploaded.0.saturating_add(1)));
-            let dropped = std::mem::replace(records, kept);
-            self.release(database, dropped.into_values());
+            let dropped = records.remove(Position(0)..=uploaded);
+            self.release(database, dropped);
             self.forget_if_spent(id);
         }
     }
@@ -75,9 +74,11 @@ impl<P: Clone + PartialEq> LogNode<P> {
         self.stop_appends(id);
         let Some(segment) = self.segments.get_mut(&id) else { return };
         segment.closed = true;
-        let (database, beyond) =
-            (segment.database, segment.records.split_off(&Position(end.0.saturating_add(1))));
-        self.release(database, beyond.into_values());
+        let (database, beyond) = (
+            segment.database,
+            segment.records.remove(Position(end.0.saturating_add(1))..=Position(u64::MAX)),
+        );
+        self.release(database, beyond);
         self.forget_if_spent(id);
     }
 
@@ -92,7 +93,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
     fn forget(&mut self, id: SegmentId) {
         self.stop_appends(id);
         let Some(segment) = self.segments.remove(&id) else { return };
-        self.release(segment.database, segment.records.into_values());
+        self.release(segment.database, segment.records.into_records());
         let segments = &mut self.database_mut(segment.database).segments;
         segments.retain(|listed| *listed != id);
         if segments.is_empty() {
@@ -149,8 +150,11 @@ impl<P: Clone + PartialEq> LogNode<P> {
     pub(super) fn sweep(&mut self, now: Duration) {
         let stale_after = self.config.stale_after;
         let mut sweep = std::mem::take(&mut self.sweep);
-        let mut databases = self.databases.range(DatabaseId(sweep.from)..);
-        for (id, database) in databases.by_ref().take(SWEPT_AT_ONCE) {
+        if sweep.left.is_empty() {
+            sweep.left.extend(self.databases.keys());
+        }
+        let some = sweep.left.split_off(sweep.left.len().saturating_sub(SWEPT_AT_ONCE));
+        for (id, database) in some.iter().filter_map(|id| self.databases.get_key_value(id)) {
             let waited = now.saturating_sub(database.checked_at);
             let stale = |id: &SegmentId| now >= self.segments[id].heard_at + stale_after;
             if self.is_urgent(database.live_bytes) {
@@ -162,14 +166,16 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 sweep.due.push(*id);
             }
         }
-        if let Some((next, _)) = databases.next() {
-            (self.sweep, self.sweep_at) = (Sweep { from: next.0, ..sweep }, now + SWEEP_PAUSE);
+        if !sweep.left.is_empty() {
+            (self.sweep, self.sweep_at) = (sweep, now + SWEEP_PAUSE);
             return;
         }
 
         self.sweep_at = now + stale_after / if self.files.fill() >= URGE_FROM / 2.0 { 12 } else { 3 };
         if now >= self.written_at + self.config.release_after {
             self.files.release_unused();
+            self.segments.shrink_to(self.segments.len() * 2);
+            self.databases.shrink_to(self.databases.len() * 2);
         }
         let Sweep { mut urgent, mut due, .. } = sweep;
         urgent.sort_unstable();
@@ -184,10 +190,36 @@ impl<P: Clone + PartialEq> LogNode<P> {
         }
     }
 
-    /// A file worth emptying, and how many of its bytes to scan. Hand its frames to [`Self::rewrite`], a few at
-    /// a time, and then call [`Self::rewritten`].
+    /// A file worth emptying, and how many of its bytes to scan. Start with [`Self::rewrite_cached`]. If that leaves
+    /// any, hand the file's frames to [`Self::rewrite`], a few at a time, and then call [`Self::rewritten`].
     pub fn sparse_file(&self) -> Option<(FileId, u64)> {
         self.files.sparsest()
+    }
+
+    /// Moves about `bytes_max` of a file's live records that are still in memory. Gives whether there may be more.
+    pub fn rewrite_cached(&mut self, now: Duration, file: FileId, bytes_max: u64) -> Result<bool, Full> {
+        let enough = self.counts.rewritten_bytes + bytes_max;
+        for _ in 0..CACHED_LOOKED_AT_MAX {
+            match self.uncache_oldest(file.number) {
+                None => return Ok(false),
+                Some(None) => {}
+                Some(Some(frame)) => self.move_frame(now, frame)?,
+            }
+            if self.counts.rewritten_bytes >= enough {
+                break;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether anything in a file is still live.
+    pub fn needs(&self, file: FileId) -> bool {
+        self.files.contains(file.number)
+    }
+
+    fn move_frame(&mut self, now: Duration, frame: Frame) -> Result<(), Full> {
+        let bytes = frame.bytes();
+        self.store(now, frame, Claim::Rewrite).then(|| self.counts.rewritten_bytes += bytes).ok_or(Full)
     }
 
     /// Moves those of a file's frames that are live to the end of the log.
@@ -195,16 +227,13 @@ impl<P: Clone + PartialEq> LogNode<P> {
         for (offset, frame) in frames {
             let place = Place { file: file.number, offset: *offset, bytes: frame.bytes() as u32 };
             let Some(segment) = self.segments.get(&frame.segment) else { continue };
-            if segment.records.get(&frame.position) != Some(&place) {
+            if segment.records.place(frame.position) != Some(place) {
                 continue;
             }
             // Copied, so that the cache doesn't keep the whole file's bytes alive.
             let moved =
                 Frame { commit: segment.commit, record: Bytes::copy_from_slice(&frame.record), ..*frame };
-            if !self.store(now, moved, Claim::Rewrite) {
-                return Err(Full);
-            }
-            self.counts.rewritten_bytes += frame.bytes();
+            self.move_frame(now, moved)?;
         }
         Ok(())
     }
@@ -212,13 +241,13 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// Every good frame of the file has been through [`Self::rewrite`], so whatever is still live there is
     /// damaged. Returns how many records were lost.
     pub fn rewritten(&mut self, file: FileId) -> usize {
-        if !self.files.contains(file.number) {
+        if !self.needs(file) {
             return 0;
         }
         let mut lost = Vec::new();
         for (&segment, held) in &self.segments {
-            let left = held.records.iter().filter(|(_, place)| place.file == file.number);
-            lost.extend(left.map(|(&position, &place)| Damage { segment, position, place }));
+            let left = held.records.from(Position(0)).filter(|(_, stored)| stored.place.file == file.number);
+            lost.extend(left.map(|(position, stored)| Damage { segment, position, place: stored.place }));
         }
         lost.into_iter().filter(|damage| self.damaged(*damage)).count()
     }
@@ -238,7 +267,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         self.segment_entry(now, id, database, term);
         let stored = (from.0..=end.0).map(Position).zip(records).all(|(position, record)| {
             let frame = Frame { database, segment: id, term, position, commit: end, record };
-            self.segments[&id].records.contains_key(&position) || self.store(now, frame, Claim::Repair)
+            self.segments[&id].records.place(position).is_some() || self.store(now, frame, Claim::Repair)
         });
         self.close(id, Some(end));
         if stored { Ok(()) } else { Err(Full) }

@@ -1,5 +1,7 @@
 //! Space and admission, which the simulator exercises but doesn't measure. It checks the protocol's rules.
 
+use std::collections::BTreeMap;
+
 use tidewell_wire::log::Until;
 
 use super::*;
