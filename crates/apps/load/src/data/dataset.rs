@@ -133,6 +133,23 @@ impl Dataset {
         self.update("views = views + 1", row)
     }
 
+    /// Moves the first character of a row's body to its end, and counts that in its views.
+    pub fn turn_body(&self, row: u64) -> Statement {
+        self.update("body = substr(body, 2) || substr(body, 1, 1), views = views + 1", row)
+    }
+
+    /// Reads a row whose body has been turned, and turns it back.
+    pub async fn read_turned(&self, database: &Database, row: u64, by_index: bool) -> Result<()> {
+        let mut select = match by_index {
+            true => self.select_by_index(row),
+            false => self.select(self.schema.key_condition(), self.key(row)),
+        };
+        let cut = "length(body) - views % length(body)";
+        select.sql =
+            select.sql.replace("body", &format!("substr(body, {cut} + 1) || substr(body, 1, {cut})")).into();
+        database.execute(select).await?.expect_rows(0, &self.selected(row))
+    }
+
     fn select(&self, condition: &str, args: Vec<Value>) -> Statement {
         let Layout { table, owner, lookup, .. } = self.schema.layout();
         let columns = format!("id, {owner}, {lookup}, related_id, created, body, amended");

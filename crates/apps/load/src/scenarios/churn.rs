@@ -2,6 +2,9 @@
 //!
 //! Serial requests are counted from outside, by giving the store a long, fixed latency and dividing a cold
 //! wake's wait by it. A slow writer's PUTs are counted while nothing else runs.
+//!
+//! Each update turns a row's text by one character. That rewrites most of the row, as it must if groups are to fall
+//! due: changes to a counter collapse into a few bytes a page, however many there are.
 
 use std::{
     path::PathBuf,
@@ -30,6 +33,8 @@ use crate::{
 };
 
 const FIXED_LATENCY_MS: u64 = 300;
+const WARM_AFTER: Duration = Duration::from_secs(60);
+const ROWS_COMPARED: usize = 2000;
 const PROBES: u32 = 10;
 
 #[derive(clap::Args)]
@@ -38,9 +43,12 @@ pub struct Options {
     shape: Shape,
     #[arg(long, default_value = "1800", value_parser = seconds)]
     seconds: Duration,
-    /// One-row updates a second, with keys drawn evenly
+    /// Transactions a second, with keys drawn evenly
     #[arg(long, default_value_t = 500.0)]
     rate: f64,
+    /// How many neighbouring rows each one rewrites
+    #[arg(long, default_value_t = 8, value_parser = super::positive())]
+    rows_each: u64,
     /// More fields for the call that creates the database, such as its history window, as a JSON object
     #[arg(long, default_value = "{}", value_parser = |text: &str| serde_json::from_str::<Map<String, Json>>(text))]
     settings: Map<String, Json>,
@@ -78,18 +86,22 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
 
     bench.say("updating");
     let (waits, unknown, before) =
-        (report.waits("update"), Arc::new(AtomicU64::new(0)), store.stats().await?);
-    let shared = (database.clone(), waits.clone(), unknown.clone());
+        (report.waits("update, later"), Arc::new(AtomicU64::new(0)), store.stats().await?);
+    let shared = (database.clone(), [report.waits("update, first minute"), waits.clone()], unknown.clone());
+    let (rows_each, began) = (options.rows_each, Instant::now());
     open_loop(report, steady(options.rate, options.seconds).map(|moment| (moment, ())), move |(), due| {
         let (database, waits, unknown) = shared.clone();
         async move {
-            let answer = database.execute(dataset.count_view(fastrand::u64(..dataset.rows()))).await?;
-            waits.record(due.elapsed());
-            unknown.fetch_add(answer.unknown_attempts, Relaxed);
-            answer.expect_changed(0, 1)
+            let first = fastrand::u64(..dataset.rows());
+            let rows = (first..first + rows_each).map(|row| dataset.turn_body(row % dataset.rows()));
+            let answer = database.transact(&rows.collect::<Vec<_>>()).await?;
+            waits[usize::from(began.elapsed() > WARM_AFTER)].record(due.elapsed());
+            unknown.fetch_add(answer.unknown_attempts * rows_each, Relaxed);
+            (0..rows_each as usize).try_for_each(|index| answer.expect_changed(index, 1))
         }
     })
     .await?;
+    let acknowledged = (report.waits("update, first minute").count() + waits.count()) * rows_each;
     admin.suspend(&name, true).await?;
     stored("at once").await?;
     tokio::time::sleep(options.settle).await;
@@ -100,12 +112,15 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         "uploaded / log bytes",
         uploaded / admin.number(&usage, "bytes_written").await?,
     );
-    report.figure("write amplification", "uploaded bytes per update", uploaded / waits.count() as f64);
+    report.figure("write amplification", "uploaded bytes per row", uploaded / acknowledged as f64);
     probe(bench, dataset, &database, "cold wake after churn").await?;
 
     bench.say("checking every row");
     let fast = bench.fast_store().await?;
-    let ((_, views), acknowledged) = (dataset.scan(&database).await?, waits.count());
+    let (_, views) = dataset.scan(&database).await?;
+    for _ in 0..ROWS_COMPARED {
+        dataset.read_turned(&database, fastrand::u64(..dataset.rows()), false).await?;
+    }
     let possible = acknowledged..=acknowledged + unknown.load(Relaxed);
     ensure!(possible.contains(&views), "it holds {views} updates, but {acknowledged} were acknowledged");
     admin.delete(&name).await?;
@@ -124,10 +139,7 @@ async fn probe(bench: &Bench, dataset: Dataset, database: &Database, line: &str)
             bench.cluster.admin.suspend(&database.name, true).await?;
             let (row, before, start) =
                 (fastrand::u64(..dataset.rows()), store.stats().await?, Instant::now());
-            match by_index {
-                false => dataset.read_by_key(database, row).await?,
-                true => dataset.read_by_index(database, row).await?,
-            }
+            dataset.read_turned(database, row, by_index).await?;
             serial += start.elapsed().as_millis() as u64 / FIXED_LATENCY_MS;
             gets += store.stats().await?.since(before).get;
         }
@@ -141,10 +153,29 @@ async fn probe(bench: &Bench, dataset: Dataset, database: &Database, line: &str)
 async fn slow_writer(bench: &Bench, length: Duration) -> Result<()> {
     bench.say("one commit a second");
     let crowd = Crowd::create(bench, 1, 1000, Work::Update).await?;
-    let (before, start) = (bench.cluster.store.stats().await?, Instant::now());
+    // The deletion before this, and the creation, have their own PUTs.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let (before, uploads_before, start) =
+        (bench.cluster.store.stats().await?, uploads(bench).await?, Instant::now());
     closed_loop(&mut crowd.clients(1), Duration::from_secs(1), length, &bench.report.waits("slow writer"))
         .await?;
     let puts = bench.cluster.store.stats().await?.since(before).put;
-    bench.report.figure("slow writer", "PUTs a minute", puts * 60.0 / start.elapsed().as_secs_f64());
+    let minutes = start.elapsed().as_secs_f64() / 60.0;
+    bench.report.figure("slow writer", "PUTs a minute, with the catalog's backup", puts / minutes);
+    if let Some((after, before)) = uploads(bench).await?.zip(uploads_before) {
+        bench.report.figure("slow writer", "its own heads a minute", (after - before) / minutes);
+    }
     crowd.audit(bench).await
+}
+
+/// The heads that the page servers have uploaded, if they are on this machine.
+async fn uploads(bench: &Bench) -> Result<Option<f64>> {
+    let mut total = None;
+    for node in bench.cluster.nodes()?.iter().filter(|node| node.role == "page") {
+        let metrics =
+            crate::client::admin::http_client().build()?.get(&node.metrics_url).send().await?.text().await?;
+        let count = metrics.lines().find_map(|line| line.strip_prefix("tidewell_page_upload_seconds_count "));
+        *total.get_or_insert(0.0) += count.unwrap_or("0").parse::<f64>()?;
+    }
+    Ok(total)
 }
