@@ -41,7 +41,12 @@ pub trait Format: Serialize + DeserializeOwned {
     const VERSION: u16;
 
     fn encode(&self) -> Vec<u8> {
-        let mut header = Vec::with_capacity(256);
+        self.encode_in(256)
+    }
+
+    /// The same, in a buffer that starts with this capacity.
+    fn encode_in(&self, capacity: usize) -> Vec<u8> {
+        let mut header = Vec::with_capacity(capacity);
         header.extend_from_slice(&Self::MAGIC);
         header.extend_from_slice(&Self::VERSION.to_le_bytes());
         header.extend_from_slice(&[0; 4]);
@@ -53,6 +58,11 @@ pub trait Format: Serialize + DeserializeOwned {
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        postcard::from_bytes(Self::payload(bytes)?).map_err(|_| FormatError::Malformed(Self::NAME))
+    }
+
+    /// What is inside a sound envelope of this type and version.
+    fn payload(bytes: &[u8]) -> Result<&[u8], FormatError> {
         let short = FormatError::Length(Self::NAME);
         let (covered, stored) = bytes.split_last_chunk::<CHECKSUM_BYTES>().ok_or(short.clone())?;
         let (header, payload) = covered.split_first_chunk::<HEADER_BYTES>().ok_or(short.clone())?;
@@ -67,9 +77,7 @@ pub trait Format: Serialize + DeserializeOwned {
             return Err(FormatError::Checksum(Self::NAME));
         }
         match u16::from_le_bytes([v0, v1]) {
-            version if version == Self::VERSION => {
-                postcard::from_bytes(payload).map_err(|_| FormatError::Malformed(Self::NAME))
-            }
+            version if version == Self::VERSION => Ok(payload),
             version => Err(FormatError::Version(Self::NAME, version)),
         }
     }

@@ -74,6 +74,17 @@ impl PageChange {
     }
 }
 
+impl Body {
+    /// Enough to encode it in, if it has pages.
+    fn bytes_max(&self) -> usize {
+        let Self::Pages(changes) = self else { return 0 };
+        let bytes = |change: &PageChange| match &change.content {
+            Content::Image(bytes) | Content::Diff(bytes) => bytes.len() + 16,
+        };
+        8 + changes.iter().map(bytes).sum::<usize>()
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Encoded {
     database: DatabaseId,
@@ -98,29 +109,56 @@ impl Record {
 
     pub fn encode(&self) -> Bytes {
         let Self { database, term, position, timestamp, page_count, .. } = *self;
-        let plain = append_postcard(&self.body, Vec::with_capacity(256));
+        let plain = append_postcard(&self.body, Vec::with_capacity(self.body.bytes_max()));
         let packed = (plain.len() >= COMPRESS_FROM_BYTES).then(|| lz4_flex::block::compress(&plain));
         let (expanded_bytes, body) = match packed {
-            Some(packed) if packed.len() < plain.len() => (Some(plain.len() as u32), packed.into()),
+            // A smaller saving isn't worth a page server's holding it in both forms.
+            Some(packed) if packed.len() < plain.len() / 8 * 7 => (Some(plain.len() as u32), packed.into()),
             _ => (None, plain.into()),
         };
-        Encoded { database, term, position, timestamp, page_count, expanded_bytes, body }.encode().into()
+        let capacity = Bytes::len(&body) + 80;
+        Encoded { database, term, position, timestamp, page_count, expanded_bytes, body }
+            .encode_in(capacity)
+            .into()
     }
 
     /// Decodes the record that should be `database`'s at `position`, and refuses any other.
     pub fn decode(bytes: &[u8], database: DatabaseId, position: Position) -> Result<Self, FormatError> {
+        Ok(Self::decode_in_place(&Bytes::copy_from_slice(bytes), database, position)?.0)
+    }
+
+    /// The same, with its pages as slices of one buffer. Also says whether that buffer is `bytes`.
+    pub fn decode_in_place(
+        bytes: &Bytes,
+        database: DatabaseId,
+        position: Position,
+    ) -> Result<(Self, bool), FormatError> {
         const MALFORMED: FormatError = FormatError::Malformed(Encoded::NAME);
-        let encoded = Encoded::decode(bytes)?;
-        if (encoded.database, encoded.position) != (database, position) {
+        // Postcard stores a struct as the tuple of its fields, and a variant as its number and then its fields.
+        type Fields<'a> = (DatabaseId, Term, Position, Timestamp, u32, Option<u32>, &'a [u8]);
+        type Change<'a> = (PageNo, u32, u32, &'a [u8]);
+        let (author, term, at, timestamp, page_count, expanded_bytes, body): Fields<'_> =
+            postcard::from_bytes(Encoded::payload(bytes)?).map_err(|_| MALFORMED)?;
+        if (author, at) != (database, position) {
             return Err(FormatError::Magic("record of this database and position"));
         }
-        let plain = match encoded.expanded_bytes.map(|bytes| bytes as usize) {
-            None => encoded.body,
+        let plain: Bytes = match expanded_bytes.map(|bytes| bytes as usize) {
+            None => bytes.slice_ref(body),
             Some(bytes) if bytes > Self::BYTES_MAX => return Err(MALFORMED),
-            Some(bytes) => lz4_flex::block::decompress(&encoded.body, bytes).map_err(|_| MALFORMED)?.into(),
+            Some(bytes) => lz4_flex::block::decompress(body, bytes).map_err(|_| MALFORMED)?.into(),
         };
-        let body = postcard::from_bytes(&plain).map_err(|_| MALFORMED)?;
-        let Encoded { term, timestamp, page_count, .. } = encoded;
-        Ok(Self { database, term, position, timestamp, page_count, body })
+        let change = |(page, checksum, kind, bytes): Change<'_>| match kind {
+            0 => Ok(PageChange { page, checksum, content: Content::Image(plain.slice_ref(bytes)) }),
+            1 => Ok(PageChange { page, checksum, content: Content::Diff(plain.slice_ref(bytes)) }),
+            _ => Err(MALFORMED),
+        };
+        let body = match &plain[..] {
+            [0, pages @ ..] => {
+                let changes: Vec<Change<'_>> = postcard::from_bytes(pages).map_err(|_| MALFORMED)?;
+                Body::Pages(changes.into_iter().map(change).collect::<Result<_, _>>()?)
+            }
+            other => postcard::from_bytes(other).map_err(|_| MALFORMED)?,
+        };
+        Ok((Self { database, term, position, timestamp, page_count, body }, expanded_bytes.is_none()))
     }
 }

@@ -65,10 +65,18 @@ pub enum Command {
         head: HeadRef,
         kept: Vec<Position>,
     },
-    /// Drops a tombstone whose objects are gone.
+    /// Makes or renews a tombstone for an id whose objects are being written. `Create` replaces it. If that hasn't
+    /// come after `lasts_ms`, the objects are deleted, and both commands are `Superseded`.
+    Intend {
+        database: DatabaseId,
+        lasts_ms: u64,
+    },
+    /// Says that a tombstone's objects are gone. The first time, it falls due again after `again_ms`, in case an
+    /// upload lands late. The second time, it is dropped.
     Purge {
         database: DatabaseId,
         generation: Generation,
+        again_ms: u64,
     },
     /// `page_server` is used if the row has none. Superseded if a replica has left since the row's `version`,
     /// so that a late copy can't undo a removal.

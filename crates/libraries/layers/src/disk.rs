@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewell_core::DatabaseId;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::cache::Key;
 use crate::object::Extent;
@@ -75,7 +75,17 @@ impl DiskCache {
 
     /// Starts to write a sealed piece.
     pub(crate) fn keep(self: &Arc<Self>, key: Key, sealed: Bytes) {
-        let Ok(permit) = self.writes.clone().try_acquire_owned() else { return };
+        if let Ok(permit) = self.writes.clone().try_acquire_owned() {
+            self.write(permit, key, sealed);
+        }
+    }
+
+    /// The same for a checkpoint's blocks, which come in thousands at once, and can wait for the disk.
+    pub(crate) async fn keep_in_turn(self: &Arc<Self>, key: Key, sealed: Bytes) {
+        self.write(self.writes.clone().acquire_owned().await.expect("the semaphore stays open"), key, sealed);
+    }
+
+    fn write(self: &Arc<Self>, permit: OwnedSemaphorePermit, key: Key, sealed: Bytes) {
         let path = self.folder.join(format!("{:032x}", rand::random::<u128>()));
         let (this, kept) = (self.clone(), Kept { path, bytes: sealed.len() as u64 });
         tokio::task::spawn_blocking(move || {

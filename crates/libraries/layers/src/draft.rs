@@ -112,12 +112,18 @@ impl Draft {
     }
 
     /// Makes the epoch history, and starts the next at a checkpoint.
-    pub fn begin_epoch(&mut self, start: Point, snapshot: Snapshot) {
-        let closed = std::mem::replace(&mut self.epoch, Epoch { start, ..Epoch::default() });
-        self.ledger.close(closed, self.snapshot.own_packs().map(|pack| pack.id), start);
+    ///
+    /// Chunks that ran past the checkpoint belong to both. A branch made there from an earlier head uses the old
+    /// snapshot, so its pin must hold the old epoch too.
+    pub fn begin_epoch(&mut self, start: Point, snapshot: Arc<Snapshot>) {
+        let log: Vec<_> =
+            self.epoch.log.iter().filter(|(end, _)| end.position > start.position).copied().collect();
+        let until = log.last().map_or(start, |&(end, _)| end);
+        let closed = std::mem::replace(&mut self.epoch, Epoch { start, snapshot: None, log });
+        self.ledger.close(closed, self.snapshot.own_packs().map(|pack| pack.id), until);
         self.closed_an_epoch = true;
         self.inline_chunks.clear();
-        self.restate(Arc::new(snapshot));
+        self.restate(snapshot);
     }
 
     /// Uploads the large chunks so far. [`Self::finish`] does that too; this lets it overlap other work.

@@ -70,7 +70,7 @@ impl Entry {
     /// Compresses the entry, if that saves an eighth.
     #[must_use]
     pub fn pack(self) -> Self {
-        if self.packed || self.bytes.len() < PACK_FROM_BYTES {
+        if self.packed || self.bytes.len() < PACK_FROM_BYTES || is_noise(&self.bytes) {
             return self;
         }
         let packed =
@@ -155,6 +155,17 @@ impl Entry {
         }
         Ok(false)
     }
+}
+
+/// Whether bytes have neither a skewed alphabet nor repeats. Asking is much quicker than letting zstd find out.
+fn is_noise(bytes: &[u8]) -> bool {
+    // Of 256 random bytes, 162 differ, give or take 5.
+    const DISTINCT_MIN: usize = 148;
+    let mut seen = [false; 256];
+    let step = (bytes.len() / 256).max(1);
+    bytes.iter().step_by(step).take(256).for_each(|&byte| seen[usize::from(byte)] = true);
+    seen.iter().filter(|&&seen| seen).count() >= DISTINCT_MIN
+        && lz4_flex::block::compress(bytes).len() > bytes.len() / 16 * 15
 }
 
 /// The stretches where two pages agree, as a difference.

@@ -161,7 +161,10 @@ impl Shelf {
         match epoch.log.last() {
             None => Ok(Arc::new(Records::new(epoch.start))),
             Some((_, last)) => {
-                self.store.cache().get_or_load(last.cache_key(self.database), self.records(epoch)).await
+                // Two epochs that overlap may end in the same chunk.
+                let mut key = last.cache_key(self.database);
+                key.object.nonce ^= epoch.start.position.0;
+                self.store.cache().get_or_load(key, self.records(epoch)).await
             }
         }
     }

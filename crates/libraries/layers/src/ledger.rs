@@ -44,7 +44,7 @@ pub(crate) struct Ledger {
 struct Past {
     number: u64,
     epoch: Epoch,
-    /// Where the next epoch started.
+    /// Where it stopped being the latest: its own end, or the next one's start if that is later.
     until: Point,
 }
 

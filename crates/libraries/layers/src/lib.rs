@@ -54,7 +54,7 @@ pub use spool::Spool;
 pub use store::{Store, StoreCounters, StoreOptions};
 pub use survey::Trees;
 pub use sweep::{Listing, delete_database};
-pub use timeline::{Backlog, Depth, Timeline, Upload};
+pub use timeline::{Backlog, CHUNKS_MAX, Depth, Timeline, Upload};
 pub use view::View;
 
 /// Runs work that would hold up other tasks: compression, and reads of a spool.

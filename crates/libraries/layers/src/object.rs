@@ -56,6 +56,19 @@ pub(crate) fn prefix(database: DatabaseId) -> String {
     format!("db/{database}/")
 }
 
+const MARKER: &str = ".parts-";
+
+/// The key of the empty object that stands for an unfinished multipart upload. Its id may hold any character.
+pub(crate) fn marker(key: &str, upload: &str) -> String {
+    format!("{key}{MARKER}{}", hex::encode(upload))
+}
+
+/// The inverse of [`marker`].
+pub(crate) fn marked(marker: &str) -> Option<(&str, String)> {
+    let (key, upload) = marker.split_once(MARKER)?;
+    Some((key, String::from_utf8(hex::decode(upload).ok()?).ok()?))
+}
+
 /// Where a large transaction's uploads go.
 pub(crate) fn upload_prefix(database: DatabaseId, pin: PinId) -> String {
     format!("{}large/{pin}/", prefix(database))

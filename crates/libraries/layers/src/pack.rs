@@ -13,7 +13,6 @@ use crate::{Result, Store, joined};
 
 /// One request's worth: a part of a large object, or the whole of a small one.
 const PART_BYTES: usize = 8 << 20;
-const UPLOADS_IN_FLIGHT: usize = 14;
 /// Bulk loads make objects this large, so that a copy of the database takes few calls.
 const LARGE_OBJECT_BYTES: u32 = 1 << 30;
 
@@ -97,7 +96,7 @@ impl Packer {
         self.multipart = Some((upload.clone(), number + 1));
         self.uploads
             .spawn(async move { Ok(Some((number, store.put_part(&key, &upload, number, part).await?))) });
-        self.wait_until(UPLOADS_IN_FLIGHT - 1).await
+        self.wait_until(self.store.packs_in_flight - 1).await
     }
 
     async fn end_object(&mut self) -> Result<()> {
@@ -114,7 +113,7 @@ impl Packer {
         }
         self.lengths.insert(self.object, self.offset.into());
         (self.object, self.offset) = (ObjectId::new(self.object.generation), 0);
-        self.wait_until(UPLOADS_IN_FLIGHT - 1).await
+        self.wait_until(self.store.packs_in_flight - 1).await
     }
 
     async fn wait_until(&mut self, in_flight: usize) -> Result<()> {

@@ -14,6 +14,8 @@ use crate::{Error, Result};
 
 /// What an entry costs in memory beyond its bytes.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
+/// Entries are slices of their record, and keep its header alive too.
+const RECORD_OVERHEAD_BYTES: usize = 80;
 
 /// Consecutive records, all with `Body::Pages`.
 #[derive(Serialize, Deserialize)]
@@ -30,7 +32,15 @@ impl Format for Chunk {
     const VERSION: u16 = 1;
 }
 
+impl Chunk {
+    /// Sized at once, with room for a seal: a buffer that grows would copy megabytes several times.
+    pub fn encode_with_room(&self) -> Vec<u8> {
+        self.encode_in(128 + self.records.iter().map(|record| record.len() + 4).sum::<usize>())
+    }
+}
+
 /// Every version of every page that some consecutive records wrote.
+#[derive(Default)]
 pub(crate) struct Records {
     /// The position before the first record.
     pub after: Point,
@@ -60,10 +70,11 @@ impl Records {
     }
 
     pub fn push(&self, point: Point, changes: Vec<PageChange>) {
-        assert_eq!(point.position, self.end().position.next(), "records are applied in order");
         let mut index = self.index.write();
+        let end = index.points.last().unwrap_or(&self.after);
+        assert_eq!(point.position, end.position.next(), "records are applied in order");
         index.points.push(point);
-        index.bytes += size_of::<Point>();
+        index.bytes += size_of::<Point>() + RECORD_OVERHEAD_BYTES;
         for change in changes {
             let (page, entry) = (change.page, Entry::from(change));
             index.bytes += entry.bytes.len() + ENTRY_OVERHEAD_BYTES;
@@ -74,7 +85,7 @@ impl Records {
     pub fn push_chunk(&self, chunk: &[u8]) -> Result<(), FormatError> {
         let chunk = Chunk::decode(chunk)?;
         for bytes in &chunk.records {
-            let record = Record::decode(bytes, chunk.author, self.end().position.next())?;
+            let record = Record::decode_in_place(bytes, chunk.author, self.end().position.next())?.0;
             let point = self.end().then(&record);
             let Body::Pages(changes) = record.body else { return Err(FormatError::Malformed(Chunk::NAME)) };
             self.push(point, changes);

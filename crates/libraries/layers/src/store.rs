@@ -20,6 +20,7 @@ use tidewell_core::DatabaseId;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::cache::Cache;
+use crate::object::{marked, marker};
 use crate::{DiskCache, Error, Result};
 
 const ATTEMPTS: u32 = 7;
@@ -29,6 +30,8 @@ const BACKOFF: Duration = Duration::from_millis(10);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const FOREGROUND_REQUESTS: usize = 4096;
 const BACKGROUND_REQUESTS: usize = 256;
+/// For one checkpoint or bulk load.
+const PACKS_IN_FLIGHT_MAX: usize = 14;
 /// A hedge's loser up to this size is read to its end, which keeps its connection. A larger one is cut off.
 const DRAIN_BYTES_MAX: u64 = 128 << 10;
 const COPY_BELOW_BYTES: usize = 128 << 10;
@@ -63,6 +66,7 @@ pub struct Store {
     cache: Arc<Cache>,
     disk: Option<Arc<DiskCache>>,
     background: bool,
+    pub(crate) packs_in_flight: usize,
 }
 
 struct Shared {
@@ -96,6 +100,7 @@ impl Store {
             shared: Arc::new(shared),
             disk: None,
             background: false,
+            packs_in_flight: PACKS_IN_FLIGHT_MAX,
         }
     }
 
@@ -109,6 +114,10 @@ impl Store {
     #[must_use]
     pub fn with_own_cache(&self) -> Self {
         Self { cache: Arc::new(Cache::new(self.shared.options.cache_bytes)), disk: None, ..self.clone() }
+    }
+
+    pub(crate) fn with_packs_in_flight(self, packs: usize) -> Self {
+        Self { packs_in_flight: packs.clamp(1, PACKS_IN_FLIGHT_MAX), ..self }
     }
 
     #[must_use]
@@ -258,9 +267,13 @@ impl Store {
         Ok(())
     }
 
+    /// No listing shows an unfinished multipart upload, so an empty object names it before it has any bytes. Whoever
+    /// deletes that *marker* with [`Self::delete_listed`] aborts the upload.
     pub(crate) async fn begin_parts(&self, key: &str) -> Result<String> {
         let path = Path::from(key);
-        self.retry(key, |_| self.shared.multipart.create_multipart(&path)).await
+        let upload = self.retry(key, |_| self.shared.multipart.create_multipart(&path)).await?;
+        self.put(&marker(key, &upload), Bytes::new()).await?;
+        Ok(upload)
     }
 
     pub(crate) async fn put_part(
@@ -283,10 +296,11 @@ impl Store {
             .retry(key, |_| self.shared.multipart.complete_multipart(&path, upload, parts.clone()))
             .await
         {
-            Ok(_) => Ok(()),
+            Ok(_) => {}
             // An attempt that seemed to fail may have completed the upload. Nothing else writes this key.
-            Err(error) => self.length(key).await.map(drop).map_err(|_| error),
+            Err(error) => self.length(key).await.map(drop).map_err(|_| error)?,
         }
+        self.delete(vec![marker(key, upload)]).await
     }
 
     pub async fn copy(&self, from: &str, to: &str) -> Result<()> {
@@ -302,6 +316,18 @@ impl Store {
         let mut keys: Vec<String> = self.retry(prefix, keys).await?;
         keys.sort();
         Ok(keys)
+    }
+
+    /// Deletes keys that a listing gave, and aborts the multipart uploads that any of them mark.
+    pub(crate) async fn delete_listed(&self, keys: Vec<String>) -> Result<()> {
+        for (key, upload) in keys.iter().filter_map(|key| marked(key)) {
+            let path = Path::from(key);
+            match self.retry(key, |_| self.shared.multipart.abort_multipart(&path, &upload)).await {
+                Ok(()) | Err(Error::Missing(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.delete(keys).await
     }
 
     /// Deletes objects, whether or not they still exist.

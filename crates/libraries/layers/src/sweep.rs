@@ -2,14 +2,14 @@
 
 use tidewell_core::{DatabaseId, Generation, PinId};
 
-use crate::object::{ObjectId, prefix, upload_pin};
+use crate::object::{ObjectId, marked, prefix, upload_pin};
 use crate::{Head, Result, Store};
 
 /// Deletes every object of a database that has no row, or whose tombstone nothing pins. Gives how many there were.
 pub async fn delete_database(store: &Store, database: DatabaseId) -> Result<usize> {
     let Listing { store, keys, .. } = Listing::take(store, database).await?;
     let count = keys.len();
-    store.delete(keys).await?;
+    store.delete_listed(keys).await?;
     store.evict(database);
     Ok(count)
 }
@@ -38,14 +38,14 @@ impl Listing {
             None => None,
         };
         let unknown = |id| known.as_ref().is_none_or(|(head, ledger)| id != *head && !ledger.knows(id));
-        let stray = |key: &String| match (ObjectId::parse(self.database, key), upload_pin(self.database, key))
-        {
+        let id = |key: &str| ObjectId::parse(self.database, marked(key).map_or(key, |(object, _)| object));
+        let stray = |key: &String| match (id(key), upload_pin(self.database, key)) {
             (Some(id), _) => id.generation < generation && unknown(id),
             (None, pin) => pin.is_some_and(|pin| !pins.contains(&pin)),
         };
         let strays: Vec<_> = self.keys.into_iter().filter(stray).collect();
         let count = strays.len();
-        self.store.delete(strays).await?;
+        self.store.delete_listed(strays).await?;
         Ok(count)
     }
 }

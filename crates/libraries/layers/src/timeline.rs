@@ -4,8 +4,10 @@
 //! see until the catalog has recorded its head.
 //!
 //! The commits after the snapshot are a list of spans. The last is always of records, and takes new ones. Any other
-//! is closed, and the next upload makes a checkpoint of the first. So a stored log never has a restore or a large
-//! transaction in it: each of those starts an epoch.
+//! is closed, and the next checkpoint is of the first. So a stored log never has a restore or a large transaction in
+//! it: each of those starts an epoch.
+//!
+//! A checkpoint may be made beside uploads of records, which then run past it. It waits until an upload takes it in.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -15,7 +17,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_core::{
-    Body, DatabaseId, Format, Generation, HeadRef, PageNo, PageSize, Position, Record, Timestamp, TreeShape,
+    Body, DatabaseId, Generation, HeadRef, PageNo, PageSize, PinId, Position, Record, Timestamp, TreeShape,
 };
 
 use crate::block::Block;
@@ -35,14 +37,14 @@ use crate::{Error, Head, Result, Retention, Store, View};
 /// A span of records is closed at this size in memory, which bounds a checkpoint and a read of history.
 const SPAN_BYTES_MAX: usize = 128 << 20;
 const CHUNK_BYTES_MAX: usize = 8 << 20;
-/// Opening a head that isn't settled takes a request for each chunk.
-const CHUNKS_MAX: usize = 32;
+/// Opening a head that isn't settled takes a request for each chunk, so a settled one has no more than this.
+pub const CHUNKS_MAX: usize = 32;
 const RECORD_OVERHEAD_BYTES: usize = 64;
 
 /// How much an upload does beyond storing the records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Depth {
-    /// The least that lets the log be trimmed.
+    /// The least that lets the log be trimmed. It takes in a checkpoint that is ready, and makes none.
     Log,
     /// Also a checkpoint, which frees memory.
     Checkpoint,
@@ -52,6 +54,8 @@ pub enum Depth {
 
 pub struct Upload<'a> {
     pub depth: Depth,
+    /// At [`Depth::Log`], it stops after about this many bytes of records. It should follow the store's pace.
+    pub log_bytes_max: usize,
     pub generation: Generation,
     pub retention: &'a Retention,
     /// For a database whose snapshot has none yet.
@@ -66,10 +70,19 @@ pub struct Upload<'a> {
 pub struct Backlog {
     pub applied: Position,
     pub uploaded: Position,
+    /// How far an upload can get with no checkpoint: to just before the first restore or large transaction.
+    pub uploadable: Position,
+    /// The position of the recorded head's snapshot.
+    pub checkpointed: Position,
     pub unuploaded_bytes: usize,
     pub memory_bytes: usize,
-    /// A closed span is waiting for its checkpoint.
-    pub checkpoint_waiting: bool,
+    /// The recorded head's chunks of records, and the size of its ledger, which every head repeats.
+    pub chunks: usize,
+    pub ledger_bytes: usize,
+    /// The end of the closed span that is next to get a checkpoint.
+    pub checkpoint_waiting: Option<Position>,
+    /// That checkpoint is made, and no head has it yet.
+    pub checkpoint_ready: bool,
     pub settled: bool,
 }
 
@@ -78,13 +91,26 @@ pub struct Timeline {
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
     head: Option<Head>,
     closed: VecDeque<Span>,
     open: Arc<Records>,
-    unuploaded: VecDeque<(Point, Bytes)>,
+    /// The checkpoint of the first closed span.
+    ready: Option<Arc<Snapshot>>,
+    unuploaded: VecDeque<Unuploaded>,
     unuploaded_bytes: usize,
+    unuploaded_memory_bytes: usize,
     deleted_through: Timestamp,
+    /// Each restore that was applied here, until its pin is asked for.
+    restores: Vec<(Position, PinId)>,
+}
+
+struct Unuploaded {
+    point: Point,
+    encoded: Bytes,
+    /// Little, if its pages are slices of it.
+    memory_bytes: u32,
 }
 
 impl State {
@@ -94,6 +120,34 @@ impl State {
             self.closed
                 .push_back(Span::Records(std::mem::replace(&mut self.open, Arc::new(Records::new(end)))));
         }
+    }
+
+    fn uploadable(&self) -> Position {
+        let barrier = self.closed.iter().find(|span| !matches!(span, Span::Records(_)));
+        barrier.map_or(self.open.end().position, |span| span.first().previous())
+    }
+
+    /// The next records to upload, up to `last` and to about `bytes_max`. No chunk crosses the end of a span, so
+    /// that a checkpoint falls between two.
+    fn chunks(&self, author: DatabaseId, last: Position, bytes_max: usize) -> Vec<(Point, Chunk)> {
+        let (mut chunks, mut total, mut room) = (Vec::<(Point, Chunk)>::new(), 0, 0);
+        let mut ends = self.closed.iter().map(|span| span.end().position).peekable();
+        for Unuploaded { point, encoded, .. } in &self.unuploaded {
+            if point.position > last || total >= bytes_max {
+                break;
+            }
+            while ends.next_if(|&end| end < point.position).is_some() {
+                room = 0;
+            }
+            if room == 0 {
+                chunks.push((*point, Chunk { author, first: point.position, records: Vec::new() }));
+                room = CHUNK_BYTES_MAX;
+            }
+            let (end, chunk) = chunks.last_mut().expect("there is a chunk");
+            chunk.records.push(encoded.clone());
+            (*end, total, room) = (*point, total + encoded.len(), room.saturating_sub(encoded.len()));
+        }
+        chunks
     }
 
     fn start(&self) -> Point {
@@ -118,9 +172,7 @@ impl Timeline {
                 (Some(head), records)
             }
         };
-        let (closed, unuploaded, unuploaded_bytes, deleted_through) = Default::default();
-        let state =
-            State { head, closed, open: Arc::new(records), unuploaded, unuploaded_bytes, deleted_through };
+        let state = State { head, open: Arc::new(records), ..State::default() };
         Ok(Self { shelf, state: Mutex::new(state) })
     }
 
@@ -138,13 +190,18 @@ impl Timeline {
             .closed
             .iter()
             .map(|span| if let Span::Records(records) = span { records.bytes() } else { 0 });
-        let encoded = state.unuploaded_bytes + state.unuploaded.len() * RECORD_OVERHEAD_BYTES;
+        let root = state.head.as_ref().map(|head| &head.root);
         Backlog {
             applied: state.open.end().position,
             uploaded: state.head.as_ref().map_or(Position(0), |head| head.reference.position),
             unuploaded_bytes: state.unuploaded_bytes,
-            memory_bytes: closed.sum::<usize>() + state.open.bytes() + encoded,
-            checkpoint_waiting: !state.closed.is_empty(),
+            memory_bytes: closed.sum::<usize>() + state.open.bytes() + state.unuploaded_memory_bytes,
+            uploadable: state.uploadable(),
+            checkpointed: state.start().position,
+            chunks: root.map_or(0, |root| root.epoch.log.len()),
+            ledger_bytes: root.map_or(0, |root| root.ledger_length as usize),
+            checkpoint_waiting: state.closed.front().map(|span| span.end().position),
+            checkpoint_ready: state.ready.is_some(),
             settled: state.head.as_ref().is_none_or(Head::is_settled),
         }
     }
@@ -152,17 +209,20 @@ impl Timeline {
     /// Applies the next committed record. On an error nothing has changed.
     pub async fn apply(&self, encoded: &[u8]) -> Result<()> {
         let Shelf { store, database, .. } = &self.shelf;
-        let position = self.applied().position.next();
-        let record = Record::decode(encoded, *database, position)
+        let applied = self.applied();
+        // Copied, so that a record doesn't keep a whole network buffer alive.
+        let (position, encoded) = (applied.position.next(), Bytes::copy_from_slice(encoded));
+        let (record, shared) = Record::decode_in_place(&encoded, *database, position)
             .map_err(|cause| Error::damaged(format_args!("the record at position {position}"), cause))?;
-        let point = self.applied().then(&record);
+        let point = applied.then(&record);
         let span = match record.body {
             Body::Pages(changes) => {
                 let mut state = self.state.lock();
                 state.open.push(point, changes);
-                // Copied, so that a small record doesn't keep a whole network buffer alive.
-                state.unuploaded.push_back((point, Bytes::copy_from_slice(encoded)));
+                let memory_bytes = RECORD_OVERHEAD_BYTES + if shared { 0 } else { encoded.len() };
                 state.unuploaded_bytes += encoded.len();
+                state.unuploaded_memory_bytes += memory_bytes;
+                state.unuploaded.push_back(Unuploaded { point, encoded, memory_bytes: memory_bytes as u32 });
                 if state.open.bytes() >= SPAN_BYTES_MAX {
                     state.close_records();
                 }
@@ -171,8 +231,10 @@ impl Timeline {
             Body::Stored { manifest, .. } => {
                 Span::Large(point, Arc::new(Box::pin(Manifest::load(store, *database, &manifest)).await?))
             }
-            Body::Restore { target, .. } => {
-                Span::Restore(point, Arc::new(Box::pin(self.view(target..=target)).await?))
+            Body::Restore { target, pin } => {
+                let target = Box::pin(self.view(target..=target)).await?;
+                self.state.lock().restores.push((position, pin));
+                Span::Restore(point, Arc::new(target))
             }
         };
         let mut state = self.state.lock();
@@ -207,7 +269,7 @@ impl Timeline {
         })
     }
 
-    /// Uploads a successor to the recorded head. It may stop short of the applied position, at a checkpoint.
+    /// Uploads a successor to the recorded head. It may stop short of the applied position.
     pub async fn upload(&self, upload: Upload<'_>) -> Result<Head> {
         let (head, deleted_through) = {
             let state = self.state.lock();
@@ -218,51 +280,93 @@ impl Timeline {
             Some(head) => Draft::after(head, upload.generation, deleted_through).await?,
             None => Draft::first(self.shelf.clone(), upload.generation, Point::default(), Position(0)),
         };
-        let base =
-            Reader { store: self.shelf.store.background(), ..self.shelf.reader(epoch.snapshot).await? };
+        let base = self.base().await?;
 
-        let (span, records) = {
+        let (span, ready, chunks) = {
             let mut state = self.state.lock();
-            let wanted = epoch.log.len() >= CHUNKS_MAX
-                || match upload.depth {
-                    Depth::Log => false,
-                    Depth::Checkpoint => true,
-                    Depth::Settle => {
-                        epoch.log_bytes() + state.unuploaded_bytes as u64 > INLINE_LOG_BYTES
-                            || base.snapshot.table.deeper_than(BLOCKS_AT_REST)
-                    }
-                };
+            let wanted = match upload.depth {
+                Depth::Log => false,
+                Depth::Checkpoint => true,
+                Depth::Settle => {
+                    epoch.log.len() >= CHUNKS_MAX
+                        || epoch.log_bytes() + state.unuploaded_bytes as u64 > INLINE_LOG_BYTES
+                        || base.snapshot.table.deeper_than(BLOCKS_AT_REST)
+                }
+            };
             if wanted && state.closed.is_empty() {
                 state.close_records();
             }
             // With no records to fold, a checkpoint still merges stacks.
             let nothing = || wanted.then(|| Span::Records(Arc::new(Records::new(state.open.after))));
             let span = state.closed.front().cloned().or_else(nothing);
-            let end = span.as_ref().map_or(state.open.end(), Span::end).position;
-            let records: Vec<_> =
-                state.unuploaded.iter().take_while(|(point, _)| point.position <= end).cloned().collect();
-            (span, records)
+            let (last, bytes_max) = match (upload.depth, &span) {
+                (Depth::Log, _) => (state.uploadable(), upload.log_bytes_max),
+                (_, Some(span)) => (span.end().position, usize::MAX),
+                (_, None) => (state.open.end().position, usize::MAX),
+            };
+            (span, state.ready.clone(), state.chunks(self.shelf.database, last, bytes_max))
         };
 
-        let chunks = chunked(self.shelf.database, records);
-        match span {
-            Some(span) => {
-                chunks.for_each(|(end, chunk)| draft.push_chunk(end, chunk));
-                let checkpoint = Box::pin(self.checkpoint(base, &span, &upload));
-                let (snapshot, ()) = tokio::try_join!(checkpoint, draft.upload_chunks())?;
-                draft.begin_epoch(span.end(), snapshot);
+        let reached = chunks.last().map_or(epoch.end(), |&(end, _)| end).position;
+        // A restore or a large transaction needs no records of its own.
+        let covered = |span: &Span| !matches!(span, Span::Records(_)) || span.end().position <= reached;
+        let span = span.filter(|span| upload.depth != Depth::Log || ready.is_some() && covered(span));
+        let mut chunks = chunks.into_iter().map(|(end, chunk)| (end, chunk.encode_with_room())).peekable();
+        if let Some(span) = span {
+            while let Some((end, chunk)) = chunks.next_if(|(end, _)| end.position <= span.end().position) {
+                draft.push_chunk(end, chunk);
             }
-            None if upload.depth == Depth::Settle => {
-                draft.restate(relearned(&base, upload.touched).await?);
-                draft.gather_log().await?;
-                chunks.for_each(|(end, chunk)| draft.push_inline(end, chunk.into()));
-            }
-            None => chunks.for_each(|(end, chunk)| draft.push_chunk(end, chunk)),
+            let snapshot = match ready {
+                Some(snapshot) => snapshot,
+                None => tokio::try_join!(Box::pin(self.fold(base, &span, &upload)), draft.upload_chunks())?.0,
+            };
+            draft.begin_epoch(span.end(), snapshot);
+        } else if upload.depth == Depth::Settle {
+            draft.restate(relearned(&base, upload.touched).await?);
+            draft.gather_log().await?;
+            chunks.by_ref().for_each(|(end, chunk)| draft.push_inline(end, chunk.into()));
         }
+        chunks.for_each(|(end, chunk)| draft.push_chunk(end, chunk));
         draft.finish(upload.retention).await
     }
 
-    async fn checkpoint(&self, mut base: Reader, span: &Span, upload: &Upload<'_>) -> Result<Snapshot> {
+    async fn base(&self) -> Result<Reader> {
+        let snapshot = self.head().and_then(|head| head.root.epoch.snapshot);
+        Ok(Reader { store: self.shelf.store.background(), ..self.shelf.reader(snapshot).await? })
+    }
+
+    /// Makes the next checkpoint and uploads its packs, for a later upload to take in. Uploads at [`Depth::Log`]
+    /// may run meanwhile.
+    pub async fn checkpoint(&self, upload: Upload<'_>) -> Result<()> {
+        let span = {
+            let mut state = self.state.lock();
+            if state.closed.is_empty() {
+                state.close_records();
+            }
+            state.closed.front().cloned().filter(|_| state.ready.is_none())
+        };
+        if let Some(span) = span {
+            let mut base = self.base().await?;
+            if matches!(span, Span::Records(_)) {
+                // A slow store shares itself among requests, and the records beside this must get their part.
+                base.store = base.store.with_packs_in_flight(upload.log_bytes_max / (CHUNK_BYTES_MAX / 4));
+            }
+            let snapshot = self.fold(base, &span, &upload).await?;
+            let mut state = self.state.lock();
+            assert!(state.start().position < span.end().position, "one checkpoint is made at a time");
+            state.ready = Some(snapshot);
+        }
+        Ok(())
+    }
+
+    /// The pins of the restores that the recorded head now holds. Each is given once.
+    pub fn spent_pins(&self) -> Vec<PinId> {
+        let mut state = self.state.lock();
+        let start = state.start().position;
+        state.restores.extract_if(.., |(position, _)| *position <= start).map(|(_, pin)| pin).collect()
+    }
+
+    async fn fold(&self, mut base: Reader, span: &Span, upload: &Upload<'_>) -> Result<Arc<Snapshot>> {
         let size = self.shelf.page_size;
         let shape = base.snapshot.outline.shape.or(upload.shape);
         let learned = learned(&base.snapshot, upload.touched);
@@ -289,14 +393,17 @@ impl Timeline {
         Checkpoint { base, changes, page_count, shape, generation, blocks_max, roots: None, learned }
             .run()
             .await
+            .map(Arc::new)
     }
 
-    /// Adopts the head from the last upload, or from [`Self::retimed`], once the catalog has recorded it.
-    pub fn recorded(&self, head: Head) {
+    /// Adopts the head from the last upload, or from [`Self::retimed`], once the catalog has recorded it. Gives
+    /// the bytes of records that it adds.
+    pub fn recorded(&self, head: Head) -> usize {
         let Shelf { store, database, .. } = &self.shelf;
         let snapshot_of = |head: &Head| head.root.epoch.snapshot.map(|extent| extent.cache_key(*database));
         let new = snapshot_of(&head);
-        let old = self.adopt(head).as_ref().and_then(snapshot_of);
+        let (old, bytes) = self.adopt(head);
+        let old = old.as_ref().and_then(snapshot_of);
         if let Some((old, new)) = old.zip(new).filter(|(old, new)| old != new) {
             if let Some((old, new)) =
                 store.cache().get::<Snapshot>(old).zip(store.cache().get::<Snapshot>(new))
@@ -308,20 +415,26 @@ impl Timeline {
             }
             store.cache().remove::<Snapshot>(old);
         }
+        bytes
     }
 
-    /// Gives the head that it replaces.
-    fn adopt(&self, head: Head) -> Option<Head> {
+    /// Gives the head that it replaces, and the bytes of records that it adds.
+    fn adopt(&self, head: Head) -> (Option<Head>, usize) {
         let mut state = self.state.lock();
+        let unuploaded_bytes = state.unuploaded_bytes;
         let start = head.root.epoch.start.position;
         state.closed.retain(|span| span.end().position > start);
-        while let Some((_, record)) =
-            state.unuploaded.pop_front_if(|(point, _)| point.position <= head.reference.position)
+        if start > state.start().position {
+            state.ready = None;
+        }
+        while let Some(record) =
+            state.unuploaded.pop_front_if(|record| record.point.position <= head.reference.position)
         {
-            state.unuploaded_bytes -= record.len();
+            state.unuploaded_bytes -= record.encoded.len();
+            state.unuploaded_memory_bytes -= record.memory_bytes as usize;
         }
         state.unuploaded.shrink_to_fit();
-        state.head.replace(head)
+        (state.head.replace(head), unuploaded_bytes - state.unuploaded_bytes)
     }
 
     /// Deletes the recorded head's garbage whose grace has ended, and gives how many objects that was.
@@ -345,22 +458,6 @@ impl Timeline {
         head.reference.due = ledger.due(self.state.lock().deleted_through, retention);
         Ok(ledger.expiries(retention).is_none_or(|(first, _)| first > retention.now).then_some(head))
     }
-}
-
-fn chunked(author: DatabaseId, records: Vec<(Point, Bytes)>) -> impl Iterator<Item = (Point, Vec<u8>)> {
-    let mut records = records.into_iter();
-    std::iter::from_fn(move || {
-        let (mut end, record) = records.next()?;
-        let mut bytes = record.len();
-        let mut chunk = Chunk { author, first: end.position, records: vec![record] };
-        while bytes < CHUNK_BYTES_MAX
-            && let Some((point, record)) = records.next()
-        {
-            (end, bytes) = (point, bytes + record.len());
-            chunk.records.push(record);
-        }
-        Some((end, chunk.encode()))
-    })
 }
 
 /// The pages to learn: those just touched that the wake set has for no other reason, then those learned before.

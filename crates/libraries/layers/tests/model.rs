@@ -171,8 +171,25 @@ impl World {
         let touched = &[PageNo(self.rng.random_range(1..3000))];
         let database = &mut self.databases[at];
         let (generation, scratch) = (database.generation, &std::env::temp_dir());
-        let upload = Upload { depth, generation, retention, shape: Some(SHAPE), touched, scratch };
-        let head = database.timeline.upload(upload).await.unwrap();
+        let log_bytes_max = *[1, 20_000, usize::MAX].choose(&mut self.rng).unwrap();
+        let upload = |depth| Upload {
+            depth,
+            log_bytes_max,
+            generation,
+            retention,
+            shape: Some(SHAPE),
+            touched,
+            scratch,
+        };
+        if depth == Depth::Checkpoint && self.rng.random() {
+            // One that is slow: its span is closed at once, and records may run past it until it is made.
+            let mut making = std::pin::pin!(database.timeline.checkpoint(upload(depth)));
+            if futures::poll!(making.as_mut()).is_pending() && self.rng.random_ratio(1, 3) {
+                making.await.unwrap();
+            }
+            return;
+        }
+        let head = database.timeline.upload(upload(depth)).await.unwrap();
         if recorded {
             let uploaded = head.reference().position;
             database.log.retain(|&position, _| position > uploaded);
@@ -274,7 +291,9 @@ impl World {
             (22..25, _) => self.crash(at).await,
             (25..33, _) => self.collect(at).await,
             (33..60, _) => {
-                let depth = *[Depth::Log, Depth::Checkpoint, Depth::Settle].choose(&mut self.rng).unwrap();
+                let depth = *[Depth::Log, Depth::Log, Depth::Checkpoint, Depth::Checkpoint, Depth::Settle]
+                    .choose(&mut self.rng)
+                    .unwrap();
                 let recorded = self.rng.random_ratio(9, 10);
                 self.upload(at, depth, recorded).await;
             }

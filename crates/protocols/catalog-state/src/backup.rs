@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, HeadRef, Incarnation, Timestamp};
+use tidewell_wire::catalog::Command;
 
 use crate::op::Machine;
 use crate::table::collect;
@@ -30,7 +31,7 @@ impl Format for Backup {
 
 /// Whether an op is worth a backup by itself. The others are saved along with the next that is.
 pub fn is_news(op: &Op) -> bool {
-    !matches!(op, Op::Node { .. } | Op::BackedUp(_))
+    !matches!(op, Op::Node { .. } | Op::BackedUp(_) | Op::Command(Command::Meter { .. }))
 }
 
 pub fn ids(table: &impl Table) -> Vec<DatabaseId> {
@@ -39,6 +40,15 @@ pub fn ids(table: &impl Table) -> Vec<DatabaseId> {
         .into_iter()
         .flatten()
         .collect()
+}
+
+/// The lost catalog may have created these databases since, so their objects must be reported and not deleted.
+pub fn drop_intentions(table: &mut impl TableMut, now: Timestamp) {
+    for id in ids(table) {
+        if let Some(entry) = crate::read::entry(table, id).filter(|entry| entry.is_intended()) {
+            Machine::new(table, now).save(Some(entry), None);
+        }
+    }
 }
 
 /// Makes a restored table one that no catalog has founded yet.

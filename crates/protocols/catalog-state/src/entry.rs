@@ -31,6 +31,16 @@ pub struct Entry {
     pub(crate) held_back: bool,
     /// The size that its team's quota has room set aside for.
     pub(crate) reserved_page_count: u32,
+    pub(crate) grave: Option<Grave>,
+}
+
+/// Why a tombstone's objects are left alone until some time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Grave {
+    /// They are being written, for a database that may yet be created.
+    Intended(Timestamp),
+    /// They have been deleted, and only a late upload can have added any.
+    Swept(Timestamp),
 }
 
 impl Format for Entry {
@@ -71,6 +81,7 @@ impl Entry {
             pins_expire: None,
             held_back: false,
             reserved_page_count: 0,
+            grave: None,
         }
     }
 
@@ -95,13 +106,19 @@ impl Entry {
         }
     }
 
+    /// Whether it only stands for a database that may yet be created, and no page server has come for its objects.
+    pub(crate) fn is_intended(&self) -> bool {
+        matches!(self.grave, Some(Grave::Intended(_))) && self.row.generation.0 == 0
+    }
+
     pub fn needs_page_server(&self, now: Timestamp) -> bool {
         self.needs_page_server_from().is_some_and(|from| from <= now)
     }
 
     fn needs_page_server_from(&self) -> Option<Timestamp> {
         if self.row.deleted {
-            (!self.pinned).then_some(Timestamp(0))
+            let from = self.grave.map_or(Timestamp(0), |(Grave::Intended(time) | Grave::Swept(time))| time);
+            (!self.pinned).then_some(from)
         } else if self.is_awake() || !self.row.segments.is_empty() {
             Some(Timestamp(0))
         } else {

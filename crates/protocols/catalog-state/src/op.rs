@@ -149,7 +149,8 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 machine.drop_spent_pins(entry);
                 Ok(())
             }),
-            Command::Purge { database, generation } => self.purge(database, generation),
+            Command::Intend { database, lasts_ms } => self.intend(database, lasts_ms),
+            Command::Purge { database, generation, again_ms } => self.purge(database, generation, again_ms),
             Command::Configure { database, replaces, settings } => {
                 self.edit(database, |_, entry| entry.configure(&replaces, settings))
             }

@@ -6,6 +6,7 @@ use tidewell_core::{
 use tidewell_wire::catalog::{Change, Refusal};
 use tidewell_wire::row::{Owner, Process, Replica, Row, Segment, Settings, Usage};
 
+use crate::entry::Grave;
 use crate::op::{Machine, Verdict, require};
 use crate::{Entry, TableMut, keys, ledger, read};
 
@@ -14,13 +15,16 @@ const REVISIT_MS: u64 = 2000;
 
 impl<T: TableMut> Machine<'_, T> {
     pub fn create(&mut self, row: Row, branch_of: Option<(DatabaseId, Position)>) -> Verdict {
-        if let Some(existing) = read::entry(self.table, row.id) {
-            self.row = Some(existing.row);
+        let intended = read::entry(self.table, row.id);
+        if let Some(existing) = intended.as_ref().filter(|existing| !existing.is_intended()) {
+            require(existing.grave.is_none())?;
+            self.row = Some(existing.row.clone());
             return Ok(());
         }
+        let version = intended.as_ref().map_or(1, |intended| intended.row.version + 1);
         require(self.table.get(&keys::spent(row.id)).is_none())?;
         let Row { id, name, team, settings, page_size, page_count, head, .. } = row;
-        let mut row = Row { version: 1, team, settings, page_size, page_count, head, ..Row::new(id, name) };
+        let mut row = Row { version, team, settings, page_size, page_count, head, ..Row::new(id, name) };
         row.position = row.uploaded();
         row.page_count = row.head.as_ref().map_or(row.page_count, |head| head.page_count);
 
@@ -36,17 +40,40 @@ impl<T: TableMut> Machine<'_, T> {
         if let Some((parent, position)) = branch_of {
             self.pin_ancestors(id, parent, position).inspect_err(|_| self.row = None)?;
         }
-        self.save(None, Some(Entry::new(row)));
+        self.save(intended, Some(Entry::new(row)));
         Ok(())
     }
 
-    pub fn purge(&mut self, id: DatabaseId, generation: Generation) -> Verdict {
+    pub fn intend(&mut self, id: DatabaseId, lasts_ms: u64) -> Verdict {
+        let before = read::entry(self.table, id);
+        require(
+            before.as_ref().is_none_or(Entry::is_intended) && self.table.get(&keys::spent(id)).is_none(),
+        )?;
+        let mut entry = Entry::new(Row { version: 1, deleted: true, ..Row::new(id, String::new()) });
+        entry.grave = Some(Grave::Intended(Timestamp(self.now.0.saturating_add(lasts_ms))));
+        self.save(before, Some(entry));
+        Ok(())
+    }
+
+    pub fn purge(&mut self, id: DatabaseId, generation: Generation, again_ms: u64) -> Verdict {
         let Some(entry) = read::entry(self.table, id) else { return Ok(()) };
         if !entry.row.deleted || entry.row.generation != generation || entry.pinned {
             self.row = Some(entry.row);
             return Err(Refusal::Superseded);
         }
-        self.unpin_ancestors(id);
+        if !matches!(entry.grave, Some(Grave::Swept(_))) {
+            self.unpin_ancestors(id);
+            return self.edit(id, |machine, entry| {
+                entry.grave = Some(Grave::Swept(Timestamp(machine.now.0.saturating_add(again_ms))));
+                (entry.row.head, entry.row.page_server) = (None, None);
+                Ok(())
+            });
+        }
+        if entry.row.page_server.is_none() {
+            // A copy of the first command.
+            self.row = Some(entry.row);
+            return Ok(());
+        }
         self.table.put(&keys::spent(id), &[]);
         self.save(Some(entry), None);
         Ok(())

@@ -45,6 +45,7 @@ fn lane(op: &Op) -> Lane {
         | Command::Reserve { .. }
         | Command::Pin(_)
         | Command::Unpin { .. }
+        | Command::Intend { .. }
         | Command::Purge { .. } => Lane::Heads,
         Command::RemoveReplica { .. }
         | Command::Delete { .. }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::database::{Database, Loaded};
 use crate::keeper::RETRY_PAUSE;
 use crate::reads::page_error;
-use crate::schedule::CHECKPOINT_BYTES;
+use crate::schedule::{checkpoint_is_due, log_is_due};
 use crate::server::Server;
 
 /// The pause between reads of the log aims at batches this large. A read of the log costs far more than a record.
@@ -54,15 +54,13 @@ pub async fn run(server: Arc<Server>, database: Arc<Database>, Loaded { timeline
         server.metrics.record_bytes.inc_by(bytes as u64);
         drop(records);
 
-        let (demands, row) = (database.demands(), database.row());
-        let hurried =
-            demands.log_pressure || demands.flush > backlog.uploaded || row.open_segment().is_none();
+        let (demands, row, now) = (database.demands(), database.row(), Timestamp::now());
+        let due = log_is_due(&backlog, &demands, now) || checkpoint_is_due(&backlog, &demands, now);
         if demands.upload_by.is_none() {
             // Spread out, so that databases that woke together don't upload together.
             let age_ms = server.options.upload_age_ms as f64 * rand::random_range(0.8..1.2);
-            database
-                .demand(|demands| demands.upload_by = Some(Timestamp(Timestamp::now().0 + age_ms as u64)));
-        } else if hurried || backlog.checkpoint_waiting || backlog.memory_bytes >= CHECKPOINT_BYTES {
+            database.demand(|demands| demands.upload_by = Some(Timestamp(now.0 + age_ms as u64)));
+        } else if due || row.open_segment().is_none() {
             database.keeper_has_news.notify_one();
         }
 

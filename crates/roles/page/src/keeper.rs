@@ -1,4 +1,5 @@
-//! Does a database's chores, one at a time: uploads, head swaps, trim notices and deletions.
+//! Does a database's chores, one at a time: uploads, head swaps and deletions. Only a large checkpoint has company:
+//! records go up beside it, so that the log is trimmed meanwhile.
 //!
 //! A failure delays only this database. Nothing is trimmed or deleted on the word of a head that the catalog
 //! hasn't recorded.
@@ -8,11 +9,13 @@
 
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use tidewell_core::{NodeName, PageNo, Position, Signposts, Timestamp, TreeShape};
+use futures::future::{Either, maybe_done, select};
+use tidewell_core::{Generation, NodeName, PageNo, Position, Signposts, Timestamp, TreeShape};
 use tidewell_layers::{Backlog, Depth, Head, Listing, Retention, Store, Timeline, Upload, delete_database};
 use tidewell_wire::catalog::{Answer, Applied, Command};
 use tidewell_wire::row::{Pin, Row};
@@ -67,6 +70,8 @@ pub struct Terms<'a> {
     pub upload_age_ms: u64,
     /// While a database is awake its history is at least this long.
     pub awake_history_ms: u64,
+    /// How long after a deleted database's objects are gone its keys are listed for the last time.
+    pub last_look_ms: u64,
 }
 
 pub enum Event {
@@ -96,21 +101,26 @@ pub enum Deletion {
 pub struct Keeper<'a, S> {
     station: &'a S,
     timeline: &'a Timeline,
+    generation: Generation,
 }
 
 impl<'a, S: Station> Keeper<'a, S> {
     pub fn new(station: &'a S, timeline: &'a Timeline) -> Self {
-        Self { station, timeline }
+        Self { station, timeline, generation: station.row().generation }
+    }
+
+    fn standing(&self, row: &Row) -> Standing {
+        let head = self.timeline.head();
+        let head = head.as_ref().map(|head| &head.reference().object);
+        schedule::standing(row, self.station.terms().node, self.generation, head)
     }
 
     /// Ends if the row has a head that the timeline wasn't made from.
     pub async fn run(self) {
-        let Self { station, timeline } = self;
-        let (generation, mut failures) = (station.row().generation, 0u32);
+        let (Self { station, timeline, .. }, mut failures) = (self, 0u32);
         loop {
-            let (row, head) = (station.row(), timeline.head());
-            let head = head.as_ref().map(|head| &head.reference().object);
-            match schedule::standing(&row, station.terms().node, generation, head) {
+            let row = station.row();
+            match self.standing(&row) {
                 Standing::Holds => {}
                 Standing::OtherHead => return,
                 Standing::Lost => return std::future::pending().await,
@@ -118,6 +128,7 @@ impl<'a, S: Station> Keeper<'a, S> {
             let outcome =
                 match schedule::next_chore(&row, &timeline.backlog(), &station.demands(), station.now()) {
                     Chore::Upload(depth) => Box::pin(self.upload(&row, depth)).await,
+                    Chore::Checkpoint => Box::pin(self.checkpoint(&row)).await,
                     Chore::Tidy => Box::pin(self.tidy(&row)).await,
                     Chore::Learn => Box::pin(self.learn(&row)).await,
                     Chore::Wait(until) => {
@@ -158,14 +169,49 @@ impl<'a, S: Station> Keeper<'a, S> {
         }
     }
 
+    fn plan<'b>(&'b self, depth: Depth, retention: &'b Retention, touched: &'b [PageNo]) -> Upload<'b> {
+        let Terms { scratch, shape, .. } = self.station.terms();
+        let log_bytes_max = schedule::log_bytes_max(&self.timeline.backlog(), &self.station.demands());
+        Upload { depth, log_bytes_max, generation: self.generation, retention, shape, touched, scratch }
+    }
+
+    async fn checkpoint(&self, row: &Row) -> anyhow::Result<()> {
+        let Self { station, timeline, .. } = *self;
+        let (turn, retention, touched) =
+            (station.turn().await, &self.retention(row, &[]), &station.touched());
+        let mut making = pin!(maybe_done(async move {
+            let _turn = turn;
+            timeline.checkpoint(self.plan(Depth::Checkpoint, retention, touched)).await
+        }));
+        // Its first step closes the span, whose records are then due.
+        while futures::poll!(making.as_mut()).is_pending() {
+            let (row, demands, now) = (station.row(), station.demands(), station.now());
+            if self.standing(&row) != Standing::Holds
+                || !schedule::log_is_due(&timeline.backlog(), &demands, now)
+            {
+                select(making.as_mut(), pin!(station.news(demands.upload_by.filter(|&time| time > now))))
+                    .await;
+                continue;
+            }
+            let uploaded = match select(pin!(self.upload(&row, Depth::Log)), making.as_mut()).await {
+                Either::Left((uploaded, _)) => uploaded,
+                Either::Right(((), upload)) => upload.await,
+            };
+            if uploaded.is_err() {
+                making.await;
+                return uploaded;
+            }
+        }
+        Ok(making.take_output().expect("it is done")?)
+    }
+
     async fn upload(&self, row: &Row, depth: Depth) -> anyhow::Result<()> {
-        let Self { station, timeline } = *self;
-        let Terms { scratch, shape, upload_age_ms, .. } = station.terms();
+        let Self { station, timeline, .. } = *self;
+        let upload_age_ms = station.terms().upload_age_ms;
         let turn = station.turn().await;
         let (began, pins) = (station.now(), self.pins().await?);
         let (retention, touched) = (self.retention(row, &pins), &station.touched());
-        let upload =
-            Upload { depth, generation: row.generation, retention: &retention, shape, touched, scratch };
+        let upload = self.plan(depth, &retention, touched);
         // The recorded head's garbage goes meanwhile. If that fails, it stays listed.
         let (head, _) = tokio::join!(timeline.upload(upload), self.delete_garbage());
         drop(turn);
@@ -179,25 +225,34 @@ impl<'a, S: Station> Keeper<'a, S> {
         if depth == Depth::Settle && head.wants_survey() {
             head.due_by(Timestamp(0));
         }
-        let answer = self.swap(row, head, &retention).await?;
+        let (before, (answer, bytes)) = (timeline.backlog(), self.swap(row, head, &retention).await?);
 
         let backlog = timeline.backlog();
         let waiting = backlog.applied > backlog.uploaded || !backlog.settled;
         station.amend(|demands| {
             demands.upload_by = waiting.then_some(Timestamp(now + upload_age_ms));
-            (demands.log_pressure, demands.memory_pressure, demands.sweep_at) = (false, false, sweep_at);
+            (demands.log_pressure, demands.sweep_at) = (false, sweep_at);
+            demands.memory_pressure &= depth == Depth::Log && backlog.checkpointed == before.checkpointed;
+            if depth == Depth::Log {
+                demands.pace = schedule::paced(demands.pace, bytes, now.saturating_sub(began.0));
+            }
         });
         // A batch that arrived just now saw the old deadline, and set none.
         if timeline.applied().position > backlog.applied {
             station.amend(|demands| demands.upload_by = Some(Timestamp(now + upload_age_ms)));
         }
         station.report(Event::Uploaded { began, backlog });
+        // The catalog can't tell that a restore is uploaded until its database sleeps, and drops the pin then.
+        for pin in timeline.spent_pins() {
+            station.apply(&Command::Unpin { database: row.id, pin }).await.ok();
+        }
         station.learn(Some(answer));
         Ok(())
     }
 
-    /// Has a head recorded, and gives the row. The caller passes that on last, since it may detach the database.
-    async fn swap(&self, row: &Row, head: Head, retention: &Retention) -> anyhow::Result<Row> {
+    /// Has a head recorded, and gives the row and the bytes of records that are now uploaded. The caller passes the
+    /// row on last, since it may detach the database.
+    async fn swap(&self, row: &Row, head: Head, retention: &Retention) -> anyhow::Result<(Row, usize)> {
         let command =
             schedule::swap(row, head.reference().clone(), retention.pins.as_deref().unwrap_or_default());
         let Applied { verdict, row: answer } = until_answered(self.station, &command).await;
@@ -207,8 +262,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         };
         let retimed_only = schedule::was_recorded(row, head.reference());
         if schedule::was_recorded(&answer, head.reference()) && (verdict.is_ok() || !retimed_only) {
-            self.timeline.recorded(head);
-            return Ok(answer);
+            return Ok((answer, self.timeline.recorded(head)));
         }
         self.station.learn(Some(answer));
         verdict.context("the catalog refused the head")?;
@@ -246,7 +300,7 @@ impl<'a, S: Station> Keeper<'a, S> {
     }
 
     async fn tidy(&self, row: &Row) -> anyhow::Result<()> {
-        let Self { station, timeline } = *self;
+        let Self { station, timeline, .. } = *self;
         if let Some(head) = timeline.head().filter(|head| head.wants_survey() && timeline.backlog().settled) {
             // A survey can take minutes, and other chores don't wait for it.
             tokio::select! {
@@ -271,7 +325,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         }
         let retention = self.retention(row, &pins);
         match timeline.retimed(&retention).await? {
-            Some(head) => station.learn(Some(self.swap(row, head, &retention).await?)),
+            Some(head) => station.learn(Some(self.swap(row, head, &retention).await?.0)),
             None => self.upload(row, Depth::Settle).await?,
         }
         Ok(())
@@ -287,7 +341,8 @@ async fn until_answered(station: &impl Station, command: &Command) -> Applied {
     }
 }
 
-/// Deletes the objects of a tombstone, which the catalog assigns only once nothing pins it, and then its row.
+/// Deletes the objects of a tombstone, which the catalog assigns only once nothing pins it. The catalog
+/// assigns it once more, much later, in case an upload lands after this, and then drops its row.
 pub async fn purge(station: &impl Station) {
     let (row, mut rounds) = (station.row(), 0);
     loop {
@@ -296,7 +351,8 @@ pub async fn purge(station: &impl Station) {
         drop(turn);
         match deleted {
             Ok(0) if rounds > 0 => {
-                let purge = Command::Purge { database: row.id, generation: row.generation };
+                let again_ms = station.terms().last_look_ms;
+                let purge = Command::Purge { database: row.id, generation: row.generation, again_ms };
                 match until_answered(station, &purge).await.row {
                     Some(row) => station.learn(Some(row)),
                     None => return station.learn(None),

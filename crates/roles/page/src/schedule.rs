@@ -3,12 +3,24 @@
 use std::collections::BTreeSet;
 
 use tidewell_core::{Generation, HeadRef, NodeName, ObjectRef, PinId, Position, Timestamp};
-use tidewell_layers::{Backlog, Depth};
+use tidewell_layers::{Backlog, CHUNKS_MAX, Depth};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 
 /// A database's records get a checkpoint once they take this much memory.
-pub const CHECKPOINT_BYTES: usize = 32 << 20;
+const CHECKPOINT_BYTES: usize = 32 << 20;
+/// A checkpoint of less than this is quick, and goes up with its records in one head.
+const BESIDE_FROM_BYTES: usize = 4 << 20;
+/// While log nodes are short of room, checkpoints free none of it, so they wait for this many chunks.
+const PRESSED_CHUNKS_MAX: usize = 256;
+/// Records are uploaded once there are this many bytes, so that a busy database's log is trimmed in small steps.
+const UPLOAD_BYTES: usize = 4 << 20;
+/// An upload of records is sized to take about this long, within these bounds.
+const UPLOAD_MS: u64 = 2000;
+const UPLOAD_BYTES_MIN: usize = 256 << 10;
+const UPLOAD_BYTES_MAX: usize = 128 << 20;
+/// How long a log node's plea counts. It repeats it several times a second.
+const PRESSED_MS: u64 = 3000;
 
 /// What others have asked of a database's uploads.
 #[derive(Clone, Copy, Debug, Default)]
@@ -17,6 +29,10 @@ pub struct Demands {
     pub flush: Position,
     /// A log node is short of room.
     pub log_pressure: bool,
+    /// One has lately said so, and will again until this time if it still is.
+    pub pressed_until: Timestamp,
+    /// How many bytes of records the store has lately taken in `UPLOAD_MS`, if that is known.
+    pub pace: Option<usize>,
     /// This server is short of memory.
     pub memory_pressure: bool,
     /// When what isn't uploaded, or isn't settled, has waited long enough.
@@ -27,9 +43,18 @@ pub struct Demands {
     pub learn_at: Option<Timestamp>,
 }
 
+impl Demands {
+    /// A log node asks for an upload.
+    pub fn press(&mut self, now: Timestamp) {
+        (self.log_pressure, self.pressed_until) = (true, Timestamp(now.0 + PRESSED_MS));
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Chore {
     Upload(Depth),
+    /// Make a checkpoint, and meanwhile upload records when [`log_is_due`].
+    Checkpoint,
     /// Delete garbage and strays, expire history, and record when that is next due.
     Tidy,
     /// Upload a head whose wake set has what this wake read first, unless it has that already.
@@ -38,13 +63,50 @@ pub enum Chore {
     Wait(Option<Timestamp>),
 }
 
+/// Every head repeats the ledger, so an upload that can wait is several times its size.
+fn worth_a_head(backlog: &Backlog, bytes: usize) -> usize {
+    bytes.max(8 * backlog.ledger_bytes)
+}
+
+/// Whether records should be uploaded now.
+pub fn log_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -> bool {
+    let plenty = if now < demands.pressed_until { UPLOAD_BYTES_MIN } else { UPLOAD_BYTES };
+    backlog.uploadable > backlog.uploaded
+        && (demands.log_pressure
+            || demands.upload_by.is_some_and(|time| time <= now)
+            || backlog.uploaded < demands.flush && demands.flush <= backlog.applied
+            || backlog.checkpoint_waiting > Some(backlog.uploaded)
+            || backlog.unuploaded_bytes >= worth_a_head(backlog, plenty))
+}
+
+pub fn checkpoint_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -> bool {
+    let pressed = now < demands.pressed_until;
+    backlog.checkpoint_waiting.is_some()
+        || demands.memory_pressure && backlog.memory_bytes > 0
+        || backlog.chunks >= if pressed { PRESSED_CHUNKS_MAX } else { CHUNKS_MAX }
+        || !pressed && backlog.memory_bytes >= CHECKPOINT_BYTES
+}
+
+/// How many bytes of records the next upload may take. A store that is slow to answer, and not short of bandwidth,
+/// would be starved by ever smaller uploads, so a share of the backlog always goes.
+pub fn log_bytes_max(backlog: &Backlog, demands: &Demands) -> usize {
+    if demands.flush > backlog.uploaded {
+        return UPLOAD_BYTES_MAX;
+    }
+    worth_a_head(backlog, demands.pace.unwrap_or(2 * UPLOAD_BYTES).max(backlog.unuploaded_bytes / 32))
+}
+
+/// The pace after an upload of so many bytes of records. A small and quick one says nothing new.
+pub fn paced(pace: Option<usize>, bytes: usize, took_ms: u64) -> Option<usize> {
+    let seen = (bytes as u64 * UPLOAD_MS / took_ms.max(1)) as usize;
+    let pace = if took_ms > UPLOAD_MS { seen } else { seen.max(pace.unwrap_or(2 * UPLOAD_BYTES)) };
+    Some(pace.clamp(UPLOAD_BYTES_MIN, UPLOAD_BYTES_MAX))
+}
+
 pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestamp) -> Chore {
     let unuploaded = backlog.applied > backlog.uploaded;
     let at_rest = row.open_segment().is_none() && backlog.applied >= row.position;
     let aged = demands.upload_by.is_some_and(|time| time <= now);
-    let flushing = backlog.uploaded < demands.flush && demands.flush <= backlog.applied;
-    let heavy =
-        backlog.memory_bytes >= CHECKPOINT_BYTES || demands.memory_pressure && backlog.memory_bytes > 0;
     // An unsettled head is always due, so that it is settled even if this server dies.
     let due = row.head.as_ref().and_then(|head| head.due).filter(|_| backlog.settled && !unuploaded);
     // Only a due head keeps an idle row assigned. The catalog's clock decides that, and it may be ahead.
@@ -55,9 +117,12 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
 
     if at_rest && (unuploaded || !backlog.settled) && !demands.memory_pressure {
         Chore::Upload(Depth::Settle)
-    } else if heavy || backlog.checkpoint_waiting {
-        Chore::Upload(Depth::Checkpoint)
-    } else if unuploaded && (aged || flushing || demands.log_pressure) {
+    } else if backlog.checkpoint_ready {
+        Chore::Upload(Depth::Log)
+    } else if checkpoint_is_due(backlog, demands, now) {
+        let beside = backlog.memory_bytes >= BESIDE_FROM_BYTES || now < demands.pressed_until && unuploaded;
+        if beside { Chore::Checkpoint } else { Chore::Upload(Depth::Checkpoint) }
+    } else if log_is_due(backlog, demands, now) {
         Chore::Upload(Depth::Log)
     } else if !backlog.settled && (aged || at_rest) {
         Chore::Upload(Depth::Settle)
@@ -145,6 +210,7 @@ mod tests {
         Backlog {
             applied: Position(applied),
             uploaded: Position(uploaded),
+            uploadable: Position(applied),
             settled: true,
             ..Backlog::default()
         }
@@ -195,5 +261,23 @@ mod tests {
         assert_eq!(chore(Demands { flush: Position(3), ..waiting }), Chore::Upload(Depth::Log));
         assert_eq!(chore(Demands { log_pressure: true, ..waiting }), Chore::Upload(Depth::Log));
         assert_eq!(chore(Demands { upload_by: Some(NOW), ..waiting }), Chore::Upload(Depth::Log));
+    }
+
+    #[test]
+    fn log_pressure_puts_records_before_checkpoints_until_memory_is_short() {
+        let heavy = Backlog { unuploaded_bytes: 1 << 20, memory_bytes: CHECKPOINT_BYTES, ..backlog(4, 1) };
+        let chore = |demands| next_chore(&row(), &heavy, &demands, NOW);
+        let pressed = Demands { pressed_until: Timestamp(2000), ..Demands::default() };
+        assert_eq!(chore(Demands::default()), Chore::Checkpoint);
+        assert_eq!(chore(pressed), Chore::Upload(Depth::Log));
+        assert_eq!(chore(Demands { memory_pressure: true, ..pressed }), Chore::Checkpoint);
+    }
+
+    #[test]
+    fn uploads_shrink_with_a_slow_store_and_grow_again() {
+        let slow = paced(None, 4 << 20, 8000);
+        assert_eq!(slow, Some(1 << 20));
+        assert_eq!(paced(slow, 100, 200), slow);
+        assert_eq!(paced(slow, 1 << 20, 200), Some(10 << 20));
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
-use tidewell_core::{DatabaseId, TreeShape};
+use tidewell_core::{DatabaseId, Timestamp, TreeShape};
 use tidewell_layers::{DiskCache, Head, Store, StoreOptions};
 use tidewell_log_client::LogClient;
 use tidewell_net::Router;
@@ -85,7 +85,7 @@ impl Server {
             .notice(move |clues, _| told.follow(clues))
             .notice(move |UploadSoon(databases), _| {
                 for database in databases.into_iter().filter_map(|id| pressed.attached(id)) {
-                    database.demand(|demands| demands.log_pressure = true);
+                    database.demand(|demands| demands.press(Timestamp::now()));
                     database.hurry_ingest();
                 }
             })

@@ -151,6 +151,7 @@ impl Station for Desk {
             grace_ms: self.grace_ms,
             upload_age_ms: self.upload_time.as_millis() as u64,
             awake_history_ms: 0,
+            last_look_ms: self.grace_ms,
         }
     }
 

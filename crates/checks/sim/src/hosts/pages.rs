@@ -110,7 +110,7 @@ impl Host for PageHost {
             Message::Upload(database) => {
                 self.tenants
                     .get(&database)
-                    .inspect(|tenant| tenant.desk.amend(|demands| demands.log_pressure = true));
+                    .inspect(|tenant| tenant.desk.amend(|demands| demands.press(io.env.timestamp())));
             }
             Message::Tick => {
                 self.tenants.values_mut().for_each(|tenant| tenant.keep(io));

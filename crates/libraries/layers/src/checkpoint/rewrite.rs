@@ -64,17 +64,17 @@ impl Job {
         self.incoming_bytes + self.merged.iter().map(|layer| u64::from(layer.extent.length)).sum::<u64>()
     }
 
-    /// A group that was cached stays whole in that cache, so that its next read waits for nothing.
-    fn replace_in_caches(&self, base: &Reader, extent: Extent, sealed: Bytes) {
+    /// A group that was cached stays whole in the caches, so that its next read waits for nothing.
+    async fn replace_in_caches(&self, base: &Reader, extent: Extent, sealed: Bytes) {
         let (cache, key) = (base.store.cache(), |layer: &Layer| layer.extent.cache_key(base.database));
         let bottom = self.kept.first().or(self.merged.first()).map(key);
+        let disk = base.store.disk().filter(|disk| bottom.is_some_and(|bottom| disk.has(bottom)));
         if bottom.is_none_or(|bottom| cache.has::<Block>(bottom)) {
             let block = Block::decode(Extent::inside(&sealed)).expect("it was just encoded");
             cache.insert(extent.cache_key(base.database), Arc::new(block));
         }
-        let disk = base.store.disk();
-        if let Some(disk) = disk.filter(|disk| bottom.is_some_and(|bottom| disk.has(bottom))) {
-            disk.keep(extent.cache_key(base.database), sealed);
+        if let Some(disk) = disk {
+            disk.keep_in_turn(extent.cache_key(base.database), sealed).await;
         }
     }
 
@@ -116,9 +116,15 @@ struct Inputs {
 async fn build_batch(checkpoint: Arc<Checkpoint>, jobs: Vec<Job>) -> Result<Vec<(Job, Vec<u8>)>> {
     let (store, database) = (&checkpoint.base.store, checkpoint.base.database);
     let (mut blocks, mut missing) = (BTreeMap::new(), Vec::new());
-    for Layer { extent, .. } in jobs.iter().flat_map(|job| &job.merged) {
-        match store.cache().get::<Block>(extent.cache_key(database)) {
-            Some(block) => drop(blocks.insert(*extent, Block::clone(&block))),
+    let merged: Vec<_> = jobs.iter().flat_map(|job| &job.merged).map(|layer| layer.extent).collect();
+    for extent in &merged {
+        let mut block =
+            store.cache().get::<Block>(extent.cache_key(database)).map(|block| Block::clone(&block));
+        if let Some(disk) = store.disk().filter(|_| block.is_none()) {
+            block = disk.get(database, *extent).await.and_then(|piece| Block::decode(piece).ok());
+        }
+        match block {
+            Some(block) => drop(blocks.insert(*extent, block)),
             None => missing.push(*extent),
         }
     }
@@ -211,7 +217,7 @@ pub(super) async fn rewrite(
             let packer = if small || job.kept.is_empty() { &mut images } else { &mut deltas };
             let (extent, block) = packer.append(block).await?;
             if !bulk {
-                job.replace_in_caches(&checkpoint.base, extent, block);
+                job.replace_in_caches(&checkpoint.base, extent, block).await;
             }
             let members = u16::try_from(job.members).expect("a full group takes no more pages");
             contents.groups.insert(job.group, [job.kept, vec![Layer { extent, members }]].concat());

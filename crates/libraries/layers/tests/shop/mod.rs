@@ -130,7 +130,15 @@ impl Shop {
             let retention =
                 &Retention { now, history_ms: 0, grace_ms: 0, hold: None, pins: Some(Vec::new()) };
             let (generation, scratch) = (Generation(1), self.folder.path());
-            let upload = Upload { depth, generation, retention, shape: self.shape, touched: &[], scratch };
+            let upload = Upload {
+                depth,
+                log_bytes_max: usize::MAX,
+                generation,
+                retention,
+                shape: self.shape,
+                touched: &[],
+                scratch,
+            };
             let head = timeline.upload(upload).await.unwrap();
             self.head = Some(head.reference().clone());
             timeline.recorded(head);

@@ -129,6 +129,6 @@ impl Catalog {
     }
 
     fn purge(&self, id: DatabaseId) -> Command {
-        Command::Purge { database: id, generation: self.row(id).generation }
+        Command::Purge { database: id, generation: self.row(id).generation, again_ms: 1000 }
     }
 }

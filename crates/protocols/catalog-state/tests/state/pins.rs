@@ -66,6 +66,7 @@ fn tombstones_go_from_the_end_of_a_chain_of_branches() {
         assert_eq!(due, [next]);
         assert_eq!(catalog.run(catalog.purge(DB)).is_ok(), next == DB);
         catalog.ok(Command::Purge {
+            again_ms: 1000,
             database: next,
             generation: read::row(&catalog.table, next).map(|row| row.generation).unwrap_or_default(),
         });

@@ -99,6 +99,54 @@ fn a_name_is_freed_only_after_the_seal_and_an_id_never() {
 }
 
 #[test]
+fn a_tombstone_is_visited_once_more_for_late_uploads() {
+    let mut catalog = Catalog::at(3);
+    catalog.ok(Command::Delete { database: DB });
+    for _visit in 0..2 {
+        assert_eq!(read::due(&catalog.table, catalog.now, 9).len(), 1);
+        catalog.ok(Op::Assign {
+            database: DB,
+            generation: catalog.row(DB).generation,
+            page_server: "page-1".into(),
+        });
+        let purge = catalog.purge(DB);
+        catalog.ok(purge.clone());
+        catalog.ok(purge);
+        assert!(read::due(&catalog.table, catalog.now, 9).is_empty());
+        catalog.now.0 += 1000;
+    }
+    assert_eq!(read::row(&catalog.table, DB), None);
+    assert_eq!(catalog.run(create(DB, "db")), Err(Refusal::Superseded));
+}
+
+#[test]
+fn an_intention_becomes_a_row_or_is_deleted_but_never_both() {
+    let intend = Command::Intend { database: DB, lasts_ms: 1000 };
+    let assign = Op::Assign { database: DB, generation: Default::default(), page_server: "page-1".into() };
+    let mut created = Catalog::default();
+    created.ok(intend.clone());
+    created.now.0 += 900;
+    created.ok(intend.clone());
+    created.now.0 += 900;
+    created.ok(assign.clone());
+    assert_eq!(created.row(DB).page_server, None, "it was renewed");
+    assert_eq!(read::totals(&created.table), Default::default());
+    created.now.0 += 900;
+    let mut lapsed = created.clone();
+
+    created.ok(create(DB, "db"));
+    assert_eq!(created.run(intend.clone()), Err(Refusal::Superseded));
+    created.ok(assign.clone());
+    assert!(!created.row(DB).deleted && created.row(DB).page_server.is_none());
+    assert!(read::due(&created.table, Timestamp(u64::MAX), 9).is_empty());
+
+    lapsed.ok(assign);
+    assert!(lapsed.row(DB).deleted && lapsed.row(DB).page_server.is_some());
+    assert_eq!(lapsed.run(intend), Err(Refusal::Superseded));
+    assert_eq!(lapsed.run(create(DB, "db")), Err(Refusal::Superseded));
+}
+
+#[test]
 fn lists_go_by_prefix_and_page() {
     let mut catalog = Catalog::default();
     for (id, name) in (1..).zip(["a", "b", "b-1", "b-2", "c"]) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, ObjectStore};
-use tidewell_catalog_state::backup::{ids, revive, unfound};
+use tidewell_catalog_state::backup::{drop_intentions, ids, revive, unfound};
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
 use tidewell_core::{DatabaseId, Format, HeadRef, Position, Timestamp};
 use tidewell_layers::{Head, ROOT, written_by};
@@ -49,6 +49,7 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
             sleep(CALL_TIME).await;
         }
     }
+    drop_intentions(&mut table, now);
     let mut newer_heads = compare_with_store(member, &table, &mut report).await?;
     let ids = ids(&table);
     ids.iter().for_each(|id| revive(&mut table, now, *id, newer_heads.remove(id)));

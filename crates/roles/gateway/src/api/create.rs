@@ -1,6 +1,7 @@
 //! New databases: empty ones, branches and copies. The row comes last, so a failure leaves nothing to be seen.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -12,6 +13,7 @@ use tidewell_layers::Head;
 use tidewell_wire::catalog::{Command, Lookup, Refusal};
 use tidewell_wire::page::Branch;
 use tidewell_wire::row::Row;
+use tokio_util::task::AbortOnDropHandle;
 use utoipa::ToSchema;
 
 use super::Shared;
@@ -101,6 +103,7 @@ impl Gateway {
         let (parent, position) = (&pinned.row, pinned.position);
         let row = Row { page_size: parent.page_size, ..row };
         let Some(head) = &parent.head else { return self.record(row, None).await };
+        let _intended = self.intend(row.id).await?;
         let make = async {
             let branch = Branch { database: parent.id, head: head.clone(), position, child: row.id };
             if !copy && let Some(made) = self.ask_page_server(parent, &branch).await {
@@ -111,6 +114,19 @@ impl Gateway {
         };
         let head = make.await.inspect_err(|_| self.abandon_objects(row.id))?;
         self.record(with_head(row, head), (!copy).then_some((parent.id, position))).await
+    }
+
+    /// Has the catalog see to the deletion of an id's objects, unless it gets a row. Dropping the result starts the wait.
+    pub(super) async fn intend(&self, database: DatabaseId) -> Result<AbortOnDropHandle<()>> {
+        let (catalog, lasts_ms) = (self.node.catalog.clone(), self.options.abandon_ms);
+        let command = Command::Intend { database, lasts_ms };
+        catalog.call(&command).await?.verdict?;
+        Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(Duration::from_millis(lasts_ms / 10)).await;
+                catalog.call(&command).await.ok();
+            }
+        })))
     }
 
     /// Adds the row. If the catalog certainly hasn't, its objects are deleted.
