@@ -193,10 +193,12 @@ impl World {
         if recorded {
             let uploaded = head.reference().position;
             database.log.retain(|&position, _| position > uploaded);
-            database.pins.retain(|pin| pin.1.is_none_or(|until| until > uploaded));
+            let spent =
+                database.pins.extract_if(.., |pin| pin.1.is_some_and(|until| until <= uploaded)).count();
             database.uploads.retain(|upload| upload.1 > uploaded);
             database.head = Some(head.reference().clone());
             database.timeline.recorded(head);
+            assert_eq!(database.timeline.spent_pins().len(), spent);
         }
     }
 

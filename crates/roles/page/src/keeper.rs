@@ -117,7 +117,7 @@ impl<'a, S: Station> Keeper<'a, S> {
 
     /// Ends if the row has a head that the timeline wasn't made from.
     pub async fn run(self) {
-        let (Self { station, timeline, .. }, mut failures) = (self, 0u32);
+        let (&Self { station, timeline, .. }, mut failures) = (&self, 0u32);
         loop {
             let row = station.row();
             match self.standing(&row) {

@@ -1,6 +1,10 @@
 //! A disk that takes no more writes, on every node of a role at once, gives refusals and never damage.
 //!
-//! A limit on file size stands in for the disk: every write past it fails, in new files and in old ones.
+//! A limit on file size stands in for a failing disk: every write past it fails, in new files and in old ones. A full
+//! disk is a real one: a small file system in memory, which a test mounts in a namespace of its own and then fills.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 
 use serde_json::json;
 use tidewell_testkit::{Api, Cluster, Failure, eventually};
@@ -15,6 +19,47 @@ async fn limit_files(cluster: &Cluster, name: &str, bytes: &str) {
     let limit = [format!("--pid={}", cluster.node(name).pid), format!("--fsize={bytes}:")];
     let set = Command::new("prlimit").args(limit).output().await.unwrap();
     assert!(set.status.success() || !cluster.is_running(name), "{set:?}");
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    Failing,
+    Full,
+}
+
+/// Runs this test again where it may mount file systems. Gives true in that second run.
+async fn in_own_namespace() -> bool {
+    const INSIDE: &str = "TIDEWELL_TEST_MAY_MOUNT";
+    if std::env::var_os(INSIDE).is_some() {
+        return true;
+    }
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount"]).arg(std::env::current_exe().unwrap()).env(INSIDE, "1");
+    let printed = succeeds(command.args(["--exact", std::thread::current().name().unwrap()])).await;
+    assert!(printed.contains(" 1 passed"), "{printed}");
+    false
+}
+
+/// Moves a node's folder to a file system of its own, until the result is dropped.
+async fn give_own_disk(cluster: &mut Cluster, name: &str) -> impl Drop + use<> {
+    struct Mounted(std::path::PathBuf);
+    impl Drop for Mounted {
+        fn drop(&mut self) {
+            std::process::Command::new("umount").arg("--lazy").arg(&self.0).status().ok();
+        }
+    }
+    let folder = cluster.node(name).data_dir;
+    cluster.kill(name).await;
+    let script = r#"cd "$0" && mount -t tmpfs -o size=192m disk "$0" && cp -r . "$0""#;
+    succeeds(Command::new("sh").args(["-c", script]).arg(&folder)).await;
+    cluster.restart(name).await;
+    eventually("the node is back", async || cluster.api().healthy(None).await).await;
+    Mounted(folder)
+}
+
+fn fill_disk(cluster: &Cluster, name: &str) {
+    let mut filler = File::create(cluster.node(name).data_dir.join("filler")).unwrap();
+    assert_eq!(io::copy(&mut io::repeat(1), &mut filler).unwrap_err().kind(), ErrorKind::StorageFull);
 }
 
 /// Whether the work was done, unless the client can't know. Any other kind of error fails the test.
@@ -40,22 +85,34 @@ async fn heavy_work(api: &Api, file: Vec<u8>) -> [Option<bool>; 2] {
     [outcome(imported), outcome(loaded)]
 }
 
-async fn fails_on_every(role: &str) {
+async fn fails_on_every(role: &str, fault: Fault) {
+    if fault == Fault::Full && !in_own_namespace().await {
+        return;
+    }
     let flags = ["--log-disk-limit-mb", "64", "--node-option", "gateway=--hold-ms=3000"];
     let mut cluster = start(&flags).await;
+    let (names, mut disks) = (cluster.names(role), Vec::new());
+    for name in names.iter().filter(|_| fault == Fault::Full) {
+        disks.push(give_own_disk(&mut cluster, name).await);
+    }
     let load = Load::start(&cluster).await;
     let api = load.api.clone();
     let file = sqlite_file("CREATE TABLE t (pad); INSERT INTO t VALUES (randomblob(200000))");
     api.import("kept", file.clone()).await.unwrap();
     api.create("big").await.run("CREATE TABLE t (pad)").await;
 
-    let names = cluster.names(role);
     for name in &names {
-        limit_files(&cluster, name, "4096").await;
+        match fault {
+            Fault::Failing => limit_files(&cluster, name, "4096").await,
+            Fault::Full => fill_disk(&cluster, name),
+        }
     }
     let [imported, loaded] = heavy_work(&api, file).await;
     for name in &names {
-        limit_files(&cluster, name, "unlimited").await;
+        match fault {
+            Fault::Failing => limit_files(&cluster, name, "unlimited").await,
+            Fault::Full => fs::remove_file(cluster.node(name).data_dir.join("filler")).unwrap(),
+        }
     }
     eventually("the cluster has recovered", async || {
         // A node that can't trust its disk ends, and its service manager starts it again.
@@ -79,32 +136,41 @@ async fn fails_on_every(role: &str) {
     assert_eq!(rows, if loaded.unwrap_or(rows != 0) { 40_000 } else { 0 });
 }
 
-#[tokio::test]
-async fn gateway() {
-    fails_on_every("gateway").await;
+macro_rules! for_each_role {
+    ($($role:ident)*) => {$(
+        mod $role {
+            #[tokio::test]
+            async fn failing() {
+                super::fails_on_every(stringify!($role), super::Fault::Failing).await;
+            }
+
+            #[tokio::test]
+            async fn full() {
+                super::fails_on_every(stringify!($role), super::Fault::Full).await;
+            }
+        }
+    )*};
 }
 
-#[tokio::test]
-async fn compute() {
-    fails_on_every("compute").await;
-}
+for_each_role!(gateway compute log page catalog store);
 
 #[tokio::test]
-async fn log_node() {
-    fails_on_every("log").await;
-}
+async fn writers_leave_a_log_node_whose_disk_something_else_has_filled() {
+    if !in_own_namespace().await {
+        return;
+    }
+    let mut cluster = start(&["--log-nodes", "3", "--log-disk-limit-mb", "64"]).await;
+    let full = &cluster.names("log")[0];
+    let _disk = give_own_disk(&mut cluster, full).await;
+    let load = Load::start(&cluster).await;
+    fill_disk(&cluster, full);
+    let refuses = async || cluster.metric(full, "tidewell_log_busy_appends").await > Some(0.0);
+    eventually("it has no room, and the other two go on", refuses).await;
+    load.advance().await;
 
-#[tokio::test]
-async fn page_server() {
-    fails_on_every("page").await;
-}
-
-#[tokio::test]
-async fn catalog_member() {
-    fails_on_every("catalog").await;
-}
-
-#[tokio::test]
-async fn store() {
-    fails_on_every("store").await;
+    cluster.add_node("log-spare", full).await;
+    let spare_has_all = async || cluster.metric("log-spare", "tidewell_log_databases").await >= Some(6.0);
+    eventually("every writer has moved", spare_has_all).await;
+    assert!(cluster.is_running(full) && load.take_failures().is_empty());
+    load.verify().await;
 }

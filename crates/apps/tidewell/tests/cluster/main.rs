@@ -11,6 +11,7 @@ mod gateway;
 mod imports;
 mod kills;
 mod known_failures;
+mod leaks;
 mod log_disks;
 mod main_job;
 mod operations;
