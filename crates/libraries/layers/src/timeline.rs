@@ -335,27 +335,31 @@ impl Timeline {
         Ok(Reader { store: self.shelf.store.background(), ..self.shelf.reader(snapshot).await? })
     }
 
-    /// Makes the next checkpoint and uploads its packs, for a later upload to take in. Uploads at [`Depth::Log`]
-    /// may run meanwhile.
+    /// Ends the span that the next checkpoint is of, unless one is waiting already.
+    pub fn close_span(&self) {
+        let mut state = self.state.lock();
+        if state.closed.is_empty() {
+            state.close_records();
+        }
+    }
+
+    /// Makes the checkpoint that is waiting and uploads its packs, for a later upload to take in. Uploads at
+    /// [`Depth::Log`] may run meanwhile.
     pub async fn checkpoint(&self, upload: Upload<'_>) -> Result<()> {
         let span = {
-            let mut state = self.state.lock();
-            if state.closed.is_empty() {
-                state.close_records();
-            }
+            let state = self.state.lock();
             state.closed.front().cloned().filter(|_| state.ready.is_none())
         };
-        if let Some(span) = span {
-            let mut base = self.base().await?;
-            if matches!(span, Span::Records(_)) {
-                // A slow store shares itself among requests, and the records beside this must get their part.
-                base.store = base.store.with_packs_in_flight(upload.log_bytes_max / (CHUNK_BYTES_MAX / 4));
-            }
-            let snapshot = self.fold(base, &span, &upload).await?;
-            let mut state = self.state.lock();
-            assert!(state.start().position < span.end().position, "one checkpoint is made at a time");
-            state.ready = Some(snapshot);
+        let Some(span) = span else { return Ok(()) };
+        let mut base = self.base().await?;
+        if matches!(span, Span::Records(_)) {
+            // A slow store shares itself among requests, and the records beside this must get their part.
+            base.store = base.store.with_packs_in_flight(upload.log_bytes_max / (CHUNK_BYTES_MAX / 4));
         }
+        let snapshot = self.fold(base, &span, &upload).await?;
+        let mut state = self.state.lock();
+        assert!(state.start().position < span.end().position, "one checkpoint is made at a time");
+        state.ready = Some(snapshot);
         Ok(())
     }
 

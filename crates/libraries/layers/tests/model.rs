@@ -182,10 +182,10 @@ impl World {
             scratch,
         };
         if depth == Depth::Checkpoint && self.rng.random() {
-            // One that is slow: its span is closed at once, and records may run past it until it is made.
-            let mut making = std::pin::pin!(database.timeline.checkpoint(upload(depth)));
-            if futures::poll!(making.as_mut()).is_pending() && self.rng.random_ratio(1, 3) {
-                making.await.unwrap();
+            // Records may run past a closed span, before its checkpoint is made and after.
+            database.timeline.close_span();
+            if self.rng.random() {
+                database.timeline.checkpoint(upload(depth)).await.unwrap();
             }
             return;
         }

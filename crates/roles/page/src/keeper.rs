@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use futures::future::{Either, maybe_done, select};
+use futures::future::{Either, select};
 use tidewell_core::{Generation, NodeName, PageNo, Position, Signposts, Timestamp, TreeShape};
 use tidewell_layers::{Backlog, Depth, Head, Listing, Retention, Store, Timeline, Upload, delete_database};
 use tidewell_wire::catalog::{Answer, Applied, Command};
@@ -50,6 +50,10 @@ pub trait Station {
     async fn pause(&self, length: Duration, spread: RangeInclusive<f64>);
     /// Waits for a turn at the store, which lasts until the result is dropped.
     async fn turn(&self) -> impl Sized;
+    /// Runs work in the store that the keeper doesn't stop for.
+    async fn beside<T>(&self, work: impl Future<Output = T>) -> T {
+        work.await
+    }
     async fn pins(&self) -> Answer<Vec<Pin>>;
     async fn apply(&self, command: &Command) -> Answer<Applied>;
     /// Tries once to read the row, and learns from it.
@@ -179,30 +183,33 @@ impl<'a, S: Station> Keeper<'a, S> {
         let Self { station, timeline, .. } = *self;
         let (turn, retention, touched) =
             (station.turn().await, &self.retention(row, &[]), &station.touched());
-        let mut making = pin!(maybe_done(async move {
+        timeline.close_span();
+        let mut making = pin!(station.beside(async move {
             let _turn = turn;
             timeline.checkpoint(self.plan(Depth::Checkpoint, retention, touched)).await
         }));
-        // Its first step closes the span, whose records are then due.
-        while futures::poll!(making.as_mut()).is_pending() {
+        // After a failed upload the checkpoint is still worth finishing.
+        let mut uploaded = Ok(());
+        let made = loop {
             let (row, demands, now) = (station.row(), station.demands(), station.now());
-            if self.standing(&row) != Standing::Holds
-                || !schedule::log_is_due(&timeline.backlog(), &demands, now)
-            {
+            let due = self.standing(&row) == Standing::Holds
+                && schedule::log_is_due(&timeline.backlog(), &demands, now);
+            if due && uploaded.is_ok() {
+                match select(pin!(self.upload(&row, Depth::Log)), making.as_mut()).await {
+                    Either::Left((outcome, _)) => uploaded = outcome,
+                    Either::Right((made, upload)) => {
+                        uploaded = upload.await;
+                        break made;
+                    }
+                }
+            } else if let Either::Left((made, _)) =
                 select(making.as_mut(), pin!(station.news(demands.upload_by.filter(|&time| time > now))))
-                    .await;
-                continue;
+                    .await
+            {
+                break made;
             }
-            let uploaded = match select(pin!(self.upload(&row, Depth::Log)), making.as_mut()).await {
-                Either::Left((uploaded, _)) => uploaded,
-                Either::Right(((), upload)) => upload.await,
-            };
-            if uploaded.is_err() {
-                making.await;
-                return uploaded;
-            }
-        }
-        Ok(making.take_output().expect("it is done")?)
+        };
+        uploaded.and(made.map_err(Into::into))
     }
 
     async fn upload(&self, row: &Row, depth: Depth) -> anyhow::Result<()> {
@@ -295,7 +302,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         let mut head = head.with_signposts(survey.0, survey.1, row.generation, &retention).await?;
         // The rest of the tidying is still to do.
         head.due_by(Timestamp(0));
-        self.station.learn(Some(self.swap(row, head, &retention).await?));
+        self.station.learn(Some(self.swap(row, head, &retention).await?.0));
         Ok(())
     }
 

@@ -38,6 +38,8 @@ pub struct Desk {
     now: Cell<Timestamp>,
     demands: Cell<Demands>,
     wait: RefCell<Wait>,
+    /// Work beside the keeper has begun, and runs to its end in this step.
+    busy: Cell<bool>,
     events: RefCell<Vec<Event>>,
     marks: RefCell<Vec<Mark>>,
 }
@@ -63,6 +65,7 @@ impl Desk {
             now: io.env.timestamp().into(),
             demands: Cell::default(),
             wait: Wait::Over(None).into(),
+            busy: false.into(),
             events: RefCell::default(),
             marks: RefCell::default(),
         })
@@ -94,7 +97,7 @@ impl Desk {
         }
         self.now.set(io.env.timestamp());
         let ended = finish(poll_fn(|cx| match keeper.as_mut().poll(cx) {
-            Poll::Pending if may_run() => Poll::Pending,
+            Poll::Pending if may_run() || self.busy.get() => Poll::Pending,
             ended => Poll::Ready(ended),
         }));
         self.wait.replace(match self.wait.replace(Wait::Over(None)) {
@@ -124,6 +127,7 @@ impl Desk {
     }
 
     async fn wait(&self, request: Wait) -> Option<Message> {
+        poll_fn(|_| if self.busy.get() { Poll::Pending } else { Poll::Ready(()) }).await;
         let before = self.wait.replace(request);
         assert!(
             matches!(before, Wait::Over(_)),
@@ -204,6 +208,16 @@ impl Station for Desk {
     }
 
     async fn turn(&self) -> impl Sized {}
+
+    /// It is put off for long enough that records may be uploaded past it.
+    async fn beside<T>(&self, work: impl Future<Output = T>) -> T {
+        let start = Timestamp(self.now().0 + self.upload_time.as_millis() as u64 * (self.now().0 % 3));
+        poll_fn(|_| if self.now() < start { Poll::Pending } else { Poll::Ready(()) }).await;
+        self.busy.set(true);
+        let outcome = work.await;
+        self.busy.set(false);
+        outcome
+    }
 
     async fn pins(&self) -> Answer<Vec<row::Pin>> {
         match self.wait(Wait::Question(Question::ReadPins)).await {

@@ -138,7 +138,7 @@ fn an_intention_becomes_a_row_or_is_deleted_but_never_both() {
     assert_eq!(created.run(intend.clone()), Err(Refusal::Superseded));
     created.ok(assign.clone());
     assert!(!created.row(DB).deleted && created.row(DB).page_server.is_none());
-    assert!(read::due(&created.table, Timestamp(u64::MAX), 9).is_empty());
+    assert!(read::due(&created.table, Timestamp(1 << 60), 9).is_empty());
 
     lapsed.ok(assign);
     assert!(lapsed.row(DB).deleted && lapsed.row(DB).page_server.is_some());
