@@ -7,13 +7,13 @@ use tidewell_layers::{Backlog, CHUNKS_MAX, Depth};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 
-/// A database's records get a checkpoint once they take this much memory.
+/// A database's records get a checkpoint once they take about this much memory.
 const CHECKPOINT_BYTES: usize = 32 << 20;
 /// A checkpoint of less than this is quick, and goes up with its records in one head.
 const BESIDE_FROM_BYTES: usize = 4 << 20;
 /// While log nodes are short of room, checkpoints free none of it, so they wait for this many chunks.
 const PRESSED_CHUNKS_MAX: usize = 256;
-/// Records are uploaded once there are this many bytes, so that a busy database's log is trimmed in small steps.
+/// Records are uploaded once there are about this many bytes, so that a busy database's log is trimmed in small steps.
 const UPLOAD_BYTES: usize = 4 << 20;
 /// An upload of records is sized to take about this long, within these bounds.
 const UPLOAD_MS: u64 = 2000;
@@ -68,6 +68,12 @@ fn worth_a_head(backlog: &Backlog, bytes: usize) -> usize {
     bytes.max(8 * backlog.ledger_bytes)
 }
 
+/// From half to one and a half times a size, so that databases that write in step don't upload in step. The
+/// milliseconds of a deadline are as good as random, and change with each upload.
+fn about(bytes: usize, demands: &Demands) -> usize {
+    bytes / 2 + bytes / 64 * demands.upload_by.map_or(32, |time| time.0 as usize % 64)
+}
+
 /// Whether records should be uploaded now.
 pub fn log_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -> bool {
     let plenty = if now < demands.pressed_until { UPLOAD_BYTES_MIN } else { UPLOAD_BYTES };
@@ -76,7 +82,7 @@ pub fn log_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -> bool 
             || demands.upload_by.is_some_and(|time| time <= now)
             || backlog.uploaded < demands.flush && demands.flush <= backlog.applied
             || backlog.checkpoint_waiting > Some(backlog.uploaded)
-            || backlog.unuploaded_bytes >= worth_a_head(backlog, plenty))
+            || backlog.unuploaded_bytes >= worth_a_head(backlog, about(plenty, demands)))
 }
 
 pub fn checkpoint_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -> bool {
@@ -84,7 +90,7 @@ pub fn checkpoint_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -
     backlog.checkpoint_waiting.is_some()
         || demands.memory_pressure && backlog.memory_bytes > 0
         || backlog.chunks >= if pressed { PRESSED_CHUNKS_MAX } else { CHUNKS_MAX }
-        || !pressed && backlog.memory_bytes >= CHECKPOINT_BYTES
+        || !pressed && backlog.memory_bytes >= about(CHECKPOINT_BYTES, demands)
 }
 
 /// How many bytes of records the next upload may take. A store that is slow to answer, and not short of bandwidth,
