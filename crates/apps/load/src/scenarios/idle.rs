@@ -75,8 +75,13 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     compare(bench, "new", &new, &base, options.databases);
 
     bench.say(format!("waking {} of them", options.woken));
-    wake(BASE_COUNT..BASE_COUNT + options.woken).await?;
+    // The first half fills the caches, so what the second adds is the cost of each database.
+    let (half, end) = (BASE_COUNT + options.woken / 2, BASE_COUNT + options.woken);
+    wake(BASE_COUNT..half).await?;
+    let half_slept = read(options, bench, "half slept").await?;
+    wake(half..end).await?;
     let slept = read(options, bench, "some slept").await?;
+    compare(bench, "later slept", &slept, &half_slept, end - half);
     compare(bench, "slept", &slept, &new, options.woken);
     slept.disk.scaled(1e-6).report(report, "disk MB in the end");
     restart("with all").await
