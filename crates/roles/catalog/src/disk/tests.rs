@@ -63,7 +63,7 @@ async fn reads_match_a_plain_map_across_flushes_and_a_restart() {
         let op = match rng.random_range(0..3) {
             0 => create(step, format!("db-{}", rng.random_range(0..60))),
             1 => Command::Delete { database }.into(),
-            _ => Command::Purge { database, generation: Generation(0) }.into(),
+            _ => Command::Purge { database, generation: Generation(0), again_ms: 0 }.into(),
         };
         run(&mut state, &mut model, vec![op]).await;
         if rng.random_bool(0.05) {
