@@ -9,6 +9,8 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
+use futures::TryStreamExt;
+use object_store::ObjectStore;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -18,7 +20,7 @@ use tokio::process::Command;
 
 use crate::{TIDEWELL, plain_rows, sqlite_file, start, succeeds};
 
-/// With so small a log, a transaction of a few megabytes is a large one.
+/// A small log has small files.
 const FLAGS: [&str; 6] = ["--log-nodes", "3", "--log-disk-limit-mb", "16", "--no-restart", "--port=0"];
 /// The longest history there is. An archive older than this can't be asked for earlier positions.
 const TEN_YEARS_MS: u64 = 10 * 366 * 24 * 3_600_000;
@@ -193,7 +195,7 @@ async fn store(archive: &Path) {
     }
     author.run("logged", &change(6, 7)).await;
     author.run("logged", "DELETE FROM t WHERE id > 150").await;
-    author.run("large", "INSERT INTO t VALUES (2, 7, format('%.5000000c', 'y'))").await;
+    author.run("large", "INSERT INTO t VALUES (2, 7, format('%.52000000c', 'y'))").await;
     for name in ["logged", "large"] {
         let shown = api.show(name).await;
         assert!(
@@ -201,6 +203,8 @@ async fn store(archive: &Path) {
             "{shown}"
         );
     }
+    let objects: Vec<_> = cluster.store().bucket().list(None).try_collect().await.unwrap();
+    assert!(objects.iter().any(|object| object.location.as_ref().contains("/large/")));
     let leader = cluster.catalog_leader().await;
     let backed_up = async || cluster.metric(&leader, "tidewell_catalog_backup_behind").await == Some(0.0);
     eventually("the catalog's backup is whole", backed_up).await;
