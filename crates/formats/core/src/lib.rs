@@ -9,7 +9,7 @@ mod object;
 mod record;
 mod shape;
 
-pub use format::{Format, FormatError, checksum};
+pub use format::{Format, FormatError, checksum, mix};
 pub use ids::*;
 pub use object::{Clue, HeadRef, ObjectRef, Signposts};
 pub use record::{Body, Content, PageChange, Record};

@@ -70,6 +70,7 @@ fn header_offset(page: u32) -> usize {
 }
 
 /// One of SQLite's variable-length integers, and its length.
+#[inline]
 pub fn read_varint(bytes: &[u8]) -> Option<(i64, usize)> {
     let mut value = 0;
     for (index, &byte) in bytes.iter().enumerate() {

@@ -3,7 +3,7 @@
 //! They are needed before the schema is known, so they are guessed from the statements alone. A survey hashes an
 //! index's keys in the same way.
 
-use tidewell_core::Clue;
+use tidewell_core::{Clue, mix};
 use tidewell_hrana::{Stmt, Value};
 
 use crate::sql::{Token, tokens};
@@ -20,12 +20,6 @@ pub enum KeyPart<'a> {
     Integer(i64),
     Text(&'a [u8]),
     Blob(&'a [u8]),
-}
-
-fn mix(value: u64) -> u64 {
-    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ value >> 31
 }
 
 impl KeyPart<'_> {

@@ -8,6 +8,7 @@ mod pretend;
 mod read_ahead;
 mod scout;
 
+pub use branch::read_varint;
 pub use clues::{KEY_COLUMNS_MAX, KeyPart, clue, clues};
 pub(crate) use read_ahead::ReadAhead;
 pub(crate) use scout::{Lookout, Plan, scout, scout_in_line};

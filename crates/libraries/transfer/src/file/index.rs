@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use rusqlite::{Connection, Row};
+use tidewell_core::mix;
 
 use super::Header;
 use super::record::{Collation, Value};
@@ -82,11 +83,6 @@ impl Rules {
             digest.sum.fetch_add(*sum, Relaxed);
         }
     }
-}
-
-pub fn mix(value: u64) -> u64 {
-    let mixed = (value ^ value >> 31).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9).rotate_left(32)
 }
 
 impl Digest {

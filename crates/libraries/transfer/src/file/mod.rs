@@ -31,13 +31,7 @@ fn u32_at(bytes: &[u8], at: usize) -> Option<u32> {
 
 /// Takes one of SQLite's variable-length integers off the front of `bytes`.
 fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for _ in 0..8 {
-        let byte = *bytes.split_off_first()?;
-        value = value << 7 | u64::from(byte & 0x7f);
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    Some(value << 8 | u64::from(*bytes.split_off_first()?))
+    let (value, length) = tidewell_engine::read_varint(bytes)?;
+    *bytes = &bytes[length..];
+    Some(value as u64)
 }

@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use tidewell_core::PageNo;
+use tidewell_core::{PageNo, mix};
 
-use super::index::{Rules, mix};
+use super::index::Rules;
 use super::record::{self, Value};
 use super::schema::{self, SchemaRow};
 use super::tree_page::{Payload, TreePage};
