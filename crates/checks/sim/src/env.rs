@@ -223,7 +223,7 @@ impl Io<'_> {
         if matches!(question, Question::Apply(_)) {
             self.ambush(self.id);
         }
-        self.send(CATALOG, Message::Ask(call, question.into()));
+        self.send(CATALOG, Message::Ask(call, question));
         let unknown = Err(CatalogError::NotLeader { leader_address: None });
         self.timer(self.env.now + CALL_TIME_MAX, Message::Answer(call, unknown.into()));
         call.id

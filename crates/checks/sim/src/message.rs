@@ -2,7 +2,7 @@
 
 use tidewell_catalog_state::Op;
 use tidewell_core::{DatabaseId, Incarnation, NodeName, Position, SegmentId};
-use tidewell_wire::catalog::Applied;
+use tidewell_wire::catalog::{Applied, Command};
 use tidewell_wire::fleet::{FleetUpdate, FleetVersion, NodeInfo};
 use tidewell_wire::log::{CopySegment, FromLog, ToLog};
 use tidewell_wire::row::{Pin, Process, Row};
@@ -17,7 +17,7 @@ pub enum Message {
     LinkDown(NodeName),
 
     /// A call to the catalog, and its answer.
-    Ask(Call, Box<Question>),
+    Ask(Call, Question),
     Answer(Call, Box<Answer>),
     Pins(Call, Vec<Pin>),
     Heartbeat(Box<NodeInfo>, FleetVersion),
@@ -59,9 +59,15 @@ pub enum Asker {
 
 #[derive(Clone, Debug)]
 pub enum Question {
-    Apply(Op),
+    Apply(Box<Op>),
     ReadRow,
     ReadPins,
+}
+
+impl Question {
+    pub fn apply(command: Command) -> Self {
+        Self::Apply(Box::new(command.into()))
+    }
 }
 
 pub type Answer = tidewell_wire::catalog::Answer<Applied>;

@@ -260,8 +260,8 @@ impl Host for CatalogHost {
     fn handle(&mut self, io: &mut Io<'_>, from: NodeId, message: Message) {
         match message {
             Message::Ask(call, question) => {
-                let applied = match *question {
-                    Question::Apply(op) => self.apply(io, op),
+                let applied = match question {
+                    Question::Apply(op) => self.apply(io, *op),
                     Question::ReadPins => {
                         return io.send(from, Message::Pins(call, read::pins(&self.table, call.database)));
                     }

@@ -33,7 +33,7 @@ impl<M: Machine> Cell<M> {
                     io.send_to(&to, Message::ToLog(ToLog { tag, segment, request }))
                 }
                 Output::Propose { ticket, command } => {
-                    io.ask(self.database, Asker::Proposer { tag, ticket }, Question::Apply(command.into()));
+                    io.ask(self.database, Asker::Proposer { tag, ticket }, Question::apply(command));
                 }
                 Output::ReadRow { ticket } => {
                     io.ask(self.database, Asker::Reader { tag, ticket }, Question::ReadRow);

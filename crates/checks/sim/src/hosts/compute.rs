@@ -68,7 +68,7 @@ impl ComputeHost {
         }
         let replica = Replica { process: io.process(), claim };
         let command = Command::AddReplica { database, version: row.version, replica, page_server };
-        io.ask(database, Asker::Host, Question::Apply(command.into()));
+        io.ask(database, Asker::Host, Question::apply(command));
         let position = row.uploaded();
         let mut reader =
             Reader { cell: Cell::start(io, database, Follower::new(row, position)), claim, position };
@@ -79,7 +79,7 @@ impl ComputeHost {
 
 fn leave(io: &mut Io<'_>, database: DatabaseId, claim: u64) {
     let command = Command::RemoveReplica { database, claim, usage: Usage::default() };
-    io.ask(database, Asker::Host, Question::Apply(command.into()));
+    io.ask(database, Asker::Host, Question::apply(command));
 }
 
 impl Host for ComputeHost {

@@ -233,7 +233,7 @@ impl Station for Desk {
     async fn apply(&self, command: &Command) -> Answer<Applied> {
         self.wait_for_store().await;
         let Some(Message::Answer(_, answer)) =
-            self.wait(Wait::Question(Question::Apply(command.clone().into()))).await
+            self.wait(Wait::Question(Question::apply(command.clone()))).await
         else {
             unreachable!("a command has an answer")
         };

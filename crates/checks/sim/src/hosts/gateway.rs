@@ -33,7 +33,7 @@ struct Fork {
 
 impl GatewayHost {
     fn ask(&mut self, io: &mut Io<'_>, fork: Fork, command: Command) {
-        self.forks.insert(io.ask(fork.source.id, Asker::Host, Question::Apply(command.into())), fork);
+        self.forks.insert(io.ask(fork.source.id, Asker::Host, Question::apply(command)), fork);
     }
 
     fn begin(&mut self, io: &mut Io<'_>, source: Row) {
@@ -99,7 +99,7 @@ fn end(io: &mut Io<'_>, fork: &Fork, created: bool) {
         io.env.deletions += finish(delete_database(&io.env.store, fork.child)).expect("the store works");
     }
     let unpin = Command::Unpin { database: fork.source.id, pin: pin_for(fork.child) };
-    io.ask(fork.source.id, Asker::Host, Question::Apply(unpin.into()));
+    io.ask(fork.source.id, Asker::Host, Question::apply(unpin));
 }
 
 impl Host for GatewayHost {

@@ -131,8 +131,7 @@ impl Primary {
             PinPurpose::Upload { position: writer.appended().next(), term }
         };
         let pin = Pin { id: PinId(io.env.rng.random()), database, purpose };
-        self.pinning =
-            Some((io.ask(database, Asker::Host, Question::Apply(Command::Pin(pin.clone()).into())), pin));
+        self.pinning = Some((io.ask(database, Asker::Host, Question::apply(Command::Pin(pin.clone()))), pin));
     }
 
     fn write_pinned(&mut self, io: &mut Io<'_>, pin: &Pin) {
