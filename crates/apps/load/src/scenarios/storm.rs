@@ -151,15 +151,16 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     let writers_cpu = bench.cpu_s()?.since(&cpu).scaled(options.seconds.div_duration_f64(calm));
 
     bench.say("storm");
-    let (cpu, store) = (bench.cpu_s()?, bench.cluster.store.stats().await?);
+    let (cpu, store, start) = (bench.cpu_s()?, bench.cluster.store.stats().await?, Instant::now());
     tokio::try_join!(
         visit_all(bench, &storm, options.seconds, rng, Visit::cold_labels),
         writers.steady(bench, 1.0, options.seconds, report.waits("writers during")),
     )?;
-    let each = 1.0 / options.wakes as f64;
+    let (each, elapsed) = (1.0 / options.wakes as f64, start.elapsed());
     bench.cpu_s()?.since(&cpu).since(&writers_cpu).scaled(1e3 * each).report(report, "CPU ms per wake");
     report_store(bench, "store per wake", store, each).await?;
     report.total("storm", "mean wakes/s", wakes as f64 / options.seconds.as_secs_f64());
+    report.total("storm", "finished/s", wakes as f64 / elapsed.as_secs_f64());
 
     bench.meet().await?;
     bench.say("checking the storm's commits from cold");
