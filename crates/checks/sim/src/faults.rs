@@ -133,9 +133,11 @@ impl World {
                 }
             }
             Fault::StoreDown => self.env.store_down_until = until + 3 * (until - self.env.now),
-            Fault::Drain => {
-                self.command(Command::Drain { node: self.env.names[node].clone(), draining: holds })
-            }
+            Fault::Drain => self.command(Command::Drain {
+                node: self.env.names[node].clone(),
+                seen: u64::MAX,
+                draining: holds,
+            }),
             Fault::Echo => self.echo(node, self.env.now),
             Fault::OldDisk | Fault::EmptyDisk | Fault::Damage | Fault::Destroy => {
                 self.lose_data(fault, node, until)
@@ -262,7 +264,11 @@ impl World {
             self.start(id);
         }
         for id in self.log_ids() {
-            self.command(Command::Drain { node: self.env.names[id].clone(), draining: false });
+            self.command(Command::Drain {
+                node: self.env.names[id].clone(),
+                seen: u64::MAX,
+                draining: false,
+            });
         }
         self.retire_destroyed();
     }

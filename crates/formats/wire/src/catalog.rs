@@ -39,9 +39,10 @@ pub enum Command {
     Delete {
         database: DatabaseId,
     },
+    /// Superseded if another has applied since the row's `version`.
     Configure {
         database: DatabaseId,
-        replaces: Settings,
+        version: u64,
         settings: Settings,
     },
     /// Revokes the tokens of `epoch` and before.
@@ -110,9 +111,11 @@ pub enum Command {
         term: Term,
         page_count: u32,
     },
-    /// Lasts until it is lifted or the node restarts.
+    /// Lasts until it is lifted or the node restarts. Superseded if the node has had another, or has restarted,
+    /// since the fleet had `seen` changes.
     Drain {
         node: NodeName,
+        seen: u64,
         draining: bool,
     },
     /// Declares `disk`, and the node's earlier disks, lost for good.
@@ -128,7 +131,7 @@ pub enum Command {
     },
     ConfigureTeam {
         name: String,
-        replaces: Quota,
+        quota_version: u32,
         quota: Quota,
     },
     /// Revokes the tokens of `epoch` and before.

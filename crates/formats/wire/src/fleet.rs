@@ -118,6 +118,8 @@ pub struct NodeReport {
     pub vitals: Vitals,
     /// Alive, and nothing that it lost is still short of copies.
     pub healthy: bool,
+    /// How many changes the fleet had had after this node's last.
+    pub changed: u64,
 }
 
 /// Asks a node for its machine's time.

@@ -13,6 +13,8 @@ pub struct Team {
     /// Tokens made under an earlier epoch are revoked.
     pub token_epoch: u32,
     pub quota: Quota,
+    /// Rises each time that the quota is set.
+    pub quota_version: u32,
     pub totals: Totals,
 }
 

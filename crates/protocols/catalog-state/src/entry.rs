@@ -24,6 +24,8 @@ pub struct Entry {
     pub(crate) meters: Vec<(u64, Usage)>,
     /// The row's version when a replica last left.
     pub(crate) replica_left: u64,
+    /// The row's version when its settings were last set.
+    pub(crate) configured: u64,
     pub(crate) pinned: bool,
     /// The earliest expiry among its pins.
     pub(crate) pins_expire: Option<Timestamp>,
@@ -77,6 +79,7 @@ impl Entry {
             visited: Vec::new(),
             meters: Vec::new(),
             replica_left: 0,
+            configured: 0,
             pinned: false,
             pins_expire: None,
             held_back: false,

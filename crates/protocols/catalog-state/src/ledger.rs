@@ -49,7 +49,7 @@ pub(crate) fn combine(a: Usage, b: Usage, each: fn(u64, u64) -> u64) -> Usage {
 }
 
 fn new_team(name: &str, id: u64, quota: Quota) -> Team {
-    Team { name: name.to_owned(), id, token_epoch: 0, quota, totals: Totals::default() }
+    Team { name: name.to_owned(), id, token_epoch: 0, quota, quota_version: 0, totals: Totals::default() }
 }
 
 fn save_team(table: &mut impl TableMut, team: Team) {

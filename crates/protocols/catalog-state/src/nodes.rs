@@ -5,7 +5,7 @@ use tidewell_core::{DiskId, Format, NodeName};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::fleet::{NodeInfo, NodeState};
 
-use crate::op::{Machine, Verdict};
+use crate::op::{Machine, Verdict, require};
 use crate::table::load;
 use crate::{TableMut, keys};
 
@@ -16,6 +16,8 @@ pub struct NodeRecord {
     pub state: NodeState,
     /// The count of all nodes' changes when it last changed: the fleet's version, which outlives a leader.
     pub changed: u64,
+    /// That count when it was last drained, undrained or restarted.
+    ordered: u64,
     /// Disks that it had before, oldest first. Segments may still name them.
     earlier_disks: Vec<DiskId>,
 }
@@ -55,16 +57,33 @@ impl<T: TableMut> Machine<'_, T> {
         let mut record = load(self.table, &keys::node(&info.name)).unwrap_or_else(|| NodeRecord {
             state: NodeState { info: info.clone(), alive, draining: false, retired_disks: Vec::new() },
             changed: 0,
+            ordered: 0,
             earlier_disks: Vec::new(),
         });
-        let NodeRecord { state, earlier_disks, .. } = &mut record;
+        let NodeRecord { state, earlier_disks, ordered, .. } = &mut record;
         if state.info.disk != info.disk {
             earlier_disks.push(state.info.disk);
             earlier_disks.drain(..earlier_disks.len().saturating_sub(EARLIER_DISKS_MAX));
         }
-        state.draining &= state.info.incarnation == info.incarnation;
+        if state.info.incarnation != info.incarnation {
+            (state.draining, *ordered) = (false, self.next_change());
+        }
         (state.info, state.alive) = (info, alive);
         self.save_node(record);
+    }
+
+    pub fn drain(&mut self, name: &NodeName, seen: u64, draining: bool) -> Verdict {
+        let mut record: NodeRecord = load(self.table, &keys::node(name)).ok_or(Refusal::NotFound)?;
+        if seen < record.ordered {
+            return require(record.state.draining == draining);
+        }
+        (record.state.draining, record.ordered) = (draining, self.next_change());
+        self.save_node(record);
+        Ok(())
+    }
+
+    fn next_change(&self) -> u64 {
+        load(self.table, keys::NODE_CHANGES).map_or(0, |Changes(count)| count) + 1
     }
 
     pub fn edit_node(&mut self, name: &NodeName, change: impl FnOnce(&mut NodeRecord)) -> Verdict {
@@ -79,7 +98,7 @@ impl<T: TableMut> Machine<'_, T> {
         if load(self.table, &key).as_ref() == Some(&record) {
             return;
         }
-        record.changed = load(self.table, keys::NODE_CHANGES).map_or(0, |Changes(count)| count) + 1;
+        record.changed = self.next_change();
         self.table.put(keys::NODE_CHANGES, &Changes(record.changed).encode());
         self.table.put(&key, &record.encode());
         self.node = Some(record);

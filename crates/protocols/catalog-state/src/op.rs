@@ -151,8 +151,8 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }),
             Command::Intend { database, lasts_ms } => self.intend(database, lasts_ms),
             Command::Purge { database, generation, again_ms } => self.purge(database, generation, again_ms),
-            Command::Configure { database, replaces, settings } => {
-                self.edit(database, |_, entry| entry.configure(&replaces, settings))
+            Command::Configure { database, version, settings } => {
+                self.edit(database, |_, entry| entry.configure(version, settings))
             }
             Command::RevokeTokens { database, epoch } => self.edit(database, |_, entry| {
                 entry.row.token_epoch = entry.row.token_epoch.max(epoch.saturating_add(1));
@@ -184,16 +184,15 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 machine.unpin(entry, pin);
                 Ok(())
             }),
-            Command::Drain { node, draining } => {
-                self.edit_node(&node, |record| record.state.draining = draining)
-            }
+            Command::Drain { node, seen, draining } => self.drain(&node, seen, draining),
             Command::Retire { node, disk } => self.edit_node(&node, |record| record.retire(disk)),
             Command::CreateTeam { name, id, quota } => ledger::create_team(self.table, name, id, quota),
-            Command::ConfigureTeam { name, replaces, quota } => {
+            Command::ConfigureTeam { name, quota_version, quota } => {
                 ledger::edit_team(self.table, &name, |team| {
-                    require(team.quota == replaces || team.quota == quota)?;
-                    team.quota = quota;
-                    Ok(())
+                    if team.quota_version == quota_version {
+                        (team.quota, team.quota_version) = (quota, quota_version + 1);
+                    }
+                    require(team.quota == quota)
                 })
             }
             Command::RevokeTeamTokens { name, epoch } => ledger::edit_team(self.table, &name, |team| {

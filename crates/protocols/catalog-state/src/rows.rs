@@ -188,9 +188,14 @@ impl Entry {
         }
     }
 
-    pub(crate) fn configure(&mut self, replaces: &Settings, settings: Settings) -> Verdict {
+    pub(crate) fn configure(&mut self, version: u64, settings: Settings) -> Verdict {
         self.require_live()?;
-        require(self.row.settings == *replaces || self.row.settings == settings)?;
+        if version < self.configured {
+            return require(self.row.settings == settings);
+        }
+        // Even one that changes nothing counts, or an earlier one that is still on its way could follow it.
+        self.row.version += 1;
+        self.configured = self.row.version;
         if settings.history_ms < self.row.settings.history_ms {
             self.make_due();
         }

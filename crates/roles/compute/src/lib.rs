@@ -74,7 +74,8 @@ async fn leave(host: &Host) {
     let others = |other: &NodeState| {
         other.info.role == Role::Compute && other.info.name != node.info.name && other.takes_work()
     };
-    let drain = Command::Drain { node: node.info.name.clone(), draining: true };
+    let drain =
+        Command::Drain { node: node.info.name.clone(), seen: node.fleet().version.changes, draining: true };
     if !node.fleet().nodes.values().any(others) || node.catalog.call_within(LEAVE_STEP, &drain).await.is_err()
     {
         return;

@@ -36,7 +36,7 @@ pub struct Peer {
     /// The process before this one, whose last heartbeats may still be on their way.
     previous: Option<Incarnation>,
     /// Its record's key in `published`.
-    changed: u64,
+    pub changed: u64,
 }
 
 impl Peer {

@@ -15,7 +15,7 @@ const TICK: Duration = Duration::from_millis(50);
 const NODES: [&str; 9] =
     ["compute-1", "compute-2", "compute-3", "page-1", "page-2", "log-1", "log-2", "log-3", "log-4"];
 
-fn info(name: &str, incarnation: u64) -> NodeInfo {
+pub fn info(name: &str, incarnation: u64) -> NodeInfo {
     let role = [Role::Gateway, Role::Compute, Role::Page, Role::Log]
         .into_iter()
         .find(|role| name.starts_with(role.as_str()))

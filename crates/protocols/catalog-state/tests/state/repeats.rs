@@ -4,7 +4,8 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use tidewell_catalog_state::{Entry, NodeRecord, backup, duties};
 use tidewell_core::Format;
-use tidewell_wire::row::Replica;
+use tidewell_wire::row::{Replica, Settings};
+use tidewell_wire::team::Quota;
 
 use crate::*;
 
@@ -42,6 +43,19 @@ fn command(catalog: &Catalog, id: DatabaseId, kind: u8, step: u64) -> Op {
         18 if step.is_multiple_of(3) => Command::Delete { database },
         18 => catalog.purge(id),
         19 => return Op::Bury { database, sealed: row.open_segment().map_or(SegmentId(0), |open| open.id) },
+        20..=21 => {
+            let settings = Settings { idle_timeout_ms: Some(step % 2), ..row.settings };
+            Command::Configure { database, version: row.version, settings }
+        }
+        22..=23 => {
+            let seen = read::node(&catalog.table, &"log-1".into()).unwrap().changed;
+            Command::Drain { node: "log-1".into(), seen, draining: step.is_multiple_of(2) }
+        }
+        24..=25 => {
+            let quota_version = read::team(&catalog.table, "red").unwrap().quota_version;
+            let quota = Quota { awake: Some(step % 2), ..Quota::default() };
+            Command::ConfigureTeam { name: "red".into(), quota_version, quota }
+        }
         _ => return Op::Assign { database, generation: row.generation, page_server: "page-3".into() },
     }
     .into()
@@ -78,8 +92,10 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
-    fn a_command_that_took_effect_never_does_again(steps in prop::collection::vec((0..4u128, 0..21u8), 80)) {
+    fn a_command_that_took_effect_never_does_again(steps in prop::collection::vec((0..4u128, 0..27u8), 80)) {
         let (mut catalog, mut done) = (Catalog::default(), Vec::<Op>::new());
+        catalog.ok(Command::CreateTeam { name: "red".into(), id: 1, quota: Quota::default() });
+        catalog.run(Op::Node { info: leader::info("log-1", 1), alive: true }).unwrap();
         for (step, (id, kind)) in (1..).zip(steps) {
             let (op, before) = (command(&catalog, DatabaseId(id), kind, step), catalog.table.clone());
             catalog.run(op.clone()).ok();

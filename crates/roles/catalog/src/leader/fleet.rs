@@ -191,6 +191,7 @@ impl Leader {
             NodeReport {
                 state: peer.state.clone(),
                 vitals: peer.vitals.clone(),
+                changed: peer.changed,
                 healthy: present && !unsettled.contains(name),
             }
         });

@@ -167,8 +167,7 @@ pub async fn configure(
     Input(change): Input<SettingsChange>,
 ) -> Result<Json<DatabaseDetail>> {
     let settings = change.applied_to(&row.settings)?;
-    let command =
-        Command::Configure { database: row.id, replaces: row.settings.clone(), settings: settings.clone() };
+    let command = Command::Configure { database: row.id, version: row.version, settings: settings.clone() };
     let applied = gateway.propose(&command).await?;
     // A copy sent again finds its own change already made.
     let Some(after) = applied.row.filter(|after| after.settings == settings) else {

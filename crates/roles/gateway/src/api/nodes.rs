@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use serde::Serialize;
 use tidewell_wire::catalog::Command;
-use tidewell_wire::fleet::{ListNodes, NodeReport, NodeState};
+use tidewell_wire::fleet::{ListNodes, NodeInfo, NodeReport, NodeState};
 use utoipa::ToSchema;
 
 use super::Shared;
@@ -40,7 +40,7 @@ pub struct Node {
 }
 
 impl From<NodeReport> for Node {
-    fn from(NodeReport { state, vitals, healthy }: NodeReport) -> Self {
+    fn from(NodeReport { state, vitals, healthy, .. }: NodeReport) -> Self {
         let NodeState { info, alive, draining, retired_disks } = state;
         Self {
             name: info.name.to_string(),
@@ -71,9 +71,10 @@ impl Gateway {
     async fn command_node(
         &self,
         name: &str,
-        command: impl FnOnce(NodeState) -> Command,
+        command: impl FnOnce(NodeInfo, u64) -> Command,
     ) -> Result<Json<Node>> {
-        self.command(&command(self.report(name).await?.state)).await?;
+        let NodeReport { state, changed, .. } = self.report(name).await?;
+        self.command(&command(state.info, changed)).await?;
         self.node.refresh_fleet();
         Ok(Json(self.report(name).await?.into()))
     }
@@ -92,19 +93,19 @@ pub async fn list_nodes(State(gateway): Shared, _: Admin) -> Result<Json<NodeLis
 #[utoipa::path(post, path = "/api/v1/nodes/{name}/drain", params(("name" = String, Path)),
     responses((status = 200, body = Node)))]
 pub async fn drain(State(gateway): Shared, _: Admin, Path(name): Path<String>) -> Result<Json<Node>> {
-    gateway.command_node(&name, |node| Command::Drain { node: node.info.name, draining: true }).await
+    gateway.command_node(&name, |node, seen| Command::Drain { node: node.name, seen, draining: true }).await
 }
 
 /// Lift a drain
 #[utoipa::path(delete, path = "/api/v1/nodes/{name}/drain", params(("name" = String, Path)),
     responses((status = 200, body = Node)))]
 pub async fn undrain(State(gateway): Shared, _: Admin, Path(name): Path<String>) -> Result<Json<Node>> {
-    gateway.command_node(&name, |node| Command::Drain { node: node.info.name, draining: false }).await
+    gateway.command_node(&name, |node, seen| Command::Drain { node: node.name, seen, draining: false }).await
 }
 
 /// Declare a node's disk lost for good
 #[utoipa::path(post, path = "/api/v1/nodes/{name}/retire", params(("name" = String, Path)),
     responses((status = 200, body = Node)))]
 pub async fn retire(State(gateway): Shared, _: Admin, Path(name): Path<String>) -> Result<Json<Node>> {
-    gateway.command_node(&name, |node| Command::Retire { node: node.info.name, disk: node.info.disk }).await
+    gateway.command_node(&name, |node, _| Command::Retire { node: node.name, disk: node.disk }).await
 }

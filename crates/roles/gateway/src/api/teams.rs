@@ -157,7 +157,7 @@ pub async fn set_quota(
     Input(quota): Input<Quota>,
 ) -> Result<Json<Account>> {
     let (team, quota) = (gateway.team(&Grant::Admin, &name).await?, quota.into());
-    gateway.command(&Command::ConfigureTeam { name, replaces: team.quota, quota }).await?;
+    gateway.command(&Command::ConfigureTeam { name, quota_version: team.quota_version, quota }).await?;
     Ok(Json(Team { quota, ..team }.into()))
 }
 
