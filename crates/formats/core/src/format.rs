@@ -89,6 +89,17 @@ pub trait Format: Serialize + DeserializeOwned {
             version => Err(FormatError::Version(Self::NAME, version)),
         }
     }
+
+    /// Decodes the envelope that `bytes` start with, and gives what follows it.
+    fn decode_first(bytes: &[u8]) -> Result<(Self, &[u8]), FormatError> {
+        let split = bytes.first_chunk::<HEADER_BYTES>().and_then(|&[.., l0, l1, l2, l3]| {
+            bytes.split_at_checked(
+                HEADER_BYTES + u32::from_le_bytes([l0, l1, l2, l3]) as usize + CHECKSUM_BYTES,
+            )
+        });
+        let (first, rest) = split.ok_or(FormatError::Length(Self::NAME))?;
+        Ok((Self::decode(first)?, rest))
+    }
 }
 
 /// Appends a value's postcard encoding to a buffer.

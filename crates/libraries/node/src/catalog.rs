@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tidewell_core::DatabaseId;
 use tidewell_net::Network;
+use tidewell_wire::Call;
 use tidewell_wire::catalog::{Answer, CatalogError, ReadRows};
 use tidewell_wire::row::Row;
-use tidewell_wire::{Call, Ping};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,15 +38,6 @@ impl Catalog {
     /// A client on another network, which shares what it learns of the leader with this one.
     pub(crate) fn on(&self, network: Network, attempt_time: Duration) -> Self {
         Self { network, attempt_time, ..self.clone() }
-    }
-
-    /// Pings one of the members that don't lead, each in its turn.
-    pub(crate) fn ping_follower(&self, turn: usize) {
-        let leader = self.leader.borrow();
-        let address = &self.members[turn % self.members.len()];
-        if leader.as_ref() != Some(address) {
-            drop(self.network.link(address).call(&Ping));
-        }
     }
 
     /// Tries for 15 s. After `NotLeader` a command's outcome is unknown; after another error it did nothing.

@@ -1,7 +1,8 @@
 //! Heartbeats to the catalog's leader, whose replies keep this node's view of the fleet.
 //!
 //! They have a thread and a connection of their own, so that a node that is merely busy doesn't look dead.
-//! That thread also keeps a connection to each follower open and in use. Otherwise every node would dial a new leader
+//! The clock's calls keep a connection to each follower open and in use too. Otherwise
+//! every node would dial a new leader
 //! at the same moment, over paths that the network may have forgotten, just as it starts to count their silence.
 
 use std::sync::Arc;
@@ -13,7 +14,6 @@ use tidewell_wire::fleet::Heartbeat;
 use crate::Node;
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-const FOLLOWER_PING_INTERVAL: Duration = Duration::from_secs(3);
 
 pub fn start(node: Arc<Node>) -> std::io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -27,13 +27,6 @@ async fn beat(node: &Node) {
     let (members, clock_network) = (node.args.catalog.clone(), network.clone());
     tokio::spawn(async move { crate::clock::keep(clock_network, &members).await });
     let catalog = node.catalog.on(network, 2 * HEARTBEAT_INTERVAL);
-    let standby = catalog.clone();
-    tokio::spawn(async move {
-        for turn in 0.. {
-            tokio::time::sleep(FOLLOWER_PING_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
-            standby.ping_follower(turn);
-        }
-    });
     loop {
         let next = tokio::time::sleep(HEARTBEAT_INTERVAL);
         let heartbeat =

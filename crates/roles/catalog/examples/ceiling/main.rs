@@ -29,6 +29,9 @@ struct Options {
     /// Worker threads for each member
     #[arg(long, default_value_t = 2)]
     threads: usize,
+    /// The cores for each member, as in 0-1,2-3,4-5
+    #[arg(long, value_delimiter = ',')]
+    pin: Vec<String>,
     /// For each measurement
     #[arg(long, default_value_t = 5)]
     seconds: u64,
@@ -38,7 +41,7 @@ struct Options {
 async fn main() -> anyhow::Result<()> {
     let options = Options::parse();
     let time = Duration::from_secs(options.seconds);
-    let mut members = Members::start(&options.tidewell, options.threads)?;
+    let mut members = Members::start(&options.tidewell, options.threads, &options.pin)?;
     let fleet = Arc::new(Fleet::start(&members, options.nodes, options.rows).await?);
     let idle = async |members: &Members, what: &str| {
         tokio::time::sleep(Duration::from_secs(3)).await;

@@ -39,7 +39,7 @@ fn reserve_port() -> io::Result<TcpSocket> {
 }
 
 impl Members {
-    pub fn start(tidewell: &Path, threads: usize) -> anyhow::Result<Self> {
+    pub fn start(tidewell: &Path, threads: usize, pin: &[String]) -> anyhow::Result<Self> {
         let (folder, credentials) = (TempDir::new()?, Credentials::generate());
         credentials.save(&folder.path().join("credentials"))?;
         let ports: Vec<_> = (0..8).map(|_| reserve_port()).collect::<io::Result<_>>()?;
@@ -48,7 +48,11 @@ impl Members {
         let start = |role: &str, number: usize| -> anyhow::Result<Process> {
             let name = format!("{role}-{number}");
             let (data, metrics) = (folder.path().join(&name), all[4 + number].clone());
-            let mut command = Command::new(tidewell);
+            let cores = number.checked_sub(1).and_then(|member| pin.get(member));
+            let mut command = Command::new(cores.map_or(tidewell, |_| Path::new("taskset")));
+            if let Some(cores) = cores {
+                command.args(["-c", cores]).arg(tidewell);
+            }
             command
                 .args(["node", role, "--name", &name, "--listen", &all[number], "--metrics-listen", &metrics])
                 .args(["--catalog", &all[1..4].join(","), "--store-url", &format!("http://{}", all[0])])

@@ -21,6 +21,7 @@ use tidewell_wire::{Call, Ping};
 use tokio::time::{sleep, timeout};
 
 use super::{FOLDER, Piece, Stored, insist, part_key};
+use crate::disk::Block;
 use crate::member::Member;
 
 const REQUESTS_IN_FLIGHT: usize = 64;
@@ -95,7 +96,11 @@ async fn read_base(member: &Member, stem: &str) -> anyhow::Result<(MemoryTable, 
     let mut table = MemoryTable::new();
     while let Some(part) = parts.try_next().await? {
         let Piece::BasePart(pairs) = part else { anyhow::bail!("{stem} has a malformed part") };
-        table.extend(pairs.into_iter().map(|(key, value)| (key.to_vec(), value.to_vec())));
+        for (_, block) in pairs {
+            table.extend(
+                Block::unpack(&block)?.pairs.iter().map(|(key, value)| (key.to_vec(), value.to_vec())),
+            );
+        }
     }
     Ok((table, taken))
 }

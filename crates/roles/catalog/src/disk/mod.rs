@@ -1,8 +1,10 @@
-//! A member's two files: `log.redb`, synced for every entry, and `state.redb`, synced about once a second.
+//! A member's two files: `raft.log`, synced for every entry, and `state.redb`, synced about once a second.
 //!
-//! A restart reads neither whole. It replays the log from the state's last flush.
+//! A restart reads only the log whole. It replays the log from the state's last flush.
 
+mod blocks;
 mod log;
+mod log_file;
 mod snapshot;
 mod state;
 mod table;
@@ -13,6 +15,7 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
+pub use blocks::Block;
 pub use log::LogStore;
 use openraft::async_runtime::WatchReceiver;
 use redb::Database;
@@ -25,7 +28,7 @@ use crate::member::Member;
 
 const FLUSH_EVERY: Duration = Duration::from_secs(1);
 /// The log keeps one to two stretches this long, so that a member that was briefly away needs no snapshot.
-const LOG_STRETCH_BYTES: u64 = 8 << 20;
+const LOG_STRETCH_BYTES: u64 = 4 << 20;
 
 fn open(folder: &Path, name: &str, cache_bytes: usize) -> io::Result<Database> {
     let database = Database::builder().set_cache_size(cache_bytes).create(folder.join(name)).or_io()?;

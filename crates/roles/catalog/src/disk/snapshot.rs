@@ -45,7 +45,7 @@ pub enum Image {
 }
 
 impl Image {
-    /// Reads the state in order. There is always at least one part.
+    /// Reads the state's blocks in order, as they are stored. There is always at least one part.
     pub fn parts(self) -> mpsc::Receiver<io::Result<Pairs>> {
         let Self::Flushed(table) = self else { unreachable!("a received snapshot is installed, never sent") };
         let (sender, parts) = mpsc::channel(1);

@@ -26,9 +26,9 @@ pub(super) type KeyValues<'a> = TableDefinition<'a, &'static [u8], &'static [u8]
 pub(super) const STATE: KeyValues = TableDefinition::new("state");
 const PROGRESS: TableDefinition<(), &[u8]> = TableDefinition::new("progress");
 /// A flush copies every page that it changes, and the file keeps the room, so flushes must stay small.
-const FLUSH_AT_KEYS: usize = 8192;
+const FLUSH_AT_KEYS: usize = 4096;
 /// Applying waits for a flush once this many changed keys are in memory.
-const RECENT_KEYS_MAX: usize = 4 * FLUSH_AT_KEYS;
+const RECENT_KEYS_MAX: usize = 8 * FLUSH_AT_KEYS;
 const DEPARTURES_MAX: usize = 8192;
 
 /// Hears of each op once readers can see it, and before its sender does.
@@ -130,13 +130,7 @@ impl State {
         current.layers.flushing = changes.clone();
         drop(current);
         write(&self.0.database, |transaction| {
-            let mut table = transaction.open_table(STATE)?;
-            for (key, value) in changes.iter() {
-                match value {
-                    Some(value) => table.insert(&key[..], &value[..])?,
-                    None => table.remove(&key[..])?,
-                };
-            }
+            super::blocks::write(&mut transaction.open_table(STATE)?, &changes)?;
             save_progress(transaction, &applied)
         })?;
         *flushed = applied.last_log_id;

@@ -6,14 +6,13 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
-use redb::ReadableTable;
 use tidewell_catalog_state::{Table, TableMut};
+
+use super::Block;
 
 /// `None` is a deletion.
 pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 pub type FileTable = redb::ReadOnlyTable<&'static [u8], &'static [u8]>;
-
-const READABLE: &str = "this catalog member's disk can be read";
 
 pub struct Layers {
     pub(super) recent: Changes,
@@ -26,13 +25,21 @@ impl Layers {
     pub(super) fn new(file: FileTable) -> Self {
         Self { recent: Changes::new(), flushing: Arc::default(), file }
     }
+
+    fn block(&self, key: &[u8]) -> Block {
+        Block::find(&self.file, key)
+            .unwrap_or_else(|error| panic!("this catalog member's disk is damaged: {error}"))
+    }
 }
 
 impl Table for Layers {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         match self.recent.get(key).or_else(|| self.flushing.get(key)) {
             Some(changed) => changed.clone(),
-            None => self.file.get(key).expect(READABLE).map(|value| value.value().to_vec()),
+            None => {
+                let block = self.block(key);
+                block.position(key).ok().map(|at| block.pairs[at].1.to_vec())
+            }
         }
     }
 
@@ -40,11 +47,17 @@ impl Table for Layers {
         let bounds = (Bound::Included(from), Bound::Unbounded);
         let mut changes =
             [&*self.flushing, &self.recent].map(|layer| layer.range::<[u8], _>(bounds).peekable());
-        let mut file = self.file.range(from..).expect(READABLE).map(|pair| pair.expect(READABLE));
+        let mut next = Some(bytes::Bytes::copy_from_slice(from));
+        let blocks = std::iter::from_fn(|| {
+            let block = self.block(&next.take()?);
+            next = block.until;
+            Some(block.pairs)
+        });
+        let mut file = blocks.flatten().skip_while(|(key, _)| **key < *from);
         let mut stored = file.next();
         loop {
             let changed = changes.iter_mut().filter_map(|layer| layer.peek().map(|(key, _)| &key[..])).min();
-            let on_file = stored.as_ref().map(|(key, value)| (key.value(), value.value()));
+            let on_file = stored.as_ref().map(|(key, value)| (&key[..], &value[..]));
             let Some(key) = changed.into_iter().chain(on_file.map(|(key, _)| key)).min() else { return };
             let mut value = on_file.filter(|(stored, _)| *stored == key).map(|(_, value)| value);
             let file_moves = value.is_some();

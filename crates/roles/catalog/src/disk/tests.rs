@@ -1,6 +1,7 @@
 use std::ops::ControlFlow;
 
-use openraft::storage::RaftStateMachine;
+use openraft::RaftLogReader;
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{EntryPayload, StorageError};
 use rand::rngs::StdRng;
@@ -11,7 +12,7 @@ use tidewell_core::{DatabaseId, Generation, Timestamp};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
 
-use super::{LogStore, State, Transfer};
+use super::{Block, LogStore, State, Transfer};
 use crate::raft::{Batch, Entry, Types};
 
 const CACHE_BYTES: usize = 1 << 20;
@@ -91,7 +92,7 @@ async fn a_snapshot_arrives_in_parts_and_replaces_everything() {
     let ((_from, _, mut sender), (_to, _, mut receiver)) =
         (InFolder.build().await.unwrap(), InFolder.build().await.unwrap());
     let mut model = MemoryTable::new();
-    run(&mut sender, &mut model, (0..20_000).map(|id| create(id, format!("db-{id}"))).collect()).await;
+    run(&mut sender, &mut model, (0..100_000).map(|id| create(id, format!("db-{id}"))).collect()).await;
     run(&mut receiver, &mut MemoryTable::new(), vec![create(u128::MAX, "stale".into())]).await;
     sender.flush().await.unwrap();
 
@@ -109,4 +110,87 @@ async fn a_snapshot_arrives_in_parts_and_replaces_everything() {
     assert!(receiver.received(transfer.next()).is_none(), "a part is missing");
     receiver.install_snapshot(&snapshot.meta, receiver.received(transfer).unwrap()).await.unwrap();
     assert!(receiver.read(|table| contents(table, b"")) == contents(&model, b""));
+}
+
+#[tokio::test]
+async fn the_log_survives_a_restart_drops_a_torn_end_and_refuses_damage() {
+    let folder = TempDir::new().unwrap();
+    let id = |term, index| openraft::testing::log_id::<Types>(term, 1, index);
+    let blank = |term, index| [Entry { log_id: id(term, index), payload: EntryPayload::Blank }];
+    let mut log = LogStore::open(folder.path()).unwrap();
+    let vote = crate::raft::Vote::new(2, 1);
+    log.save_vote(&vote).await.unwrap();
+    log.blocking_append((0..6).flat_map(|index| blank(1, index))).await.unwrap();
+    log.purge(id(1, 1)).await.unwrap();
+    log.truncate_after(Some(id(1, 3))).await.unwrap();
+    log.blocking_append(blank(2, 4)).await.unwrap();
+    let path = folder.path().join("raft.log");
+    let before = std::fs::read(&path).unwrap();
+    log.blocking_append(blank(2, 5)).await.unwrap();
+    let whole = std::fs::read(&path).unwrap();
+
+    let last_frame = (0..whole.len()).find(|at| whole[*at] != before[*at]).unwrap();
+    let end = whole.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+    for at in 0..end + 8 {
+        let mut bytes = whole[..end + 8].to_vec();
+        bytes[at] ^= 0x10;
+        std::fs::write(&path, bytes).unwrap();
+        let Ok(mut log) = LogStore::open(folder.path()) else {
+            assert!(at < last_frame, "a torn end, at {at}, is no damage");
+            continue;
+        };
+        assert!(at >= last_frame, "damage at {at} went unnoticed");
+        let ids: Vec<_> =
+            log.try_get_log_entries(..).await.unwrap().iter().map(|entry| entry.log_id).collect();
+        assert_eq!(ids[..3], [id(1, 2), id(1, 3), id(2, 4)]);
+        assert!(at >= end || ids.len() == 3);
+        assert!(at < end + 4 || ids[3..] == [id(2, 5)]);
+        assert_eq!(log.read_vote().await.unwrap(), Some(vote));
+        assert_eq!(log.get_log_state().await.unwrap().last_purged_log_id, Some(id(1, 1)));
+    }
+}
+
+#[test]
+fn blocks_split_and_merge_like_a_plain_map_and_a_lost_or_damaged_one_is_an_error() {
+    use redb::{ReadableTable, ReadableTableMetadata};
+
+    let database =
+        redb::Database::builder().create_with_backend(redb::backends::InMemoryBackend::new()).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let mut table = transaction.open_table(super::state::STATE).unwrap();
+    let (mut model, mut rng) = (MemoryTable::new(), StdRng::seed_from_u64(1));
+    let mut lengths = Vec::new();
+    for keep in [0.9, 0.5, 0.0, 0.0, 0.0, 0.0, 0.9] {
+        let mut change = || {
+            let key = rng.random_range(0..1000u16).to_be_bytes().to_vec();
+            (key, rng.random_bool(keep).then(|| vec![rng.random(); rng.random_range(0..200)]))
+        };
+        let changes: super::table::Changes = (0..1000).map(|_| change()).collect();
+        super::blocks::write(&mut table, &changes).unwrap();
+        for (key, value) in changes {
+            match value {
+                Some(value) => model.insert(key, value),
+                None => model.remove(&key),
+            };
+        }
+        for key in (0..1000u16).map(u16::to_be_bytes) {
+            let block = Block::find(&table, &key).unwrap();
+            assert_eq!(
+                block.position(&key).ok().map(|at| block.pairs[at].1.to_vec()),
+                Table::get(&model, &key)
+            );
+        }
+        lengths.push(table.len().unwrap());
+    }
+    assert!(lengths[0] > 16 && lengths[5] < 8, "{lengths:?}");
+
+    let (key, stored) =
+        table.iter().unwrap().nth(3).unwrap().map(|(k, v)| (k.value().to_vec(), v.value().to_vec())).unwrap();
+    for at in 0..stored.len() {
+        let mut damaged = stored.clone();
+        damaged[at] ^= rng.random_range(1..=255u8);
+        assert!(Block::unpack(&damaged).is_err() && Block::unpack(&stored[..at]).is_err());
+    }
+    table.remove(&key[..]).unwrap();
+    assert!(Block::find(&table, &key).is_err());
 }

@@ -1,0 +1,142 @@
+//! The table as the file holds it: runs of neighbouring keys, each compressed into a block.
+//!
+//! ```text
+//! redb key:    the block's lowest possible key
+//! redb value:  envelope( zstd( postcard( lowest key, first key beyond or none, [(key, value)] ) ) )
+//! ```
+//!
+//! Neighbouring rows have most of their bytes in common, and the envelope's checksum covers keys as well as values.
+//! The blocks' ranges cover every key without a gap, and each block states its own. So a damaged redb index leads
+//! to an error, and never to a key that seems absent.
+
+use std::cell::RefCell;
+use std::io;
+
+use bytes::Bytes;
+use redb::ReadableTable;
+use serde::{Deserialize, Serialize};
+use tidewell_core::Format;
+use tidewell_core::format::append_postcard;
+
+use super::table::Changes;
+use super::{OrIo, Pairs};
+
+/// Before compression. Larger blocks are smaller on disk, and cost more for each read and change.
+const BYTES_MAX: usize = 3 << 10;
+const BYTES_MIN: usize = BYTES_MAX / 8;
+const ZSTD_LEVEL: i32 = 1;
+
+type Key = &'static [u8];
+type Plain<'a> = (&'a [u8], Option<&'a [u8]>, Vec<(&'a [u8], &'a [u8])>);
+
+thread_local! {
+    static ZSTD: RefCell<(zstd::bulk::Compressor<'static>, zstd::bulk::Decompressor<'static>)> =
+        RefCell::new((zstd::bulk::Compressor::new(ZSTD_LEVEL).expect("the level exists"), Default::default()));
+}
+
+#[derive(Serialize, Deserialize)]
+struct Packed {
+    plain_bytes: usize,
+    compressed: Bytes,
+}
+
+impl Format for Packed {
+    const NAME: &'static str = "catalog block";
+    const MAGIC: [u8; 4] = *b"TWcl";
+    const VERSION: u16 = 1;
+}
+
+#[derive(Default)]
+pub struct Block {
+    from: Bytes,
+    pub until: Option<Bytes>,
+    pub pairs: Pairs,
+}
+
+impl Block {
+    pub fn unpack(stored: &[u8]) -> io::Result<Self> {
+        let Packed { plain_bytes, compressed } = Packed::decode(stored).or_io()?;
+        let plain = Bytes::from(ZSTD.with_borrow_mut(|zstd| zstd.1.decompress(&compressed, plain_bytes))?);
+        let (from, until, pairs): Plain = postcard::from_bytes(&plain).or_io()?;
+        let own = |part| plain.slice_ref(part);
+        let pairs = pairs.into_iter().map(|(key, value)| (own(key), own(value))).collect();
+        Ok(Self { from: own(from), until: until.map(own), pairs })
+    }
+
+    /// The block whose range has `key`.
+    pub fn find(table: &impl ReadableTable<Key, Key>, key: &[u8]) -> io::Result<Self> {
+        let block = match table.range(..=key).or_io()?.next_back().transpose().or_io()? {
+            Some((_, stored)) => Some(Self::unpack(stored.value())?),
+            None => table.is_empty().or_io()?.then(Self::default),
+        };
+        block
+            .filter(|block| block.covers(key))
+            .ok_or_else(|| io::Error::other("a block of the catalog is missing"))
+    }
+
+    fn covers(&self, key: &[u8]) -> bool {
+        *self.from <= *key && self.until.as_ref().is_none_or(|until| *key < **until)
+    }
+
+    pub fn position(&self, key: &[u8]) -> Result<usize, usize> {
+        self.pairs.binary_search_by(|(other, _)| other[..].cmp(key))
+    }
+
+    /// Gives whether that changed anything.
+    fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> bool {
+        match (self.position(key), value.map(Bytes::copy_from_slice)) {
+            (Ok(at), Some(value)) => self.pairs[at].1 = value,
+            (Ok(at), None) => drop(self.pairs.remove(at)),
+            (Err(at), Some(value)) => self.pairs.insert(at, (Bytes::copy_from_slice(key), value)),
+            (Err(_), None) => return false,
+        }
+        true
+    }
+
+    fn bytes(&self) -> usize {
+        self.pairs.iter().map(|(key, value)| key.len() + value.len()).sum()
+    }
+
+    /// In even parts, if it is too large for one.
+    fn store(&self, table: &mut redb::Table<Key, Key>) -> io::Result<()> {
+        let parts = self.bytes().div_ceil(BYTES_MAX).max(1);
+        let (mut from, mut rest) = (&self.from, &self.pairs[..]);
+        loop {
+            let pairs;
+            (pairs, rest) = rest.split_at(self.pairs.len().div_ceil(parts).min(rest.len()));
+            let next = rest.first().map(|(key, _)| key);
+            let plain = append_postcard(
+                &(from, next.or(self.until.as_ref()), pairs),
+                Vec::with_capacity(2 * BYTES_MAX),
+            );
+            let compressed = ZSTD.with_borrow_mut(|zstd| zstd.0.compress(&plain))?.into();
+            table.insert(&from[..], &Packed { plain_bytes: plain.len(), compressed }.encode()[..]).or_io()?;
+            let Some(next) = next else { return Ok(()) };
+            from = next;
+        }
+    }
+}
+
+pub fn write(table: &mut redb::Table<Key, Key>, changes: &Changes) -> io::Result<()> {
+    let mut changes = changes.iter().peekable();
+    while let Some((first, _)) = changes.peek() {
+        let (mut block, mut changed) = (Block::find(table, first)?, false);
+        loop {
+            while let Some((key, value)) = changes.next_if(|(key, _)| block.covers(key)) {
+                changed |= block.set(key, value.as_deref());
+            }
+            // One that has become small takes in the next.
+            let Some(until) = block.until.as_ref().filter(|_| changed && block.bytes() < BYTES_MIN) else {
+                break;
+            };
+            let next = Block::find(table, until)?;
+            table.remove(&next.from[..]).or_io()?;
+            block.until = next.until;
+            block.pairs.extend(next.pairs);
+        }
+        if changed {
+            block.store(table)?;
+        }
+    }
+    Ok(())
+}
