@@ -62,6 +62,13 @@ impl Executor {
         self.launch(task, Manner { is_patient: true, ..Manner::default() });
     }
 
+    /// Spinning is a waste while what arrives has to wait anyway.
+    pub fn allow_spinning(&self, allowed: bool) {
+        if let Kind::Pool(pool) = &self.0 {
+            pool.may_spin.store(allowed, std::sync::atomic::Ordering::Relaxed);
+        }
+    }
+
     /// Moves a socket to where this executor's tasks hear of it without another thread's help.
     pub fn adopt(&self, socket: TcpStream) -> io::Result<TcpStream> {
         match &self.0 {

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Poll, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -76,6 +76,7 @@ pub struct Pool {
     watchdog: Condvar,
     /// The leader's.
     spin: Mutex<Spin>,
+    pub may_spin: AtomicBool,
 }
 
 struct State {
@@ -134,6 +135,7 @@ impl Pool {
             }),
             watchdog: Condvar::new(),
             spin: Mutex::new(Spin::new(spin_max)),
+            may_spin: true.into(),
         });
         pool.add_thread()?;
         let watched = pool.clone();
@@ -294,6 +296,7 @@ impl Pool {
         let is_behind = !state.queue.is_empty();
         MutexGuard::unlocked(&mut state, || match is_behind {
             true => _ = self.look(),
+            false if !self.may_spin.load(Relaxed) => self.sleep_on_sockets(),
             false => self.spin.lock().wait(|| self.look(), || self.sleep_on_sockets()),
         });
         (state.is_led, state.led_at, state.leader) = (false, Instant::now(), None);

@@ -197,6 +197,7 @@ impl Server {
         // A few writers that each commit several times in a gap are no crowd, so a short gap counts as half of one.
         let writers = batch.writers() as f64;
         shared.crowd += ((writers / gaps.max(0.5)).min(4.0 * CROWD_WRITERS) - shared.crowd) / 16.0;
+        self.node.network.executor().allow_spinning(!shared.is_crowded());
         drop(shared);
         let started = Instant::now();
         if let Err(error) = batch.ops.iter().try_for_each(|op| disk.apply(op)) {
@@ -216,6 +217,10 @@ impl Server {
             self.update(|state, now| state.tick(now));
             let alarm = {
                 let mut shared = self.shared.lock();
+                if self.started.elapsed() > shared.taken_at + 100 * CROWD_GAP {
+                    shared.crowd = 0.0;
+                    self.node.network.executor().allow_spinning(true);
+                }
                 shared.alarm = shared.state.deadline();
                 shared.alarm
             };
