@@ -12,17 +12,24 @@ const STRIDE: usize = 128;
 /// The ranges that turn `old` into `new`. Empty if they are equal.
 pub fn between(old: &[u8], new: &[u8]) -> Vec<u8> {
     assert!(old.len() == new.len() && new.len().is_multiple_of(STRIDE) && new.len() <= 65_536);
-    let same = |at: usize, width: usize| old[at..at + width] == new[at..at + width];
+    let ((old_strides, _), (new_strides, _)) = (old.as_chunks::<STRIDE>(), new.as_chunks::<STRIDE>());
+    let ((old_words, _), (new_words, _)) = (old.as_chunks::<WORD>(), new.as_chunks::<WORD>());
+    let same_word = |at: usize| old_words[at / WORD] == new_words[at / WORD];
+    // With no early exit this compiles to a few vector instructions, where `==` would be a call.
+    let same_stride = |at: usize| {
+        let pairs = old_strides[at / STRIDE].iter().zip(&new_strides[at / STRIDE]);
+        pairs.fold(0, |differing, (old, new)| differing | (old ^ new)) == 0
+    };
     let mut ranges = Vec::new();
     let mut at = 0;
     while at < new.len() {
-        if at.is_multiple_of(STRIDE) && same(at, STRIDE) {
+        if at.is_multiple_of(STRIDE) && same_stride(at) {
             at += STRIDE;
-        } else if same(at, WORD) {
+        } else if same_word(at) {
             at += WORD;
         } else {
             let mut start = at;
-            while at < new.len() && !same(at, WORD) {
+            while at < new.len() && !same_word(at) {
                 at += WORD;
             }
             let mut end = at;
@@ -32,6 +39,7 @@ pub fn between(old: &[u8], new: &[u8]) -> Vec<u8> {
             while old[end - 1] == new[end - 1] {
                 end -= 1;
             }
+            ranges.reserve(STRIDE / 2 + end - start);
             ranges.extend_from_slice(&(start as u16).to_le_bytes());
             ranges.extend_from_slice(&((end - start - 1) as u16).to_le_bytes());
             ranges.extend_from_slice(&new[start..end]);

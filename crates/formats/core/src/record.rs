@@ -11,7 +11,7 @@ use crate::{DatabaseId, Format, FormatError, ObjectRef, PageNo, PinId, Position,
 use crate::{checksum, diff};
 
 /// Bodies shorter than this gain too little from compression.
-const COMPRESS_FROM_BYTES: usize = 512;
+const COMPRESS_FROM_BYTES: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {

@@ -7,10 +7,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Parses a body. An unpaired surrogate escape becomes U+FFFD. Nesting is bounded at 128 levels.
 pub fn from_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, serde_json::Error> {
-    serde_json::from_slice(body).or_else(|error| match without_lone_surrogates(body) {
-        Some(repaired) => serde_json::from_slice(&repaired),
-        None => Err(error),
-    })
+    // One check of the whole text is faster than one for each string.
+    str::from_utf8(body).map_or_else(|_| serde_json::from_slice(body), serde_json::from_str).or_else(
+        |error| match without_lone_surrogates(body) {
+            Some(repaired) => serde_json::from_slice(&repaired),
+            None => Err(error),
+        },
+    )
 }
 
 pub fn to_json<T: Serialize>(value: &T) -> Vec<u8> {

@@ -4,7 +4,8 @@ use std::fmt;
 use std::sync::LazyLock;
 
 use base64::Engine;
-use base64::engine::general_purpose::STANDARD_NO_PAD_INDIFFERENT as BASE64;
+use base64::engine::Simd;
+use base64::engine::general_purpose::NO_PAD_INDIFFERENT;
 use serde::de::{self, IgnoredAny, MapAccess, Visitor};
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -43,6 +44,8 @@ impl Value {
         if let Self::Text(text) = self { Some(text) } else { None }
     }
 }
+
+static BASE64: LazyLock<Simd> = LazyLock::new(|| Simd::standard(NO_PAD_INDIFFERENT));
 
 /// JSON has no infinity, but JavaScript reads these literals as one.
 static INFINITIES: LazyLock<[Box<RawValue>; 2]> = LazyLock::new(|| {

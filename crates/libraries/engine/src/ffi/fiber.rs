@@ -73,6 +73,7 @@ struct Turn<'a> {
     weight: Cell<Weight>,
     /// The turn ended only to let others run, so nothing will wake the fiber.
     gave_way: Cell<bool>,
+    short_steps: Cell<u8>,
     unreported_bytes: Cell<i64>,
     /// The thread's CPU time when the turn was first seen to be far past its slice.
     stuck_at: Cell<Option<Duration>>,
@@ -89,6 +90,7 @@ impl<'a> Turn<'a> {
             stack_floor: 0,
             weight: Cell::new(Weight::Light),
             gave_way: Cell::new(false),
+            short_steps: Cell::new(0),
             unreported_bytes: Cell::new(0),
             stuck_at: Cell::new(None),
         }
@@ -296,6 +298,15 @@ pub fn share_thread() -> Result<(), Cancelled> {
         Some(false) => Ok(()),
         None => Err(Cancelled),
     }
+}
+
+/// As [`share_thread`], for steps so short that reading the clock for each would show.
+pub fn share_thread_at_times() -> Result<(), Cancelled> {
+    let may_skip = |turn: &Turn<'_>| {
+        turn.short_steps.set(turn.short_steps.get().wrapping_add(1));
+        turn.waker.is_some() && !turn.short_steps.get().is_multiple_of(16)
+    };
+    if with_turn(may_skip) == Some(true) { Ok(()) } else { share_thread() }
 }
 
 fn give_way() -> Result<(), Cancelled> {

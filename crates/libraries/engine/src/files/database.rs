@@ -292,7 +292,7 @@ impl File for DatabaseFile {
         let image = written
             .and_then(|written| {
                 // Counting rows or checking integrity reads many pages in one instruction.
-                fiber::share_thread()?;
+                fiber::share_thread_at_times()?;
                 written.map_or_else(|| self.stored_page(page), Ok)
             })
             .map_err(|error| self.fail(error))?;
@@ -317,7 +317,7 @@ impl File for DatabaseFile {
             return Err(sys::SQLITE_FULL);
         }
         // When cancelled this also cuts a long rollback short: SQLite then drops its cache, and we the buffer.
-        fiber::share_thread().map_err(|cancelled| self.fail(cancelled.into()))?;
+        fiber::share_thread_at_times().map_err(|cancelled| self.fail(cancelled.into()))?;
         let is_page = bytes.len() as u64 == page_bytes && offset.is_multiple_of(page_bytes);
         let writes = self.writes.as_mut().filter(|_| is_page).ok_or(sys::SQLITE_IOERR_WRITE)?;
         // Every commit stamps page 1, and few change anything else on it.

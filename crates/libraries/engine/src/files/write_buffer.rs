@@ -3,7 +3,7 @@
 //! A small transaction keeps them in a map. A large one moves to a sparse file with each page at its own offset, so
 //! that its index is one bit a page.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -114,7 +114,7 @@ impl WriteBuffer {
 
     /// `None` if the transaction changed nothing.
     pub fn into_commit(mut self, base: &dyn Snapshot) -> Option<Commit> {
-        let mut olds = BTreeMap::new();
+        let mut olds = VecDeque::new();
         self.memory.retain(|&page, new| {
             match (page <= self.kept_count).then(|| base.cached(PageNo(page))).flatten() {
                 Some(old) if old == *new => false,
@@ -151,7 +151,8 @@ pub struct Commit {
     pub base: Position,
     pub page_count: u32,
     buffer: WriteBuffer,
-    olds: BTreeMap<u32, Bytes>,
+    /// Ascending.
+    olds: VecDeque<(u32, Bytes)>,
     last: u32,
     pages_left: u64,
 }
@@ -177,9 +178,10 @@ impl Iterator for Commit {
         self.pages_left = self.pages_left.checked_sub(1)?;
         let page = self.buffer.next_changed(self.last);
         self.last = page;
-        Some(self.buffer.get(page).map(|new| ChangedPage {
+        let new = self.buffer.memory.remove(&page).map_or_else(|| self.buffer.get(page), |new| Ok(Some(new)));
+        Some(new.map(|new| ChangedPage {
             page: PageNo(page),
-            old: self.olds.remove(&page),
+            old: self.olds.pop_front_if(|(of, _)| *of == page).map(|(_, old)| old),
             new: new.expect("the page was written or added"),
         }))
     }
