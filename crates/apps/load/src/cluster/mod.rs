@@ -92,6 +92,13 @@ pub struct Node {
 }
 
 impl Node {
+    /// A series without labels, named without its `tidewell_`. Zero if the node has none.
+    pub async fn metric(&self, name: &str) -> Result<f64> {
+        let metrics = crate::client::admin::http_client().build()?.get(&self.metrics_url).send().await?;
+        let (text, start) = (metrics.text().await?, format!("tidewell_{name} "));
+        Ok(text.lines().find_map(|line| line.strip_prefix(&start)).map_or(Ok(0.0), str::parse)?)
+    }
+
     pub fn signal(&self, signal: Signal) -> Result<()> {
         // The node may have died since cluster.json was read, and its pid gone to another program.
         let running = std::fs::read_to_string(format!("/proc/{}/cmdline", self.pid)).unwrap_or_default();

@@ -172,10 +172,7 @@ async fn slow_writer(bench: &Bench, length: Duration) -> Result<()> {
 async fn uploads(bench: &Bench) -> Result<Option<f64>> {
     let mut total = None;
     for node in bench.cluster.nodes()?.iter().filter(|node| node.role == "page") {
-        let metrics =
-            crate::client::admin::http_client().build()?.get(&node.metrics_url).send().await?.text().await?;
-        let count = metrics.lines().find_map(|line| line.strip_prefix("tidewell_page_upload_seconds_count "));
-        *total.get_or_insert(0.0) += count.unwrap_or("0").parse::<f64>()?;
+        *total.get_or_insert(0.0) += node.metric("page_upload_seconds_count").await?;
     }
     Ok(total)
 }

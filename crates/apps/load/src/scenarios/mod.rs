@@ -105,9 +105,7 @@ impl Bench {
     /// The outer interface doesn't name it, so this reads the members' metrics.
     async fn catalog_leader(&self) -> Result<Node> {
         for member in self.busiest("catalog").await? {
-            let metrics =
-                crate::client::admin::http_client().build()?.get(&member.metrics_url).send().await?;
-            if metrics.text().await?.contains("\ntidewell_catalog_leader 1") {
+            if member.metric("catalog_leader").await? == 1.0 {
                 return Ok(member);
             }
         }

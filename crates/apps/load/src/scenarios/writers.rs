@@ -74,6 +74,11 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     let (elapsed_s, cpu) = (start.elapsed().as_secs_f64(), bench.cpu_s()?.since(&cpu_before));
     let store = bench.cluster.store.stats().await?.since(store_before);
     let memory = bench.by_role(usage::memory_bytes)?.since(&memory_before);
+    let mut caches = usage::ByRole::default();
+    for node in bench.cluster.nodes()?.iter().filter(|node| node.role != "store") {
+        *caches.0.entry(node.role.clone()).or_default() +=
+            node.metric(&format!("{}_cache_bytes", node.role)).await?;
+    }
     let commits = (waits.count() + hot_waits.count()) as f64;
     report.total("throughput", "commits/s", commits / elapsed_s);
     let bulk_commits = hot_waits.count() + if options.work == Work::Bulk { waits.count() } else { 0 };
@@ -83,9 +88,9 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     let all_commits = commits * shard.count as f64;
     report.figure("commits per core-second", "while running", all_commits / cpu.total());
     cpu.scaled(1e6 / all_commits).report(report, "CPU us per commit");
-    memory
-        .scaled(1.0 / 1024.0 / (options.databases + options.hot) as f64)
-        .report(report, "KiB per awake database, caches included");
+    let kib_each = 1.0 / 1024.0 / (options.databases + options.hot) as f64;
+    memory.scaled(kib_each).report(report, "KiB per awake database, caches included");
+    memory.since(&caches).scaled(kib_each).report(report, "the same, beyond the shared caches");
     if bench.cluster.store.is_known() {
         report.figure("store", "PUT/s", store.put / elapsed_s);
         report.figure("store", "MB/s in", store.bytes_in / 1e6 / elapsed_s);
