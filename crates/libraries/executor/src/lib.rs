@@ -15,6 +15,7 @@ mod spin;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::net::TcpStream;
@@ -66,6 +67,13 @@ impl Executor {
     pub fn allow_spinning(&self, allowed: bool) {
         if let Kind::Pool(pool) = &self.0 {
             pool.may_spin.store(allowed, std::sync::atomic::Ordering::Relaxed);
+        }
+    }
+
+    /// Has it sleep between tasks for a while, where it would poll.
+    pub fn spare_spin(&self) {
+        if let Kind::Pool(pool) = &self.0 {
+            pool.spares_spin.store(true, Relaxed);
         }
     }
 

@@ -77,6 +77,8 @@ pub struct Pool {
     /// The leader's.
     spin: Mutex<Spin>,
     pub may_spin: AtomicBool,
+    /// Tells the next leader to let it rest.
+    pub spares_spin: AtomicBool,
 }
 
 struct State {
@@ -136,6 +138,7 @@ impl Pool {
             watchdog: Condvar::new(),
             spin: Mutex::new(Spin::new(spin_max)),
             may_spin: true.into(),
+            spares_spin: false.into(),
         });
         pool.add_thread()?;
         let watched = pool.clone();
@@ -297,7 +300,13 @@ impl Pool {
         MutexGuard::unlocked(&mut state, || match is_behind {
             true => _ = self.look(),
             false if !self.may_spin.load(Relaxed) => self.sleep_on_sockets(),
-            false => self.spin.lock().wait(|| self.look(), || self.sleep_on_sockets()),
+            false => {
+                let mut spin = self.spin.lock();
+                if self.spares_spin.swap(false, Relaxed) {
+                    spin.rest();
+                }
+                spin.wait(|| self.look(), || self.sleep_on_sockets());
+            }
         });
         (state.is_led, state.led_at, state.leader) = (false, Instant::now(), None);
         self.watchdog.notify_one();

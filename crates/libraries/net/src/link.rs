@@ -1,7 +1,6 @@
 //! One connection, from its dial to its end. A broken link stays broken, and the network dials a new one.
 
 use std::cell::Cell;
-use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
@@ -12,6 +11,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 use tidewell_core::format::append_postcard;
 use tidewell_executor::Executor;
@@ -45,6 +45,9 @@ impl CallError {
     }
 }
 
+/// In one read. A lone client can cause two.
+const MANY_MESSAGES: usize = 3;
+
 thread_local! {
     /// Where a message is encoded, so that a small one needs no allocation.
     static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
@@ -70,7 +73,7 @@ struct State {
     outbox: Outbox,
     /// Someone will write the outbox without being asked again.
     scheduled: bool,
-    calls: HashMap<u64, oneshot::Sender<Result<Bytes, CallError>>>,
+    calls: FxHashMap<u64, oneshot::Sender<Result<Bytes, CallError>>>,
     last_call: u64,
     /// When it broke, and what a call now gets.
     closed: Option<(Instant, CallError)>,
@@ -137,12 +140,15 @@ impl Link {
                 Some((_, error)) => drop(sender.send(Err(error))),
                 None => drop(state.calls.insert(call, sender)),
             }
-            Waiting { link: self.clone(), call }
+            Waiting { link: self.clone(), call, is_answered: false }
         };
         self.send(Header { kind: Kind::Call, method: C::METHOD, call: waiting.call }, None, request);
         async move {
-            let _waiting = waiting;
-            let payload = reply.await.map_err(|_| CallError::Lost)??;
+            let mut waiting = waiting;
+            let reply = reply.await;
+            waiting.is_answered = true;
+            drop(waiting);
+            let payload = reply.map_err(|_| CallError::Lost)??;
             postcard::from_bytes(&payload).map_err(|error| {
                 tracing::error!(method = C::METHOD, %error, "a reply is malformed");
                 CallError::Lost
@@ -242,8 +248,13 @@ impl Link {
                 // A quiet link keeps a small buffer, since a large fleet has many of them.
                 read => room = (read * 4).clamp(4096, 4 * PIECE_BYTES),
             }
+            let mut messages = 0;
             while let Some((header, payload)) = decoder.next()? {
+                messages += 1;
                 self.dispatch(header, payload, router).map_err(io::Error::other)?;
+            }
+            if router.sleeps_among_many && messages >= MANY_MESSAGES {
+                self.executor().spare_spin();
             }
             router.after_read.iter().for_each(|hook| hook(self));
             // The next read may not have to wait, and what this one started should run first.
@@ -313,10 +324,13 @@ impl std::fmt::Debug for Link {
 struct Waiting {
     link: Link,
     call: u64,
+    is_answered: bool,
 }
 
 impl Drop for Waiting {
     fn drop(&mut self) {
-        self.link.0.state.lock().calls.remove(&self.call);
+        if !self.is_answered {
+            self.link.0.state.lock().calls.remove(&self.call);
+        }
     }
 }

@@ -1,14 +1,12 @@
 //! A network delay between nodes on one machine: each is reached through a relay that holds every byte for as long.
 
-use std::{
-    net::SocketAddr,
-    time::{Duration, Instant},
-};
+use std::{net::SocketAddr, os::fd::AsFd, time::Duration};
 
 use anyhow::Result;
+use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use tokio::{
-    net::TcpListener,
-    task::{JoinSet, spawn_blocking},
+    net::{TcpListener, unix::pipe},
+    task::JoinSet,
 };
 
 /// Far more than a delay's worth, so that the relay doesn't limit the rate.
@@ -46,6 +44,11 @@ impl Relays {
 
 /// Tokio's own timers round up to a millisecond, which is as long as the delay.
 async fn wait(delay: Duration) {
-    let due = Instant::now() + delay;
-    spawn_blocking(move || std::thread::sleep(due.saturating_duration_since(Instant::now()))).await.ok();
+    let expired = async {
+        let timer = TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC)?;
+        timer.set(Expiration::OneShot(delay.into()), TimerSetTimeFlags::empty())?;
+        // It is no pipe, but it turns readable as one does.
+        pipe::Receiver::from_owned_fd_unchecked(timer.as_fd().try_clone_to_owned()?)?.readable().await
+    };
+    expired.await.expect("a timer takes only a file descriptor");
 }

@@ -162,9 +162,7 @@ impl Site {
 
     async fn manage(&self, request: Request<Body>, place: &Place) -> Result<Response, Infallible> {
         // Each call says for itself what is wrong with a token, and some need none.
-        if let Ok(grant) = self.gateway.authority.authenticate(bearer(request.headers())).await
-            && let Err(failure) = place.claim(&grant)
-        {
+        if let Ok(Err(failure)) = sql::admit(&self.gateway, place, bearer(request.headers())).await {
             self.gateway.metrics.failed(&failure);
             drop(Lingering::new(request.into_body()));
             return Ok(failure.into_response());
