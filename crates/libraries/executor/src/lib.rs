@@ -9,14 +9,14 @@
 //! to wait must yield by itself.
 
 mod desk;
+mod haste;
 mod pool;
 mod queue;
 mod spin;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -70,10 +70,10 @@ impl Executor {
         }
     }
 
-    /// Has it sleep between tasks for a while, where it would poll.
-    pub fn spare_spin(&self) {
+    /// Notes a request for `source`, such as a database. It polls only while most are for one that has just had another.
+    pub fn note_request(&self, source: u64) {
         if let Kind::Pool(pool) = &self.0 {
-            pool.spares_spin.store(true, Relaxed);
+            pool.haste.note(source, Instant::now());
         }
     }
 
@@ -111,8 +111,10 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let mut server = executor.adopt(listener.accept().await.unwrap().0).unwrap();
+        let noting = executor.clone();
         executor.spawn(async move {
             while let Ok(number) = server.read_u16().await {
+                noting.note_request(1);
                 if number % 100 == 1 {
                     sleep(Duration::from_millis(1)).await;
                 }

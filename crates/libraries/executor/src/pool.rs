@@ -26,6 +26,7 @@ use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
 use crate::Spin;
 use crate::desk::{Desk, Held, Manner, Runnable, Watched};
+use crate::haste::Haste;
 use crate::queue::{HasTasks, Queue};
 
 /// Several wake-ups long, so that calling for help costs a small part of the work.
@@ -77,8 +78,7 @@ pub struct Pool {
     /// The leader's.
     spin: Mutex<Spin>,
     pub may_spin: AtomicBool,
-    /// Tells the next leader to let it rest.
-    pub spares_spin: AtomicBool,
+    pub haste: Haste,
 }
 
 struct State {
@@ -138,7 +138,7 @@ impl Pool {
             watchdog: Condvar::new(),
             spin: Mutex::new(Spin::new(spin_max)),
             may_spin: true.into(),
-            spares_spin: false.into(),
+            haste: Haste::new(),
         });
         pool.add_thread()?;
         let watched = pool.clone();
@@ -299,14 +299,10 @@ impl Pool {
         let is_behind = !state.queue.is_empty();
         MutexGuard::unlocked(&mut state, || match is_behind {
             true => _ = self.look(),
-            false if !self.may_spin.load(Relaxed) => self.sleep_on_sockets(),
-            false => {
-                let mut spin = self.spin.lock();
-                if self.spares_spin.swap(false, Relaxed) {
-                    spin.rest();
-                }
-                spin.wait(|| self.look(), || self.sleep_on_sockets());
+            false if self.may_spin.load(Relaxed) && self.haste.is_common() => {
+                self.spin.lock().wait(|| self.look(), || self.sleep_on_sockets())
             }
+            false => self.sleep_on_sockets(),
         });
         (state.is_led, state.led_at, state.leader) = (false, Instant::now(), None);
         self.watchdog.notify_one();

@@ -9,7 +9,6 @@ const STREAK_MAX: u32 = 64;
 /// A look that takes longer means that another thread wanted this core.
 const LOOK_TIME_MAX: Duration = Duration::from_micros(150);
 const REST: Duration = Duration::from_millis(20);
-const SHORT_REST: Duration = Duration::from_millis(5);
 
 /// One place where a thread waits, and what its waits have been like.
 pub struct Spin {
@@ -24,11 +23,6 @@ impl Spin {
     /// No wait spins for longer than `time_max`, and zero never does.
     pub fn new(time_max: Duration) -> Self {
         Self { time_max, streak: 0, crowding: 0, resting_until: Instant::now() }
-    }
-
-    /// Keeps the next waits from spinning.
-    pub fn rest(&mut self) {
-        self.resting_until = self.resting_until.max(Instant::now() + SHORT_REST);
     }
 
     /// Returns once `is_ready` has given true, or else `sleep` has returned.
@@ -82,8 +76,5 @@ mod tests {
         let (mut spin, mut sleeps) = (Spin::new(Duration::from_secs(60)), 0);
         (0..100).for_each(|_| spin.wait(|| true, || sleeps += 1));
         assert_eq!(sleeps, STREAK_MIN);
-        let told = Instant::now();
-        spin.rest();
-        spin.wait(|| (told.elapsed() >= SHORT_REST).then_some(true).expect("it spun during its rest"), || ());
     }
 }

@@ -15,12 +15,11 @@ use tidewell_core::Format;
 use tidewell_executor::Executor;
 use tidewell_wire::PROTOCOL_VERSION;
 use tidewell_wire::row::Process;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 const TLS_NAME: &str = "node.tidewell";
-const TLS_READ_BYTES: usize = 64 << 10;
 /// Wraps a 32-byte Ed25519 seed as PKCS #8 (RFC 8410).
 const ED25519_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
 /// Unacknowledged bytes end a connection after this long, so a healed partition isn't left to TCP's back-off.
@@ -88,7 +87,7 @@ impl Handshaker {
         socket.write_u8(encrypt.into()).await?;
         let halves = if encrypt {
             let name = ServerName::try_from(TLS_NAME).map_err(io::Error::other)?;
-            split_tls(self.connector.connect(name, buffered(socket)).await?.into())
+            split_tls(self.connector.connect(name, socket).await?.into())
         } else {
             split_plain(socket)
         };
@@ -98,7 +97,7 @@ impl Handshaker {
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Process, Reader, Writer)> {
         let mut socket = self.executor.adopt(tune(socket)?)?;
         let halves = match socket.read_u8().await? {
-            1 => split_tls(self.acceptor.accept(buffered(socket)).await?.into()),
+            1 => split_tls(self.acceptor.accept(socket).await?.into()),
             0 if !self.needs_tls(&socket)? => split_plain(socket),
             _ => return Err(io::Error::other("the peer is not a node, or it doesn't encrypt")),
         };
@@ -166,12 +165,7 @@ fn split_plain(socket: TcpStream) -> (Reader, Writer) {
     (Box::new(reader), Box::new(writer))
 }
 
-/// TLS asks for 4 KiB at a time, and each would be a system call.
-fn buffered(socket: TcpStream) -> BufReader<TcpStream> {
-    BufReader::with_capacity(TLS_READ_BYTES, socket)
-}
-
-fn split_tls(stream: TlsStream<BufReader<TcpStream>>) -> (Reader, Writer) {
+fn split_tls(stream: TlsStream<TcpStream>) -> (Reader, Writer) {
     let (reader, writer) = tokio::io::split(stream);
     (Box::new(reader), Box::new(writer))
 }

@@ -45,9 +45,6 @@ impl CallError {
     }
 }
 
-/// In one read. A lone client can cause two.
-const MANY_MESSAGES: usize = 3;
-
 thread_local! {
     /// Where a message is encoded, so that a small one needs no allocation.
     static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
@@ -104,7 +101,7 @@ impl Link {
         self.0.peer.get()
     }
 
-    pub(crate) fn executor(&self) -> &Executor {
+    pub fn executor(&self) -> &Executor {
         &self.0.flusher.executor
     }
 
@@ -248,13 +245,8 @@ impl Link {
                 // A quiet link keeps a small buffer, since a large fleet has many of them.
                 read => room = (read * 4).clamp(4096, 4 * PIECE_BYTES),
             }
-            let mut messages = 0;
             while let Some((header, payload)) = decoder.next()? {
-                messages += 1;
                 self.dispatch(header, payload, router).map_err(io::Error::other)?;
-            }
-            if router.sleeps_among_many && messages >= MANY_MESSAGES {
-                self.executor().spare_spin();
             }
             router.after_read.iter().for_each(|hook| hook(self));
             // The next read may not have to wait, and what this one started should run first.

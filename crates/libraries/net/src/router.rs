@@ -16,7 +16,6 @@ pub struct Router {
     pub(crate) handlers: FxHashMap<u16, Handler>,
     pub(crate) on_close: Vec<LinkHook>,
     pub(crate) after_read: Vec<LinkHook>,
-    pub(crate) sleeps_among_many: bool,
 }
 
 impl Router {
@@ -94,13 +93,6 @@ impl Router {
     pub fn after_read(mut self, hook: impl Fn(&Link) + Send + Sync + 'static) -> Self {
         self.after_read.push(Box::new(hook));
         self
-    }
-
-    /// Stops the executor's polling while messages arrive in batches. Many clients then overlap, so a wake-up is
-    /// shared among them, and holds up nothing that limits their rate.
-    #[must_use]
-    pub fn sleep_among_many(self, sleeps_among_many: bool) -> Self {
-        Self { sleeps_among_many, ..self }
     }
 
     fn add(mut self, method: u16, handler: Handler) -> Self {

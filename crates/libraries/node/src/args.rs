@@ -40,9 +40,9 @@ pub struct NodeArgs {
     /// Worker threads [default: one for each core]
     #[arg(long)]
     pub threads: Option<std::num::NonZeroUsize>,
-    /// While messages come faster than this, a gateway, compute or log node polls for the next instead of sleeping.
-    /// 0 saves up to a core at moderate load, and adds a thread's wake-up to each hop [default: 500, or 0 on a machine
-    /// with fewer than 8 cores]
+    /// While clients send requests back to back, a gateway, compute or log node polls this long for its next message
+    /// instead of sleeping. 0 saves up to a core then, and adds a thread's wake-up to each hop [default: 500, or 0 on a
+    /// machine with fewer than 8 cores]
     #[arg(long, value_name = "MICROSECONDS")]
     pub spin_us: Option<u32>,
 }

@@ -114,8 +114,6 @@ impl Node {
     /// Starts heartbeats without listening, for a role whose address serves HTTP.
     pub fn join(self: &Arc<Self>, router: Router) -> anyhow::Result<()> {
         let incarnation = self.info.incarnation;
-        // A database's writers take turns on its compute, so that one polls however many they are.
-        let router = router.sleep_among_many(self.info.role != Role::Compute);
         let router = router.call(|ReadClock| async { Timestamp::on_this_machine() });
         self.network.route(router.call(move |Ping| async move { incarnation }));
         if !self.args.catalog.is_empty() {

@@ -17,7 +17,7 @@ use tidewell_log_state::{Config, LogNode, frame};
 use tidewell_net::{Link, Router};
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::fleet::Role;
-use tidewell_wire::log::{CopySegment, FromLog, ListHeld, ToLog, Trim};
+use tidewell_wire::log::{CopySegment, FromLog, ListHeld, Request, ToLog, Trim};
 
 use crate::copy::Copier;
 use crate::disk::Folder;
@@ -46,6 +46,9 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     node.serve(
         Router::new()
             .notice(move |message: ToLog, link| {
+                if let Request::Append { .. } | Request::Confirm { .. } = message.request {
+                    link.executor().note_request(message.tag);
+                }
                 requests.apply(|state, now| state.request(now, link, message))
             })
             .notice(move |Trim(uploaded), _| {

@@ -37,6 +37,7 @@ pub fn line(sql: &Sql) -> Option<u64> {
 }
 
 pub async fn sql(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
+    gateway.executor().note_request(sql.target.database.0 as u64);
     let reply = match sql.endpoint {
         Endpoint::Pipeline => pipeline::answer(&host, sql, gateway).await,
         Endpoint::Cursor => Box::pin(cursor::answer(&host, sql, gateway)).await,

@@ -150,6 +150,7 @@ impl Gateway {
         if to.replica && route.should_spread() {
             self.spread(to, route.clone());
         }
+        self.node.network.executor().note_request(route.tenancy.database.0 as u64);
         let seat = route.seat();
         let compute = self.holder(to, errand).unwrap_or(seat.compute());
         let target = Target { database: route.tenancy.database, replica: to.replica, placement: None };
