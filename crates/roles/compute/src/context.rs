@@ -29,8 +29,6 @@ pub struct Context {
     pub engine: Arc<Config>,
     pub batons: BatonKey,
     pub parts: Parts,
-    /// The streams that hold a connection, in all databases.
-    pub held_streams: AtomicUsize,
     /// Large requests in progress and answers not yet read, in all databases.
     pub buffered_bytes: AtomicUsize,
     pub metrics: Metrics,
@@ -51,7 +49,6 @@ impl Context {
             engine: Arc::new(engine.with_threads(node.args.thread_count()?)),
             batons: BatonKey::new(node.credentials.secret.as_bytes()),
             parts: Parts::default(),
-            held_streams: AtomicUsize::new(0),
             buffered_bytes: AtomicUsize::new(0),
             metrics: Metrics::new(&node.metrics),
             node,
@@ -68,6 +65,7 @@ impl Context {
 pub struct Metrics {
     pub databases: Gauge,
     pub cache_bytes: Gauge,
+    /// In all databases. Their limit goes by this count.
     pub held_streams: Gauge,
     pub wake_seconds: Histogram,
     pub take_overs: Counter,

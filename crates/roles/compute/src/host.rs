@@ -271,11 +271,10 @@ impl Host {
     }
 
     pub fn vitals(&self) -> Vitals {
-        let Context { metrics, options, cache, held_streams, .. } = &*self.context;
+        let Context { metrics, options, cache, .. } = &*self.context;
         let (databases, waking) = (self.listed.load(Relaxed), self.waking.load(Relaxed));
         metrics.databases.set(databases as i64);
         metrics.cache_bytes.set(cache.budget().used_bytes() as i64);
-        metrics.held_streams.set(held_streams.load(Relaxed) as i64);
         let pressure = (1000 * databases / options.databases_max.max(1)).max(1000 * waking / WAKING_MAX);
         Vitals {
             ready: true,

@@ -1,7 +1,6 @@
 //! The streams of one database that hold a connection between requests. All others live only in their batons.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -111,7 +110,7 @@ impl Streams {
     /// Lists a new stream, as running.
     pub fn reserve(&self, ticket: Ticket) -> Result<(), ComputeError> {
         let mut table = self.table.lock();
-        let spent = self.context.held_streams.load(Relaxed) >= PROCESS_STREAMS_MAX;
+        let spent = self.context.metrics.held_streams.get() as usize >= PROCESS_STREAMS_MAX;
         if table.held.len() >= if spent { STREAMS_FEW } else { STREAMS_MAX } {
             return Err(failure::overloaded(format_args!(
                 "the database has {} streams with an open transaction or temporary objects",
@@ -122,7 +121,7 @@ impl Streams {
             ticket.stream,
             Held { sequence: ticket.sequence, parked: None, awaited: false, aborted: false },
         );
-        self.context.held_streams.fetch_add(1, Relaxed);
+        self.context.metrics.held_streams.inc();
         if !std::mem::replace(&mut table.watched, true) {
             self.needs_watching.notify_one();
         }
@@ -143,7 +142,7 @@ impl Streams {
     pub fn discard(&self, stream: u64) {
         let held = self.table.lock().held.remove(&stream);
         if let Some(held) = held {
-            self.context.held_streams.fetch_sub(1, Relaxed);
+            self.context.metrics.held_streams.dec();
             if held.awaited {
                 self.changed.notify_waiters();
             }
@@ -152,7 +151,7 @@ impl Streams {
 
     pub fn discard_all(&self) {
         let held = std::mem::take(&mut self.table.lock().held);
-        self.context.held_streams.fetch_sub(held.len(), Relaxed);
+        self.context.metrics.held_streams.dec_by(held.len() as i64);
         self.changed.notify_waiters();
     }
 
@@ -180,7 +179,7 @@ impl Streams {
             // The baton is enough to keep it failed. While there is room, it stays to tell the reason.
             !held.aborted || session.holds_connection() || before <= STREAMS_FEW
         });
-        self.context.held_streams.fetch_sub(before - table.held.len(), Relaxed);
+        self.context.metrics.held_streams.dec_by((before - table.held.len()) as i64);
         table.watched = !table.held.is_empty();
         Census { taken_at: Instant::now(), streams: table.held.len(), transactions }
     }
