@@ -326,17 +326,21 @@ impl Pool {
     fn review(self: &Arc<Self>, desk: &Desk, shift: &Shift) {
         let mut state = self.state.lock();
         let mut held = desk.held.lock();
-        if state.queue.is_empty() && !held.has_work() && !state.has_line_behind(&held) {
+        let behind = held.line.map_or(0, |line| state.lines[&line].len());
+        if state.queue.is_empty() && !held.has_work() && behind == 0 {
             return;
         }
         let backlog = (shift.now - shift.reviewed) / shift.tasks * state.queue.len() as u32;
         let is_overdue = !state.is_led && shift.now.saturating_duration_since(state.led_at) > ROUND;
         let running = state.awake.saturating_sub(state.blocked.max(state.stuck)).max(1) as u32;
-        if state.is_led || (is_overdue || backlog / running > BACKLOG_MAX) && self.has_room(&state) {
+        // A short line soon runs out, and a helper that then leads would take it to another core.
+        let has_only_a_short_line = state.queue.is_empty() && (1..MANY_TASKS).contains(&behind);
+        let wants_help = is_overdue && !has_only_a_short_line || backlog / running > BACKLOG_MAX;
+        if state.is_led || wants_help && self.has_room(&state) {
             drop(held);
             self.get_help(state);
         } else if is_overdue {
-            // Every thread is busy, so this one gives the sockets and the queue their turn.
+            // No other will, so this thread gives the sockets and the queue their turn.
             state.clear(&mut held);
             drop(held);
             self.lead(state);
@@ -382,10 +386,6 @@ impl Pool {
 }
 
 impl State {
-    fn has_line_behind(&self, held: &Held) -> bool {
-        held.line.is_some_and(|line| self.lines[&line].len() > 0)
-    }
-
     /// Gives the new head of the line that `held` was heading, and how many are behind that.
     fn leave_line(&mut self, held: &mut Held) -> Option<(Runnable, usize)> {
         let Entry::Occupied(mut line) = self.lines.entry(held.line.take()?) else {
