@@ -194,3 +194,10 @@ fn blocks_split_and_merge_like_a_plain_map_and_a_lost_or_damaged_one_is_an_error
     table.remove(&key[..]).unwrap();
     assert!(Block::find(&table, &key).is_err());
 }
+
+#[test]
+fn a_first_start_that_was_cut_off_leaves_nothing_in_the_way() {
+    let folder = TempDir::new().unwrap();
+    std::fs::write(folder.path().join("state.redb.new"), vec![0; 1 << 20]).unwrap();
+    assert_eq!(State::open(folder.path(), CACHE_BYTES).unwrap().applied_index(), 0);
+}
