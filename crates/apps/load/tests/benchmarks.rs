@@ -112,7 +112,7 @@ fn describe(mock: &Mock, dir: &Path, roles: &[&str]) -> Vec<Child> {
     let nodes = roles.iter().zip(&children).map(|(role, child)| {
         std::fs::create_dir(dir.join(role)).unwrap();
         std::fs::write(dir.join(role).join("data"), vec![1; 2 << 20]).unwrap();
-        json!({"name": role, "role": role, "pid": child.id(), "data_dir": dir.join(role), "metrics_url": "", "command": sleeper})
+        json!({"name": role, "role": role, "pid": child.id(), "address": "127.0.0.1:0", "data_dir": dir.join(role), "metrics_url": "", "command": sleeper})
     });
     let nodes: Vec<_> = nodes.collect();
     let cluster =
