@@ -22,6 +22,7 @@ mod storage;
 mod streams;
 mod tenants;
 mod up;
+mod wakes;
 mod writers;
 
 use rusqlite::Connection;

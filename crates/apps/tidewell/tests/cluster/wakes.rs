@@ -1,0 +1,80 @@
+//! What a cold wake fetches ahead of need. Requests to the store are counted, and never timed.
+
+use serde_json::json;
+use tidewell_testkit::{Cluster, eventually};
+
+use crate::{sqlite_file, start};
+
+const NO_HEDGE: [&str; 2] = ["--node-option", "page=--no-hedge"];
+const CONTENT: &str = "
+    CREATE TABLE small (n);
+    CREATE TABLE people (id INTEGER PRIMARY KEY, mail TEXT UNIQUE COLLATE NOCASE, team, seat, pad, UNIQUE (team, seat));
+    CREATE TABLE readings (site TEXT, at INTEGER, trace INTEGER, pad, PRIMARY KEY (site, at)) WITHOUT ROWID;
+    CREATE INDEX by_trace ON readings (trace);
+    WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 16000)
+    INSERT INTO people SELECT i, 'p' || i || '@example.com', 't' || (i % 90), i / 90, zeroblob(400) FROM n;
+    INSERT INTO readings SELECT 's' || (id % 7), id, id * 1000003, pad FROM people;";
+
+async fn gets(cluster: &Cluster) -> u64 {
+    cluster.store().total("get").await
+}
+
+/// A wake whose statement only mentions a key must fetch that key's row.
+async fn assert_signposted(cluster: &Cluster, name: &str) {
+    let (api, database) = (cluster.api(), cluster.api().database(name));
+    for (mention, read) in [
+        ("n = 'P3000@example.com'", "people WHERE id = 3000"),
+        ("n = 77 AND n = 't70'", "people WHERE id = 7000"),
+        ("n = 9000027000", "readings WHERE site = 's5' AND at = 9000"),
+    ] {
+        api.evict(name).await;
+        let before = gets(cluster).await;
+        database.rows(&format!("SELECT n FROM small WHERE {mention}")).await;
+        // The head, a bucket for each clue, and the row's group.
+        let expected = before + if mention.contains("AND") { 5 } else { 3 };
+        eventually("the group is fetched", async || gets(cluster).await >= expected).await;
+        let fetched = gets(cluster).await;
+        assert_eq!(database.value(&format!("SELECT length(pad) FROM {read}")).await, 400);
+        assert_eq!(gets(cluster).await, fetched, "{name}: {read}");
+    }
+}
+
+#[tokio::test]
+async fn signposts_lead_to_rows_however_the_database_was_made() {
+    let cluster = start(&NO_HEDGE).await;
+    let api = cluster.api();
+    api.import("imported", sqlite_file(CONTENT)).await.unwrap();
+    api.create("written").await.run(&format!("BEGIN; {CONTENT} COMMIT")).await;
+    api.suspend("written").await;
+    api.post("databases", json!({"name": "copy", "from": {"database": "written", "copy": true}})).await;
+    api.post("databases", json!({"name": "branch", "from": {"database": "imported"}})).await;
+    for name in ["imported", "written", "copy", "branch"] {
+        assert_signposted(&cluster, name).await;
+    }
+
+    // Signposts that lead astray change no answer.
+    let copy = api.database("copy");
+    copy.run("UPDATE people SET id = 99999 WHERE id = 3000").await;
+    api.evict("copy").await;
+    assert_eq!(copy.value("SELECT id + length(pad) FROM people WHERE mail = 'p3000@example.com'").await, 100_399);
+}
+
+#[tokio::test]
+async fn the_wake_set_learns_from_wakes_that_only_read() {
+    let cluster = start(&NO_HEDGE).await;
+    let api = cluster.api();
+    let database = api.import("shop", sqlite_file(CONTENT)).await.unwrap();
+    let read = async || {
+        api.evict("shop").await;
+        let before = gets(&cluster).await;
+        assert_eq!(database.value("SELECT length(pad) FROM people WHERE rowid IN (3000)").await, 400);
+        gets(&cluster).await - before
+    };
+    let stored = async || api.get("databases/shop/usage").await["stored_bytes"].clone();
+    let imported = stored().await;
+    for _ in 0..4 {
+        assert_eq!(read().await, 2);
+    }
+    eventually("the fourth wake teaches", async || stored().await != imported).await;
+    assert_eq!(read().await, 1);
+}
