@@ -18,6 +18,11 @@ const SHARD_BYTES_MIN: u64 = 128 << 20;
 
 pub(crate) trait Cached: Any + Send + Sync {
     fn bytes(&self) -> usize;
+
+    /// Whether it stays for as long as a read holds it. Evicting it then would free nothing.
+    fn stays_while_held(&self) -> bool {
+        false
+    }
 }
 
 /// Where a value was read from.
@@ -39,7 +44,25 @@ impl quick_cache::Weighter<TypedKey, (Arc<dyn Cached>, u64)> for Weigh {
     }
 }
 
-pub(crate) struct Cache(quick_cache::sync::Cache<TypedKey, (Arc<dyn Cached>, u64), Weigh>);
+#[derive(Clone, Default)]
+struct Hold;
+
+impl quick_cache::Lifecycle<TypedKey, (Arc<dyn Cached>, u64)> for Hold {
+    type RequestState = Vec<Arc<dyn Cached>>;
+
+    fn is_pinned(&self, _: &TypedKey, (value, _): &(Arc<dyn Cached>, u64)) -> bool {
+        value.stays_while_held() && Arc::strong_count(value) > 1
+    }
+
+    /// Frees it once the shard is unlocked.
+    fn on_evict(&self, evicted: &mut Self::RequestState, _: TypedKey, (value, _): (Arc<dyn Cached>, u64)) {
+        evicted.push(value);
+    }
+}
+
+pub(crate) struct Cache(
+    quick_cache::sync::Cache<TypedKey, (Arc<dyn Cached>, u64), Weigh, quick_cache::DefaultHashBuilder, Hold>,
+);
 
 fn weighed<T: Cached>(value: Arc<T>) -> (Arc<dyn Cached>, u64) {
     let bytes = value.bytes() as u64;
@@ -102,5 +125,30 @@ impl Cache {
 
     pub fn evict(&self, database: DatabaseId) {
         self.0.retain(|(key, _), _| key.database != database);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use tidewell_core::{Generation, PageSize};
+
+    use super::*;
+    use crate::head::StoredChunk;
+    use crate::snapshot::Snapshot;
+
+    #[test]
+    fn a_snapshot_that_a_read_holds_outlasts_a_flood() {
+        let (cache, object) = (Cache::new(1 << 20), ObjectId::new(Generation(0)));
+        let key = |offset| Key { database: DatabaseId(1), object, offset };
+        let held = Arc::new(Snapshot::empty(PageSize::DEFAULT));
+        cache.insert(key(0), held.clone());
+        cache.insert(key(1), Arc::new(Snapshot::empty(PageSize::DEFAULT)));
+        for offset in 2..2000 {
+            cache.insert(key(offset), Arc::new(StoredChunk(Bytes::from(vec![0; 20_000]))));
+            cache.get::<StoredChunk>(key(offset));
+        }
+        assert!(cache.has::<Snapshot>(key(0)) && !cache.has::<Snapshot>(key(1)));
+        assert!(cache.bytes() <= 1 << 20);
     }
 }

@@ -99,6 +99,14 @@ proptest! {
     }
 
     #[test]
+    fn buckets_of_signposts(clue: u64, page in 1u32.., damage in damage()) {
+        let bucket = [b"TWg1", &clue.to_le_bytes()[2..4], &page.to_le_bytes()].concat();
+        let search = |bucket: Vec<u8>| crate::signposts::search(&bucket.into(), tidewell_core::Clue(clue));
+        prop_assert_eq!(search(bucket.clone()).unwrap(), [PageNo(page)]);
+        _ = search(damaged(bucket, &damage));
+    }
+
+    #[test]
     fn heads_ledgers_chunks_and_manifests(damage in damage(), noise in vec(any::<u8>(), 0..80)) {
         let (extent, _) = Extent::seal(Vec::new(), OBJECT, 0);
         let epoch = Epoch { start: Point::default(), snapshot: Some(extent), log: vec![(Point::default(), extent)] };

@@ -23,7 +23,7 @@ use crate::{Error, Result, Store};
 /// How many leaders' children are remembered, so that a leaf is found without the directory.
 const LEADERS_REMEMBERED: usize = 64;
 /// A snapshot's first fetches are a wake's. Keeping those on disk would make a storm compete with the log's syncs.
-const FETCHES_BEFORE_DISK: u32 = 32;
+const FETCHES_BEFORE_DISK: u32 = 96;
 /// Fetching a group's stretch saves a round for several times the bytes, which only a wake's first read is worth.
 const STRETCHES_FETCHED: u32 = 1;
 const STRETCH_BYTES_MAX: u32 = 4 << 20;
@@ -38,6 +38,8 @@ pub(crate) struct Habits {
     recent_leaders: Mutex<VecDeque<(GroupKey, Vec<PageNo>)>>,
     fetches: AtomicU32,
     stretches: AtomicU32,
+    /// Held while a stretch is on its way.
+    stretching: tokio::sync::Mutex<()>,
     /// The last bucket read, and how many ascending steps led to it.
     buckets: Mutex<(u32, u32)>,
 }
@@ -61,6 +63,11 @@ impl Reader {
             return Ok(entry);
         }
         let bucket = GroupKey::bucket_of(page, self.size());
+        let crown = &self.snapshot.outline.crown;
+        let in_no_group = [&crown.upper, &crown.wide].iter().any(|pages| pages.binary_search(&page).is_ok());
+        if in_no_group && let Some(entry) = self.search(bucket, page).await? {
+            return Ok(entry);
+        }
         let found = match self.snapshot.sheet_extent(Sheet::number(page)) {
             None => self.search(bucket, page).await?,
             Some(extent) => match self.store.cache().get::<Sheet>(extent.cache_key(self.database)) {
@@ -77,6 +84,8 @@ impl Reader {
         {
             return Ok(Some(entry));
         }
+        // A signpost may have sent for the stretch that holds it.
+        drop(self.snapshot.habits.stretching.lock().await);
         // A page that no leader names is probably in its bucket, so that is fetched beside the directory.
         let exact = async { self.search(self.sheet(sheet).await?.home(page, self.size()), page).await };
         tokio::select! {
@@ -168,6 +177,7 @@ impl Reader {
         let extents: Vec<_> = self.extents(group).collect();
         let stack = try_join_all(extents.into_iter().map(|extent| self.block(extent)));
         let Some(stretch) = self.stretch(group) else { return stack.await };
+        let _stretching = self.snapshot.habits.stretching.try_lock();
         // Copied, or the one block that stays in the cache would keep the whole answer alive.
         let decode = |piece: Bytes| Block::decode(Bytes::copy_from_slice(&piece));
         let stretch = fetch_many(&self.store, stretch, |extent| extent.key(self.database), decode);

@@ -75,6 +75,11 @@ impl Cached for Snapshot {
     fn bytes(&self) -> usize {
         self.encoded.len() + self.outline.sheets.len() * 32 + self.outline.packs.len() * 64 + (16 << 10)
     }
+
+    /// In a storm the cache can turn over while a wake waits for one group, and its next read needs this again.
+    fn stays_while_held(&self) -> bool {
+        true
+    }
 }
 
 impl Snapshot {

@@ -43,6 +43,10 @@ impl Trees {
         self.reader.snapshot.outline.crown.upper.binary_search(&page).is_ok()
     }
 
+    pub fn travels_with_head(&self, page: PageNo) -> bool {
+        self.reader.snapshot.wake_set.get(page).is_some()
+    }
+
     pub fn is_worth_a_survey(&self) -> bool {
         self.bytes() >= BYTES_MIN
     }

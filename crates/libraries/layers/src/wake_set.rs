@@ -14,7 +14,7 @@ use crate::layout::DEPTH_MAX;
 use crate::snapshot::Outline;
 use crate::{Error, Result};
 
-const BYTES_MAX: usize = 1 << 20;
+const BYTES_MAX: usize = 2 << 20;
 /// Small tables made with the database have their only page here.
 const FILE_START_BYTES: usize = 128 << 10;
 pub(crate) const LEARNED_MAX: usize = 24;
@@ -53,17 +53,25 @@ pub(crate) async fn gather<F: Future<Output = Result<Entry>>>(
         set.add(siblings).await?;
         edge = next;
     }
-    // Level by level, so that what doesn't fit is the lowest.
-    let mut level: BTreeSet<_> = crown.roots.iter().copied().filter(is_upper).collect();
-    for _ in 0..DEPTH_MAX {
-        set.add(level.iter().copied().collect()).await?;
+    // A tree's level at a time, the smallest first. Part of a level would cost every wake and help few.
+    let mut levels: Vec<_> =
+        crown.roots.iter().filter(|root| is_upper(root)).map(|&root| vec![root]).collect();
+    let mut unseen: BTreeSet<_> = crown.upper.iter().copied().collect();
+    let mut all_fit = true;
+    while let Some(smallest) = (0..levels.len()).min_by_key(|&at| levels[at].len()) {
+        let mut level = levels.swap_remove(smallest);
+        level.retain(|page| unseen.remove(page));
+        all_fit &= set.add_whole(&level).await?;
         let children: Result<Vec<_>> = level.iter().map(|&page| set.children(page)).collect();
-        level = children?.into_iter().flatten().filter(is_upper).collect();
+        let below: Vec<_> = children?.into_iter().flatten().filter(is_upper).collect();
+        levels.extend((all_fit && !below.is_empty()).then_some(below));
     }
     let file_start = (1..=(FILE_START_BYTES / outline.page_size.bytes()) as u32).map(PageNo).collect();
-    for pages in [crown.upper.clone(), crown.learned.clone(), file_start, crown.wide.clone()] {
+    for pages in [crown.learned.clone(), file_start] {
         set.add(pages).await?;
     }
+    set.add_whole(&unseen.into_iter().filter(|_| all_fit).collect::<Vec<_>>()).await?;
+    set.add_whole(&crown.wide).await?;
     Ok(set.entries)
 }
 
@@ -84,6 +92,19 @@ impl<F: Fn(PageNo) -> R, R: Future<Output = Result<Entry>>> Gatherer<'_, F> {
             }
         }
         Ok(())
+    }
+
+    /// Adds the pages if a sample says that they will all fit, and gives whether it did.
+    async fn add_whole(&mut self, pages: &[PageNo]) -> Result<bool> {
+        let sample = &pages[..pages.len().min(READS_AT_ONCE)];
+        self.add(sample.to_vec()).await?;
+        let bytes: usize =
+            sample.iter().filter_map(|page| self.entries.get(page)).map(|it| it.bytes.len()).sum();
+        let fits = self.bytes + bytes * (pages.len() - sample.len()) / sample.len().max(1) <= BYTES_MAX;
+        if fits {
+            self.add(pages.to_vec()).await?;
+        }
+        Ok(fits)
     }
 
     /// The children of a page that is in the set.

@@ -56,7 +56,10 @@ async fn signposts_lead_to_rows_however_the_database_was_made() {
     let copy = api.database("copy");
     copy.run("UPDATE people SET id = 99999 WHERE id = 3000").await;
     api.evict("copy").await;
-    assert_eq!(copy.value("SELECT id + length(pad) FROM people WHERE mail = 'p3000@example.com'").await, 100_399);
+    assert_eq!(
+        copy.value("SELECT id + length(pad) FROM people WHERE mail = 'p3000@example.com'").await,
+        100_399
+    );
 }
 
 #[tokio::test]

@@ -55,14 +55,16 @@ pub async fn survey(
         if walker.children(root, &walker.read(root).await?).is_empty() {
             continue;
         }
-        for index in indexes.into_iter().map(Arc::new) {
+        for (number, index) in indexes.into_iter().map(Arc::new).enumerate() {
+            // Any index holds the table's own keys too, which spares reading the table.
+            let own_keys = table.is_tall && number == 0;
             let signpost = |leader| {
                 let (walker, table, index, writer) =
                     (walker.clone(), table.clone(), index.clone(), writer.clone());
                 async move {
                     let pages = walker.subtree(leader).await?;
                     work(move || {
-                        let posts = table.signposts(&index, &pages);
+                        let posts = table.signposts(&index, &pages, own_keys);
                         let mut writer = writer.lock();
                         Ok::<_, Error>(posts.into_iter().try_for_each(|(clue, page)| writer.add(clue, page))?)
                     })
@@ -93,6 +95,8 @@ struct Groups {
     /// The highest key under each but the last.
     bounds: Vec<Bound>,
     key_fields: usize,
+    /// Some page above them doesn't travel with the head, so even its own key takes a further round.
+    is_tall: bool,
 }
 
 #[derive(Clone)]
@@ -171,7 +175,8 @@ impl Walker {
             level = stream::iter(opening).buffered(READS_IN_FLIGHT).try_concat().await?;
         }
         let (leaders, bounds): (_, Vec<_>) = level.into_iter().unzip();
-        Ok(Groups { leaders, bounds: bounds.into_iter().flatten().collect(), key_fields })
+        let is_tall = seen.iter().any(|&page| !self.trees.travels_with_head(PageNo(page)));
+        Ok(Groups { leaders, bounds: bounds.into_iter().flatten().collect(), key_fields, is_tall })
     }
 }
 
@@ -205,18 +210,21 @@ impl Groups {
     }
 
     /// For the entries in some pages of one of this table's indexes.
-    fn signposts(&self, index: &Index, pages: &[(u32, Bytes)]) -> Vec<(Clue, PageNo)> {
+    fn signposts(&self, index: &Index, pages: &[(u32, Bytes)], own_keys: bool) -> Vec<(Clue, PageNo)> {
+        let mut own = Vec::new();
         let (mut posts, mut entry, mut key) = (Vec::new(), Vec::new(), Vec::new());
         for page in pages.iter().filter_map(|(number, bytes)| TreePage::parse(*number, bytes).ok()) {
             posts.extend(page.cells.iter().filter_map(|cell| {
                 entry.clear();
                 entry.extend(key_parts(cell.payload.as_ref()?.local));
-                let clue = clue(pick(&entry, 0..index.key_fields, &mut key)?)?;
-                Some((clue, self.leader_of(pick(&entry, index.row_fields.iter().copied(), &mut key)?)?))
+                let row = pick(&entry, index.row_fields.iter().copied(), &mut key)?;
+                let leader = self.leader_of(row)?;
+                own.extend(own_keys.then(|| Some((clue(row)?, leader))).flatten());
+                Some((clue(pick(&entry, 0..index.key_fields, &mut key)?)?, leader))
             }));
         }
         let rare = posts.chunk_by(|a, b| a.0 == b.0).filter(|same| same.len() <= ENTRIES_A_KEY_MAX);
-        rare.flatten().copied().collect()
+        rare.flatten().copied().chain(own).collect()
     }
 }
 
