@@ -100,7 +100,7 @@ impl ReadAhead {
         {
             self.chain.ask(snapshot, image.len());
         } else if was_missed {
-            self.begin_run(snapshot, page, image);
+            self.begin_run(snapshot, page);
         }
         if is_branch {
             self.remember(page);
@@ -125,14 +125,10 @@ impl ReadAhead {
         })
     }
 
-    fn begin_run(&mut self, snapshot: &dyn Snapshot, page: u32, image: &Bytes) {
+    fn begin_run(&mut self, snapshot: &dyn Snapshot, page: u32) {
         let Some(place) = self.parent_of(snapshot, page) else {
             if self.chain.last != page {
                 self.chain = Chain { last: page, ..Chain::default() };
-            }
-            // An overflow page starts with the number of the next.
-            if image.starts_with(&page.wrapping_add(1).to_be_bytes()) {
-                prefetch(snapshot, (1..=PAGES_PER_STEP as u32).map(|ahead| page.saturating_add(ahead)));
             }
             return;
         };
