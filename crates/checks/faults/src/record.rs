@@ -78,7 +78,7 @@ pub enum What {
     Show {
         result: Result<Status, Failure>,
     },
-    /// A write with a token that doesn't allow it.
+    /// A request with a token that doesn't allow it.
     Trespass {
         failure: Option<Failure>,
     },

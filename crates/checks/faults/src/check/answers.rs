@@ -52,9 +52,9 @@ pub fn check(events: &[Event], report: &mut Report) {
             }
             What::Trespass { failure } => {
                 if failure.is_none() {
-                    report.breach(Promise::Access, event, "a token wrote where it may not".into());
+                    report.breach(Promise::Access, event, "a token did what it may not".into());
                 }
-                ("forbidden write", failure.as_ref())
+                ("forbidden request", failure.as_ref())
             }
             What::Note(_) | What::FullDisk { .. } => continue,
             What::Broken { promise, .. } => {
@@ -94,7 +94,7 @@ fn says_gone(failure: &Failure) -> bool {
 }
 
 fn is_turned_away(event: &Event, failure: &Failure) -> bool {
-    let codes = ["SQLITE_READONLY", "FORBIDDEN", "NOT_FOUND"];
+    let codes = ["SQLITE_READONLY", "FORBIDDEN", "NOT_FOUND", "AUTH_JWT_INVALID"];
     matches!(event.what, What::Trespass { .. }) && codes.contains(&&*failure.code)
 }
 

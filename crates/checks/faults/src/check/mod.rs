@@ -45,7 +45,7 @@ pub enum Promise {
     Streams,
     /// A database's status is current, and never goes back.
     Status,
-    /// A read-only token, or another database's, doesn't write.
+    /// A read-only token, or another database's, doesn't write, and a team's revoked one does nothing.
     Access,
     /// Every error is a documented one, in its documented form.
     Errors,

@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use fastrand::Rng;
+use futures::future::join_all;
 use serde_json::{Value, json};
 
 use super::session::decode;
@@ -164,6 +165,27 @@ impl Session {
         let shown = self.client.call("GET", &format!("databases/{}", database.name), Value::Null).await;
         let result = shown.and_then(|shown| serde_json::from_value::<Status>(shown).map_err(malformed));
         self.record.add(start, database.life, What::Show { result });
+    }
+
+    /// Uses a team's token, revokes it, and tries it again. The team has a database of the same name.
+    pub async fn revoke(&self, team: &str) -> Option<()> {
+        // Each takes effect once, and is a conflict from then on.
+        let _ = self.client.call("POST", "teams", json!({"name": team})).await;
+        let _ = self.client.call("POST", "databases", json!({"name": team, "team": team})).await;
+        let path = format!("teams/{team}/tokens");
+        let issued = self.client.call("POST", &path, Value::Null).await.ok()?;
+        let client = self.client.with_token(issued["token"].as_str()?);
+        let select = async || {
+            let start = self.record.now();
+            let mut stream = Stream::new(&client, team, Primary, Transport::Pipeline);
+            (start, stream.run(&[Statement::new("SELECT 1")], true).await.err())
+        };
+        join_all((0..6).map(|_| select())).await.iter().find(|(_, failure)| failure.is_none())?;
+        self.client.call("DELETE", &path, Value::Null).await.ok()?;
+        for (start, failure) in join_all((0..6).map(|_| select())).await {
+            self.record.add(start, 0, What::Trespass { failure });
+        }
+        Some(())
     }
 
     /// Tries a write with a token that `issuer` gave: a read-only one if that is the same database.

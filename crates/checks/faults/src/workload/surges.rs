@@ -42,6 +42,11 @@ impl Workload {
         self.repeat(every(), 2000..15_000, rng.fork(), |session, database, mut rng| async move {
             let _ = session.read_slowly(&database, source(&mut rng), sleep_ms(rng.u64(..10_000))).await;
         });
+        let team = format!("t{:x}", fastrand::u32(..));
+        self.repeat(every(), 0..1000, rng.fork(), move |session, _, _| {
+            let team = team.clone();
+            async move { _ = session.revoke(&team).await }
+        });
         for _ in 0..3 {
             let stop = self.stop.clone();
             self.repeat(every(), 0..5000, rng.fork(), move |session, database, mut rng| {
