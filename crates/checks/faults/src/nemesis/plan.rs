@@ -102,11 +102,19 @@ impl Iterator for Plan {
             let node =
                 if nodes_of(&["page"]).contains(&old) { self.node_of(&["log", "catalog"]) } else { old };
             self.steps.push(Step::LoseDisk { node, seed: self.rng.u64(..) });
+            if self.rng.u8(..3) == 0 {
+                self.false_starts(Victims::Nodes(vec![node]));
+            }
         }
         match self.rng.u8(..20) {
             0..4 => self.flurry(),
             4 | 5 | 10 | 11 if !losing => self.steps.push(Step::Zombie { seed: self.rng.u64(..) }),
             6 | 7 => self.squeeze(),
+            12 | 13 => {
+                let victims = Victims::Nodes(nodes_of(&[self.pick(&ROLES)]));
+                self.steps.push(Step::Harm(victims.clone(), Harm::Kill));
+                self.false_starts(victims);
+            }
             8 | 9 if self.has_volumes => self.lose_unwritten(),
             _ => {}
         }
@@ -151,7 +159,7 @@ impl Plan {
             0 => json!({"put_error_rate": 1}),
             bytes => json!({"put_bytes_per_s": bytes}),
         };
-        let ms = self.pick(&[3000, 6000, 14_000]);
+        let ms = self.pick(&[3000, 6000, 14_000, 25_000]);
         self.steps.extend([Step::Store(throttle), Step::Flood { ms: ms + 3000, seed: self.rng.u64(..) }]);
         self.wait(ms..ms + 1);
     }
@@ -162,6 +170,16 @@ impl Plan {
         self.steps.push(Step::Harm(Victims::Nodes(nodes_of(&[role])), Harm::StallDisk));
         self.wait(50..900);
         self.steps.push(Step::Harm(Victims::Nodes(nodes_of(&[role, "compute"])), Harm::CutPower));
+    }
+
+    /// Nodes fail again and again while they are creating or recovering their files.
+    fn false_starts(&mut self, victims: Victims) {
+        for _ in 0..4 {
+            let longest_ms = self.pick(&[15, 50, 300]);
+            self.wait(0..longest_ms);
+            let harm = if self.has_volumes { Harm::CutPower } else { Harm::Kill };
+            self.steps.extend([harm, Harm::Restart].map(|harm| Step::Harm(victims.clone(), harm)));
+        }
     }
 
     fn fault(&mut self) {
