@@ -12,6 +12,8 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 ## Commits
 
 - [The commit path: wake-ups, not work](commit-path.md)
+- [A commit's CPU is the cold memory that it touches](cold-memory.md)
+- [When to poll instead of sleeping](polling.md)
 - [SQLite on fibers](fibers.md)
 - [One small transport, not gRPC](transport.md)
 - [How a log node writes its files](log-files.md)
@@ -30,6 +32,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 
 - [A stream lives in its baton](batons.md)
 - [The gateway forwards bytes, and translates everything else into them](gateway-forwarding.md)
+- [Sharing a gateway's connections out](connection-shares.md)
 - [Holding and resending requests at the gateway](gateway-retries.md)
 
 ## The catalog

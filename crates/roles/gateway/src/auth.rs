@@ -106,6 +106,11 @@ impl Grant {
         if let Self::Team { name, .. } = self { Some(name) } else { None }
     }
 
+    /// The team whose shares of the gateway it uses.
+    pub fn owner(&self) -> Option<&str> {
+        if let Self::Database { owner, .. } = self { owner.as_deref() } else { self.team() }
+    }
+
     /// The team that a call is about. Only the admin may name one other than its own.
     pub fn acting_for(&self, team: Option<String>) -> Result<Option<String>> {
         match (self.team(), team) {

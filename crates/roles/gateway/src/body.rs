@@ -18,9 +18,9 @@ pub const SQL_BYTES_MAX: usize = 32 << 20;
 /// A body up to this size is covered by the limit on connections. The rest of a larger one draws on the budget.
 pub const SMALL_BYTES: usize = 64 << 10;
 const BUDGET_BYTES: usize = 512 << 20;
-/// What one database's clients may hold of that.
+/// What one team's clients may hold of that.
 const SHARE_BYTES: usize = BUDGET_BYTES / 2;
-/// Databases are hashed to shares, so that none needs a record here.
+/// Teams are hashed to shares, so that none needs a record here.
 const SHARES: usize = 4096;
 /// Each stretch of this many bytes must arrive within the stall time, so a trickle can't hold the budget.
 pub const PACE_BYTES: usize = 256 << 10;
@@ -73,9 +73,9 @@ impl Bodies {
         Self { budget: Semaphore::new(BUDGET_BYTES).into(), shares, hasher: RandomState::new(), stall_time }
     }
 
-    /// The team counts too, since it isn't known yet whether the database is the team's own.
+    /// The token's team pays. A database that has none, or that the admin asks for, has a share of its own.
     pub fn payer(&self, to: Destination) -> Payer {
-        Payer(self.hasher.hash_one((to.grant.team(), to.name)) as usize % SHARES)
+        Payer(self.hasher.hash_one(to.grant.owner().ok_or(to.name)) as usize % SHARES)
     }
 
     pub async fn read(&self, payer: Payer, mut body: Lingering, bytes_max: usize) -> Result<Bytes, Unread> {
@@ -125,7 +125,7 @@ impl Bodies {
                 Failure::overloaded(format_args!("the {holder} has too many large requests"), 1000)
             })
         };
-        Ok(Charge([take(&self.shares[payer.0], "database")?, take(&self.budget, "gateway")?]))
+        Ok(Charge([take(&self.shares[payer.0], "team")?, take(&self.budget, "gateway")?]))
     }
 
     pub fn pace(&self) -> Pace {
@@ -181,4 +181,19 @@ impl Drop for Lingering {
             }));
         }
     }
+}
+
+#[test]
+fn a_teams_databases_draw_on_one_share() {
+    use crate::auth::Grant;
+
+    let bodies = Bodies::new(Duration::ZERO);
+    let payer = |team: &str, name| {
+        let grant = &Grant::Team { name: team.into(), id: 1, epoch: 0 };
+        bodies.payer(Destination { grant, name, replica: false })
+    };
+    let _all = bodies.charge(payer("red", "a"), SHARE_BYTES).unwrap();
+    assert!(bodies.charge(payer("red", "b"), 1).is_err());
+    // Two teams may be hashed to one share, so this tries several.
+    assert!(["blue", "green", "grey"].iter().any(|team| bodies.charge(payer(team, "a"), 1).is_ok()));
 }

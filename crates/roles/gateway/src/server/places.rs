@@ -121,12 +121,10 @@ impl Place {
     /// Counts the connection as the grant's, if its tenant's share allows.
     pub fn claim(&self, grant: &Grant) -> Result<()> {
         let places = &*self.places;
-        let tenant = match grant {
-            Grant::Admin => ADMIN,
-            Grant::Team { name, .. } | Grant::Database { owner: Some(name), .. } => {
-                places.hasher.hash_one(name) | 1
-            }
-            Grant::Database { id, .. } => places.hasher.hash_one(id) | 1,
+        let tenant = match (grant.owner(), grant) {
+            (Some(team), _) => places.hasher.hash_one(team) | 1,
+            (None, Grant::Database { id, .. }) => places.hasher.hash_one(id) | 1,
+            (None, _) => ADMIN,
         };
         if self.tenant.load(Relaxed) == tenant {
             return Ok(());
