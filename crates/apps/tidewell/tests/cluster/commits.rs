@@ -30,6 +30,25 @@ async fn nothing_is_answered_while_the_log_has_no_quorum() {
 }
 
 #[tokio::test]
+async fn a_write_transaction_needs_the_log_only_for_a_new_snapshot() {
+    let cluster = crate::start(&["--log-nodes", "3"]).await;
+    let shop = cluster.api().create("shop").await;
+    shop.run("CREATE TABLE t (n)").await;
+    let mut open = shop.stream();
+    open.rows("BEGIN IMMEDIATE").await;
+    let paused = ["log-1", "log-2"];
+    paused.iter().for_each(|name| cluster.pause(name));
+    open.rows("INSERT INTO t VALUES (1)").await;
+    assert_eq!(open.rows("SELECT count(*) FROM t").await, json!([[1]]));
+    let afresh = ["ROLLBACK", "BEGIN IMMEDIATE", "SELECT count(*) FROM t"];
+    let mut request =
+        Box::pin(open.send(afresh.map(|sql| json!({"type": "execute", "stmt": {"sql": sql}})).into()));
+    assert!(timeout(Duration::from_millis(300), &mut request).await.is_err());
+    paused.iter().for_each(|name| cluster.resume(name));
+    request.await.unwrap();
+}
+
+#[tokio::test]
 async fn a_zombie_acknowledges_nothing_and_serves_no_stale_read() {
     let cluster = crate::start(&["--gateways", "2"]).await;
     let api = cluster.api();
