@@ -1,7 +1,11 @@
 //! `tidewell node ROLE`: one node, with explicit addresses.
 
 use anyhow::Result;
+use rustix::process::{getpriority_process, setpriority_process};
 use tidewell_node::NodeArgs;
+
+/// A commit waits for a log node and never for a page server, so where they share cores the page server gives way.
+const PAGE_NICENESS: i32 = 5;
 
 #[derive(clap::Subcommand)]
 pub enum Role {
@@ -25,6 +29,8 @@ pub struct Arguments<O: clap::Args> {
     node: NodeArgs,
     #[command(flatten)]
     options: O,
+    #[arg(skip)]
+    niceness: i32,
 }
 
 pub fn run(role: Role) -> Result<()> {
@@ -38,7 +44,7 @@ pub fn run(role: Role) -> Result<()> {
         Role::Gateway(arguments) => arguments.run(tidewell_gateway::run),
         Role::Compute(arguments) => arguments.run(tidewell_compute::run),
         Role::Log(arguments) => arguments.run(tidewell_log::run),
-        Role::Page(arguments) => arguments
+        Role::Page(arguments) => Arguments { niceness: PAGE_NICENESS, ..arguments }
             .run(async |node, options| tidewell_page::run(node, options, tidewell_engine::TREE_SHAPE).await),
         Role::Catalog(arguments) => arguments.run(tidewell_catalog::run),
         Role::Store(arguments) => arguments.run(tidewell_store::run),
@@ -48,8 +54,13 @@ pub fn run(role: Role) -> Result<()> {
 impl<O: clap::Args> Arguments<O> {
     fn run(self, role: impl AsyncFnOnce(NodeArgs, O) -> Result<()>) -> Result<()> {
         let threads = self.node.thread_count()?;
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(threads.get()).enable_all().build()?;
+        let niceness = getpriority_process(None)? + self.niceness;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(threads.get())
+            // Linux keeps a priority for each thread, so the heartbeat's keeps the process's own.
+            .on_thread_start(move || _ = setpriority_process(None, niceness))
+            .enable_all()
+            .build()?;
         let ended = runtime.block_on(role(self.node, self.options));
         runtime.shutdown_background();
         ended

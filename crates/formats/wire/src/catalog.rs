@@ -194,6 +194,10 @@ pub struct ReadPins(pub DatabaseId);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lookup(pub String);
 
+/// Like [`Lookup`], but not confirmed with the quorum, so a leader that has just been replaced may answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Peek(pub String);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct List {
     pub team: Option<String>,
@@ -251,6 +255,7 @@ crate::calls! {
     0x0105: Route => Answer<Option<Placement>>;
     0x0106: Spread => Answer<Option<Placement>>;
     0x0107: RowsOn => Answer<Vec<Row>>;
+    0x0111: Peek => Answer<Option<Row>>;
     0x0110: EvictEverywhere => Answer<()>;
     0x0002: RowsChanged => ();
 }

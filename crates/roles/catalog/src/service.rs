@@ -9,8 +9,8 @@ use tidewell_core::{DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::Router;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{
-    Answer, Applied, CatalogError, Command, EvictEverywhere, List, Lookup, Placement, ReadPins, ReadRows,
-    Route, RowsOn, Spread,
+    Answer, Applied, CatalogError, Command, EvictEverywhere, List, Lookup, Peek, Placement, ReadPins,
+    ReadRows, Route, RowsOn, Spread,
 };
 use tidewell_wire::fleet::{Heartbeat, ListNodes, Role, Suspect};
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
@@ -63,6 +63,9 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
                 route(leader, name, if replica { Want::Replica } else { Want::Primary }, gateway)
             })
             .call(|leader, Spread(name)| route(leader, name, Want::AnotherReplica, None))
+            .call(|leader, Peek(name)| async move {
+                Ok(leader.member.state.read(|table| read::lookup(table, &name)).map(|entry| entry.row))
+            })
             .call(|leader, EvictEverywhere(database)| async move { leader.evict(database).await })
             .call(|leader, Heartbeat { info, vitals, known }| async move {
                 Ok(leader.heartbeat(info, vitals, known))

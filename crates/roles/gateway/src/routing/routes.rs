@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tidewell_core::NodeName;
 use tidewell_node::Node;
-use tidewell_wire::catalog::{self, Lookup, Placement};
+use tidewell_wire::catalog::{self, Lookup, Peek, Placement};
 use tidewell_wire::row::Row;
 use tokio::sync::OnceCell;
 
@@ -135,7 +135,11 @@ impl Routes {
         let mut turn = self.queue.try_enter();
         if turn.is_none() {
             // A database that is already awake must not wait behind a storm.
-            let row = self.row(to).await?;
+            let guess = self.node.catalog.call(&Peek(to.name.to_owned())).await?;
+            let row = match guess.filter(|row| to.grant.check(to.name, &row.into()).is_ok()) {
+                Some(row) => row,
+                None => self.row(to).await?,
+            };
             if is_idle(&row) {
                 turn = Some(self.queue.enter(row.team).await?);
             }
