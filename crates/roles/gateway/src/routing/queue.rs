@@ -56,10 +56,6 @@ impl WakeQueue {
         self.state.lock().running
     }
 
-    pub fn waiting(&self) -> usize {
-        self.state.lock().waiting
-    }
-
     /// Wakes that are already under way go on, even beyond a lower limit.
     pub fn set_limit(&self, running_max: usize) {
         self.update(|state| {
