@@ -6,6 +6,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 ## Wakes
 
 - [Laying pages out in tree order](tree-order.md)
+- [Signposts: a row through an index in two rounds](signposts.md)
 - [The scout and read-ahead](scout.md)
 - [Placing wakes, and refusing them](hot-spots.md)
 

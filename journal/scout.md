@@ -39,7 +39,14 @@ the file.
 The short scan needs about 85 pages, so it fetches four times too many. That is the price of a window that grows by eight pages
 a step.
 
+**A window that ended with its branch.** A `WITHOUT ROWID` table has about 13 children to a page, so a scan stalled every 13 groups, and ran at 13 MB/s.
+A scan now has a cursor for each level, which crosses from one branch to the next. That table scans at 70 MB/s, and a rowid table went from 96 to 131.
+In the simulation above a whole table takes 26 trips, not 49, and 1,000 rows fetch 308 pages.
+
+**What failed.** Fetching the eight pages after the first of an overflow chain should have saved a long row a trip or two. One row in a hundred then took two more rounds instead:
+a page of some index lay among the eight, and the call waited for the directory and for that page's group. The p99 for wide rows went from 500 to 690 ms, and it was taken out (ad8e7ef).
+
 ## Writers in line
 
 500 random updates a second on a cold 5 GB database piled up until requests were refused. A writer's faults began only once it held the write lock, so the database committed about once for each trip to the store,
-and its 2,800 groups took six minutes to arrive. Now a lock holder that is stuck on the store wakes the writers behind it, and up to 32 of them scout while they wait. A warm database never has a stuck holder, so it runs no scouts.
+and its 2,800 groups took six minutes to arrive. Now a lock holder that is stuck on the store wakes the writers behind it, and up to 256 of them scout while they wait. At first it was 32, which fetch only 180 groups a second. A warm database never has a stuck holder, so it runs no scouts.

@@ -4,6 +4,7 @@
 //!   database one object holds the head, those records, the snapshot's index and its *wake set* of pages.
 //! - A snapshot keeps pages in *groups*: a branch page with all that is below it, or else a bucket of page numbers.
 //!   A group is a short stack of *blocks*, an image layer under delta layers, all fetched in one round.
+//! - *Signposts* lead from a value that is sought to its group, and are read beside the head.
 //! - A *checkpoint* folds records into a new snapshot. It places pages, and merges the stacks that need it.
 //! - A head's *ledger* lists earlier snapshots and their records, which are the history, and every object that the
 //!   database owns. No wake reads it.
