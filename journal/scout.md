@@ -40,7 +40,7 @@ The short scan needs about 85 pages, so it fetches four times too many. That is 
 a step.
 
 **A window that ended with its branch.** A `WITHOUT ROWID` table has about 13 children to a page, so a scan stalled every 13 groups, and ran at 13 MB/s.
-A scan now has a cursor for each level, which crosses from one branch to the next. That table scans at 70 MB/s, and a rowid table went from 96 to 131.
+A scan now has a cursor for each level, which crosses from one branch to the next. That table scans at 70 MB/s, and a rowid table went from 96 to 131, though the later runs had a quieter machine.
 In the simulation above a whole table takes 26 trips, not 49, and 1,000 rows fetch 308 pages.
 
 **What failed.** Fetching the eight pages after the first of an overflow chain should have saved a long row a trip or two. One row in a hundred then took two more rounds instead:

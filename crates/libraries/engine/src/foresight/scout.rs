@@ -27,8 +27,9 @@ use crate::{Access, Config, Database, Snapshot};
 
 const STATEMENTS_MAX: usize = 256;
 const STATEMENT_TIME_MAX: Duration = Duration::from_millis(10);
-/// The CPU time of all of one request's passes.
-const TIME_MAX: Duration = Duration::from_millis(50);
+const PASS_TIME_MAX: Duration = Duration::from_millis(50);
+/// The CPU time of all of one request's passes. A join makes one for nearly every page that arrives.
+const TIME_MAX: Duration = Duration::from_millis(250);
 const MEMORY_BYTES_MAX: u64 = 32 << 20;
 /// Pages that arrive this close together share a pass.
 const GATHER: Duration = Duration::from_millis(3);
@@ -209,7 +210,7 @@ fn pass(
     for (text, stmt) in statements {
         let Some(sql) = sql::statements(text).next() else { continue };
         let kind = Kind::of(sql);
-        if fiber::is_cancelled() || fiber::cpu_time() > TIME_MAX {
+        if fiber::is_cancelled() || fiber::cpu_time() > PASS_TIME_MAX {
             break;
         }
         if matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete) {
