@@ -19,8 +19,9 @@ rule cost a fifth of the rate (26,300, 27,400 and 26,100 against 22,900, 22,100 
 
 **Choice (727799c).** A wake-up lowers a client's rate only if that client sends again as soon as it has its answer. So a process polls
 only while most requests come within 4 ms of their database's last. Independent writers give up 0.1 to 0.3 ms. For one and sixteen
-flat-out clients it polls as before. Sixteen averaged about 7% slower over seven pairs of runs, which these runs can't tell from noise,
-and the builds differed in other ways too. A flat-out client still keeps about 3.7 cores busy, if they are otherwise idle.
+flat-out clients it polls as before. Sixteen seemed a tenth slower at first, so one build ran with the rule on and off, five times
+each: updates were 9% slower with it and orders 7% faster, and each process slept as often either way. We take that for noise.
+A flat-out client still keeps about 3.7 cores busy, if they are otherwise idle.
 
 **Small machines**, with the whole cluster and the client on the same cores, one run each:
 
