@@ -22,12 +22,10 @@ use super::{Liveness, Peer};
 /// Slow is this many times the quickest node's lag, and a margin more.
 const SLOW_FACTOR: f64 = 4.0;
 const SLOW_MARGIN_S: f64 = 0.03;
-/// Leaving a cache costs a request to the store, so a shorter lag than that is no reason to.
-const SLOW_AT_HOME_MARGIN_S: f64 = 0.15;
 /// How far above the fleet's mean a node may be and still be fit.
 const ABOVE_MEAN_MAX: f64 = 1.2;
 const ABOVE_MEAN_BESIDE_SLOW_MAX: f64 = 1.35;
-/// How much hotter than its fit neighbours a node may be and still get a database that it hasn't cached.
+/// How many more recent placements than its fit neighbours a node may have and still get a database that it hasn't cached.
 const ABOVE_NEIGHBOURS_MAX: f64 = 1.1;
 /// Differences this small say nothing.
 const SLACK: f64 = 4.0;
@@ -41,10 +39,14 @@ struct Limits {
     /// Heat below this is harmless, whatever the mean: about a tenth of a core's worth of wakes.
     harmless_heat: f64,
     held_slack: f64,
+    /// A compute's cache answers a whole query, so it is worth some lag. A page server that lags can't load in time.
+    slow_at_home_margin_s: f64,
 }
 
-const COMPUTES: Limits = Limits { window_min: 2, harmless_heat: 96.0, held_slack: 32.0 };
-const PAGE_SERVERS: Limits = Limits { window_min: 4, harmless_heat: 16.0, held_slack: 8.0 };
+const COMPUTES: Limits =
+    Limits { window_min: 2, harmless_heat: 96.0, held_slack: 32.0, slow_at_home_margin_s: 0.1 };
+const PAGE_SERVERS: Limits =
+    Limits { window_min: 4, harmless_heat: 16.0, held_slack: 8.0, slow_at_home_margin_s: SLOW_MARGIN_S };
 
 #[derive(Clone, Copy, Default)]
 pub struct Load {
@@ -93,6 +95,7 @@ impl Reason {
 struct Candidate<'a> {
     peer: &'a Peer,
     held: f64,
+    recent: f64,
     heat: f64,
     lag_s: f64,
 }
@@ -101,7 +104,7 @@ impl<'a> Candidate<'a> {
     fn new(peer: &'a Peer, loads: &Loads) -> Self {
         let load = loads.get(&peer.state.info.name).copied().unwrap_or_default();
         let (held, heat) = ((load.held + load.in_flight) as f64, load.recent + peer.vitals.waking as f64);
-        Self { peer, held, heat, lag_s: load.lag_s }
+        Self { peer, held, recent: load.recent, heat, lag_s: load.lag_s }
     }
 
     fn name(&self) -> &'a NodeName {
@@ -128,6 +131,7 @@ impl<'a> Candidate<'a> {
 pub struct Survey {
     count: f64,
     held: f64,
+    recent: f64,
     heat: f64,
     quickest_s: f64,
     slowest_s: f64,
@@ -142,6 +146,7 @@ impl Survey {
         Self {
             count: all.len().max(1) as f64,
             held: all.iter().map(|one| one.held).sum(),
+            recent: all.iter().map(|one| one.recent).sum(),
             heat: all.iter().map(|one| one.heat).sum(),
             quickest_s: lags().fold(f64::INFINITY, f64::min),
             slowest_s: lags().fold(0.0, f64::max),
@@ -150,6 +155,7 @@ impl Survey {
 
     pub fn add_placement(&mut self) {
         self.held += 1.0;
+        self.recent += 1.0;
         self.heat += 1.0;
     }
 
@@ -167,11 +173,14 @@ impl Survey {
 pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> Option<(NodeName, Reason)> {
     let limits = if wish.role == Role::Page { PAGE_SERVERS } else { COMPUTES };
     let held_max = survey.limit(survey.held) + limits.held_slack;
-    let heat_max = (survey.limit(survey.heat) + SLACK).max(limits.harmless_heat);
+    // Recent placements have a limit of their own, or its peers' backlogs would let one node take everything.
+    let [recent_max, heat_max] =
+        [survey.recent, survey.heat].map(|total| (survey.limit(total) + SLACK).max(limits.harmless_heat));
+    let hot = |one: &Candidate| one.recent > recent_max || one.heat > heat_max;
     let fit = |name: &NodeName, slow_margin_s| {
         let one = Candidate::new(fleet.peer(name)?, loads);
         let sound = one.drawbacks(wish.avoid) == [false; 4] && !survey.is_slow(one.lag_s, slow_margin_s);
-        (sound && one.held <= held_max && one.heat <= heat_max).then_some(one)
+        (sound && one.held <= held_max && !hot(&one)).then_some(one)
     };
 
     let ring = fleet.ring(wish.role);
@@ -181,7 +190,7 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
     let within_reach =
         |home: &NodeName| wish.role != Role::Page || ring.around(near, 3 * window).any(|node| node == home);
     if let Some(home) =
-        wish.home.filter(|home| fit(home, SLOW_AT_HOME_MARGIN_S).is_some() && within_reach(home))
+        wish.home.filter(|home| fit(home, limits.slow_at_home_margin_s).is_some() && within_reach(home))
     {
         return Some((home.clone(), Reason::Home));
     }
@@ -194,8 +203,8 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
         std::iter::successors(Some(window), |width| (*width < ring.nodes().len()).then_some(2 * width));
     for width in widths {
         let pool: Vec<_> = ring.around(near, width).filter_map(|name| fit(name, SLOW_MARGIN_S)).collect();
-        let mean = pool.iter().map(|one| one.heat).sum::<f64>() / pool.len() as f64;
-        let cool = pool.into_iter().filter(|one| one.heat <= ABOVE_NEIGHBOURS_MAX * mean + SLACK / 2.0);
+        let mean = pool.iter().map(|one| one.recent).sum::<f64>() / pool.len() as f64;
+        let cool = pool.into_iter().filter(|one| one.recent <= ABOVE_NEIGHBOURS_MAX * mean + SLACK / 2.0);
         if let Some(one) = cool.min_by_key(Candidate::emptiness) {
             return Some(chosen(one, if width == window { Reason::Neighbour } else { Reason::Further }));
         }
@@ -203,12 +212,7 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
 
     let alive = fleet.peers().filter(|peer| peer.state.info.role == wish.role && peer.state.alive);
     let rank = |one: &Candidate| {
-        (
-            one.drawbacks(wish.avoid),
-            one.heat > heat_max,
-            survey.is_slow(one.lag_s, SLOW_MARGIN_S),
-            one.emptiness(),
-        )
+        (one.drawbacks(wish.avoid), hot(one), survey.is_slow(one.lag_s, SLOW_MARGIN_S), one.emptiness())
     };
     alive.map(|peer| Candidate::new(peer, loads)).min_by_key(rank).map(|one| chosen(one, Reason::Further))
 }
