@@ -162,8 +162,10 @@ async fn writers_leave_a_log_node_whose_disk_something_else_has_filled() {
     let mut cluster = start(&["--log-nodes", "3", "--log-disk-limit-mb", "64"]).await;
     let full = &cluster.names("log")[0];
     let _disk = give_own_disk(&mut cluster, full).await;
-    let load = Load::start(&cluster).await;
     fill_disk(&cluster, full);
+    let knows = async || cluster.metric(full, "tidewell_log_fill_permille").await == Some(1000.0);
+    eventually("it has seen that", knows).await;
+    let load = Load::start(&cluster).await;
     let refuses = async || cluster.metric(full, "tidewell_log_busy_appends").await > Some(0.0);
     eventually("it has no room, and the other two go on", refuses).await;
     load.advance().await;
