@@ -31,7 +31,7 @@ pub(crate) struct Draft {
     closed_an_epoch: bool,
     signposts: Option<Signposts>,
     images_surveyed: u64,
-    /// Chunks too large for the head, each an object of its own, not yet uploaded.
+    /// Volumes, and chunks too large for the head, each an object of its own, not yet uploaded.
     apart: Vec<(ObjectId, Bytes)>,
     inline_chunks: Vec<(Extent, Bytes)>,
 }
@@ -126,6 +126,14 @@ impl Draft {
         self.restate(snapshot);
     }
 
+    /// A restore uses old packs again, and the ledger must have each one's whole story in one place.
+    pub async fn unbind_all(&mut self) -> Result<()> {
+        let volumes = self.ledger.volumes().len();
+        self.shelf.unbind(&mut self.ledger, volumes).await?;
+        self.ledger.rebind();
+        Ok(())
+    }
+
     /// Uploads the large chunks so far. [`Self::finish`] does that too; this lets it overlap other work.
     pub async fn upload_chunks(&mut self) -> Result<()> {
         let (store, database) = (self.shelf.store.background(), self.shelf.database);
@@ -142,12 +150,18 @@ impl Draft {
 
     pub async fn finish(mut self, retention: &Retention) -> Result<Head> {
         let Shelf { store, database, page_size } = self.shelf.clone();
+        let expiring =
+            self.ledger.volumes().partition_point(|volume| volume.start.timestamp <= retention.cutoff());
+        self.shelf.unbind(&mut self.ledger, expiring).await?;
         let floor = self.ledger.expire(&self.epoch, self.floor, self.closed_an_epoch, retention);
         let packs =
             self.snapshot.own_packs().map(|pack| pack.id).chain(self.ledger.own_signposts(self.signposts));
         let used: BTreeSet<_> =
             packs.chain(self.epoch.extents().map(|piece| piece.object)).chain([self.id]).collect();
         self.ledger.discard_unused(&used, Timestamp(retention.now.0 + retention.grace_ms));
+        let (id, entries_min) = (ObjectId::new(self.id.generation), store.volume_entries());
+        self.apart
+            .extend(self.ledger.bind(id, entries_min, &used, floor, retention).map(|volume| (id, volume)));
 
         let ledger = self.ledger.encode();
         let ledger_length = Extent::sealed_length(&ledger);

@@ -156,6 +156,20 @@ impl Shelf {
         if epoch.log_bytes() <= INLINE_DECODE_BYTES { index() } else { blocking(index).await }
     }
 
+    /// Takes some volumes back into a ledger.
+    pub async fn unbind(&self, ledger: &mut Ledger, volumes: usize) -> Result<()> {
+        let loads: Vec<_> =
+            ledger.volumes()[..volumes].iter().map(|volume| self.volume(volume.extent)).collect();
+        ledger.unbind(&try_join_all(loads).await?);
+        Ok(())
+    }
+
+    async fn volume(&self, extent: Extent) -> Result<Arc<Ledger>> {
+        let key = extent.key(self.database);
+        let fetch = extent.fetch(&self.store, &key, |bytes| Ledger::decode(&bytes));
+        self.store.cache().get_or_load(extent.cache_key(self.database), fetch).await
+    }
+
     /// The records of an epoch that will get no more.
     async fn shared_records(&self, epoch: &Epoch) -> Result<Arc<Records>> {
         match epoch.log.last() {
@@ -253,7 +267,19 @@ impl Head {
         if test(&self.root.epoch.start) {
             return Ok(Some(self.root.epoch.clone()));
         }
-        Ok(self.ledger().await?.epochs().rev().find(|epoch| test(&epoch.start)).cloned())
+        let ledger = self.ledger().await?;
+        let bound = match ledger.volumes().iter().rfind(|volume| test(&volume.start)) {
+            Some(volume) => Some(self.shelf.volume(volume.extent).await?),
+            None => None,
+        };
+        let latest = |ledger: &Ledger| ledger.latest(&test).map(|(number, epoch)| (number, epoch.clone()));
+        Ok(bound
+            .as_deref()
+            .and_then(latest)
+            .into_iter()
+            .chain(latest(&ledger))
+            .max_by_key(|found| found.0)
+            .map(|found| found.1))
     }
 
     /// A position below the floor is still there if it was pinned when the floor passed it.

@@ -3,15 +3,20 @@
 //! An object is needed while the head uses it, or while an epoch that used it is kept. An epoch is kept while it
 //! reaches the floor or holds a pinned position. An object that stops being needed is listed as garbage, and may be
 //! deleted once a head that lists it so has been recorded and the grace time has passed.
+//!
+//! Every head repeats the ledger, and a day of a busy database's history takes megabytes to list. So epochs are moved
+//! to *volumes* of their own, with the objects that they were the last to use, and come back when they start to expire.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{Format, Position, Signposts, Timestamp};
 
 use crate::cache::Cached;
 use crate::head::{Epoch, Point};
-use crate::object::ObjectId;
+use crate::object::{Extent, ObjectId};
 use crate::signposts;
 use crate::snapshot::Snapshot;
 
@@ -38,6 +43,22 @@ pub(crate) struct Ledger {
     epochs_closed: u64,
     objects: BTreeMap<ObjectId, Owned>,
     garbage: Vec<Garbage>,
+    /// Oldest first.
+    volumes: Vec<Volume>,
+    /// Epochs below this number have been in a volume, and stay here once they are back.
+    next_to_bind: u64,
+}
+
+/// An object that holds a ledger of some consecutive epochs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Volume {
+    pub extent: Extent,
+    /// Where its first epoch starts.
+    pub start: Point,
+    /// The first and last epochs' numbers, and the times until which they were the latest.
+    numbers: (u64, u64),
+    until: (Timestamp, Timestamp),
+    needed_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,7 +92,14 @@ impl Format for Ledger {
 impl Cached for Ledger {
     fn bytes(&self) -> usize {
         let chunks: usize = self.past.iter().map(|past| past.epoch.log.len() + 2).sum();
-        (chunks + self.objects.len() + self.garbage.len()) * 96
+        (chunks + self.objects.len() + self.garbage.len() + self.volumes.len()) * 96
+    }
+}
+
+impl Retention {
+    /// What was committed by this time is outside the window.
+    pub(crate) fn cutoff(&self) -> Timestamp {
+        Timestamp(self.now.0.saturating_sub(self.history_ms))
     }
 }
 
@@ -91,8 +119,67 @@ impl Ledger {
         ledger
     }
 
+    /// The latest epoch outside the volumes whose start passes a test, with its number.
+    pub fn latest(&self, test: impl Fn(&Point) -> bool) -> Option<(u64, &Epoch)> {
+        self.past.iter().rfind(|past| test(&past.epoch.start)).map(|past| (past.number, &past.epoch))
+    }
+
     pub fn epochs(&self) -> impl DoubleEndedIterator<Item = &Epoch> {
         self.past.iter().map(|past| &past.epoch)
+    }
+
+    pub fn volumes(&self) -> &[Volume] {
+        &self.volumes
+    }
+
+    /// Moves the latest epochs to a new volume, if they have `entries_min` chunks and snapshots and none is near its
+    /// end. `used` are the head's objects. Gives the object to upload.
+    pub fn bind(
+        &mut self,
+        id: ObjectId,
+        entries_min: usize,
+        used: &BTreeSet<ObjectId>,
+        floor: Position,
+        retention: &Retention,
+    ) -> Option<Bytes> {
+        let stays = |Past { number, epoch, .. }: &Past| {
+            *number < self.next_to_bind
+                || epoch.start.position < floor
+                || epoch.start.timestamp <= retention.cutoff()
+        };
+        let from = self.past.iter().rposition(stays).map_or(0, |last| last + 1);
+        let (first, last) = (self.past.get(from)?, self.past.last()?);
+        if self.past[from..].iter().map(|past| past.epoch.log.len() + 1).sum::<usize>() < entries_min {
+            return None;
+        }
+        let (start, numbers) = (first.epoch.start, (first.number, last.number));
+        let until = (first.until.timestamp, last.until.timestamp);
+        let ends_here = |id: &ObjectId, owned: &mut Owned| {
+            !used.contains(id) && owned.epochs.is_some_and(|(_, last)| last >= numbers.0)
+        };
+        let objects = self.objects.extract_if(.., ends_here).collect();
+        let contents = Self { past: self.past.split_off(from), objects, ..Self::default() };
+        let (extent, sealed) = Extent::seal(contents.encode(), id, 0);
+        self.volumes.push(Volume { extent, start, numbers, until, needed_bytes: contents.needed_bytes() });
+        self.own(id, extent.length.into());
+        self.next_to_bind = self.epochs_closed;
+        Some(sealed)
+    }
+
+    /// Takes back the oldest volumes, whose contents these are.
+    pub fn unbind(&mut self, contents: &[Arc<Self>]) {
+        self.volumes.drain(..contents.len());
+        for volume in contents {
+            self.past.extend(volume.past.iter().cloned());
+            self.objects.extend(&volume.objects);
+        }
+        self.past.sort_by_key(|past| past.number);
+    }
+
+    /// Lets epochs that have been unbound early go into a volume again.
+    pub fn rebind(&mut self) {
+        assert!(self.volumes.is_empty());
+        self.next_to_bind = 0;
     }
 
     pub fn own(&mut self, object: ObjectId, bytes: u64) {
@@ -106,13 +193,18 @@ impl Ledger {
         Some(signposts::object(&own))
     }
 
-    /// Whether the object is needed, or is garbage whose time is the ledger's to say.
+    /// Whether the object is needed, or is garbage whose time is the ledger's to say. Volumes must be unbound.
     pub fn knows(&self, object: ObjectId) -> bool {
+        assert!(self.volumes.is_empty());
         self.objects.contains_key(&object) || self.garbage.iter().any(|garbage| garbage.object == object)
     }
 
     pub fn needed_bytes(&self) -> u64 {
-        self.objects.values().map(|owned| owned.bytes).sum()
+        self.objects
+            .values()
+            .map(|owned| owned.bytes)
+            .chain(self.volumes.iter().map(|volume| volume.needed_bytes))
+            .sum()
     }
 
     /// Makes an epoch history. `packs` are its snapshot's own.
@@ -139,7 +231,11 @@ impl Ledger {
         retention: &Retention,
     ) -> Position {
         let Some(pins) = &retention.pins else { return floor };
-        let cutoff = Timestamp(retention.now.0.saturating_sub(retention.history_ms));
+        let cutoff = retention.cutoff();
+        assert!(
+            self.volumes.iter().all(|volume| volume.start.timestamp > cutoff),
+            "what may expire is unbound first"
+        );
         let epochs = self.epochs().chain([current]);
         let points =
             epochs.flat_map(|epoch| [epoch.start].into_iter().chain(epoch.log.iter().map(|chunk| chunk.0)));
@@ -158,13 +254,17 @@ impl Ledger {
 
     /// Lists as garbage every object that neither the head nor a kept epoch uses.
     pub fn discard_unused(&mut self, used: &BTreeSet<ObjectId>, after: Timestamp) {
-        let past = &self.past;
+        let (past, volumes) = (&self.past, &self.volumes);
+        let bound: BTreeSet<_> = volumes.iter().map(|volume| volume.extent.object).collect();
         let in_history = |(first, last)| {
             past.get(past.partition_point(|past| past.number < first)).is_some_and(|past| past.number <= last)
+                || volumes
+                    .get(volumes.partition_point(|volume| volume.numbers.1 < first))
+                    .is_some_and(|volume| volume.numbers.0 <= last)
         };
-        let unused = self
-            .objects
-            .extract_if(.., |id, owned| !used.contains(id) && !owned.epochs.is_some_and(in_history));
+        let unused = self.objects.extract_if(.., |id, owned| {
+            !used.contains(id) && !bound.contains(id) && !owned.epochs.is_some_and(in_history)
+        });
         self.garbage.extend(unused.map(|(object, owned)| Garbage { object, bytes: owned.bytes, after }));
     }
 
@@ -182,7 +282,9 @@ impl Ledger {
     pub fn expiries(&self, retention: &Retention) -> Option<(Timestamp, Timestamp)> {
         let pins = retention.pins.as_deref().unwrap_or_default();
         let times = self.past.iter().filter(|past| !past.is_pinned(pins));
-        let times = times.map(|past| Timestamp(past.until.timestamp.0.saturating_add(retention.history_ms)));
+        let bound = self.volumes.iter().flat_map(|volume| [volume.until.0, volume.until.1]);
+        let times = times.map(|past| past.until.timestamp).chain(bound);
+        let times = times.map(|until| Timestamp(until.0.saturating_add(retention.history_ms)));
         times.clone().min().zip(times.max())
     }
 

@@ -43,11 +43,13 @@ pub struct StoreOptions {
     pub cache_bytes: u64,
     /// The memory that large checkpoints share.
     pub work_bytes: u64,
+    /// How many chunks and snapshots of history make a volume of a ledger.
+    pub volume_entries: usize,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self { hedge: true, cache_bytes: 64 << 20, work_bytes: 512 << 20 }
+        Self { hedge: true, cache_bytes: 64 << 20, work_bytes: 512 << 20, volume_entries: 128 }
     }
 }
 
@@ -131,6 +133,10 @@ impl Store {
 
     pub fn disk_cached_bytes(&self) -> u64 {
         self.disk().map_or(0, |disk| disk.bytes())
+    }
+
+    pub(crate) fn volume_entries(&self) -> usize {
+        self.shared.options.volume_entries
     }
 
     pub(crate) fn is_background(&self) -> bool {

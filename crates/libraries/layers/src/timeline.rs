@@ -320,6 +320,9 @@ impl Timeline {
                 Some(snapshot) => snapshot,
                 None => tokio::try_join!(Box::pin(self.fold(base, &span, &upload)), draft.upload_chunks())?.0,
             };
+            if matches!(span, Span::Restore(..)) {
+                draft.unbind_all().await?;
+            }
             draft.begin_epoch(span.end(), snapshot);
         } else if upload.depth == Depth::Settle {
             draft.restate(relearned(&base, upload.touched).await?);

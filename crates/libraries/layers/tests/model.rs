@@ -345,8 +345,11 @@ fn every_kept_position_reads_right_and_nothing_leaks() {
     let seeds: Vec<_> =
         number("SEED").map_or_else(|| (0..number("SEEDS").unwrap_or(16)).collect(), |seed| vec![seed]);
     let run = |seed| async move {
-        let options =
-            StoreOptions { cache_bytes: [256 << 10, 64 << 20][seed as usize % 2], ..StoreOptions::default() };
+        let options = StoreOptions {
+            cache_bytes: [256 << 10, 64 << 20][seed as usize % 2],
+            volume_entries: [1, 4, 128][seed as usize % 3],
+            ..StoreOptions::default()
+        };
         let folder = tempfile::tempdir().unwrap();
         let store = Store::new(Arc::new(InMemory::new()), options)
             .with_disk_cache(DiskCache::new(folder.path(), 8 << 20).unwrap());

@@ -50,6 +50,7 @@ impl Server {
             hedge: !options.no_hedge,
             cache_bytes: options.cache_mb << 20,
             work_bytes: ingest_bytes / 2,
+            ..StoreOptions::default()
         };
         let disk = DiskCache::new(&node.args.data_dir.join("cache"), options.disk_cache_mb << 20)?;
         Ok(Arc::new(Self {
