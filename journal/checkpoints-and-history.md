@@ -38,6 +38,43 @@ Deleting garbage must not itself make garbage, or an idle database never becomes
 
 The model test passed at its first run, and then on 400 seeds.
 
+## Records beside checkpoints
+
+At first a database's uploads were in series, so its log wasn't trimmed while a checkpoint went up. With PUTs throttled to 2 MB/s, four hot writers went 70 s without a trim.
+Smaller checkpoints would have kept the series, but each one carries a wake set and a table of groups. So a large checkpoint is now made beside the uploads of records, and a later head takes it in.
+
+By then the records have run past it. The obvious thing is to cut the epoch at the checkpoint, and that loses data: a branch made meanwhile at a later position uses the *old* snapshot's packs,
+but its pin would fall in the new epoch, and the old would expire under it. This was found on paper. The chunks after the checkpoint now belong to both epochs, so such a pin holds both.
+Two epochs can then end in the same chunk, which was the key of their records in the cache.
+
+The simulator first failed with "no progress". It polls the keeper once a tick and only then drives its runtime, so a checkpoint beside the keeper probably never got to run its tasks. It now
+puts a checkpoint off for a while, and then runs it to its end within one step.
+
+## Volumes
+
+Every head repeats the ledger. By arithmetic, not by a run: a day of a 2 MB/s writer is about 43,000 chunks and 30,000 packs, or 5 MB in each head, and history keeps the heads that hold snapshots.
+A writer of one commit a second would carry 50 KB of ledger beside 9 KB of records. Old epochs now move to volumes of 128 entries, with the objects that they were the last to use.
+A volume comes back whole when its first epoch leaves the window, so the rules for pins and garbage still see one ledger and didn't change.
+
+A restore uses old packs again. One pack could then be listed in two volumes, and the first to come back would delete it under the second. So a restore takes every volume back first.
+
+## Leaks
+
+| leak | what closed it | rejected |
+| --- | --- | --- |
+| a PUT that lands after a deleted database's last listing | the tombstone stays for one more visit, half an hour later | listing the whole bucket now and then: an idle cluster makes no requests |
+| an import, copy or branch whose gateway dies | a tombstone made first, with a time to lapse. `Create` replaces it only if no page server has been assigned | the same |
+| a multipart upload that nobody finishes | an empty marker with its id, written before the first part | no multipart uploads: a copy of 50 GB would take thousands of calls. The S3 client can't list them |
+| a restore's pin, which lasted until the next suspend | the page server drops it, since the record names it | the catalog's doing so: the pin is made before its position is known |
+
+## Ageing
+
+The first ageing benchmark added one to a counter in random rows. That can never make a group fall due, at any rate: differences to the same bytes collapse, to about 7% of a page's image, and
+a rewrite starts at 25%. Trying anyway, at 4,000 a second, only overloaded the database's one write lock. The benchmark now turns each row's text by a character.
+
+Its updates had a p99 of 3.2 s from cold, for two reasons. Only 32 waiting writers could scout at once, which fetches 180 groups a second against 500 arrivals. And a checkpoint wrote thousands of
+small blocks at once, of which the disk cache took 16 and dropped the rest, so each group's next read went to the store while it held the write lock: 250 such reads a second in one run. Checkpoints now wait for the cache.
+
 ## Known and left
 
-A database's uploads are in series, so its log isn't trimmed while its checkpoint uploads. With PUTs throttled to 2 MB/s, four hot writers went 70 s without a trim and were slowed in steps, not smoothly.
+A hot writer's bytes go to the store twice, as records and as pages. Chunks are stored as the records came, with only their own LZ4.

@@ -19,6 +19,9 @@ Nearly all comes with the first 10,000, and about half is what mimalloc keeps ba
 `MIMALLOC_ALLOW_THP=0`) the computes are flat, and the page servers' growth falls from 9 MiB a round to 2. With the default allocator the page servers were still
 rising by 1.4 KB for each database at 50,000, and the run was not taken further.
 
+It was later taken to 160,000, with the same small caches and the default allocator. From the 80,000th database to the last, the page servers grew by 18 bytes for each, and
+all roles together by 141, of which the catalog's cache was 181 and the computes and the gateway gave some back. So the 1.4 KB was the allocator still settling, and nothing needed fixing.
+
 For databases that never wake, the three catalog members took 300, 464, 449 and 477 MiB at 200,000, 400,000, 600,000 and 800,000. No other role moved after the first step.
 
 **Decision.** The allocator's defaults stay. What they hold back is bounded by the peak, and their cost in speed if turned off was not measured.

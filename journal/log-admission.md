@@ -24,6 +24,23 @@ writers' p99 was 8.5 ms. The price of keeping room for neighbours shows too: the
 drain until a whole head is recorded, and four checkpoints of tens of MB sharing 2 MB/s took longer than the phase. The log's
 control is smooth, and the drain that it reacts to is not.
 
+**Making the drain smooth.** Admission was left alone, and the page server changed. It uploads records beside its checkpoints, from 4 MiB on, in pieces sized to take 2 s.
+The rate changes by a factor of e for each 10 MB of this log, so steps of 1 MB hardly show.
+
+| four hot writers, uploads cut to 2 MB/s | they settled at | longest wait |
+| --- | --- | --- |
+| one upload at a time, of tens of MB | about 0.1 MB/s | 9.8 s |
+| small uploads beside checkpoints | 0.7 MB/s | 0.7 s |
+| the same, with the sizes that set off uploads and checkpoints drawn at random | 1.3 MB/s | 0.5 s |
+
+The last two are single runs under different loads on the machine, and what differs is probably how many checkpoints had begun before the log filled: those share the store with the records.
+Light writers take 0.3 MB/s of the log. Checkpoints that are put off must be made in the end, so a throttle that lasts leaves writers half of the store's rate at best.
+
+Sizing uploads by their time has a trap: a store that is slow to answer looks like one that is short of bandwidth, and smaller uploads then starve it. So 1/32 of the backlog always goes.
+
+**A node whose disk something else has filled** used to stop every writer that it served, since the least allowance counts. Taking it out of the fleet would stop wakes in a cluster of three.
+Leaving whichever node is tightest would roll every writer over whenever uploads lag. So the node says that it is cramped, the writer ignores its allowance, and the old rule for a node that falls behind does the rest.
+
 **A bug.** Uploads were asked for only from databases holding at least the mean, since each upload costs the same requests. A stuck
 database raised the mean so far that its neighbour was never uploaded early, and was slowed to a stop. A test on real processes found
 that. Holding 1/64 of the log is now enough too.

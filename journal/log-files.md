@@ -43,3 +43,16 @@ records got 1.2 GB/s. With the later changes to the transport and the write on t
 
 **Not shown.** The once-a-second sweep for stale segments held the lock over every database, which was estimated at milliseconds for 20,000
 of them. It now goes in steps of 512. The benchmark run to confirm that was too short for any segment to go stale, and showed no difference.
+
+**CPU for each commit.** With 512 clients on 1,000 databases, a commit's three copies cost 57 µs on the log nodes. A fifth was searching trees, and much of the rest was wake-ups.
+
+| change | µs for each commit |
+| --- | --- |
+| hash maps for segments, runs of positions for records, and syncs a millisecond apart under a crowd; also fewer announcements of the commit point | 34 |
+| no spinning while syncs are spaced | 19 |
+
+The second was a surprise: spacing the syncs freed time that the thread then spent polling for messages which had to wait anyway. A crowd is counted in databases, not commits, so 256 clients of one database never wait for it.
+
+**Hot writers.** 150 writers of 2 MB/s had a p99 of 515 ms. The guess was metadata: a rename and a sync of the folder for every 16 MiB, on the commit path. A trace showed those at 1.6 ms on average, and the stalls,
+up to 88 ms, in plain writes. The disk was simply full of work: each byte is written 5.4 times, to three logs and twice to the store, so 150 writers ask for all of its 1.6 GB/s. Below that, the tail came in bursts. Page servers held each record twice, so memory
+forced small checkpoints, and databases that wrote in step uploaded in step. Pages are now slices of their record, sizes are drawn at random, and pages of noise skip zstd. Together these took 80 writers' p99 from 183 ms at the baseline to 28.
