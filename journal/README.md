@@ -13,6 +13,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 ## Commits
 
 - [The commit path: wake-ups, not work](commit-path.md)
+- [One database's writers, back to back](lines.md)
 - [A commit's CPU is the cold memory that it touches](cold-memory.md)
 - [When to poll instead of sleeping](polling.md)
 - [SQLite on fibers](fibers.md)

@@ -53,8 +53,9 @@ should reach idle cores. These runs were on different machines and carried other
 **Spinning on two cores** cost more than it gave: 6,300 commits a second for sixteen clients, against 8,800 without. Noticing a shared
 core was not enough. It is now off by default below eight cores; nothing between 2 and 32 was measured.
 
-**What is left.** The profile is flat, and mostly cache misses: the allocator leads it, at under a tenth. The rates for 256 clients come to 34 µs
-for each update and 75 µs for each order, which we take to be time under the write lock.
+**What was left.** The profile was flat, and mostly cache misses: the allocator led it, at under a tenth. The rates for 256 clients came to 34 µs
+for each update and 75 µs for each order, which we took to be time under the write lock. [Lines](lines.md) came next, and replaced
+the rule of 64 tasks.
 
 **Wrong guess.** The design assumed that thread hand-offs would be avoided by writing everything as futures on one runtime.
 The runtime itself made them.
