@@ -50,14 +50,22 @@ def main():
     parser.add_argument("pattern", nargs="?", default="", help="only the rules whose names match")
     parser.add_argument("--seeds", type=int, default=100_000, help="the most to try for each rule")
     parser.add_argument("--threads", type=int, default=os.cpu_count())
+    parser.add_argument("--check", action="store_true", help="only see that each edit still finds its text")
     options = parser.parse_args()
+
+    rules = tomllib.loads((HERE / "teeth.toml").read_text())
+    for entry in rules.values():
+        for file, text, replacement in entry["edits"]:
+            weaken((ROOT / "crates" / file).read_text(), text, replacement)
+    if options.check:
+        return
 
     shutil.rmtree(SCRATCH / "crates", ignore_errors=True)
     shutil.copytree(ROOT / "crates", SCRATCH / "crates", copy_function=shutil.copy, ignore=shutil.ignore_patterns("node_modules"))
     for name in ["Cargo.toml", "Cargo.lock"]:
         shutil.copy(ROOT / name, SCRATCH / name)
     survivors = 0
-    for rule, entry in tomllib.loads((HERE / "teeth.toml").read_text()).items():
+    for rule, entry in rules.items():
         if not re.search(options.pattern, rule):
             continue
         originals = {}
