@@ -93,7 +93,10 @@ async fn shards_merge_into_the_whole_storm() {
 async fn idle_counts_store_requests() {
     let idle = "idle --databases 20 --woken 5 --settle 0 --watch 0.01";
     let figures = load(&*Mock::start(Flaw::None).await, idle).await.unwrap();
-    assert!(figures.contains("store requests: with 100 0, all new 0, some slept 0"), "{figures}");
+    assert!(
+        figures.contains("store requests: with 100 0, all new 0, half slept 0, some slept 0"),
+        "{figures}"
+    );
 }
 
 #[tokio::test]
