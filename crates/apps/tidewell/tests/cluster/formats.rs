@@ -39,6 +39,16 @@ struct Expected {
 }
 
 #[tokio::test]
+async fn every_stored_cluster_opens() {
+    let archives = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored")).unwrap();
+    let archives: Vec<_> = archives.map(|entry| entry.unwrap().path()).collect();
+    assert!(!archives.is_empty());
+    for archive in archives {
+        check(&archive).await;
+    }
+}
+
+#[tokio::test]
 async fn a_cluster_stored_now_opens() {
     let scratch = tempfile::tempdir().unwrap();
     let archive = std::env::var_os("TIDEWELL_STORE_AS").map_or(scratch.path().join("now.tar.gz"), Into::into);
@@ -138,12 +148,13 @@ impl Author {
     }
 }
 
-/// A table and an index. Every hundredth row overflows its page.
+/// A table and its indexes. Every hundredth row overflows its page.
 fn table(rows: u32) -> String {
     format!(
-        "BEGIN; CREATE TABLE t (id INTEGER PRIMARY KEY, round, pad); CREATE INDEX by_round ON t (round);
+        "BEGIN; CREATE TABLE t (id INTEGER PRIMARY KEY, round, pad, code); CREATE INDEX by_round ON t (round);
+         CREATE UNIQUE INDEX by_code ON t (code);
          WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < {rows})
-         INSERT INTO t SELECT i, 0, format('%.*c%d', iif(i % 100, 900, 9000), 'x', i) FROM n; COMMIT"
+         INSERT INTO t SELECT i, 0, format('%.*c%d', iif(i % 100, 900, 9000), 'x', i), 'c' || i FROM n; COMMIT"
     )
 }
 
@@ -159,10 +170,10 @@ async fn store(archive: &Path) {
     let expected = Expected { query: ALL_ROWS.into(), ..Expected::default() };
     let mut author = Author { api: api.clone(), scripts: BTreeMap::new(), expected };
 
-    // Idle, with imported layers, checkpoints above them, and history.
-    api.import("imported", sqlite_file(&table(3000))).await.unwrap();
+    // Idle, with imported layers and signposts, checkpoints above them, and history.
+    api.import("imported", sqlite_file(&table(4500))).await.unwrap();
     api.call("PATCH", "databases/imported", json!({"history_ms": TEN_YEARS_MS})).await.unwrap();
-    author.note("imported", &table(3000));
+    author.note("imported", &table(4500));
     for (round, one_in) in [(1, 10), (2, 15), (3, 1000)] {
         author.run("imported", &change(round, one_in)).await;
         api.suspend("imported").await;
@@ -177,6 +188,15 @@ async fn store(archive: &Path) {
     api.delete("deleted").await;
     author.expected.databases.remove("deleted");
     author.expected.history.retain(|(name, ..)| name != "deleted");
+
+    // Each restore ends an epoch, and so many of those fill a volume of the ledger.
+    author.create("aged", json!({})).await;
+    author.run("aged", &table(10)).await;
+    author.run("aged", &change(8, 2)).await;
+    for position in [1, 2].repeat(80) {
+        api.post("databases/aged/restore", json!({"position": position})).await;
+    }
+    api.suspend("aged").await;
 
     let team = api.post("teams", json!({"name": "red", "quota": {"databases": 100}})).await;
     author.create("logged", json!({"team": "red"})).await;
@@ -195,7 +215,7 @@ async fn store(archive: &Path) {
     }
     author.run("logged", &change(6, 7)).await;
     author.run("logged", "DELETE FROM t WHERE id > 150").await;
-    author.run("large", "INSERT INTO t VALUES (2, 7, format('%.52000000c', 'y'))").await;
+    author.run("large", "INSERT INTO t VALUES (2, 7, format('%.52000000c', 'y'), NULL)").await;
     for name in ["logged", "large"] {
         let shown = api.show(name).await;
         assert!(
