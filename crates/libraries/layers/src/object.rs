@@ -7,6 +7,7 @@ use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
+use data_encoding::HEXLOWER;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, FormatError, Generation, PinId, checksum};
@@ -60,13 +61,13 @@ const MARKER: &str = ".parts-";
 
 /// The key of the empty object that stands for an unfinished multipart upload. Its id may hold any character.
 pub(crate) fn marker(key: &str, upload: &str) -> String {
-    format!("{key}{MARKER}{}", hex::encode(upload))
+    format!("{key}{MARKER}{}", HEXLOWER.encode(upload.as_bytes()))
 }
 
 /// The inverse of [`marker`].
 pub(crate) fn marked(marker: &str) -> Option<(&str, String)> {
     let (key, upload) = marker.split_once(MARKER)?;
-    Some((key, String::from_utf8(hex::decode(upload).ok()?).ok()?))
+    Some((key, String::from_utf8(HEXLOWER.decode(upload.as_bytes()).ok()?).ok()?))
 }
 
 /// Where a large transaction's uploads go.
