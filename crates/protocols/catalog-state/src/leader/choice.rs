@@ -20,15 +20,15 @@ use tidewell_wire::ring::Stretch;
 use super::{Liveness, Peer};
 
 /// Slow is this many times the quickest node's lag, and a margin more.
-const SLOW_FACTOR: f64 = 4.0;
-const SLOW_MARGIN_S: f64 = 0.03;
+const SLOW_FACTOR: f64 = 2.0;
+pub const SLOW_MARGIN_S: f64 = 0.03;
 /// How far above the fleet's mean a node may be and still be fit.
 const ABOVE_MEAN_MAX: f64 = 1.2;
 const ABOVE_MEAN_BESIDE_SLOW_MAX: f64 = 1.35;
 /// How many more recent placements than its fit neighbours a node may have and still get a database that it hasn't cached.
 const ABOVE_NEIGHBOURS_MAX: f64 = 1.1;
 /// Differences this small say nothing.
-const SLACK: f64 = 4.0;
+const SLACK: f64 = 2.0;
 /// In thousandths of its tightest budget.
 const PRESSURE_HIGH: u16 = 900;
 /// With no more nodes than this, all are neighbours.
@@ -46,7 +46,7 @@ struct Limits {
 const COMPUTES: Limits =
     Limits { window_min: 2, harmless_heat: 96.0, held_slack: 32.0, slow_at_home_margin_s: 0.1 };
 const PAGE_SERVERS: Limits =
-    Limits { window_min: 4, harmless_heat: 16.0, held_slack: 8.0, slow_at_home_margin_s: SLOW_MARGIN_S };
+    Limits { window_min: 4, harmless_heat: 12.0, held_slack: 8.0, slow_at_home_margin_s: SLOW_MARGIN_S };
 
 #[derive(Clone, Copy, Default)]
 pub struct Load {
@@ -204,7 +204,7 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
     for width in widths {
         let pool: Vec<_> = ring.around(near, width).filter_map(|name| fit(name, SLOW_MARGIN_S)).collect();
         let mean = pool.iter().map(|one| one.recent).sum::<f64>() / pool.len() as f64;
-        let cool = pool.into_iter().filter(|one| one.recent <= ABOVE_NEIGHBOURS_MAX * mean + SLACK / 2.0);
+        let cool = pool.into_iter().filter(|one| one.recent <= ABOVE_NEIGHBOURS_MAX * mean + SLACK);
         if let Some(one) = cool.min_by_key(Candidate::emptiness) {
             return Some(chosen(one, if width == window { Reason::Neighbour } else { Reason::Further }));
         }
@@ -212,7 +212,12 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
 
     let alive = fleet.peers().filter(|peer| peer.state.info.role == wish.role && peer.state.alive);
     let rank = |one: &Candidate| {
-        (one.drawbacks(wish.avoid), hot(one), survey.is_slow(one.lag_s, SLOW_MARGIN_S), one.emptiness())
+        (
+            one.drawbacks(wish.avoid),
+            one.recent > recent_max,
+            survey.is_slow(one.lag_s, SLOW_MARGIN_S),
+            one.emptiness(),
+        )
     };
     alive.map(|peer| Candidate::new(peer, loads)).min_by_key(rank).map(|one| chosen(one, Reason::Further))
 }

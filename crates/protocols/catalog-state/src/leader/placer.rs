@@ -12,14 +12,14 @@ use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::ring::Stretch;
 use tidewell_wire::row::Process;
 
-use super::choice::{Load, Reason, Survey, Wish, choose};
+use super::choice::{Load, Reason, SLOW_MARGIN_S, Survey, Wish, choose};
 use super::{Liveness, Standing};
 use crate::{Entry, RowChange, duties};
 
 /// How long a placement that no row shows yet is remembered and counted.
 const FLIGHT_TIME: Duration = Duration::from_secs(2);
 const HEAT_HALF_LIFE: Duration = Duration::from_millis(500);
-/// A slow node that gets no work gives no news, so it is forgiven by degrees and tried again.
+/// A node that gives no news is forgiven by degrees.
 const LAG_HALF_LIFE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,6 +100,15 @@ impl Placer {
         self.loads
             .entry(node.clone())
             .and_modify(|load| load.lag_s += (took.as_secs_f64() - load.lag_s) / 4.0);
+    }
+
+    /// The nodes that may be slow. Calling them shows whether they still are, which a wake would pay to find out.
+    pub fn lagging(&self) -> Vec<NodeName> {
+        self.loads
+            .iter()
+            .filter(|(_, load)| load.lag_s > SLOW_MARGIN_S / 2.0)
+            .map(|(node, _)| node.clone())
+            .collect()
     }
 
     pub fn row_changed(&mut self, change: &RowChange) {

@@ -287,6 +287,7 @@ impl Leader {
                 let desk = self.desk.lock();
                 desk.fleet.peers().for_each(|peer| self.record(&desk, peer));
             }
+            self.time_lagging(&mut self.desk.lock());
             self.audit_computes(&mut short_rounds);
             self.cool_hot_spot().await;
         }

@@ -22,6 +22,8 @@ const PAUSE: Duration = Duration::from_millis(50);
 pub struct Outbox {
     pub waiting: BTreeSet<DatabaseId>,
     sending: bool,
+    /// A call is wanted even if it has no rows, to time its answer.
+    timing: bool,
 }
 
 impl Leader {
@@ -36,6 +38,13 @@ impl Leader {
         }
     }
 
+    pub(super) fn time_lagging(self: &Arc<Self>, desk: &mut Desk) {
+        for node in desk.placer.lagging() {
+            desk.outboxes.entry(node.clone()).or_default().timing = true;
+            self.tell(desk, &node, []);
+        }
+    }
+
     pub(super) fn tell(
         self: &Arc<Self>,
         desk: &mut Desk,
@@ -44,7 +53,7 @@ impl Leader {
     ) {
         let outbox = desk.outboxes.entry(node.clone()).or_default();
         outbox.waiting.extend(ids);
-        if !outbox.waiting.is_empty() && !std::mem::replace(&mut outbox.sending, true) {
+        if (outbox.timing || !outbox.waiting.is_empty()) && !std::mem::replace(&mut outbox.sending, true) {
             self.spawn(self.clone().deliver(node.clone()));
         }
     }
@@ -67,8 +76,8 @@ impl Leader {
     fn next_for(&self, node: &NodeName) -> Option<Vec<DatabaseId>> {
         let desk = &mut *self.desk.lock();
         let outbox = desk.outboxes.get_mut(node)?;
-        outbox.sending =
-            !outbox.waiting.is_empty() && desk.fleet.peer(node).is_some_and(|peer| peer.state.alive);
+        let wanted = std::mem::take(&mut outbox.timing) || !outbox.waiting.is_empty();
+        outbox.sending = wanted && desk.fleet.peer(node).is_some_and(|peer| peer.state.alive);
         outbox
             .sending
             .then(|| std::iter::from_fn(|| outbox.waiting.pop_first()).take(ROWS_PER_CALL).collect())
