@@ -21,6 +21,8 @@ const FLIGHT_TIME: Duration = Duration::from_secs(2);
 const HEAT_HALF_LIFE: Duration = Duration::from_millis(500);
 /// A node that gives no news is forgiven by degrees.
 const LAG_HALF_LIFE: Duration = Duration::from_secs(2);
+const LAG_WEIGHED_OVER: Duration = Duration::from_millis(200);
+const LAG_WEIGHT_MIN: f64 = 1.0 / 32.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Want {
@@ -96,10 +98,14 @@ impl Placer {
     }
 
     /// Takes in how long a node took to answer a call that asks no work of it.
+    ///
+    /// A long wait counts for more, since more wakes would have met it. A node that stalls and then runs for a moment
+    /// answers many calls in that moment.
     pub fn answered(&mut self, node: &NodeName, took: Duration) {
+        let weight = took.div_duration_f64(took + LAG_WEIGHED_OVER).max(LAG_WEIGHT_MIN);
         self.loads
             .entry(node.clone())
-            .and_modify(|load| load.lag_s += (took.as_secs_f64() - load.lag_s) / 4.0);
+            .and_modify(|load| load.lag_s += (took.as_secs_f64() - load.lag_s) * weight);
     }
 
     /// The nodes that may be slow. Calling them shows whether they still are, which a wake would pay to find out.
