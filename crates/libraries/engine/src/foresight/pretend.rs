@@ -56,6 +56,8 @@ struct Pretence {
 #[derive(Default)]
 struct Notes {
     branches: Vec<(Branch, Bounds)>,
+    /// Each one's children, decoded once: every page that is read is sought among all of them.
+    children: Vec<Vec<u32>>,
     missed: Vec<PageNo>,
     made_up: usize,
     spares_used: u32,
@@ -134,7 +136,7 @@ impl Snapshot for Pretence {
             let mut notes = self.notes.lock();
             let bounds =
                 notes.parent_of(page).map_or((None, None), |(parent, index)| notes.bounds(parent, index));
-            notes.branches.push((branch, bounds));
+            notes.add(branch, bounds);
         }
         if page.0 > 1 {
             return Some(image);
@@ -207,7 +209,7 @@ impl Pretence {
             [&(first_child + child as u32).to_be_bytes()[..], &long_varint(key)].concat()
         };
         let image = self.build(TABLE_BRANCH, (0..CELLS - 1).map(cell), Some(first_child + CELLS as u32 - 1));
-        notes.branches.push((Branch::new(page.0, &image)?, (Some(above), Some(last))));
+        notes.add(Branch::new(page.0, &image)?, (Some(above), Some(last)));
         Some(image)
     }
 
@@ -236,10 +238,15 @@ impl Pretence {
 }
 
 impl Notes {
+    fn add(&mut self, branch: Branch, bounds: Bounds) {
+        self.children.push((0..branch.child_count()).map_while(|index| branch.child(index)).collect());
+        self.branches.push((branch, bounds));
+    }
+
     /// The latest branch that points to `page`, and which of its children that is.
     fn parent_of(&self, page: PageNo) -> Option<(usize, usize)> {
-        let mut branches = self.branches.iter().enumerate().rev();
-        branches.find_map(|(parent, (branch, _))| Some((parent, branch.index_of(page.0)?)))
+        let parent = self.children.iter().rposition(|children| children.contains(&page.0))?;
+        Some((parent, self.children[parent].iter().position(|child| *child == page.0)?))
     }
 
     fn bounds(&self, parent: usize, index: usize) -> Bounds {
