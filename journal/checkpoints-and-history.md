@@ -70,7 +70,7 @@ A restore uses old packs again. One pack could then be listed in two volumes, an
 ## Ageing
 
 The first ageing benchmark added one to a counter in random rows. That can never make a group fall due, at any rate: differences to the same bytes collapse, to about 7% of a page's image, and
-a rewrite starts at 25%. Trying anyway, at 4,000 a second, only overloaded the database's one write lock. The benchmark now turns each row's text by a character.
+a rewrite starts at 25%. The first guess was that it needed a higher rate, and 4,000 a second only overloaded the database's one write lock. The benchmark now turns each row's text by a character.
 
 Its updates had a p99 of 3.2 s from cold, for two reasons. Only 32 waiting writers could scout at once, which fetches 180 groups a second against 500 arrivals. And a checkpoint wrote thousands of
 small blocks at once, of which the disk cache took 16 and dropped the rest, so each group's next read went to the store while it held the write lock: 250 such reads a second in one run. Checkpoints now wait for the cache.

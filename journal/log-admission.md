@@ -34,7 +34,7 @@ The rate changes by a factor of e for each 10 MB of this log, so steps of 1 MB h
 | the same, with the sizes that set off uploads and checkpoints drawn at random | 1.3 MB/s | 0.5 s |
 
 The last two are single runs under different loads on the machine, and what differs is probably how many checkpoints had begun before the log filled: those share the store with the records.
-Light writers take 0.3 MB/s of the log. Checkpoints that are put off must be made in the end, so a throttle that lasts leaves writers half of the store's rate at best.
+Light writers take 0.3 MB/s of the log. Checkpoints that are put off must be made in the end, so a throttle that lasts leaves writers about half of the store's rate: 1.2 MB/s over 220 s, with no steps.
 
 Sizing uploads by their time has a trap: a store that is slow to answer looks like one that is short of bandwidth, and smaller uploads then starve it. So 1/32 of the backlog always goes.
 
