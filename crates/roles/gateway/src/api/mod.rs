@@ -114,6 +114,6 @@ impl Gateway {
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        self.tasks.spawn(work).await.map_err(Failure::internal)?
+        self.tasks.spawn(work).await.map_err(|_| Failure::outcome_unknown("the gateway stopped"))?
     }
 }
