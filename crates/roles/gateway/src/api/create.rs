@@ -137,6 +137,7 @@ impl Gateway {
             Ok(applied) => match (applied.row.filter(|row| row.id == id), applied.verdict) {
                 (Some(row), _) => return Ok(row),
                 (None, Err(Refusal::NameTaken)) => name_taken(&name),
+                (None, Err(Refusal::Superseded)) => Failure::unavailable("the call was held up for too long"),
                 (None, verdict) => verdict.err().unwrap_or(Refusal::Superseded).into(),
             },
             Err(failure) => failure,
