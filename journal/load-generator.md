@@ -15,3 +15,11 @@ That measures the lock and not the commit, so the update cases now draw keys eve
 The order keeps Zipf keys, and touches its contended rows last.
 
 **Serial requests from outside.** The outer interface has no count of the store requests that a wake makes in series. `churn` fixes the store's latency at 300 ms, and divides the wait by it.
+
+## A 50 GB database with indexes
+
+SQLite needed a file of that size. Loading through SQL was tried: in twelve minutes on a busy machine, the schema with the widest rows reached 9.6 GiB, and those with many small rows under 0.4 GiB each.
+With the default day of history, four loads of 1.4 GB in all left 32 GB in the store, so templates now keep none.
+
+Rows are a function of their number, so `--streamed` sorts each index's keys, plans every page, and then makes the pages in file order. It scatters index pages and leaves them 75 to 100% full.
+A test checks that such a file passes `integrity_check`, holds the same rows as the one that SQLite grows, and is within a tenth of its size. Three 50 GB imports at once took 210 to 350 s on 32 cores.

@@ -55,3 +55,7 @@ Until then the only 50 GB database had one table and no index. These have the st
 - A head is about 2 MB at that size. The page server's cache turned over while a wake waited for its group, so its next read fetched the snapshot again. A snapshot now stays while a read holds it.
 - The wake set's 1 MiB no longer held every page above the groups. It now has 2 MiB, and takes a tree's level whole or not at all, the smallest first. A fifth of a level had cost every wake 10 ms and helped a fifth of them.
 - A `WITHOUT ROWID` table of that size has thousands of pages just above its groups, which no wake set will hold. Such a table gets signposts for its own keys, taken from one of its indexes.
+- **A wrong guess.** I put the slow join down to the cache too, but it stayed at 7 s. For each page it read, the scout decoded the children of every branch so far, which in deep trees used up its 10 ms for a statement. It then saw only the first few rows.
+  Decoding them once took p99 from 7.5 to 4.1 s, at 24 GB on a machine that was busy with other work.
+
+That join still fetches twice what it needs. A made-up row joins to nothing, so the scout never reaches `LIMIT 20`, and asks for all 40 rows that match.

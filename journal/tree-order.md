@@ -22,7 +22,7 @@ The database is 1 GB with one random index. "Written to" is after 40 checkpoints
 Page order is at a disadvantage here: without a shape it can't find the upper branch pages for its wake set either. With them it would take 3 and 5 rounds at worst.
 Tree order reads no more bytes, because one large read replaces three of middling size, and it costs 13% more in writes. Larger pages save no round and cost half as much again in bytes read and written, so the default stays at 4 KiB.
 
-A directory from keys to leaves in the head was not built. The VFS never sees a key, and at 50 GB the lowest branch level is about 100 MB.
+A directory from keys to leaves in the head was not built. The VFS never sees a key, and at 50 GB the lowest branch level is about 100 MB. [Signposts](signposts.md) later took the third round out of a read through an index.
 
 ## What the first storm showed
 
