@@ -11,7 +11,9 @@ the commands of the log and of heads. Going through the others, asking of each w
 | `RevokeTokens`, `Retire`, `Configure` | revoked newer tokens, retired a node's new disk, undone a later setting | each names what it replaces |
 
 A property test applies random histories, and after every step applies again each command that has taken effect so far. Nothing may change.
-`Drain`, `Configure` and pins aren't in it. A late `Drain` can undo its lifting, and a late `Configure` applies if the settings are back as they were.
+Pins aren't in it. `Drain`, `Configure` and `ConfigureTeam` at first were not either, and weren't safe: a late `Drain` could undo its lifting, and the other two
+named the value that they replaced, which can come back. Each now names a count. One that changes nothing still raises it, or an earlier command that was
+still on its way could land afterwards.
 
 **Lost copies.** A restarted log node could ask the catalog which segments name it. Instead a segment's member records the process that
 opened it, and a copy counts only while that process runs. Repair and `healthy` then follow from the row and the fleet alone, so a new leader

@@ -32,3 +32,36 @@ would look like overload. The gateway now pings computes, and cuts the limit, to
 
 That trades 15 to 18% of a saturated cluster's wakes for commits four times as quick. It was kept, since awake databases come first. Their p50 is still three times
 its usual 3.5 ms; the gateway shares those four cores and also has the refusals to make.
+
+## Overload, again
+
+The same four cores, with five times the capacity offered for 3 s. One run each, two at a time on neighbouring cores of a busy host, so only large
+differences count.
+
+| | capacity, wakes a second | writers' p50 / p99 | catalog's CPU |
+| --- | --- | --- | --- |
+| before, in two runs | 639, 599 | 12.1 / 144 ms, 7.0 / 82 ms | 64%, 73% |
+| page servers at niceness 10, and at 19 | 650, 650 | 2.3 / 32 ms, 3.4 / 44 ms | |
+| niceness 5, and stricter pacing once 512 wakes wait (712e812) | 375 | 3.1 / 41 ms | 36% |
+| niceness 5 alone (2149aad) | 579 | 3.6 / 32 ms | 57% |
+
+A commit never waits for a page server, which takes the most CPU in a storm, so making it give way costs nothing. The stricter pacing allowed a ping 0.7 ms
+of delay, not 3. It cost a third of the wakes and bought nothing, and was removed. The p99 is still several times its usual 3 to 5 ms. Computes open databases on the
+threads that run commits, and a flood starts at a limit of 768; neither was shown to be the cause. The last two rows also spare a queued wake the catalog's round of confirmation, and
+count a ping's delay from the quickest seen, since a 2 ms network would otherwise have used up most of the 3 ms.
+
+## A slow server, again
+
+On a slower host the storm beside a stuttering page server had a p99 of 3.5 to 4 s, in the code that had given 652 ms. A wake on that server takes seconds, so
+one wake in a hundred decides it. With 2,400 wakes:
+
+| change, each added to the last | wake p99 |
+| --- | --- |
+| none (b2d1a8a) | 3,951 ms |
+| a lagging node is called twice a second, and not just forgiven by time | 4,833 ms |
+| slow is twice the quickest's lag, not four times | 3,228 ms |
+| a backlog on the others sends it nothing | 3,863 ms |
+| each sample of lag is weighed by its length (c45a62f) | 563 ms |
+
+The first three were wrong guesses about the cause, though they were kept. In its 10 ms of running, the server could answer a run of calls at once, and each counted as much
+as the 190 ms wait before them. So it looked quick at the start of every stall, and was the emptiest.
