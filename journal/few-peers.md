@@ -18,7 +18,7 @@ A compute already had a stretch of log nodes, but twice as wide as its share. Th
 40 gateways, 356 computes, 300 log nodes and 300 page servers on 12 cores, and the catalog on two more. 2,500 cold wakes in 12 s, beside 2,000 writers, spread over
 all the gateways. One run each. Other work landed between the two, so the times aren't placement's alone.
 
-| in the storm | before (b2d1a8a) | after (55998fc, less what landed just before it) |
+| in the storm | before (b2d1a8a) | after (55998fc, before its last rebase) |
 | --- | --- | --- |
 | connections, log node to page server | 12,122 | 2,037 |
 | compute to page server | 4,467 | 1,232 |
@@ -33,7 +33,8 @@ all the gateways. One run each. Other work landed between the two, so the times 
 | writers' p99 | 106 ms | 35 ms |
 
 The first two rows were still growing before, with the number of awake databases; now they are bounded. Twice that rate of wakes, with the catalog sharing all 14 cores, saturated
-them: the leader changed four times and wakes took 7 s, though every answer was right. The leader's cost at rest rose when each node began to read each member's clock once a second.
+them: the leader changed four times and wakes took 7 s, though every answer was right. A repeat at c45a62f, on cores that two fault runs were also using, was starved in the same way: wakes took 22 s, it was stopped unfinished, and the widening
+windows gave a compute up to 18 page servers. The leader's cost at rest rose along with its packets, from 8,000 to 13,800 a second for all members: each node now reads each member's clock once a second.
 
 ## The rest of what grew
 

@@ -45,7 +45,7 @@ differences count.
 | niceness 5, and stricter pacing once 512 wakes wait (712e812) | 375 | 3.1 / 41 ms | 36% |
 | niceness 5 alone (2149aad) | 579 | 3.6 / 32 ms | 57% |
 
-A commit never waits for a page server, which takes the most CPU in a storm, so making it give way costs nothing. The stricter pacing allowed a ping 0.7 ms
+A commit whose pages are cached never waits for a page server, which takes the most CPU in a storm, and making it give way cost no wakes. The stricter pacing allowed a ping 0.7 ms
 of delay, not 3. It cost a third of the wakes and bought nothing, and was removed. The p99 is still several times its usual 3 to 5 ms. Computes open databases on the
 threads that run commits, and a flood starts at a limit of 768; neither was shown to be the cause. The last two rows also spare a queued wake the catalog's round of confirmation, and
 count a ping's delay from the quickest seen, since a 2 ms network would otherwise have used up most of the 3 ms.
