@@ -23,6 +23,12 @@ calling: reading `/proc/net/tcp` took 24 ms on a busy machine, once for each con
 ext4 image and, to cut its power, mounts a copy of the image instead. A trial by hand showed that an unsynced overwrite and
 an unsynced new file were dropped, and a synced file kept.
 
+**The schedule is data.** At first the faults were drawn as they were carried out, and two draws looked at the clock, so a seed
+didn't repeat its run. Now a plan is made from the seed alone. It spaces disk losses by its own waits, which real time can only exceed.
+
+**Some faults are aimed.** Three of the bugs and mistakes below needed a coincidence that random faults seldom or never gave. Each now has a scene
+that lines it up with random details, and leaves the verdict to the ordinary checks.
+
 ## What it found
 
 No run lost a commit, showed a partial one, committed a refusal or gave a stale read. All of these are fixed,
@@ -36,15 +42,27 @@ except perhaps the stall under wrong clocks, which three runs after its last fix
 | clocks up to 5 minutes off | A suspend stalled for over 120 s. The catalog held work to be due that the page server's clock didn't. Making brought-forward work due on every clock took it from ten databases in one run to one in two runs. Then the catalog put off any due time that a page server had just set, and three runs passed |
 | the first 31-minute run, twice in 200,000 commits | **A wrong answer.** With the store paused for 35 s, page reads failed, and `integrity_check` swallowed the error and reported a sound database as damaged. It needed a fault longer than the read's time-out, which only 3 of that run's episodes had |
 | a 13-minute run, seed 3721902708 | With the store stopped for 150 s just after every node had restarted, 289 requests to 7 databases got a bare `SQLITE_IOERR`, which isn't documented and gives no time to retry, in place of `UNAVAILABLE`. They ended with the fault. Since d285485, opening a connection prepares a statement, which reads the schema, and a failure there lost its reason |
+| c667e10, seed 1060532066 | A catalog member lost power about 0.7 s after its first start on an empty folder, with its disk stalled from the first 20 ms. It never started again, since redb writes a new file's magic number last. The file is now made under another name. The false starts that were added for this found it again on the old code, after 235 s |
+| 13ebf46, seed 2573652084 | A create was still running when its gateway's 5 s after SIGTERM ran out. It got an undocumented `INTERNAL`, which hid that it might have happened. It is now `OUTCOME_UNKNOWN` |
+| d4f62b5, seed 221025276 | A create got `CONFLICT`, though nothing conflicted. All three catalog members had restarted during the call, with clocks that moved their median on by over 5 minutes, so its announcement must have lapsed. It is now `UNAVAILABLE`. Neither this nor the last was made to recur, so those two fixes rest on reading the code |
 
 ## What it missed
 
 Reading the code found a wrong answer that no run had: a zombie's open read could be given its successor's page
 ([uncommitted-positions-name-nothing.md](uncommitted-positions-name-nothing.md)). It needs a compute cut off from the log and
-the catalog but not from its page server, and a read that stays open across the take-over. The run now draws that partition,
-but has not been shown to find that bug. Its reads are short, and its results too small to stall a cursor.
+the catalog but not from its page server, and a read that stays open across the take-over. Drawing that partition at random
+was not enough: the reads were short, and their results too small to stall a cursor. So the run was tried on a build with mistakes put in.
 
-The run has no imports, replacement of a catalog member or full disk, which have tests of their own.
+| mistake | caught by |
+| --- | --- |
+| that bug, put back | Not by the first aimed zombie, which suspended the successor to have its commit uploaded, and went on to the next fault before the cursor had ended. With an export in place of the suspend, and a wait for the cursor: `Contents`, at one of two zombies in 200 s |
+| an answer doesn't wait for the commits that it saw | Nothing, in 100 s with 13 losses of power. The confirmation of a read follows the records, so both must vanish in the instant before a sync. With stalled disks: `OneHistory` 363 times and `RealTime` 137 times, in 120 s |
+| a socket swaps neighbouring requests; a baton's state is dropped | `Streams`, for both, within 15 s |
+| the status call doesn't ask the compute | `Status`, within 20 s |
+| a read-only token may write | `Access`, within 5 s |
+
+The check of revoked tokens, and `Status`'s rules other than staleness, were tried on made-up histories only.
+The run doesn't replace or rebuild the catalog, and doesn't look at usage or quotas. Its losses of power don't tear writes; the simulator's do.
 
 ## Where the check itself was wrong
 
@@ -57,6 +75,15 @@ Each of these raised a false alarm. All four were reviewed apart from their auth
   time, so it now needs a wait of 30 s or a deferred transaction.
 - That stricter check then met a fault of the record's: a failed step of a create was recorded with no duration.
   Such a step is now also tried again after `SQLITE_BUSY`, and each attempt is still checked.
+
+The harder load raised three more while it was being written, on b2d1a8a. These were not reviewed by anyone else.
+
+- An error's message is cut at 4,096 bytes, so the failing write now reports only a position and a state.
+- The stand-in store ends on a full disk, as log nodes and catalog members do. And a catalog member's reason was not among its
+  log's last four lines, so all of that process's log is searched.
+- One run (seed 3363823626) failed `Progress`, on a machine with a load of 190 on 18 cores, where any request took 100 to 200 ms. A delete of
+  115 cold rows, each with overflow pages, held the write lock for over 45 s, which fits one page being fetched at a time. The limit was
+  kept, later runs were given a larger share of the CPU, and it didn't recur. Such a delete is still slow where fetches are.
 
 ## The long runs
 
@@ -86,3 +113,23 @@ computes' logs had 27 cases of both being told to drop the same database. The se
 when it held the replica, and 14 ms after when it held the primary. If the delay between primary and replica is the same either
 way, their clocks were about 50 ms apart, so they can't both have been within 2 ms of the client's. That supports the
 explanation, but doesn't say which was ahead of the client.
+
+## The runs with surges and aimed faults
+
+Release builds without LTO, with `--power-loss`, on a busy 32-core machine while the commit path, uploads and layouts were being changed.
+Some also had other cache sizes, thread counts and history windows. The checker grew meanwhile, so an earlier seed gives another schedule today.
+
+| commit | seed | minutes | log limit, clocks | faults (losses of power) | acknowledged commits | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0865780 | 3001299269 | 8 | 32 MB, skewed | 195 (46) | 80,873 | held |
+| 9be1003 | 4278111157 | 8 | 16 MB, skewed | 164 (43) | 83,174 | held |
+| beeb6e5 | 574151468 | 8 | 16 MB, skewed | 227 (42) | 121,201 | held |
+| c667e10 | 1060532066 | 8 | 32 MB, skewed | 215 (43) | 64,991 | **failed**: `NoCrash` and `Progress`, from the first start |
+| 5201199 | 803109185 | 8 | 8 MB | 337 (79) | 130,637 | held |
+| b43da3d | 3191945765 | 8 | 64 MB, skewed | 211 (35) | 126,285 | held |
+| feaffca | 504849021 | 8 | 16 MB, skewed | 183 (32) | 107,117 | held |
+| ad8e7ef | 109847251 | 8 | 32 MB, skewed | 257 (70) | 72,396 | held |
+| f91e7ea | 1974853550 | 8 | 8 MB | 248 (69) | 93,011 | held |
+| 13ebf46 | 2573652084 | 8 | 64 MB, skewed | 249 (66) | 109,402 | **failed**: `Errors`, once (`INTERNAL`) |
+| 8f3f13a | 2055618650 | 8 | 16 MB, skewed | 341 (87) | 140,462 | held |
+| d4f62b5 | 221025276 | 8 | 32 MB, skewed | 420 (114) | 143,264 | **failed**: `Errors`, once (`CONFLICT`) |
