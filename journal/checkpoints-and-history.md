@@ -58,6 +58,8 @@ A volume comes back whole when its first epoch leaves the window, so the rules f
 
 A restore uses old packs again. One pack could then be listed in two volumes, and the first to come back would delete it under the second. So a restore takes every volume back first.
 
+The model test passed with that rule removed, and with epochs cut at the checkpoint too: its sixteen seeds tell neither story. `tests/history.rs` tells both, and each fails without its rule.
+
 ## Leaks
 
 | leak | what closed it | rejected |
