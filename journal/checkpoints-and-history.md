@@ -76,6 +76,9 @@ a rewrite starts at 25%. The first guess was that it needed a higher rate, and 4
 
 Its updates had a p99 of 3.2 s from cold, for two reasons. Only 32 waiting writers could scout at once, which fetches 180 groups a second against 500 arrivals. And a checkpoint wrote thousands of
 small blocks at once, of which the disk cache took 16 and dropped the rest, so each group's next read went to the store while it held the write lock: 250 such reads a second in one run. Checkpoints now wait for the cache.
+With 32 scouts, the heavier benchmark's first minute had a p99 of 18.6 s; with 256, 440 ms. Later minutes still had a p99 of 1.7 s on a very busy machine, and that was not traced.
+
+The lone writer's 2.9 PUTs a minute were mostly the catalog's: each report of usage set off a backup. Those now wait for the next other command, and the whole cluster makes 0.8.
 
 ## Known and left
 
