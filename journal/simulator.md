@@ -42,6 +42,10 @@ doesn't help when the record is the last. So damage now costs the node its handl
 **Limits of `healthy`.** The simulator allows a second disk fault once the catalog calls every log node healthy. Two cases had to be excepted when
 writing that rule, because the catalog can't know of them: damage that nobody has read yet, and a segment that is open on the nodes and not yet in the row.
 
+The rule itself once went wrong, at seed 146,557 of 200,000: a take-over never ended. The simulator had emptied one log disk 0.3 s after destroying another of the same
+segment, which the promises exclude, and the take-over rightly refused. The catalog had never heard of the destroyed node's last process, and the rule took that for
+having declared the node dead. It now asks about the node. As many runs as before reach a second disk fault: 1,059 of the first 3,000.
+
 **The long run.** Seeds 0 to 999,999 at commit 262e2bb: 8.7 billion steps, 44 minutes on eight threads of a busy machine, and no failure. After the writer
 learned to spread over zones, and the simulator's nodes got some, 100,000 more passed. All 43 weakened rules were caught, 39 of them within 2,000 seeds. The
 hardest, a confirmation that ignores the new segment of a roll-over, took until seed 28,747. So the 3,000 seeds of `cargo test` would miss some of them: after a change to the

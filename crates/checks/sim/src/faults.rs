@@ -225,8 +225,10 @@ impl World {
         let known = |id: NodeId| {
             let info = &self.nodes[id].info;
             let judged = catalog.liveness.peer(&info.name).is_some_and(|peer| peer.judged);
-            let gone = catalog.liveness.standing(&info.name, Some(info.incarnation)) == Standing::Gone;
-            judged && if self.losses.destroyed == Some(id) { gone } else { self.nodes[id].up && !gone }
+            let gone = |process| catalog.liveness.standing(&info.name, process) == Standing::Gone;
+            // The catalog may never have heard of a destroyed node's last process, and still count on an earlier one.
+            let up = self.nodes[id].up && !gone(Some(info.incarnation));
+            judged && if self.losses.destroyed == Some(id) { gone(None) } else { up }
         };
         let at_risk = |(database, id, term): &(DatabaseId, SegmentId, Term)| {
             let Some(row) = catalog.entries.get(database).map(|entry| &entry.row) else { return false };
