@@ -61,3 +61,7 @@ connection with 30 tables took 166 µs against 93 before `LIKE` was guarded, tho
 queueing it for three log nodes 9% and sending 6%. An order costs three to four times an update, since it changes about six pages and
 its JSON has eight statements. PostgreSQL spreads that work over a core for each client. Untried: one message for a run of records, parsing on
 a second core while the first executes, and profile-guided optimization.
+
+**Result.** Against the first version, in turn on one machine, 256 clients went from 17,700 commits a second to 49,400, and the order from
+6,700 to 18,700. That includes the same day's work on the gateway and the log. Twice PostgreSQL was reached for that order, and not for
+the update (1.6 times) or for sixteen clients (1.7 and 1.4 times). PostgreSQL had a fairer set-up by then, so its figures differ from the earlier ones.
