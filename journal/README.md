@@ -56,4 +56,4 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [What the differential test found](differential-test.md)
 - [A load generator that can be believed](load-generator.md)
 - [The stand-in store: an index of shared blobs, served by `sendfile`](stand-in-store.md)
-- [The first runs on many machines](many-machines.md)
+- [Runs on many machines](many-machines.md)

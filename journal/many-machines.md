@@ -1,8 +1,22 @@
-# The first runs on many machines
+# Runs on many machines
 
-The figures are in [docs/performance.md](../docs/performance.md#many-machines). The target has 300 storage machines and databases of 1 to
-50 GB. What ran was the full count of databases, writers and wakes, at 64 MiB each, on 111 machines: no more were to be had, and the larger
-databases failed in set-up.
+The figures are in [docs/performance.md](../docs/performance.md#many-machines). The target has 300 storage machines. No more than 111 machines were ever to be had at once, and
+no more than 78 for the final code, so the full count of databases, writers and wakes ran on a tenth of the target's storage.
+
+## The first runs (438d3a2)
+
+111 machines of 2 cores, with databases of 64 MiB, since larger ones failed in set-up.
+
+| | then | on 60 machines, with the full sizes (7644ba1) |
+| --- | --- | --- |
+| cold p99, by key / index / transaction, ms | 793 / 950 / 862 | 575 / 596 / 599 |
+| the writers' p99 | 20.7 | 31.5 |
+| a warm wake's p99 | 653 | 46 |
+| commits, as a share of linear | 84% on 30 machines, 73% on 93 | 104% on 30, 107% on 57 |
+
+Between them came [few peers for each node](few-peers.md), and a barrier for the load generators. The barrier may be all that cured the warm wake: the shards had run on a
+timetable, so one could be measuring while another evicted. That timetable also cost one generator its start, and put a partition after the load's end. The
+commits' scaling has not been repeated at 93 machines, so the old miss is not shown to be gone.
 
 ## One store process is not enough
 
@@ -15,34 +29,34 @@ databases failed in set-up.
 3. Route by database id in the client's HTTP layer, and have a store fetch a foreign source once. Chosen.
 
 **What failed.** With templates of 1 and 3 GiB, no more than a few thousand copies were made in three minutes. One store had sent 102 GB, where
-all the templates together were under 9 GB. Nine stores were fetching each pack at once, as a single GET. The likely cause is that each GET
-outlasted the client's time limit and began again at byte 0. The stuck copies seem also to have held the gateways' transfer slots, since
-copies of small templates made no progress until a restart. A source is now fetched in 8 MiB ranges; that has not been run at size. With
-64 MiB templates, 400,000 copies took about 80 s.
+all the templates together were under 9 GB. Nine stores were fetching each pack at once, as a single GET, which probably outlasted its time limit and began again.
+A source is now fetched in 8 MiB ranges, but one small machine would still have to send each large template to every other.
+
+So the large runs avoid it. The templates, 11 GiB stored, were imported into one store on a large machine in 137 s, and its folder was copied to the others before they started.
+Passing it down a chain ran at 38 MB/s; sending it to all at once took 58 to 231 s. The 400,000 copies then took six minutes.
+
+## What limits a small machine
+
+A cold wake of a 16 MiB database read 1.8 MB, with its hedges, and a storage machine of one core finished 20 to 35 a second. The first guess was the store, which was sending
+260 MB/s. Stores with twice the cores changed nothing. The page servers had a quarter of their core, and the tunnel and the host most of the rest. So the large runs put page
+servers on the larger machines, and only log nodes on the small ones.
+
+The wakes' scaling is taken as a storm's wakes over the time until its last answer, so the slowest machine weighs most, and more machines have a slower slowest. That is a guess.
+The other suspect is the catalog's leader, whose machine peaked at 82% in the five-unit run, though perhaps during set-up.
+
+## A cut stalls every wake
+
+Three of 31 storage machines were cut off at the storm's peak. Wakes went on for the 1.7 s that it took to declare them dead, and then fell from 250 to under 10 a second by key, for 3 s.
+About 3,500 awake databases needed a new page server, and over a quarter of all needed a new segment. The catalog does those first, on purpose, and its leader had two cores.
+That reading rests on the timing; the queue was not measured. A tenth of 300 machines would touch the same share of databases, so a larger fleet won't cure it. Not tried:
+a small share of each batch kept for wakes, and one command for all of a dead page server's rows.
+
+## Uploads that fail are retried for each database
+
+With every PUT failing, 20,000 awake databases made thousands of attempts a second, and at the store's return they all succeeded at once, beside the hot writers' backlog. Commits took
+up to a second for the next 10 s. Not tried: one back-off for a whole page server.
 
 ## 1,000 nodes on one machine
 
-`tidewell up --gateways 40 --computes 356 --log-nodes 300 --page-servers 300`, on 32 cores that were already overloaded (load average 150
-to 210), came up in 33 s. At rest the catalog's leader took 20% of a core and any other node about 0.15%. The timings under load meant nothing:
-the catalog went through 14 terms in four minutes, and commits took seconds. Elections have [backed off](catalog-elections.md) since, and the
-run has not been repeated.
-
-## What grows with the fleet
-
-None of these has been fixed.
-
-| | grows with | seen |
-| --- | --- | --- |
-| an evict is sent to every compute and page server | nodes | 3,000 suspends with evict took 89 s among the 1,000 starved nodes |
-| each gateway asks the catalog for each database's route once | gateways × awake databases | suspected of the slow commits there, when the catalog had no leader |
-| any page server may follow any log node, and serve any compute | their product | not yet a limit at 58 and 20. It thins the batches, and is the first guess for commits scaling at 73% |
-| a node keeps two links to each catalog member that it has tried | nodes | 3,000 open files on each member |
-
-A warm wake's p99 of 653 ms, against 5.5 ms on one machine, is as long as a cold one's. The guess is that placement sent those databases away from the
-servers that had them cached, to keep the load level. That was not checked.
-
-## Mistakes in the method
-
-- Shards were started on a fixed timetable, which was too tight. One generator missed its start at 10 units, and two storms were torn down during
-  their follow-ups. The shards need a barrier, not a clock.
-- The faults were timed from the wrong moment, and the partition came as the load ended.
+The first try, on cores that were already overloaded, came up in 33 s. The catalog then went through 14 terms in four minutes, which is why elections
+[back off](catalog-elections.md). [few-peers.md](few-peers.md) has the later runs, and what grew with the fleet.
