@@ -31,7 +31,7 @@ that lines it up with random details, and leaves the verdict to the ordinary che
 
 ## What it found
 
-No run lost a commit, showed a partial one, committed a refusal or gave a stale read. All of these are fixed,
+No run lost a commit, showed a partial one, committed a refusal or gave a stale read. All of these are fixed (two later ones are at the end of this page),
 except perhaps the stall under wrong clocks, which three runs after its last fix didn't show.
 
 | found by | what was wrong |
@@ -133,3 +133,25 @@ Some also had other cache sizes, thread counts and history windows. The checker 
 | 13ebf46 | 2573652084 | 8 | 64 MB, skewed | 249 (66) | 109,402 | **failed**: `Errors`, once (`INTERNAL`) |
 | 8f3f13a | 2055618650 | 8 | 16 MB, skewed | 341 (87) | 140,462 | held |
 | d4f62b5 | 221025276 | 8 | 32 MB, skewed | 420 (114) | 143,264 | **failed**: `Errors`, once (`CONFLICT`) |
+| 7644ba1 | 1314191545 | 30 | 16 MB | 1,180 (323) | 422,708 | held |
+| 7644ba1 | 2745247390 | 30 | 32 MB, skewed | 1,180 (352) | 474,351 | **failed**: `Status`, twice (the early suspend) |
+| 6739793 | 444067925 | 1 | 32 MB, skewed | 27 (6) | | stopped unchecked, since the commit lacked the fixes that it was meant to try |
+| 24fdd32 | 3397462541 | 30 | 16 MB | 1,521 (457) | 511,431 | held |
+| 24fdd32 | 4234026092 | 30 | 32 MB, skewed | 1,149 (297) | 455,300 | **failed**: `Errors`, once (the missing window) |
+| 24fdd32, with a trial fix for the suspend | 2745247390, from episode 50 | 6 | 32 MB, skewed | 207 (47) | 116,754 | held |
+| the same | 541324010 | 6 | 32 MB | 276 (59) | 101,208 | held |
+| 131a139, real machines | 1001089305 | 5 | | 24 | 52,121 | held |
+| 2b0c55c (nodes as at 24fdd32), 13 machines | 606108142 | 8 | no skew injected | 39 (26) | 128,571 | held, and its record was checked again |
+
+The two failures of the 30-minute runs lost nothing and gave no wrong data. Both are in 24fdd32.
+
+- **The early suspend.** Two suspends returned 200 just after their compute had restarted, with acknowledged commits still only in the log.
+  By reading, the new process holds nothing and says so, and the gateway then uploads only to the position in the row, which lags until the take-over ends.
+  The trial fix asks for a confirmed position first, as a branch does. The bug showed in one episode of about 670, so two short runs say only that the fix breaks nothing.
+- **The missing window.** A restore got `OUTSIDE_HISTORY` with the catalog's own words, which give the positions but not the window. Probably the floor
+  passed the point between the gateway's look and the compute's pin.
+
+**The simulator**, beside these. Its seed 146557 made no progress: it emptied one log disk 0.3 s after destroying another, while the catalog still
+listed the first as alive, which is outside the limit of one disk at a time. It had taken a process that the catalog never heard of for one
+declared dead. With that corrected, and reviewed apart from its author, seeds 0 to 199,999 passed, and as many runs as before (35%) lost a second disk. All 43 weakened rules were caught,
+the last at seed 35,955.
