@@ -38,8 +38,12 @@ pub async fn suspend(
     Input(request): Input<SuspendRequest>,
 ) -> Result<Json<DatabaseDetail>> {
     let row = gateway.stop_computes(row).await?;
-    let stopped_at = row.position;
-    let row = gateway.upload(row, stopped_at).await?;
+    // A compute that has restarted holds nothing and says so, but the row's position lags until a take-over has ended.
+    let present = gateway.inspect(row, gateway.hold_time()).await?;
+    if !present.confirmed {
+        return Err(Failure::unavailable("the database is being taken over"));
+    }
+    let row = gateway.upload(present.row, present.inspection.position).await?;
     let row = gateway.release(row).await?;
     if request.evict == Some(true) {
         let evict = EvictEverywhere(row.id);
