@@ -80,10 +80,6 @@ impl Failure {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, "TOO_LARGE", message)
     }
 
-    pub fn internal(message: impl Display) -> Self {
-        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "INTERNAL", message)
-    }
-
     /// Nothing committed, and nothing will.
     pub fn overloaded(reason: impl Display, retry_after_ms: u32) -> Self {
         Self::refusal(StatusCode::TOO_MANY_REQUESTS, code::OVERLOADED, reason, retry_after_ms)

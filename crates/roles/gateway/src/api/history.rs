@@ -240,6 +240,13 @@ pub async fn restore(
     // Bound to the id, in case the name passes to another database meanwhile.
     let grant = Grant::for_database(&Row { token_epoch: u32::MAX, ..pinned.row.clone() }, false, None);
     let to = Destination { grant: &grant, name: &pinned.row.name, replica: false };
-    let (position, _) = gateway.deliver(to, &Restoring(pinned.position)).await?;
+    let (position, _) = match gateway.deliver(to, &Restoring(pinned.position)).await {
+        // Our pin lapsed before the compute took its own, and the compute doesn't word the window.
+        Err(failure) if failure.code == "OUTSIDE_HISTORY" => {
+            let present = gateway.glance(gateway.reread(&pinned.row).await?).await?;
+            return Err(outside_history(&present.row, point, present.inspection.position));
+        }
+        result => result?,
+    };
     Ok(Json(Restored { position: position.0, restored_position: pinned.position.0 }))
 }
