@@ -1,22 +1,22 @@
 # Runs on many machines
 
 The figures are in [docs/performance.md](../docs/performance.md#many-machines). The target has 300 storage machines. No more than 111 machines were ever to be had at once, and
-no more than 78 for the final code, so the full count of databases, writers and wakes ran on a tenth of the target's storage.
+no more than 91 for the final code, so the full count of databases, writers and wakes ran on a tenth of the target's storage.
 
 ## The first runs (438d3a2)
 
 111 machines of 2 cores, with databases of 64 MiB, since larger ones failed in set-up.
 
-| | then | on 60 machines, with the full sizes (7644ba1) |
+| | then | now: the storm on 60 machines, with the full sizes |
 | --- | --- | --- |
 | cold p99, by key / index / transaction, ms | 793 / 950 / 862 | 575 / 596 / 599 |
 | the writers' p99 | 20.7 | 31.5 |
 | a warm wake's p99 | 653 | 46 |
-| commits, as a share of linear | 84% on 30 machines, 73% on 93 | 104% on 30, 107% on 57 |
+| commits, as a share of linear | 84% on 30 machines, 73% on 93 | 104% on 30, 107% on 57, 95% on 84 |
 
 Between them came [few peers for each node](few-peers.md), and a barrier for the load generators. The barrier may be all that cured the warm wake: the shards had run on a
 timetable, so one could be measuring while another evicted. That timetable also cost one generator its start, and put a partition after the load's end. The
-commits' scaling has not been repeated at 93 machines, so the old miss is not shown to be gone.
+two curves differ in their machines as well as their code.
 
 ## One store process is not enough
 

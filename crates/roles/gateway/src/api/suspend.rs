@@ -38,7 +38,8 @@ pub async fn suspend(
     Input(request): Input<SuspendRequest>,
 ) -> Result<Json<DatabaseDetail>> {
     let row = gateway.stop_computes(row).await?;
-    // A compute that has restarted holds nothing and says so, but the row's position lags until a take-over has ended.
+    // A compute that was taken over as it stopped also says that it has stopped, and the row's position lags until
+    // that take-over has ended.
     let present = gateway.inspect(row, gateway.hold_time()).await?;
     if !present.confirmed {
         return Err(Failure::unavailable("the database is being taken over"));
