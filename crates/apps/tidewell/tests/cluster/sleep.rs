@@ -146,3 +146,34 @@ async fn requests_that_race_a_suspend_are_all_answered() {
     api.evict("racing").await;
     assert_eq!(kept.rows("SELECT n FROM t").await, json!([[120]]));
 }
+
+#[tokio::test]
+async fn a_suspend_just_after_its_compute_restarted_uploads_every_commit() {
+    let mut cluster = start(&[]).await;
+    let (api, store) = (cluster.api(), cluster.store());
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t (n)").await;
+    for round in 1..=3 {
+        store.set_faults(json!({"put_error_rate": 1})).await;
+        let acknowledged = shop.run("INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)").await;
+        let shown = api.show("shop").await;
+        assert!(shown["uploaded_position"].as_u64().unwrap() < acknowledged, "{shown}");
+        // An idle time-out may have come first, on a slow machine.
+        if let Some(compute) = shown["compute"].as_str() {
+            cluster.restart(compute).await;
+        }
+        // Uploads fail for a while yet, so that none can hide an early answer.
+        let mend = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            store.set_faults(json!({"put_error_rate": 0})).await;
+        };
+        let suspend = async {
+            api.suspend("shop").await;
+            api.show("shop").await
+        };
+        let (shown, ()) = tokio::join!(suspend, mend);
+        assert_eq!(shown["uploaded_position"], acknowledged, "{shown}");
+        assert_eq!(shop.value("SELECT count(*) FROM t").await, 2 * round);
+        api.wait_until_healthy().await;
+    }
+}

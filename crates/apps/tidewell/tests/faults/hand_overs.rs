@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewell_faults::client::Transport::{Cursor, Pipeline};
 use tidewell_faults::lab::UPLOAD_AGE_MS;
 use tidewell_faults::model::{Change, KEYS, PAD_BYTES_MAX};
@@ -222,5 +222,45 @@ async fn a_page_that_cannot_be_fetched_for_a_while_is_not_reported_as_damage() {
         scene.lab.heal().await;
     };
     let _ = tokio::join!(scene.far.audit(&database, Source::Primary), mend);
+    scene.conclude().await;
+}
+
+/// A compute that is replaced while it waits for the catalog to record its suspend answers that it has stopped. The
+/// row's position then lags until the take-over ends. `Status` holds the suspend against the status that follows it.
+#[tokio::test]
+async fn a_suspend_that_a_take_over_overtakes_waits_for_the_upload() {
+    let mut scene = Scene::new().await;
+    let (lab, database) = (scene.lab.clone(), scene.create("db").await);
+    let catalog = lab.role("catalog");
+    lab.network.cut(&lab.role("page"), &lab.role("store"));
+    commit(&scene.near, &database, 3).await;
+    let compute = scene.serving(&database, "compute").await[0];
+    let successors: Vec<_> = lab.role("compute").into_iter().filter(|other| *other != compute).collect();
+    let status = || async { scene.far.client.call("GET", "databases/db", Value::Null).await.ok() };
+    // It is fenced instead if the machine is so slow that the take-over comes before the call.
+    let departures = || async {
+        let suspends = lab.metric(compute, "tidewell_compute_suspends_total").await?;
+        Some(suspends + lab.metric(compute, "tidewell_compute_fenced_total").await?)
+    };
+    let term = patiently(status).await.unwrap()["term"].as_u64();
+    let before = patiently(departures).await.unwrap();
+
+    lab.network.cut(&successors, &lab.role("log"));
+    lab.network.cut(&[compute], &catalog);
+    let suspend = async {
+        patiently(|| async { scene.near.suspend(&database, false).await.then_some(()) }).await.unwrap();
+        scene.near.show(&database).await;
+    };
+    let overtake = async {
+        let raised = || async { status().await.filter(|status| status["term"].as_u64() > term) };
+        patiently(raised).await.expect("a take-over begins");
+        lab.network.join(&[compute], &catalog);
+        let left = || async { departures().await.filter(|now| *now > before) };
+        patiently(left).await.expect("the old compute lets go");
+        // Time for an early answer.
+        sleep_ms(1000).await;
+        scene.heal().await;
+    };
+    tokio::join!(suspend, overtake);
     scene.conclude().await;
 }
