@@ -59,3 +59,9 @@ Until then the only 50 GB database had one table and no index. These have the st
   Decoding them once took p99 from 7.5 to 4.1 s, at 24 GB on a machine that was busy with other work.
 
 That join still fetches twice what it needs. A made-up row joins to nothing, so the scout never reaches `LIMIT 20`, and asks for all 40 rows that match.
+At 50 GB it still takes 1.7 s at the median with only eight joins a second, where five rounds should take 0.9, so bytes are not the whole cause. The rest was not found.
+
+## The result
+
+In the full storm, against the baseline, p99 went from 914 to 513 ms by key, from 1,200 to 537 through an index, and from 1,453 to 545 for the transaction. Just before signposts it had been 627, 697 and 590.
+The first two are within 30 ms of what the store alone allows. CPU and bytes for each wake are about the baseline's.
