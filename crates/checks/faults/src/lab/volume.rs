@@ -6,9 +6,9 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 
 /// The image is sparse.
 const SIZE_BYTES: u64 = 4 << 30;
@@ -19,7 +19,8 @@ const FILLER: &str = "filler";
 pub struct Volume {
     image: PathBuf,
     pub root: PathBuf,
-    stalled: AtomicBool,
+    /// Locked while it changes: a node that ends meanwhile is thawed from another thread.
+    stalled: Mutex<bool>,
 }
 
 impl Volume {
@@ -38,19 +39,24 @@ impl Volume {
 
     /// Makes every write wait. A process that waits so can't even be killed.
     pub fn stall(&self) -> Result<()> {
-        if self.stalled.swap(true, Relaxed) { Ok(()) } else { run("fsfreeze", &["--freeze"], &[&self.root]) }
+        self.set_stalled(true)
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.stalled.load(Relaxed)
+        *self.stalled.lock()
     }
 
     pub fn end_stall(&self) -> Result<()> {
-        if self.stalled.swap(false, Relaxed) {
-            run("fsfreeze", &["--unfreeze"], &[&self.root])
-        } else {
-            Ok(())
+        self.set_stalled(false)
+    }
+
+    fn set_stalled(&self, wanted: bool) -> Result<()> {
+        let mut stalled = self.stalled.lock();
+        if *stalled != wanted {
+            run("fsfreeze", &[if wanted { "--freeze" } else { "--unfreeze" }], &[&self.root])?;
+            *stalled = wanted;
         }
+        Ok(())
     }
 
     /// Takes all the free space, in a file beside the node's folder.
