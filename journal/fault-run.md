@@ -31,7 +31,7 @@ that lines it up with random details, and leaves the verdict to the ordinary che
 
 ## What it found
 
-No run lost a commit, showed a partial one, committed a refusal or gave a stale read. All of these are fixed (two later ones are at the end of this page),
+No run lost a commit, showed a partial one, committed a refusal or gave a stale read. All of these are fixed (as are two later ones, at the end of this page),
 except perhaps the stall under wrong clocks, which three runs after its last fix didn't show.
 
 | found by | what was wrong |
@@ -142,14 +142,29 @@ Some also had other cache sizes, thread counts and history windows. The checker 
 | the same | 541324010 | 6 | 32 MB | 276 (59) | 101,208 | held |
 | 131a139, real machines | 1001089305 | 5 | | 24 | 52,121 | held |
 | 2b0c55c (nodes as at 24fdd32), 13 machines | 606108142 | 8 | no skew injected | 39 (26) | 128,571 | held, and its record was checked again |
+| 85cf24b, 13 machines | 1332033375 | 6 | | 30 (22) | 66,910 | held, and its record was checked again |
+| 85cf24b | 2745247390 | 30 | 32 MB, skewed | 1,521 (453) | 515,969 | held |
+| 85cf24b | 4234026092 | 3 of 30 | 32 MB, skewed | 85 (16) | 47,641 | **crashed**, in the lab's own code |
+| 85cf24b | 4234026092, episodes 40 to 176 (it had failed in 104) | 19.5 | 32 MB, skewed | 976 (276) | 384,921 | held |
+| 85cf24b | 447910021 | 30 | 16 MB | 1,784 (491) | 496,102 | held |
 
-The two failures of the 30-minute runs lost nothing and gave no wrong data. Both are in 24fdd32.
+The two failures on 7644ba1 and 24fdd32 lost nothing and gave no wrong data. Both are fixed in 85cf24b, in the gateway alone.
 
-- **The early suspend.** Two suspends returned 200 just after their compute had restarted, with acknowledged commits still only in the log.
-  By reading, the new process holds nothing and says so, and the gateway then uploads only to the position in the row, which lags until the take-over ends.
-  The trial fix asks for a confirmed position first, as a branch does. The bug showed in one episode of about 670, so two short runs say only that the fix breaks nothing.
-- **The missing window.** A restore got `OUTSIDE_HISTORY` with the catalog's own words, which give the positions but not the window. Probably the floor
-  passed the point between the gateway's look and the compute's pin.
+- **The early suspend.** Two suspends returned 200 with acknowledged commits still only in the log. A compute had just restarted, so the first guess was
+  that the new process holds nothing and says so. That was wrong, and 4a78312's message repeats it: such a process answers "not here", and the gateway asks again.
+  In the record the missing commits came after the restart, and then two computes were cut off from the catalog. A writer that is waiting for the catalog to record its
+  suspend, and learns of a later term, ends as suspended. The gateway then uploaded only to the row's position, which lags until the take-over ends.
+  It now asks for a confirmed position first, as a branch does, which is right whatever the compute said.
+  The bug showed in one episode of about 670, so a run that passes says little, and the evidence is two tests. With the fix taken out,
+  `hand_overs::a_suspend_that_a_take_over_overtakes` failed 5 times in 6, with the run's own breach, and the test of the first guess,
+  `sleep::a_suspend_just_after_its_compute_restarted`, never did in 6. With the fix each passed 13 times in 13.
+- **The missing window.** A restore got `OUTSIDE_HISTORY` with the catalog's own words, which give the positions but not the window. Only the compute's
+  pin can be refused so, and only once the gateway's is gone. Every catalog member lost power during the call and came back with another wrong clock, so that pin probably lapsed.
+  The gateway now words this refusal too. No test makes it recur, so the fix rests on reading the code.
+
+**The run that crashed** was the lab's own fault. The store ended on a full disk while its volume was being frozen, and the thread that noticed
+tried to thaw it first. A lock now orders the two (23d7f89), and a 75-second run from that seed's episode 12 held. The crashed run's record stops short, and fails `Contents` and
+`Positions` over 7 writes that others saw in its last 3 s. A request is recorded when it ends, and these have no entry. It counts neither way.
 
 **The simulator**, beside these. Its seed 146557 made no progress: it emptied one log disk 0.3 s after destroying another, while the catalog still
 listed the first as alive, which is outside the limit of one disk at a time. It had taken a process that the catalog never heard of for one
