@@ -223,6 +223,7 @@ async fn a_database_is_named_by_path_header_host_or_token() {
     assert_eq!(reached(&admin, "/", ("x-namespace", "bank")).await.unwrap(), "bank");
     assert_eq!(reached(&admin, "/db/shop/", ("host", "bank.db.example.test")).await.unwrap(), "shop");
     assert_eq!(reached(&shop, "/", plain).await.unwrap(), "shop");
+    admin.database("shop").replica(Some(1)).run("SELECT 1").await;
     assert_eq!(reached(&shop, "/replica/", plain).await.unwrap(), "shop");
     refused(reached(&shop, "/", ("host", "bank.db.example.test")).await, 403, "FORBIDDEN");
     assert!(refused(reached(&admin, "/", plain).await, 400, "BAD_REQUEST").contains("names no database"));
