@@ -66,7 +66,7 @@ impl Checkpoint {
                 let length =
                     contents.written.get(&extent.object).copied().unwrap_or_else(|| old[&extent.object]);
                 packs.push(Pack { owner: extent.owner, id: extent.object, length });
-                u16::try_from(packs.len() - 1).expect("small packs are merged long before there are so many")
+                u16::try_from(packs.len() - 1).expect("small packs are emptied before there are so many")
             })
         };
         let layers =
