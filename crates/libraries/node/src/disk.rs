@@ -28,6 +28,20 @@ pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
+/// Has `fill` make a file under another name, unless it exists, so that a crash leaves it whole or absent.
+/// A redb file needs that: its header is written last, and without one it can't be opened.
+pub fn create_atomically(path: &Path, fill: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    if !path.try_exists()? {
+        let draft = path.with_added_extension("new");
+        let file = File::create(&draft)?;
+        fill(&draft)?;
+        file.sync_all()?;
+        fs::rename(&draft, &path)?;
+    }
+    File::open(path.parent().ok_or(io::ErrorKind::IsADirectory)?)?.sync_all()
+}
+
 /// Takes the folder for this process, for as long as the returned file is open.
 pub fn claim(folder: &Path) -> anyhow::Result<(DiskId, File)> {
     fs::create_dir_all(folder)?;

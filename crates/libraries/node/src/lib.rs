@@ -18,6 +18,6 @@ mod view;
 pub use args::{NodeArgs, StoreArgs};
 pub use catalog::Catalog;
 pub use credentials::Credentials;
-pub use disk::write_atomically;
+pub use disk::{create_atomically, write_atomically};
 pub use heartbeat::HEARTBEAT_INTERVAL;
 pub use node::Node;

@@ -95,16 +95,10 @@ impl Objects {
     pub fn open(dir: &Path) -> Result<Self> {
         let blobs = dir.join("blobs");
         fs::create_dir_all(&blobs)?;
-        let (path, draft) = (dir.join("index.redb"), dir.join("index.redb.new"));
-        // redb can't open a new file that was cut off before its header.
-        if !path.try_exists()? {
-            File::create(&draft)?;
-            drop(Database::create(&draft)?);
-            File::open(&draft)?.sync_all()?;
-            fs::rename(&draft, &path)?;
-        }
+        let path = dir.join("index.redb");
+        let fill = |draft: &Path| Database::create(draft).map(drop).map_err(std::io::Error::other);
+        tidewell_node::create_atomically(&path, fill)?;
         let index = Database::builder().set_cache_size(INDEX_CACHE_BYTES).open(path)?;
-        File::open(dir)?.sync_all()?;
         let transaction = index.begin_write()?;
         let start = Tables::open(&transaction)?.add("starts", 1)?;
         transaction.commit()?;

@@ -11,7 +11,6 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::time::Duration;
@@ -32,17 +31,9 @@ const FLUSH_EVERY: Duration = Duration::from_secs(1);
 const LOG_STRETCH_BYTES: u64 = 4 << 20;
 
 fn open(folder: &Path, name: &str, cache_bytes: usize) -> io::Result<Database> {
-    let (path, draft) = (folder.join(name), folder.join(format!("{name}.new")));
-    // redb sizes a new file before it writes the header, and can't open one that was cut off in between.
-    if !path.try_exists()? {
-        File::create(&draft)?;
-        drop(Database::create(&draft).or_io()?);
-        File::open(&draft)?.sync_all()?;
-        std::fs::rename(&draft, &path)?;
-    }
-    let database = Database::builder().set_cache_size(cache_bytes).open(path).or_io()?;
-    File::open(folder)?.sync_all()?;
-    Ok(database)
+    let path = folder.join(name);
+    tidewell_node::create_atomically(&path, |draft| Database::create(draft).map(drop).or_io())?;
+    Database::builder().set_cache_size(cache_bytes).open(path).or_io()
 }
 
 /// Raft's storage traits speak in `io::Error`.
