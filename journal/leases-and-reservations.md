@@ -16,4 +16,5 @@ stops working after 4 s without a catalog. A database's token doesn't.
 
 Each awake database was told the team's remaining room, and each could take all of it. Now it has the catalog set aside room first.
 The reservation is a page count, not bytes, so each upload releases its share by itself, whatever the pages compress to. It asks for a 64th of
-the room to spare, so few commits ask. Here the catalog's silence is taken as consent after a second: an overshoot costs money, not data.
+the room to spare, so few commits ask. At first the catalog's silence was taken as consent after a second, since an overshoot costs money and not data.
+But any election lasts that long, and each database could then take the whole room again. Now such a commit waits, and is refused.

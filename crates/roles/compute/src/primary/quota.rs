@@ -17,8 +17,8 @@ use crate::failure;
 /// The spare room is this share of what the team has left, so that it shrinks as the quota nears.
 const SPARE_SHARE: u64 = 64;
 const SPARE_BYTES_MAX: u64 = 16 << 20;
-/// Commits must go on without the catalog. After this wait, they go on within the room that was last heard of.
-const CATALOG_WAIT_MAX: Duration = Duration::from_secs(1);
+/// Long enough for an election. A guess at the room instead would let each of a team's databases take all of it.
+const CATALOG_WAIT_MAX: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Quota {
@@ -49,27 +49,24 @@ impl Primary {
 
     pub(super) async fn check_quota(&self, page_count: u32) -> Result<(), ComputeError> {
         let (claim, page_bytes) = (&self.pages.claim, self.pages.page_size.bytes() as u64);
-        let beyond =
-            |base: u32, bytes| base.saturating_add(u32::try_from(bytes / page_bytes).unwrap_or(u32::MAX));
         let spare_bytes = (self.quota.room_bytes.load(Relaxed) / SPARE_SHARE).min(SPARE_BYTES_MAX);
-        for wanted in [beyond(page_count, spare_bytes), page_count] {
+        for wanted in [page_count.saturating_add((spare_bytes / page_bytes) as u32), page_count] {
             let reserve =
                 Command::Reserve { database: claim.database(), term: self.term, page_count: wanted };
             let answer = claim.context.node.catalog.call_within(CATALOG_WAIT_MAX, &reserve).await;
-            let ceiling = match answer.map(|applied| applied.verdict) {
-                Ok(Ok(())) => wanted,
-                Ok(Err(Refusal::Quota(_))) => {
-                    self.quota.room_bytes.store(0, Relaxed);
-                    continue;
+            match answer.map(|applied| applied.verdict) {
+                Ok(Ok(())) => {
+                    self.quota.page_count_max.store(wanted, Relaxed);
+                    return Ok(());
                 }
+                Ok(Err(Refusal::Quota(_))) => self.quota.room_bytes.store(0, Relaxed),
                 Ok(Err(_)) => return Err(ComputeError::NotHere),
                 Err(_) => {
-                    beyond(self.pages.versions().tip().page_count, self.quota.room_bytes.swap(0, Relaxed))
+                    return Err(failure::unavailable(
+                        "the catalog can't say whether the team's quota has room",
+                    ));
                 }
-            };
-            self.quota.page_count_max.store(ceiling, Relaxed);
-            let unknown = || failure::unavailable("the catalog can't say whether the team's quota has room");
-            return if page_count <= ceiling { Ok(()) } else { Err(unknown()) };
+            }
         }
         Err(failure::invalid(
             403,
