@@ -28,6 +28,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Checkpoints, history and deletion](checkpoints-and-history.md)
 - [The compute's page cache: one image for each page, in a map for each database](compute-page-cache.md)
 - [An uncommitted position names nothing](uncommitted-positions-name-nothing.md)
+- [How far behind a replica may be](replica-leases.md)
 - [Taking store requests out of a branch](branch-latency.md)
 - [Verifying an uploaded file without SQLite](verifying-imports.md)
 

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Generation, HeadRef, Position, Signposts};
 
 use crate::catalog::Placement;
+use crate::row::Row;
 
 /// A database on one compute, and how to bring it there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,6 +85,11 @@ pub struct Inspection {
     pub usage: crate::row::Usage,
 }
 
+/// From a replica to the primary: a position that covers every acknowledged commit, and a row that has every
+/// revocation which has returned. It doesn't count as activity.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vouch(pub DatabaseId);
+
 /// Suspends a primary or a replica, and answers once the row no longer names this compute.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Suspend(pub Target);
@@ -100,6 +106,9 @@ pub struct Restore {
     pub position: Position,
 }
 
+/// The code with which a point that the history doesn't hold is refused.
+pub const OUTSIDE_HISTORY: &str = "OUTSIDE_HISTORY";
+
 /// From the page server of `generation`: make and upload signposts for this head, if it has any use for them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Survey {
@@ -113,6 +122,7 @@ crate::calls! {
     0x0400: Sql => Result<SqlAnswer, ComputeError>;
     0x0401: SqlMore => Result<SqlAnswer, ComputeError>;
     0x0402: Inspect => Result<Inspection, ComputeError>;
+    0x0406: Vouch => Result<(Position, Row), ComputeError>;
     0x0403: Suspend => Result<(), ComputeError>;
     0x0404: Settle => Result<(), ComputeError>;
     0x0405: Restore => Result<Position, ComputeError>;

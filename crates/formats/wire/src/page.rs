@@ -81,6 +81,8 @@ pub struct Description {
 pub struct Newest {
     pub database: DatabaseId,
     pub row_version: u64,
+    /// A committed position, which the server waits for.
+    pub at_least: Position,
 }
 
 /// Uploads everything up to a committed position, and answers with a row whose head covers it.

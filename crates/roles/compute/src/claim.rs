@@ -66,12 +66,15 @@ impl Claim {
         }
     }
 
-    pub async fn refresh(&self) {
-        match self.context.node.catalog.row(self.database()).await {
-            Ok(Some(row)) => self.observe(&row),
+    /// Gives whether the catalog answered.
+    pub async fn refresh(&self) -> bool {
+        let answer = self.context.node.catalog.row(self.database()).await;
+        match &answer {
+            Ok(Some(row)) => self.observe(row),
             Ok(None) => self.end(),
             Err(error) => tracing::debug!(database = %self.database(), %error, "can't read a row"),
         }
+        answer.is_ok()
     }
 
     pub fn end(&self) {

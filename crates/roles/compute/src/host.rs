@@ -154,8 +154,12 @@ impl Host {
                 return;
             }
         };
-        self.slots.write().insert(key, Slot::Awake(database.clone()));
-        start.news.lock().take().inspect(|row| database.observe(row));
+        {
+            // Under one lock, so that no request finds it before a revocation that came meanwhile.
+            let mut slots = self.slots.write();
+            start.news.lock().take().inspect(|row| database.observe(row));
+            slots.insert(key, Slot::Awake(database.clone()));
+        }
         start.done.set(Ok(())).expect("a start ends once");
         drop(start);
         self.note_wake(started.elapsed());

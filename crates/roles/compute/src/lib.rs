@@ -10,6 +10,7 @@ mod context;
 mod database;
 mod failure;
 mod host;
+mod lease;
 mod options;
 mod pages;
 mod primary;
@@ -28,7 +29,7 @@ use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, RowsChanged};
-use tidewell_wire::compute::{ComputeError, Inspect, Restore, Settle, Suspend};
+use tidewell_wire::compute::{ComputeError, Inspect, Restore, Settle, Suspend, Vouch};
 use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::page::Evict;
 use tokio::signal::unix::{SignalKind, signal};
@@ -101,6 +102,7 @@ fn routes(host: &Arc<Host>) -> Router {
         .call_in_line(requests::line, move |sql, link| requests::sql(serving.clone(), sql, link.clone()))
         .call(on(host, |host, more| async move { host.context.parts.more(more).await }))
         .call(on(host, |host, Inspect(target)| requests::inspect(host, target)))
+        .call(on(host, |host, Vouch(database)| requests::vouch(host, database)))
         .call(on(host, |host, Suspend(target)| async move { host.suspend(target).await }))
         .call(on(host, |host, Settle(placement)| async move { host.settle(placement).await }))
         .call(on(

@@ -2,6 +2,7 @@
 //!
 //! It applies a record only to the pages that it holds. Of the others it notes that they changed, so following
 //! never waits for a page server, and never fills the cache with pages that nobody reads here.
+//! Its `lease` keeps it from answering when it is far behind.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,14 +18,17 @@ use tidewell_wire::compute::ComputeError;
 use tidewell_wire::page::Newest;
 use tidewell_wire::row::{self, Row, Usage};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::claim::Claim;
 use crate::context::Context;
 use crate::failure;
+use crate::lease::{self, Current, Lease};
 use crate::pages::{Pages, Snapshot, server};
 
-/// How long a request waits for the position that it names.
+/// How long a start waits for the primary, or for the end of its take-over.
+const START_TIME_MAX: Duration = Duration::from_secs(15);
+/// How long a request waits for the position that it names, and for the lease.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -32,6 +36,7 @@ pub struct Replica {
     pub pages: Arc<Pages>,
     pub follower: Follower,
     applied: watch::Sender<Position>,
+    lease: Lease,
 }
 
 impl Replica {
@@ -58,14 +63,22 @@ impl Replica {
         }
     }
 
-    /// Starts from the newest position that the page server has.
-    pub async fn start(claim: Arc<Claim>) -> Result<Arc<Self>, ComputeError> {
-        let start = newest(&claim).await?;
+    /// Starts with every commit acknowledged so far. The claim's row was read after `registered`.
+    pub async fn start(claim: Arc<Claim>, registered: Instant) -> Result<Arc<Self>, ComputeError> {
+        let row = claim.row();
+        let current = match row.open_segment() {
+            None => Current { at: registered, position: row.position },
+            Some(_) => timeout(START_TIME_MAX, lease::current(&claim)).await.map_err(|_| {
+                failure::unavailable("the replica can't start yet: its primary isn't answering")
+            })?,
+        };
+        let start = newest(&claim, current.position).await?;
         let follower = claim.context.log.follow(Row::clone(&claim.row()), start.position);
         Ok(Arc::new(Self {
             pages: Pages::new(claim, start),
             follower,
             applied: watch::Sender::new(start.position),
+            lease: Lease::new(current.at),
         }))
     }
 
@@ -85,25 +98,49 @@ impl Replica {
         Arc::new(ReplicaStorage(self.pages.clone()))
     }
 
+    /// Waits until a request that needs `position` may be answered.
     pub async fn reach(&self, position: Position) -> Result<(), ComputeError> {
-        if *self.applied.borrow() >= position {
-            return Ok(());
-        }
-        let mut applied = self.applied.subscribe();
-        let reached = async { drop(applied.wait_for(|applied| *applied >= position).await) };
-        // The position comes from a client, so only a likely one may make the follower impatient.
-        self.follower.want(self.applied.borrow().next());
+        let reached = async {
+            self.lease.cover().await;
+            self.catch_up(position).await;
+        };
         tokio::select! {
-            reached = timeout(CATCH_UP_TIME_MAX, reached) => reached.map_err(|_| {
-                let applied = *self.applied.borrow();
-                failure::unavailable(format_args!("the replica is at position {applied}, not yet at {position}"))
-            }),
-            () = self.pages.claim.ended() => Err(ComputeError::NotHere),
+            biased;
+            reached = timeout(CATCH_UP_TIME_MAX, reached) => reached.map_err(|_| match *self.applied.borrow() {
+                applied if applied < position => {
+                    failure::unavailable(format_args!("the replica is at position {applied}, not yet at {position}"))
+                }
+                _ => failure::unavailable("the replica can't confirm that it is up to date"),
+            })?,
+            () = self.pages.claim.ended() => {}
+        }
+        // A renewal can be what tells it of a deletion.
+        if self.pages.claim.has_ended() { Err(ComputeError::NotHere) } else { Ok(()) }
+    }
+
+    async fn catch_up(&self, position: Position) {
+        if *self.applied.borrow() < position {
+            // The position may come from a client, so only a likely one may make the follower impatient.
+            let mut applied = self.applied.subscribe();
+            self.follower.want(self.applied.borrow().next());
+            drop(applied.wait_for(|applied| *applied >= position).await);
         }
     }
 
-    /// Applies records for ever.
+    /// Applies records and keeps the lease, for ever.
     pub async fn follow(&self) {
+        let catch_up = |position| {
+            self.follower.want(position);
+            self.catch_up(position)
+        };
+        tokio::select! {
+            biased;
+            never = self.apply_records() => never,
+            never = self.lease.keep(&self.pages.claim, catch_up) => never,
+        }
+    }
+
+    async fn apply_records(&self) -> ! {
         let claim = &self.pages.claim;
         loop {
             match self.follower.next().await {
@@ -152,17 +189,17 @@ impl Replica {
     /// Starts again, with an empty cache, from a committed position at or after `position`.
     async fn skip_to(&self, position: Position) {
         while self.pages.versions().tip().position < position {
-            match newest(&self.pages.claim).await {
-                Ok(newest) if newest.position >= position => self.pages.versions().jump(newest),
-                _ => sleep(RETRY_PAUSE).await,
+            match newest(&self.pages.claim, position).await {
+                Ok(newest) => self.pages.versions().jump(newest),
+                Err(_) => sleep(RETRY_PAUSE).await,
             }
         }
     }
 }
 
-async fn newest(claim: &Claim) -> Result<Snapshot, ComputeError> {
+async fn newest(claim: &Claim, at_least: Position) -> Result<Snapshot, ComputeError> {
     let database = claim.database();
-    let answer = server::ask(claim, |row_version| Newest { database, row_version }).await;
+    let answer = server::ask(claim, |row_version| Newest { database, row_version, at_least }).await;
     let (position, description) = answer.map_err(server::refusal)?;
     Ok(Snapshot { position, page_count: description.page_count })
 }

@@ -9,6 +9,7 @@ use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::page::{Clues, Description, Prepare};
 use tidewell_wire::row::Usage;
+use tokio::time::Instant;
 
 use crate::claim::Claim;
 use crate::context::Context;
@@ -78,8 +79,9 @@ async fn primary(
 
 async fn replica(context: &Arc<Context>, placement: Placement) -> Result<Arc<Replica>, ComputeError> {
     prepare(context, &placement);
+    let registered = Instant::now();
     let claim = Replica::register(context, placement.row, placement.page_server).await?;
-    let replica = Replica::start(claim.clone()).await;
+    let replica = Replica::start(claim.clone(), registered).await;
     if replica.is_err() {
         Replica::unregister(context, claim.database(), claim.id, Usage::default()).await;
     }

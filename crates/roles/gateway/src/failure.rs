@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use tidewell_hrana::code;
 use tidewell_wire::catalog::{CatalogError, Refusal};
-use tidewell_wire::compute::ComputeError;
+use tidewell_wire::compute::{ComputeError, OUTSIDE_HISTORY};
 use utoipa::ToSchema;
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
@@ -74,6 +74,10 @@ impl Failure {
 
     pub fn conflict(code: &'static str, message: impl Display) -> Self {
         Self::new(StatusCode::CONFLICT, code, message)
+    }
+
+    pub fn outside_history(message: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, OUTSIDE_HISTORY, message)
     }
 
     pub fn too_large(message: impl Display) -> Self {
@@ -146,7 +150,7 @@ impl From<Refusal> for Failure {
         match refusal {
             Refusal::NotFound => Self::not_found(refusal),
             Refusal::NameTaken => Self::conflict("NAME_TAKEN", refusal),
-            Refusal::OutsideHistory { .. } => Self::new(StatusCode::BAD_REQUEST, "OUTSIDE_HISTORY", refusal),
+            Refusal::OutsideHistory { .. } => Self::outside_history(refusal),
             Refusal::Quota(_) => Self::new(StatusCode::FORBIDDEN, "QUOTA_EXCEEDED", refusal),
             _ => Self::conflict("CONFLICT", refusal),
         }

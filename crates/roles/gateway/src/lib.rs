@@ -53,7 +53,7 @@ pub struct Options {
     /// How long a client may pause in the middle of sending a request or reading an answer
     #[arg(long, default_value_t = 30_000, value_name = "MS")]
     pub client_stall_ms: u64,
-    /// How long after this gateway dies the objects of its unfinished imports, copies and branches are deleted
+    /// How long after this gateway dies the objects of its unfinished imports, copies and branches are deleted, and the history that it was reading is let go
     #[arg(long, default_value_t = 300_000, value_name = "MS", value_parser = clap::value_parser!(u64).range(1000..))]
     pub abandon_ms: u64,
 }

@@ -109,7 +109,7 @@ pub async fn describe(server: Arc<Server>, request: Describe) -> Result<Descript
 pub async fn newest(server: Arc<Server>, request: Newest) -> Result<(Position, Description), PageError> {
     let work = async {
         let database = server.find(request.database).await?;
-        let point = database.applied(database.row().position).await?.applied();
+        let point = database.applied(request.at_least).await?.applied();
         database.hold(point.position);
         Ok((point.position, description(point)))
     };

@@ -149,8 +149,6 @@ a,\"\\u{1b} │ NULL
 name,n\n日本,1.5\n\"a,\"\"\u{1b}\",\n";
     assert_eq!(succeeds(&mut script(set_up)).await, expected);
 
-    // The shell sends no minimum position, so the replica is brought up to date first.
-    shop.replica(Some(shop.run("SELECT 1").await)).run("SELECT 1").await;
     let query = "-- One row.\nSELECT 9007199254740993 AS big, x'0aff' AS blob, name FROM t LIMIT 1";
     let printed = succeeds(&mut cluster.command(&["sql", "shop", query, "--json", "--replica"])).await;
     let rows: Value = serde_json::from_str(&printed).unwrap();

@@ -40,12 +40,46 @@ async fn a_replica_shows_a_prefix_while_the_primary_writes_sleeps_and_dies() {
             }
         }
     };
-    // A replica that has just woken may still show position 0, which has no tables to check.
-    let read = async { while checked_position(&shop.replica(Some(1))).await < 301 {} };
+    let read = async { while checked_position(&shop.replica(None)).await < 301 {} };
     tokio::join!(write, read);
 
     assert_eq!(shop.replica(None).script(COMMIT).await.unwrap_err().code, "SQLITE_READONLY");
     assert_eq!(shop.replica(Some(302)).script("SELECT 1").await.unwrap_err().code, "UNAVAILABLE");
+}
+
+#[tokio::test]
+async fn a_replica_starts_with_every_acknowledged_commit() {
+    let cluster = crate::start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run(SCHEMA).await;
+    for _ in 0..10 {
+        // By now the page server pauses between its reads of the log.
+        for _ in 0..20 {
+            shop.run(COMMIT).await;
+        }
+        let position = shop.run(COMMIT).await;
+        assert_eq!(checked_position(&shop.replica(None)).await, position);
+        api.suspend("shop").await;
+    }
+    // Its primary dies before it can tell anyone of its last commit.
+    let compute = async || api.show("shop").await["compute"].as_str().unwrap().to_owned();
+    shop.run(COMMIT).await;
+    let (primary, position) = (compute().await, shop.run(COMMIT).await);
+    cluster.kill(&primary).await;
+    assert_eq!(checked_position(&shop.replica(None)).await, position);
+}
+
+#[tokio::test]
+async fn a_replica_of_an_awake_primary_needs_no_catalog() {
+    let cluster = crate::start(&[]).await;
+    let shop = cluster.api().create("shop").await;
+    shop.run(SCHEMA).await;
+    checked_position(&shop.replica(None)).await;
+    cluster.names("catalog").iter().for_each(|member| cluster.pause(member));
+    tokio::time::sleep(std::time::Duration::from_secs(11)).await;
+    let position = shop.run(COMMIT).await;
+    assert_eq!(checked_position(&shop.replica(None)).await, position);
 }
 
 #[tokio::test]

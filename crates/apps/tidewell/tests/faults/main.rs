@@ -3,6 +3,7 @@
 //! A test sets a scene. Its verdict comes from [`Scene::conclude`], which reads everything from cold and holds the
 //! whole record against the promises. A failure leaves its folder behind.
 
+mod cut_off;
 mod hand_overs;
 mod snapshots;
 mod zombies;

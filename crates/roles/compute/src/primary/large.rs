@@ -14,7 +14,7 @@ use tidewell_core::{Body, ObjectRef, PageNo, PinId, Position, Record};
 use tidewell_hrana::Error;
 use tidewell_layers::LargeWriter;
 use tidewell_wire::catalog::{Command, Refusal};
-use tidewell_wire::compute::ComputeError;
+use tidewell_wire::compute::{ComputeError, OUTSIDE_HISTORY};
 use tidewell_wire::row::{Pin, PinPurpose};
 use tokio::time::timeout;
 
@@ -122,7 +122,7 @@ impl Pinned {
         match claim.context.node.catalog.call(&command).await.map_err(failure::unavailable)?.verdict {
             Ok(()) => Ok(pinned),
             Err(outside @ Refusal::OutsideHistory { .. }) => {
-                Err(failure::invalid(400, "OUTSIDE_HISTORY", outside))
+                Err(failure::invalid(400, OUTSIDE_HISTORY, outside))
             }
             Err(Refusal::NotFound | Refusal::Superseded) => {
                 claim.refresh().await;

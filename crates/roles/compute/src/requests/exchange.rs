@@ -71,12 +71,18 @@ impl Exchange {
         let held = baton.as_ref().filter(|baton| baton.held_by.as_ref() == Some(context.node.process()));
         let mut visit = host.visit(&sql.target, held.map(|baton| baton.stream)).await?;
         visit.buffer(sql.body.len());
-        if sql.token_epoch.is_some_and(|epoch| epoch < visit.claim().token_epoch()) {
-            return Err(failure::invalid(401, code::AUTH_JWT_INVALID, "the token has been revoked"));
-        }
+        let check_token = || match sql.token_epoch {
+            Some(epoch) if epoch < visit.claim().token_epoch() => {
+                Err(failure::invalid(401, code::AUTH_JWT_INVALID, "the token has been revoked"))
+            }
+            _ => Ok(()),
+        };
+        check_token()?;
         if let Side::Replica(replica) = &visit.side {
             let position = sql.min_position.max(baton.as_ref().map(|baton| baton.position));
             Box::pin(replica.reach(position.unwrap_or_default())).await?;
+            // Catching up may have brought a newer row.
+            check_token()?;
         }
 
         let mut resumed = None;
@@ -105,7 +111,9 @@ impl Exchange {
         let was_in_transaction = session.state().in_transaction();
         let transaction_at = baton.filter(|_| was_in_transaction).map(|baton| baton.position);
         let confirmation = match visit.primary() {
-            Some(_) if session.holds_write_lock() => Confirmation::Inherited,
+            Some(_) if session.holds_write_lock() && visit.may_inherit_confirmation() => {
+                Confirmation::Inherited
+            }
             Some(primary) if !likely_to_commit(was_in_transaction) => {
                 Confirmation::Asked(primary.writer.confirm().boxed())
             }

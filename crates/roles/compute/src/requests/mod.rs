@@ -15,15 +15,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use tidewell_core::{DatabaseId, Position};
 use tidewell_hrana::{code, from_json};
 use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Endpoint, Inspection, Sql, Target};
+use tidewell_wire::row::Row;
 use tokio::time::timeout;
 
 pub use self::parts::Parts;
 use self::parts::Reply;
+use crate::database::Database;
 use crate::failure;
 use crate::host::Host;
+use crate::pages::Snapshot;
 
 /// How long an answer waits for the log before its request is refused, or its commit is called unknown.
 pub const DURABLE_WAIT_MAX: Duration = Duration::from_secs(25);
@@ -52,6 +56,21 @@ pub async fn sql(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
 /// Reads a database's confirmed state, without keeping it awake.
 pub async fn inspect(host: Arc<Host>, target: Target) -> Result<Inspection, ComputeError> {
     let database = host.find(&target).await?;
+    let tip = confirmed_tip(&database).await?;
+    Ok(Inspection {
+        position: tip.position,
+        page_count: tip.page_count,
+        claim: database.claim().id,
+        usage: database.usage(),
+    })
+}
+
+pub async fn vouch(host: Arc<Host>, database: DatabaseId) -> Result<(Position, Row), ComputeError> {
+    let database = host.find(&Target { database, replica: false, placement: None }).await?;
+    Ok((confirmed_tip(&database).await?.position, Row::clone(&database.claim().row())))
+}
+
+async fn confirmed_tip(database: &Database) -> Result<Snapshot, ComputeError> {
     let tip = database.pages.versions().tip();
     if let Some(primary) = database.primary() {
         let confirmed = primary.writer.confirm();
@@ -63,12 +82,7 @@ pub async fn inspect(host: Arc<Host>, target: Target) -> Result<Inspection, Comp
             .await
             .map_err(|_| failure::unavailable(primary.writer.waiting_for()))??;
     }
-    Ok(Inspection {
-        position: tip.position,
-        page_count: tip.page_count,
-        claim: database.claim().id,
-        usage: database.usage(),
-    })
+    Ok(tip)
 }
 
 async fn parse<T: DeserializeOwned + Send + 'static>(body: Bytes) -> Result<T, ComputeError> {

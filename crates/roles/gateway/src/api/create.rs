@@ -19,7 +19,7 @@ use utoipa::ToSchema;
 use super::Shared;
 use super::databases::{DatabaseDetail, SettingsChange};
 use super::extract::{Caller, Input, Time};
-use super::history::Point;
+use super::history::{Pinned, Point};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -99,7 +99,10 @@ impl Gateway {
         let copy = source.copy == Some(true);
         let parent = self.lookup(&grant, &source.database).await?;
         self.check_name_is_free(&row.name).await?;
-        let pinned = self.pin(parent, point).await?;
+        self.at_point(parent, point, |pinned| self.fork(pinned, row, copy)).await
+    }
+
+    async fn fork(&self, pinned: Pinned, row: Row, copy: bool) -> Result<Row> {
         let (parent, position) = (&pinned.row, pinned.position);
         let row = Row { page_size: parent.page_size, ..row };
         let Some(head) = &parent.head else { return self.record(row, None).await };

@@ -24,7 +24,7 @@ use super::Shared;
 use super::create::with_head;
 use super::databases::{DatabaseDetail, SettingsChange};
 use super::extract::{Caller, Database, Name, Query};
-use super::history::Point;
+use super::history::{Pinned, Point};
 use crate::auth::Grant;
 use crate::body::Lingering;
 use crate::failure::{Failure, Result};
@@ -103,19 +103,22 @@ pub async fn import(
     responses((status = 200, body = String, content_type = "application/vnd.sqlite3")))]
 pub async fn export(State(gateway): Shared, Database { row, .. }: Database) -> Result<Response> {
     let turn = gateway.transfer_turn(&row).await?;
-    let pinned = gateway.pin(row, Point::Now).await?;
-    let (store, spool_dir, row) = (&pinned.store, &gateway.transfers.spool_dir, &pinned.row);
-    let export = transfer::export(store, row.id, row.head.as_ref(), pinned.position, spool_dir).await?;
-    let headers = [
-        (header::CONTENT_TYPE, SQLITE_FILE.to_owned()),
-        (header::CONTENT_LENGTH, export.size_bytes.to_string()),
-        (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{}.db\"", row.name)),
-        (crate::sql::POSITION, pinned.position.to_string()),
-    ];
-    Ok((headers, Body::from_stream(export.stream.inspect(move |_| _ = &turn))).into_response())
+    gateway.at_point(row, Point::Now, |pinned| gateway.export(pinned, turn)).await
 }
 
 impl Gateway {
+    async fn export(&self, pinned: Pinned, turn: Vec<OwnedSemaphorePermit>) -> Result<Response> {
+        let (store, spool_dir, row) = (&pinned.store, &self.transfers.spool_dir, &pinned.row);
+        let export = transfer::export(store, row.id, row.head.as_ref(), pinned.position, spool_dir).await?;
+        let headers = [
+            (header::CONTENT_TYPE, SQLITE_FILE.to_owned()),
+            (header::CONTENT_LENGTH, export.size_bytes.to_string()),
+            (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{}.db\"", row.name)),
+            (crate::sql::POSITION, pinned.position.to_string()),
+        ];
+        Ok((headers, Body::from_stream(export.stream.inspect(move |_| _ = &turn))).into_response())
+    }
+
     async fn transfer_turn(&self, row: &Row) -> Result<Vec<OwnedSemaphorePermit>> {
         let share = row.team.as_ref().map(|team| self.transfers.share_of(team));
         let limits = futures::stream::iter(share.into_iter().chain([self.transfers.running.clone()]));
@@ -162,9 +165,7 @@ impl From<tidewell_layers::Error> for Failure {
         use tidewell_layers::Error;
         match error {
             Error::Unavailable(_) | Error::Scratch(_) | Error::Missing(_) => Self::unavailable(error),
-            Error::OutsideHistory { .. } | Error::BeforeHistory { .. } => {
-                Self::new(StatusCode::BAD_REQUEST, "OUTSIDE_HISTORY", error)
-            }
+            Error::OutsideHistory { .. } | Error::BeforeHistory { .. } => Self::outside_history(error),
             _ => Self::new(StatusCode::INTERNAL_SERVER_ERROR, "DAMAGED", error),
         }
     }

@@ -8,13 +8,12 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, PinId, Position, Timestamp};
 use tidewell_layers::{Head, Store};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, Refusal};
-use tidewell_wire::compute::{Restore, Target};
+use tidewell_wire::compute::{OUTSIDE_HISTORY, Restore, Target};
 use tidewell_wire::page::{FindTime, Flush, PageError};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -26,9 +25,6 @@ use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::{Destination, Errand};
-
-/// A pin whose gateway has died lapses after this long.
-const PIN_LIFE: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy)]
 pub enum Point {
@@ -58,15 +54,28 @@ pub struct Pinned {
 }
 
 impl Gateway {
-    pub(super) async fn pin(self: &Arc<Self>, mut row: Row, point: Point) -> Result<Pinned> {
+    /// Pins a point for some work. Whoever finds it outside the history, the caller is told the present window:
+    /// that can be the catalog, the head or a compute, if the pin lapses while the work is held up.
+    pub(super) async fn at_point<T, F: Future<Output = Result<T>>>(
+        &self,
+        row: Row,
+        point: Point,
+        work: impl FnOnce(Pinned) -> F,
+    ) -> Result<T> {
+        match async { work(self.pin(row.clone(), point).await?).await }.await {
+            Err(failure) if failure.code == OUTSIDE_HISTORY => {
+                let present = self.glance(self.reread(&row).await?).await?;
+                Err(Failure::outside_history(window(&present.row, point, present.inspection.position)))
+            }
+            result => result,
+        }
+    }
+
+    async fn pin(&self, mut row: Row, point: Point) -> Result<Pinned> {
         let store = self.transfers.store();
         loop {
-            let present = self.inspect(row, self.hold_time()).await?;
-            if !present.confirmed {
-                return Err(Failure::unavailable("the database is being taken over"));
-            }
+            let present = self.confirm(row).await?;
             let newest = present.inspection.position;
-            let outside = |row: &Row| outside_history(row, point, newest);
             row = present.row;
             let position = match point {
                 Point::Now => Some(newest),
@@ -86,18 +95,18 @@ impl Gateway {
                     }
                 }
             };
-            let position = position.ok_or_else(|| outside(&row))?;
+            let position = position.ok_or_else(|| Failure::outside_history("there is no such commit"))?;
             if row.uploaded() < position {
                 row = self.upload(row, position).await?;
             }
             let (id, unpin) = self.keep_pinned(row.id, position);
-            let applied = self.node.catalog.call(&pin_command(row.id, id, position)).await?;
+            let applied =
+                self.node.catalog.call(&pin_command(row.id, id, position, self.options.abandon_ms)).await?;
             row = applied.row.filter(|row| !row.deleted).ok_or_else(|| Failure::no_database(&row.name))?;
             match (applied.verdict, point) {
                 (Ok(()), _) => return Ok(Pinned { row, position, store, _unpin: unpin }),
                 // With a short window, the floor can pass a position as soon as there is a newer one.
                 (Err(Refusal::OutsideHistory { floor, .. }), Point::Now) if floor > position => {}
-                (Err(Refusal::OutsideHistory { .. }), _) => return Err(outside(&row)),
                 (Err(refusal), _) => return Err(refusal.into()),
             }
         }
@@ -127,9 +136,14 @@ impl Gateway {
     fn keep_pinned(&self, database: DatabaseId, position: Position) -> (PinId, DropGuard) {
         let (pin, done) = (PinId::random(), CancellationToken::new());
         let (catalog, guard) = (self.node.catalog.clone(), done.clone().drop_guard());
+        let life_ms = self.options.abandon_ms;
         self.tasks.spawn(async move {
-            while done.run_until_cancelled(tokio::time::sleep(PIN_LIFE / 10)).await.is_some() {
-                catalog.call(&pin_command(database, pin, position)).await.ok();
+            while done
+                .run_until_cancelled(tokio::time::sleep(Duration::from_millis(life_ms / 10)))
+                .await
+                .is_some()
+            {
+                catalog.call(&pin_command(database, pin, position, life_ms)).await.ok();
             }
             catalog.call(&Command::Unpin { database, pin }).await.ok();
         });
@@ -137,25 +151,24 @@ impl Gateway {
     }
 }
 
-fn pin_command(database: DatabaseId, id: PinId, position: Position) -> Command {
-    let expires = Timestamp(Timestamp::now().0 + PIN_LIFE.as_millis() as u64);
+fn pin_command(database: DatabaseId, id: PinId, position: Position, life_ms: u64) -> Command {
+    let expires = Timestamp(Timestamp::now().0.saturating_add(life_ms));
     Command::Pin(Pin { id, database, purpose: PinPurpose::Read { position, expires } })
 }
 
-fn outside_history(row: &Row, point: Point, newest: Position) -> Failure {
+fn window(row: &Row, point: Point, newest: Position) -> String {
     let asked = match point {
-        Point::Now => format!("position {newest}"),
+        Point::Now => "the position that was newest at the call".to_owned(),
         Point::Position(position) => format!("position {position}"),
         Point::Time(time) => rfc3339(time),
     };
     let floor = row.head.as_ref().map_or(Position(0), |head| head.floor);
     let window = jiff::SignedDuration::from_millis(row.settings.history_ms as i64);
-    let message = format_args!(
+    format!(
         "{asked} is outside the history window of `{}`, which holds positions {floor} to {newest} \
          and reaches back at most {window:#}",
         row.name
-    );
-    Failure::new(StatusCode::BAD_REQUEST, "OUTSIDE_HISTORY", message)
+    )
 }
 
 /// Give one of the two, or neither for the newest commit.
@@ -184,13 +197,15 @@ pub async fn commit(
     Database { row, .. }: Database,
     Query(query): Query<CommitQuery>,
 ) -> Result<Json<Commit>> {
-    let pinned = gateway.pin(row, Point::new(query.position, query.timestamp)?).await?;
-    let Pinned { row, position, store, .. } = &pinned;
-    let time = match &row.head {
-        Some(head) => Head::open(store, row.id, head).await?.view(*position).await?.point().timestamp,
-        None => Timestamp(0),
+    let find = |pinned: Pinned| async move {
+        let Pinned { row, position, store, .. } = &pinned;
+        let time = match &row.head {
+            Some(head) => Head::open(store, row.id, head).await?.view(*position).await?.point().timestamp,
+            None => Timestamp(0),
+        };
+        Ok(Json(Commit { position: position.0, committed_at: (time.0 > 0).then(|| rfc3339(time)) }))
     };
-    Ok(Json(Commit { position: position.0, committed_at: (time.0 > 0).then(|| rfc3339(time)) }))
+    gateway.at_point(row, Point::new(query.position, query.timestamp)?, find).await
 }
 
 /// Give one of the two.
@@ -236,17 +251,15 @@ pub async fn restore(
     if matches!(point, Point::Now) {
         return Err(Failure::bad_request("give the position or the timestamp to restore"));
     }
-    let pinned = gateway.pin(row, point).await?;
-    // Bound to the id, in case the name passes to another database meanwhile.
-    let grant = Grant::for_database(&Row { token_epoch: u32::MAX, ..pinned.row.clone() }, false, None);
-    let to = Destination { grant: &grant, name: &pinned.row.name, replica: false };
-    let (position, _) = match gateway.deliver(to, &Restoring(pinned.position)).await {
-        // Our pin lapsed before the compute took its own, and the compute doesn't word the window.
-        Err(failure) if failure.code == "OUTSIDE_HISTORY" => {
-            let present = gateway.glance(gateway.reread(&pinned.row).await?).await?;
-            return Err(outside_history(&present.row, point, present.inspection.position));
-        }
-        result => result?,
-    };
-    Ok(Json(Restored { position: position.0, restored_position: pinned.position.0 }))
+    gateway.at_point(row, point, |pinned| gateway.restore(pinned)).await.map(Json)
+}
+
+impl Gateway {
+    async fn restore(self: &Arc<Self>, pinned: Pinned) -> Result<Restored> {
+        // Bound to the id, in case the name passes to another database meanwhile.
+        let grant = Grant::for_database(&Row { token_epoch: u32::MAX, ..pinned.row.clone() }, false, None);
+        let to = Destination { grant: &grant, name: &pinned.row.name, replica: false };
+        let (position, _) = self.deliver(to, &Restoring(pinned.position)).await?;
+        Ok(Restored { position: position.0, restored_position: pinned.position.0 })
+    }
 }

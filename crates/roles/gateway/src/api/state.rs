@@ -45,7 +45,7 @@ pub struct Present {
     pub activity: Activity,
     pub inspection: Inspection,
     /// If not, the position is only the newest that is known to be committed.
-    pub confirmed: bool,
+    confirmed: bool,
 }
 
 impl From<Row> for Present {
@@ -103,8 +103,17 @@ impl Gateway {
         self.ask(row, &owner.process.node, false).await.map_or(row.page_count, |seen| seen.page_count)
     }
 
-    /// Covers every commit acknowledged before the row was read, unless its compute can't be asked in time.
-    pub(super) async fn inspect(&self, mut row: Row, patience: Duration) -> Result<Present> {
+    /// Covers every commit acknowledged before the row was read. It waits out a take-over, or is refused.
+    pub(super) async fn confirm(&self, row: Row) -> Result<Present> {
+        let present = self.inspect(row, self.hold_time()).await?;
+        if present.confirmed {
+            Ok(present)
+        } else {
+            Err(Failure::unavailable("the database is being taken over"))
+        }
+    }
+
+    async fn inspect(&self, mut row: Row, patience: Duration) -> Result<Present> {
         let backoff = Backoff::new(patience);
         while let Some(owner) = &row.owner {
             let inspect = Inspect(Target { database: row.id, replica: false, placement: None });
@@ -118,6 +127,28 @@ impl Gateway {
             row = self.reread(&row).await?;
         }
         Ok(row.into())
+    }
+
+    /// Returns once no primary can serve under an older row than this.
+    pub(super) async fn tell_primary(&self, mut row: Row) -> Result<()> {
+        let backoff = Backoff::new(self.hold_time());
+        while let Some(owner) = &row.owner {
+            // Until a take-over has ended, the compute that it replaces may still be serving.
+            let news = RowsChanged(vec![row.clone()]);
+            if !owner.taking_over
+                && matches!(
+                    timeout(ANNOUNCE_TIME, self.peers.call(&owner.process.node, &news)).await,
+                    Ok(Ok(()))
+                )
+            {
+                break;
+            }
+            if !backoff.pause().await {
+                return Err(Failure::unavailable("the database's compute can't be reached"));
+            }
+            row = self.reread(&row).await?;
+        }
+        Ok(())
     }
 
     /// The catalog tells the computes too, but later. This makes a change hold there before its call returns.

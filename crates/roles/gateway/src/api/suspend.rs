@@ -40,10 +40,7 @@ pub async fn suspend(
     let row = gateway.stop_computes(row).await?;
     // A compute that was taken over as it stopped also says that it has stopped, and the row's position lags until
     // that take-over has ended.
-    let present = gateway.inspect(row, gateway.hold_time()).await?;
-    if !present.confirmed {
-        return Err(Failure::unavailable("the database is being taken over"));
-    }
+    let present = gateway.confirm(row).await?;
     let row = gateway.upload(present.row, present.inspection.position).await?;
     let row = gateway.release(row).await?;
     if request.evict == Some(true) {

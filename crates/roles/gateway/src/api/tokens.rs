@@ -5,6 +5,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewell_core::Timestamp;
+use tidewell_hrana::code;
 use tidewell_wire::catalog::{Command, Refusal};
 use utoipa::ToSchema;
 
@@ -54,16 +55,24 @@ pub async fn issue(
 }
 
 /// Revoke all of a database's tokens
+///
+/// It holds on the primary when the call returns, and within 10 seconds on a replica that is cut off.
 #[utoipa::path(delete, path = "/api/v1/databases/{name}/tokens", params(("name" = String, Path)),
     responses((status = 204)))]
 pub async fn revoke(State(gateway): Shared, Database { row, .. }: Database) -> Result<StatusCode> {
     let applied =
         gateway.propose(&Command::RevokeTokens { database: row.id, epoch: row.token_epoch }).await?;
-    if applied.row.as_ref().is_none_or(|after| after.token_epoch <= row.token_epoch) {
+    let Some(after) = applied.row.filter(|after| after.token_epoch > row.token_epoch) else {
         return Err(applied.verdict.err().unwrap_or(Refusal::Superseded).into());
-    }
+    };
     gateway.routes.forget_database(&row.name);
-    gateway.announce(&row, applied.row).await;
+    gateway.announce(&row, Some(after.clone())).await;
+    // A replica that wasn't reached goes by its lease. A primary has none, since commits must not need the catalog.
+    gateway.tell_primary(after).await.map_err(|_| {
+        let message =
+            "the revocation is recorded, but the database's compute may not have heard; repeat the call";
+        Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message)
+    })?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -197,9 +197,16 @@ async fn databases_that_grow_at_once_share_their_teams_room() {
         databases.push(team.create(&format!("shop-{n}")).await);
         databases[n].run("CREATE TABLE t (b)").await;
     }
+    // Nor is a silent catalog's consent taken for granted.
+    let members = cluster.names("catalog");
+    members.iter().for_each(|member| cluster.pause(member));
+    let resume = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        members.iter().for_each(|member| cluster.resume(member));
+    };
     let inserts = databases.iter().map(|shop| shop.script("INSERT INTO t VALUES (randomblob(400000))"));
-    let (grown, full): (Vec<_>, Vec<_>) =
-        futures::future::join_all(inserts).await.into_iter().partition(Result::is_ok);
+    let (answers, ()) = tokio::join!(futures::future::join_all(inserts), resume);
+    let (grown, full): (Vec<_>, Vec<_>) = answers.into_iter().partition(Result::is_ok);
     assert_eq!(grown.len(), 2);
     full.into_iter().for_each(|answer| drop(refused(answer, 200, "SQLITE_FULL")));
 }
@@ -223,7 +230,6 @@ async fn a_database_is_named_by_path_header_host_or_token() {
     assert_eq!(reached(&admin, "/", ("x-namespace", "bank")).await.unwrap(), "bank");
     assert_eq!(reached(&admin, "/db/shop/", ("host", "bank.db.example.test")).await.unwrap(), "shop");
     assert_eq!(reached(&shop, "/", plain).await.unwrap(), "shop");
-    admin.database("shop").replica(Some(1)).run("SELECT 1").await;
     assert_eq!(reached(&shop, "/replica/", plain).await.unwrap(), "shop");
     refused(reached(&shop, "/", ("host", "bank.db.example.test")).await, 403, "FORBIDDEN");
     assert!(refused(reached(&admin, "/", plain).await, 400, "BAD_REQUEST").contains("names no database"));

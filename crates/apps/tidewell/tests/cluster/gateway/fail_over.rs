@@ -135,13 +135,13 @@ async fn a_route_to_a_deleted_database_does_not_break_its_successors_transaction
     let cluster = start(&["--gateways", "2"]).await;
     let (api, far) = (cluster.api(), second_gateway(&cluster));
     api.create("shop").await;
-    let endpoints = |api: &Api, position| [api.database("shop"), api.database("shop").replica(position)];
-    for database in endpoints(&far, None) {
+    let endpoints = |api: &Api| [api.database("shop"), api.database("shop").replica(None)];
+    for database in endpoints(&far) {
         database.run("SELECT 1").await;
     }
     api.delete("shop").await;
-    let position = api.create("shop").await.run("CREATE TABLE t (v)").await;
-    for (here, there) in endpoints(&api, Some(position)).into_iter().zip(endpoints(&far, None)) {
+    api.create("shop").await.run("CREATE TABLE t (v)").await;
+    for (here, there) in endpoints(&api).into_iter().zip(endpoints(&far)) {
         let mut stream = there.stream();
         stream.baton = in_transaction(&here).await.baton;
         stream.rows("COMMIT").await;

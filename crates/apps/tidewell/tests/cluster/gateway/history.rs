@@ -164,6 +164,34 @@ async fn a_restore_is_a_new_commit_that_streams_and_replicas_see_and_that_can_be
 }
 
 #[tokio::test]
+async fn a_restore_that_outlives_its_pin_is_told_the_window() {
+    let options = ["gateway=--abandon-ms=1000", "gateway=--hold-ms=120000"].map(|it| ["--node-option", it]);
+    let mut cluster =
+        start(&[&["--gateways", "2", "--computes", "1"], options.as_flattened()].concat()).await;
+    let (api, far) = (cluster.api(), super::second_gateway(&cluster));
+    // Large enough for a checkpoint, since history expires an epoch at a time.
+    api.create("shop").await.run("CREATE TABLE t (n); INSERT INTO t VALUES (randomblob(500000))").await;
+    api.suspend("shop").await;
+    cluster.kill("compute-1").await;
+    let restore =
+        tokio::spawn(async move { api.call("POST", "databases/shop/restore", json!({"position": 1})).await });
+    let is_held = async || cluster.metric("gateway-1", "tidewell_gateway_retries").await > Some(0.0);
+    eventually("the restore has its pin, and waits for a compute", is_held).await;
+    cluster.pause("gateway-1");
+    far.call("PATCH", "databases/shop", json!({"history_ms": 0})).await.unwrap();
+    eventually("the position has left the history", async || {
+        // This call's own pin would hold the position, so it must seldom have one.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        far.call("GET", "databases/shop/commit?position=1", Value::Null).await.is_err()
+    })
+    .await;
+    cluster.restart("compute-1").await;
+    cluster.resume("gateway-1");
+    let message = refused(restore.await.unwrap(), 400, "OUTSIDE_HISTORY");
+    assert!(message.contains("window of `shop`, which holds positions 2 to 2"), "{message}");
+}
+
+#[tokio::test]
 async fn a_suspend_says_so_when_uploads_are_stuck() {
     let cluster = start(&["--node-option", "gateway=--hold-ms=5000"]).await;
     let api = cluster.api();
