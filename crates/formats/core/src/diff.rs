@@ -8,6 +8,7 @@ use crate::FormatError;
 const WORD: usize = 8;
 /// Most of a page is unchanged, and is skipped in strides this long.
 const STRIDE: usize = 128;
+const MALFORMED: FormatError = FormatError::Malformed("page difference");
 
 /// The ranges that turn `old` into `new`. Empty if they are equal.
 pub fn between(old: &[u8], new: &[u8]) -> Vec<u8> {
@@ -40,24 +41,46 @@ pub fn between(old: &[u8], new: &[u8]) -> Vec<u8> {
                 end -= 1;
             }
             ranges.reserve(STRIDE / 2 + end - start);
-            ranges.extend_from_slice(&(start as u16).to_le_bytes());
-            ranges.extend_from_slice(&((end - start - 1) as u16).to_le_bytes());
-            ranges.extend_from_slice(&new[start..end]);
+            push(&mut ranges, start, &new[start..end]);
         }
     }
     ranges
 }
 
+/// Adds a range, which is not empty.
+#[inline]
+pub fn push(ranges: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    ranges.extend_from_slice(&(offset as u16).to_le_bytes());
+    ranges.extend_from_slice(&((bytes.len() - 1) as u16).to_le_bytes());
+    ranges.extend_from_slice(bytes);
+}
+
+/// Takes the first range off, and gives its offset and its bytes.
+#[inline]
+fn take<'a>(ranges: &mut &'a [u8]) -> Result<(usize, &'a [u8]), FormatError> {
+    let (&[o0, o1, l0, l1], rest) = ranges.split_first_chunk().ok_or(MALFORMED)?;
+    let length = usize::from(u16::from_le_bytes([l0, l1])) + 1;
+    let bytes;
+    (bytes, *ranges) = rest.split_at_checked(length).ok_or(MALFORMED)?;
+    Ok((usize::from(u16::from_le_bytes([o0, o1])), bytes))
+}
+
 /// Copies each range into `page`.
 pub fn apply(mut ranges: &[u8], page: &mut [u8]) -> Result<(), FormatError> {
-    const MALFORMED: FormatError = FormatError::Malformed("page difference");
     while !ranges.is_empty() {
-        let (&[o0, o1, l0, l1], rest) = ranges.split_first_chunk().ok_or(MALFORMED)?;
-        let offset = usize::from(u16::from_le_bytes([o0, o1]));
-        let length = usize::from(u16::from_le_bytes([l0, l1])) + 1;
-        let (bytes, rest) = rest.split_at_checked(length).ok_or(MALFORMED)?;
-        page.get_mut(offset..offset + length).ok_or(MALFORMED)?.copy_from_slice(bytes);
-        ranges = rest;
+        let (offset, bytes) = take(&mut ranges)?;
+        page.get_mut(offset..offset + bytes.len()).ok_or(MALFORMED)?.copy_from_slice(bytes);
     }
     Ok(())
+}
+
+/// Whether any range writes the byte at `at`.
+pub fn touches(mut ranges: &[u8], at: usize) -> Result<bool, FormatError> {
+    while !ranges.is_empty() {
+        let (offset, bytes) = take(&mut ranges)?;
+        if (offset..offset + bytes.len()).contains(&at) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

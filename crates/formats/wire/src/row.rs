@@ -144,6 +144,18 @@ pub struct Pin {
     pub purpose: PinPurpose,
 }
 
+impl Pin {
+    /// The position that it keeps readable.
+    pub fn held(&self) -> Option<Position> {
+        match self.purpose {
+            PinPurpose::Read { position, .. }
+            | PinPurpose::Branch { position, .. }
+            | PinPurpose::Restore { position, .. } => Some(position),
+            PinPurpose::Upload { .. } => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PinPurpose {
     /// A copy, an export or a branch in the making reads `position`. Lapses unless renewed.

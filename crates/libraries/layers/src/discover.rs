@@ -17,10 +17,9 @@ pub fn written_by(key: &str) -> Option<(DatabaseId, Generation)> {
 
 /// The root that starts at `at`, and where the part that a reference covers ends.
 fn root_at(bytes: &[u8], at: usize) -> Option<(Root, usize)> {
-    let rest = bytes[at..].strip_prefix(&Root::MAGIC)?;
-    // The envelope: magic and version, the payload's length, the payload, and a checksum.
-    let end = at + 14 + u32::from_le_bytes(*rest.get(2..)?.first_chunk()?) as usize;
-    Some((Root::decode(bytes.get(at..end)?).ok()?, end + 4))
+    let (root, rest) = Root::decode_first(bytes.get(at..).filter(|it| it.starts_with(&Root::MAGIC))?).ok()?;
+    // Its length follows it.
+    Some((root, bytes.len() - rest.len() + size_of::<u32>()))
 }
 
 impl Head {

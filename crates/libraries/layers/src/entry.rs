@@ -143,17 +143,7 @@ impl Entry {
 
     /// Whether a difference writes the byte at `offset`.
     pub fn touches(&self, offset: usize, size: PageSize) -> Result<bool, FormatError> {
-        let plain = self.plain(size)?;
-        let mut ranges = &plain[..];
-        while let Some((&[o0, o1, l0, l1], rest)) = ranges.split_first_chunk() {
-            let start = usize::from(u16::from_le_bytes([o0, o1]));
-            let length = usize::from(u16::from_le_bytes([l0, l1])) + 1;
-            if (start..start + length).contains(&offset) {
-                return Ok(true);
-            }
-            ranges = rest.get(length..).ok_or(MALFORMED)?;
-        }
-        Ok(false)
+        diff::touches(&self.plain(size)?, offset)
     }
 }
 
@@ -175,9 +165,7 @@ fn agreeing(a: &[u8], b: &[u8]) -> Vec<u8> {
     let mut end = 0;
     while let Some(start) = next(end, true) {
         end = next(start, false).unwrap_or(a.len());
-        ranges.extend_from_slice(&(start as u16).to_le_bytes());
-        ranges.extend_from_slice(&((end - start - 1) as u16).to_le_bytes());
-        ranges.extend_from_slice(&a[start..end]);
+        diff::push(&mut ranges, start, &a[start..end]);
     }
     ranges
 }

@@ -47,12 +47,12 @@ fn mac(secret: &[u8], parts: &[&[u8]]) -> Hmac<Sha256> {
 }
 
 /// HMAC-SHA-256 of `parts`. Make the first part name the purpose.
-pub fn sign(secret: &[u8], parts: &[&[u8]]) -> [u8; 32] {
+fn sign(secret: &[u8], parts: &[&[u8]]) -> [u8; 32] {
     mac(secret, parts).finalize().into_bytes().into()
 }
 
 /// Checks a signature from [`sign`] in constant time.
-pub fn verify(secret: &[u8], parts: &[&[u8]], signature: &[u8]) -> bool {
+fn verify(secret: &[u8], parts: &[&[u8]], signature: &[u8]) -> bool {
     mac(secret, parts).verify_slice(signature).is_ok()
 }
 

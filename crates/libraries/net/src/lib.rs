@@ -15,7 +15,7 @@ mod network;
 mod outbox;
 mod router;
 
-pub use handshake::{Identity, sign, verify};
+pub use handshake::Identity;
 pub use link::{CallError, Link};
 pub use network::Network;
 pub use router::Router;

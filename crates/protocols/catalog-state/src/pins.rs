@@ -21,23 +21,13 @@ impl Format for StoredPin {
     const VERSION: u16 = 1;
 }
 
-/// The position that a pin keeps readable.
-fn held(pin: &Pin) -> Option<Position> {
-    match pin.purpose {
-        PinPurpose::Read { position, .. }
-        | PinPurpose::Branch { position, .. }
-        | PinPurpose::Restore { position, .. } => Some(position),
-        PinPurpose::Upload { .. } => None,
-    }
-}
-
 impl<T: TableMut> Machine<'_, T> {
     pub fn pin(&mut self, entry: &mut Entry, pin: Pin) -> Verdict {
         let known = load::<StoredPin>(self.table, &keys::pin(pin.database, pin.id)).map(|known| known.0);
         match (known.map(|known| known.purpose), &pin.purpose) {
             (Some(known), new) if known == *new => return Ok(()),
             (Some(PinPurpose::Read { position, expires }), PinPurpose::Read { expires: new, .. }) => {
-                require(held(&pin) == Some(position))?;
+                require(pin.held() == Some(position))?;
                 if *new < expires {
                     return Ok(());
                 }
@@ -48,7 +38,7 @@ impl<T: TableMut> Machine<'_, T> {
                 if let PinPurpose::Restore { term, .. } | PinPurpose::Upload { term, .. } = purpose {
                     require(entry.row.term == *term && entry.row.owner.is_some())?;
                 }
-                if let Some(position) = held(&pin) {
+                if let Some(position) = pin.held() {
                     self.require_in_history(&entry.row, position)?;
                 }
             }
@@ -67,7 +57,7 @@ impl<T: TableMut> Machine<'_, T> {
 
     fn require_in_history(&self, row: &Row, position: Position) -> Verdict {
         let (floor, uploaded) = (row.head.as_ref().map_or(Position(0), |head| head.floor), row.uploaded());
-        let already_held = || read::pins(self.table, row.id).iter().any(|pin| held(pin) == Some(position));
+        let already_held = || read::pins(self.table, row.id).iter().any(|pin| pin.held() == Some(position));
         if (floor..=uploaded).contains(&position) || already_held() {
             Ok(())
         } else {
@@ -77,7 +67,7 @@ impl<T: TableMut> Machine<'_, T> {
 
     pub fn require_pins_kept(&self, database: DatabaseId, floor: Position, kept: &[Position]) -> Verdict {
         let pins = read::pins(self.table, database);
-        match pins.iter().filter_map(held).filter(|held| *held < floor && !kept.contains(held)).min() {
+        match pins.iter().filter_map(Pin::held).filter(|held| *held < floor && !kept.contains(held)).min() {
             Some(position) => Err(Refusal::Pinned { position }),
             None => Ok(()),
         }
@@ -131,7 +121,7 @@ impl<T: TableMut> Machine<'_, T> {
         self.require_in_history(&source.row, position)?;
         let inherited = self.ancestors(parent).into_iter().filter_map(|ancestor| {
             let StoredPin(pin) = load(self.table, &keys::pin(ancestor, PinId(parent.0)))?;
-            Some((ancestor, held(&pin)?))
+            Some((ancestor, pin.held()?))
         });
         for (database, position) in inherited.chain([(parent, position)]).collect::<Vec<_>>() {
             self.table.put(&keys::with_id(&keys::ancestors_of(child), database), &[]);

@@ -163,13 +163,7 @@ pub fn standing(row: &Row, node: &NodeName, generation: Generation, head: Option
 
 /// The positions whose history is pinned.
 pub fn pinned_positions(pins: &[Pin]) -> Vec<Position> {
-    let position = |pin: &Pin| match pin.purpose {
-        PinPurpose::Read { position, .. }
-        | PinPurpose::Branch { position, .. }
-        | PinPurpose::Restore { position, .. } => Some(position),
-        PinPurpose::Upload { .. } => None,
-    };
-    pins.iter().filter_map(position).collect::<BTreeSet<_>>().into_iter().collect()
+    pins.iter().filter_map(Pin::held).collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 /// Whether a head at this position makes some large transaction's uploads strays.
