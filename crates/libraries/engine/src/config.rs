@@ -14,7 +14,8 @@ const THREADS_MIN: NonZeroUsize = NonZeroUsize::new(2).unwrap();
 pub struct Config {
     /// An existing folder for what outgrows memory. The files have no names, so a crash leaves none behind.
     pub spill_dir: PathBuf,
-    /// What one write buffer, journal or temporary file holds in memory before it moves to `spill_dir`.
+    /// What one journal or temporary file holds in memory before it moves to `spill_dir`. A transaction's own
+    /// pages may take eight times as much.
     pub spill_from_bytes: usize,
     /// What one database may hold in `spill_dir`, on top of four times its size, which lets `VACUUM` work.
     pub spill_bytes_max: u64,

@@ -10,6 +10,8 @@ use crate::ffi::{fiber, sys};
 
 /// Enough for the journal of a small transaction, which then never grows.
 const FIRST_CAPACITY: usize = 64 << 10;
+/// A journal takes three writes for each page, two of them of four bytes. On disk they are gathered to this size.
+const TAIL_BYTES: usize = 60 << 10;
 
 thread_local! {
     /// The buffer of the last small file that this thread closed, which is still in its core's cache.
@@ -24,6 +26,7 @@ fn swap_warm(buffer: Vec<u8>) -> Vec<u8> {
 
 pub(crate) struct ScratchFile {
     length: u64,
+    /// All of the file, or once it is on disk, its unwritten end.
     memory: Vec<u8>,
     reservation: Reservation,
     disk: Option<SpillFile>,
@@ -53,6 +56,16 @@ impl ScratchFile {
         }
         Ok(())
     }
+
+    /// Leaves nothing unwritten, if the file is on disk.
+    fn flush(&mut self) -> Outcome {
+        if let Some(disk) = self.disk.as_mut().filter(|_| !self.memory.is_empty()) {
+            let start = self.length - self.memory.len() as u64;
+            disk.write(start, &self.memory, self.length).map_err(|_| sys::SQLITE_FULL)?;
+            self.memory.clear();
+        }
+        Ok(())
+    }
 }
 
 impl Drop for ScratchFile {
@@ -67,14 +80,17 @@ impl Drop for ScratchFile {
 impl File for ScratchFile {
     fn read(&mut self, offset: u64, into: &mut [u8]) -> Outcome {
         let present = self.length.saturating_sub(offset).min(into.len() as u64) as usize;
-        match &self.disk {
-            _ if present == 0 => {}
-            Some(disk) => {
-                // A long sort or rollback never calls the progress handler.
-                _ = fiber::share_thread();
-                disk.read(offset, &mut into[..present]).map_err(|_| sys::SQLITE_IOERR_READ)?;
-            }
-            None => into[..present].copy_from_slice(&self.memory[offset as usize..][..present]),
+        // Reading writes nothing, so that a full disk can't stop a rollback.
+        let memory_start = self.length - self.memory.len() as u64;
+        let (stored, held) =
+            into[..present].split_at_mut(memory_start.saturating_sub(offset).min(present as u64) as usize);
+        if let Some(disk) = self.disk.as_ref().filter(|_| !stored.is_empty()) {
+            // A long sort or rollback never calls the progress handler.
+            _ = fiber::share_thread();
+            disk.read(offset, stored).map_err(|_| sys::SQLITE_IOERR_READ)?;
+        }
+        if !held.is_empty() {
+            held.copy_from_slice(&self.memory[offset.saturating_sub(memory_start) as usize..][..held.len()]);
         }
         if present == into.len() { Ok(()) } else { Err(sys::SQLITE_IOERR_SHORT_READ) }
     }
@@ -84,12 +100,17 @@ impl File for ScratchFile {
         if self.disk.is_none() {
             self.make_room(end as usize)?;
         }
+        let appends = offset == self.length;
+        if self.disk.is_some() && (!appends || self.memory.len() + bytes.len() > TAIL_BYTES) {
+            _ = fiber::share_thread();
+            self.flush()?;
+        }
         match &mut self.disk {
-            Some(disk) => {
-                _ = fiber::share_thread();
+            Some(disk) if !appends || bytes.len() > TAIL_BYTES => {
                 disk.write(offset, bytes, end).map_err(|_| sys::SQLITE_FULL)?;
             }
-            None if offset as usize == self.memory.len() => self.memory.extend_from_slice(bytes),
+            Some(_) => self.memory.extend_from_slice(bytes),
+            None if appends => self.memory.extend_from_slice(bytes),
             None => {
                 self.memory.resize(self.memory.len().max(end as usize), 0);
                 self.memory[offset as usize..end as usize].copy_from_slice(bytes);
@@ -100,8 +121,9 @@ impl File for ScratchFile {
     }
 
     fn truncate(&mut self, length: u64) -> Outcome {
-        self.length = self.length.min(length);
-        self.memory.truncate(self.length as usize);
+        let cut = self.length.saturating_sub(length);
+        self.length -= cut;
+        self.memory.truncate((self.memory.len() as u64).saturating_sub(cut) as usize);
         self.disk
             .as_mut()
             .map_or(Ok(()), |disk| disk.truncate(self.length))

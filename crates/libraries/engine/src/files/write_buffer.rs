@@ -14,6 +14,10 @@ use super::spill::SpillFile;
 use crate::Snapshot;
 use crate::budget::{Budget, Reservation};
 
+/// A megabyte of small rows changes 20 MB of pages in indexes of random keys, and only pages in memory are logged as
+/// differences.
+const FILES_WORTH_IN_MEMORY: usize = 8;
+
 pub(super) struct WriteBuffer {
     page_bytes: usize,
     /// The database's size as the transaction sees it.
@@ -83,7 +87,7 @@ impl WriteBuffer {
 
     pub fn insert(&mut self, page: u32, image: &[u8]) -> io::Result<()> {
         let held_bytes = self.memory.len() * self.page_bytes;
-        if held_bytes > self.reservation.budget.config.spill_from_bytes
+        if held_bytes > self.reservation.budget.config.spill_from_bytes * FILES_WORTH_IN_MEMORY
             || !self.reservation.resize(held_bytes)
         {
             let mut disk =
@@ -130,7 +134,8 @@ impl WriteBuffer {
         };
         let pages_left = rewritten as u64 + u64::from(self.page_count - self.kept_count);
         let (page_count, base_count) = (self.page_count, base.page_count());
-        let commit = Commit { base: base.position(), page_count, buffer: self, olds, last: 0, pages_left };
+        let (base, pages) = (base.position(), pages_left);
+        let commit = Commit { base, page_count, buffer: self, olds, last: 0, pages, pages_left };
         (pages_left > 0 || page_count != base_count).then_some(commit)
     }
 
@@ -154,6 +159,7 @@ pub struct Commit {
     /// Ascending.
     olds: VecDeque<(u32, Bytes)>,
     last: u32,
+    pages: u64,
     pages_left: u64,
 }
 
@@ -169,6 +175,11 @@ impl Commit {
     pub fn bytes(&self) -> u64 {
         self.pages_left * self.buffer.page_bytes as u64
     }
+
+    /// Starts again from the first page. Old images are given only once.
+    pub fn rewind(&mut self) {
+        (self.olds, self.last, self.pages_left) = (VecDeque::new(), 0, self.pages);
+    }
 }
 
 impl Iterator for Commit {
@@ -178,8 +189,7 @@ impl Iterator for Commit {
         self.pages_left = self.pages_left.checked_sub(1)?;
         let page = self.buffer.next_changed(self.last);
         self.last = page;
-        let new = self.buffer.memory.remove(&page).map_or_else(|| self.buffer.get(page), |new| Ok(Some(new)));
-        Some(new.map(|new| ChangedPage {
+        Some(self.buffer.get(page).map(|new| ChangedPage {
             page: PageNo(page),
             old: self.olds.pop_front_if(|(of, _)| *of == page).map(|(_, old)| old),
             new: new.expect("the page was written or added"),

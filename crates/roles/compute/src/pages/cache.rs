@@ -40,6 +40,10 @@ impl Budget {
         }
     }
 
+    pub fn bytes_max(&self) -> usize {
+        self.bytes_max
+    }
+
     pub fn used_bytes(&self) -> usize {
         self.used_bytes.load(Relaxed)
     }

@@ -180,12 +180,25 @@ impl Versions {
 
     /// Moves to a later committed state whose changes aren't known page by page.
     pub fn jump(&mut self, tip: Snapshot) {
+        self.restart_at(tip);
+        self.drop_pages();
+    }
+
+    /// Moves past the next transaction, which is committed, and keeps the pages that it left alone.
+    pub fn step_over(&mut self, tip: Snapshot, changed: &[PageNo]) {
+        assert_eq!(tip.position, self.tip.position.next(), "positions are consecutive");
+        self.committed = self.tip.position;
+        self.settle_all();
+        changed.iter().for_each(|&page| self.resident.forget(page));
+        self.restart_at(tip);
+    }
+
+    fn restart_at(&mut self, tip: Snapshot) {
         assert!(tip.position > self.tip.position, "positions only rise");
         self.account(0, self.recent_bytes);
         (self.recent, self.commits, self.last_changed) = Default::default();
         (self.tip, self.committed, self.settled, self.start) =
             (tip, tip.position, tip.position, tip.position);
-        self.drop_pages();
     }
 
     /// Hands the cached pages to a successor, if they can be brought to `position`.
@@ -303,6 +316,10 @@ mod tests {
                         states.push(state);
                         match random.random_range(0..20) {
                             0 => versions.jump(tip),
+                            19 => {
+                                versions.step_over(tip, &[page(index)]);
+                                fetches.push((index, tip.position, tip.position));
+                            }
                             1..5 => {
                                 versions.push(tip, [(page(index), None)]);
                                 versions.commit(tip.position);

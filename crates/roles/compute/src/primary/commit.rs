@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tidewell_core::{Body, PageChange, PageNo, Record};
+use tidewell_core::{Body, Content, PageChange, PageNo, Record};
 use tidewell_engine::{ChangedPage, Commit, Snapshot, WriteLock};
 use tidewell_hrana::Error;
 use tidewell_wire::compute::ComputeError;
@@ -16,11 +16,12 @@ use crate::failure;
 /// A larger transaction is encoded on another thread, so that this one can serve other databases.
 const INLINE_BYTES_MAX: u64 = 512 << 10;
 /// A larger transaction goes to the store, however small its differences are, since its images can't all stay in
-/// memory. The margin is for the record's own framing.
-const IN_MEMORY_BYTES_MAX: u64 = Record::BYTES_MAX as u64 * 3 / 4;
+/// memory.
+const IN_MEMORY_BYTES_MAX: u64 = 128 << 20;
+/// So does one whose differences and new pages come to more than this. The margin is for the record's own framing.
+const CHANGES_BYTES_MAX: usize = Record::BYTES_MAX * 3 / 4;
 
 struct Encoded {
-    record: Record,
     bytes: Bytes,
     images: Vec<(PageNo, Bytes)>,
 }
@@ -32,43 +33,52 @@ impl WriteLock for Turn {
 }
 
 impl Turn {
-    async fn publish(self, commit: Commit) -> Result<Arc<dyn Snapshot>, ComputeError> {
+    async fn publish(self, mut commit: Commit) -> Result<Arc<dyn Snapshot>, ComputeError> {
         let pages = &self.primary.pages;
         let base = pages.versions().tip();
         assert_eq!(commit.base, base.position, "a transaction commits on the tip");
         if commit.page_count > base.page_count && !self.primary.has_room_for(commit.page_count) {
             Box::pin(self.primary.check_quota(commit.page_count)).await?;
         }
-        let record = self.blank_record(commit.page_count);
+        let blank = self.blank_record(commit.page_count);
         let encoded = match commit.bytes() {
-            0..=INLINE_BYTES_MAX => encode(record, base.page_count, commit).map_err(spill_failed)?,
+            0..=INLINE_BYTES_MAX => {
+                encode(blank.clone(), base.page_count, &mut commit).map_err(spill_failed)?
+            }
             bytes if bytes <= IN_MEMORY_BYTES_MAX => {
-                off_thread(move || encode(record, base.page_count, commit)).await?
+                let record = blank.clone();
+                let encoded;
+                (encoded, commit) =
+                    off_thread(move || Ok((encode(record, base.page_count, &mut commit)?, commit))).await?;
+                encoded
             }
-            _ => {
-                return Box::pin(
-                    self.publish_large(record, commit.map(|page| page.map(|p| (p.page, p.new)))),
-                )
-                .await;
-            }
+            _ => None,
         };
-        let Encoded { record, bytes, images } = encoded;
-        if bytes.len() as u64 > self.primary.writer.record_bytes_max() && !self.primary.writer.has_ended() {
-            return Box::pin(self.publish_large(record, images.into_iter().map(Ok))).await;
-        }
+        let writer = &self.primary.writer;
+        let fits = |it: &Encoded| it.bytes.len() as u64 <= writer.record_bytes_max() || writer.has_ended();
+        let Some(Encoded { bytes, images }) = encoded.filter(fits) else {
+            return Box::pin(self.publish_large(blank, commit)).await;
+        };
+        drop(commit);
         self.admit(bytes.len()).await?;
-        let tip = self.queue(&record, bytes, 0)?;
+        let tip = self.queue(&blank, bytes, 0)?;
         pages.versions().push(tip, images.into_iter().map(|(page, image)| (page, Some(image))));
         Ok(pages.snapshot())
     }
 }
 
-fn encode(mut record: Record, old_page_count: u32, commit: Commit) -> io::Result<Encoded> {
-    let (mut changes, mut images, mut added) = (Vec::new(), Vec::new(), 0);
+/// `None` if the changes are too many for a record.
+fn encode(mut record: Record, old_page_count: u32, commit: &mut Commit) -> io::Result<Option<Encoded>> {
+    let (mut changes, mut images, mut added, mut changes_bytes) = (Vec::new(), Vec::new(), 0, 0);
     for changed in commit {
         let ChangedPage { page, old, new } = changed?;
         let existed = page.0 <= old_page_count;
         if let Some(change) = PageChange::between(page, old.as_deref().filter(|_| existed), &new) {
+            let (Content::Image(content) | Content::Diff(content)) = &change.content;
+            changes_bytes += content.len();
+            if changes_bytes > CHANGES_BYTES_MAX {
+                return Ok(None);
+            }
             added += u32::from(!existed);
             changes.push(change);
             images.push((page, new));
@@ -80,9 +90,7 @@ fn encode(mut record: Record, old_page_count: u32, commit: Commit) -> io::Result
         "a record holds every page that it adds"
     );
     record.body = Body::Pages(changes);
-    let bytes = record.encode();
-    record.body = Body::Pages(Vec::new());
-    Ok(Encoded { record, bytes, images })
+    Ok(Some(Encoded { bytes: record.encode(), images }))
 }
 
 pub(super) async fn off_thread<T: Send + 'static>(

@@ -2,6 +2,7 @@
 //!
 //! Such a commit is not pipelined. Its pages aren't in memory, and a page server gives only committed ones, so the
 //! write lock stays held and snapshots stay at the position before until the pointer has committed.
+//! Its pages then go into the cache, since the next transaction of a load changes many of the same ones.
 
 use std::io;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tidewell_core::{Body, ObjectRef, PageNo, PinId, Position, Record};
+use tidewell_engine::{ChangedPage, Commit};
 use tidewell_hrana::Error;
 use tidewell_layers::LargeWriter;
 use tidewell_wire::catalog::{Command, Refusal};
@@ -22,7 +24,7 @@ use super::Turn;
 use super::commit::off_thread;
 use crate::claim::Claim;
 use crate::failure;
-use crate::pages::Snapshot;
+use crate::pages::{Pages, Snapshot};
 use crate::requests::DURABLE_WAIT_MAX;
 
 /// An upload that makes no progress for this long is stuck.
@@ -33,28 +35,33 @@ impl Turn {
     pub(super) async fn publish_large(
         self,
         mut record: Record,
-        images: impl Iterator<Item = io::Result<(PageNo, Bytes)>> + Send + 'static,
+        mut commit: Commit,
     ) -> Result<Arc<dyn tidewell_engine::Snapshot>, ComputeError> {
+        commit.rewind();
+        let bytes = commit.bytes();
         let pages = self.primary.pages.clone();
         let context = &pages.claim.context;
         let purpose = PinPurpose::Upload { position: record.position, term: record.term };
         let pin = Pinned::new(&pages.claim, purpose).await?;
         let writer = LargeWriter::new(&context.store, record.database, pin.id, pages.page_size);
-        let (manifest, bytes) = tokio::select! {
-            uploaded = upload(writer, images) => uploaded?,
+        let mut changed = (bytes <= context.cache.budget().bytes_max() as u64 / 2).then(Vec::new);
+        let (manifest, commit) = tokio::select! {
+            uploaded = upload(writer, commit, changed.as_mut()) => uploaded?,
             () = pages.claim.ended() => return Err(ComputeError::NotHere),
         };
         record.body = Body::Stored { manifest, pin: pin.id };
         context.metrics.large_commits.inc();
-        self.publish_pointer(&record, pin, bytes).await
+        self.publish_pointer(&record, pin, bytes, changed.map(|changed| (changed, commit))).await
     }
 
     /// Commits a record that doesn't hold its pages. Once that is queued this succeeds, whatever becomes of it.
+    /// The cache is emptied, unless `known` has the numbers and the images of all the pages that it changes.
     pub(super) async fn publish_pointer(
         self,
         record: &Record,
         pin: Pinned,
         stored_bytes: u64,
+        known: Option<(Vec<PageNo>, Commit)>,
     ) -> Result<Arc<dyn tidewell_engine::Snapshot>, ComputeError> {
         let encoded = record.encode();
         self.admit(encoded.len()).await?;
@@ -64,7 +71,14 @@ impl Turn {
         // In a task of its own, so that the lock outlives a caller that gives up.
         let landed = tokio::spawn(async move {
             self.primary.writer.committed(tip.position).await.ok()?;
-            self.primary.pages.versions().jump(tip);
+            let pages = self.primary.pages.clone();
+            match known {
+                None => pages.versions().jump(tip),
+                Some((changed, commit)) => {
+                    pages.versions().step_over(tip, &changed);
+                    off_thread(move || keep(&pages, tip.position, commit)).await.ok();
+                }
+            }
             let snapshot = self.primary.pages.snapshot();
             drop(self);
             Some(snapshot)
@@ -79,25 +93,33 @@ impl Turn {
     }
 }
 
-/// Gives the manifest, and the size of the pages.
+/// Gives the manifest, and adds the pages' numbers to `changed`.
 async fn upload(
     mut writer: LargeWriter,
-    mut images: impl Iterator<Item = io::Result<(PageNo, Bytes)>> + Send + 'static,
-) -> Result<(ObjectRef, u64), ComputeError> {
-    let mut bytes = 0;
+    mut commit: Commit,
+    mut changed: Option<&mut Vec<PageNo>>,
+) -> Result<(ObjectRef, Commit), ComputeError> {
     loop {
         let batch: Vec<_>;
-        (batch, images) =
-            off_thread(move || Ok((images.by_ref().take(BATCH_PAGES).collect::<io::Result<_>>()?, images)))
+        (batch, commit) =
+            off_thread(move || Ok((commit.by_ref().take(BATCH_PAGES).collect::<io::Result<_>>()?, commit)))
                 .await?;
         if batch.is_empty() {
-            return Ok((unless_stuck(writer.finish()).await?, bytes));
+            return Ok((unless_stuck(writer.finish()).await?, commit));
         }
-        for (page, image) in batch {
-            bytes += image.len() as u64;
-            unless_stuck(writer.push(page, image)).await?;
+        if let Some(changed) = &mut changed {
+            changed.extend(batch.iter().map(|it| it.page));
+        }
+        for ChangedPage { page, new, .. } in batch {
+            unless_stuck(writer.push(page, new)).await?;
         }
     }
+}
+
+/// Puts a committed transaction's pages in the cache.
+fn keep(pages: &Pages, position: Position, mut commit: Commit) -> io::Result<()> {
+    commit.rewind();
+    commit.try_for_each(|it| it.map(|it| pages.versions().fetched(it.page, position, position, &it.new)))
 }
 
 async fn unless_stuck<T>(step: impl Future<Output = tidewell_layers::Result<T>>) -> Result<T, ComputeError> {
