@@ -93,6 +93,10 @@ pub struct Flush {
     pub position: Position,
 }
 
+/// Asks whether a checkpoint or a survey of this database is under way and not stuck. Either can take minutes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsWorking(pub DatabaseId);
+
 /// The last position that a head has at or before a time, if its history reaches that far. Any server can answer,
 /// and the one that wrote the head needs no read of the store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,6 +132,7 @@ crate::calls! {
     0x0304: Describe => Result<Description, PageError>;
     0x0305: Flush => Result<Row, PageError>;
     0x0306: Newest => Result<(Position, Description), PageError>;
+    0x0309: IsWorking => bool;
     0x0310: FindTime => Result<Option<Position>, PageError>;
     0x0311: Branch => Result<HeadRef, PageError>;
     0x0004: Evict => ();

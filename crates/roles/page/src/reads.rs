@@ -2,20 +2,23 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use tidewell_core::{PageNo, Position};
 use tidewell_layers::{Error, Point, View};
-use tidewell_wire::page::{Describe, Description, Flush, Newest, PageError, Pages, ReadPages};
+use tidewell_wire::page::{Describe, Description, Flush, IsWorking, Newest, PageError, Pages, ReadPages};
 use tidewell_wire::row::Row;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::database::Database;
+use crate::database::{Database, Loaded};
 use crate::server::Server;
 
 /// A caller that is still interested after this long asks again.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A checkpoint is stuck if no bytes go to or from the store for this long.
+const STILL_TIME_MAX: Duration = Duration::from_secs(3);
 
 pub fn page_error(error: Error) -> PageError {
     match error {
@@ -142,4 +145,22 @@ pub async fn flush(server: Arc<Server>, request: Flush) -> Result<Row, PageError
         (PageError::Unavailable(_), Some(cause)) => PageError::Unavailable(cause),
         (error, _) => error,
     })
+}
+
+pub async fn is_working(server: Arc<Server>, IsWorking(id): IsWorking) -> bool {
+    let Some(database) = server.attached(id).filter(|it| it.upload_failure().is_none()) else { return false };
+    let Some(Loaded { timeline, .. }) = database.progress.borrow().loaded.clone() else { return false };
+    let backlog = timeline.backlog();
+    if backlog.checkpoint_waiting.is_none() {
+        return backlog.settled && timeline.head().is_some_and(|head| head.wants_survey());
+    }
+    let counters = server.store.counters();
+    let moved = || counters.bytes_read.load(Relaxed) + counters.bytes_written.load(Relaxed);
+    let before = moved();
+    let moving = async {
+        while moved() == before {
+            sleep(STILL_TIME_MAX / 30).await;
+        }
+    };
+    timeout(STILL_TIME_MAX, moving).await.is_ok()
 }

@@ -163,7 +163,7 @@ async fn a_transaction_larger_than_the_log_goes_through_the_store() {
     assert_eq!(reader.rows("SELECT count(*) FROM t").await, json!([[0]]));
     assert_eq!(shop.replica(Some(1)).value("SELECT count(*) FROM t").await, 0);
 
-    // One that fits in memory, and one that spills.
+    // One that fits in a record, though not in this log, and one that doesn't.
     assert_eq!(shop.run(&fill(3_000)).await, 2);
     assert_eq!(shop.run(&fill(30_000)).await, 3);
     assert_eq!(reader.rows("SELECT count(*) FROM t").await, json!([[0]]));

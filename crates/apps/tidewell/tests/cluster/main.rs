@@ -12,6 +12,7 @@ mod imports;
 mod kills;
 mod known_failures;
 mod leaks;
+mod loading;
 mod log_disks;
 mod main_job;
 mod operations;

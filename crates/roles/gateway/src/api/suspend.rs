@@ -1,15 +1,17 @@
 //! Putting a database to sleep on request, and emptying every cache of it.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
 use futures::future::join_all;
 use serde::Deserialize;
-use tidewell_core::Position;
+use tidewell_core::{ObjectRef, Position};
 use tidewell_wire::catalog::EvictEverywhere;
 use tidewell_wire::compute::{Suspend, Target};
-use tidewell_wire::page::Flush;
+use tidewell_wire::page::{Flush, IsWorking};
 use tidewell_wire::row::Row;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::ToSchema;
 
 use super::Shared;
@@ -20,6 +22,10 @@ use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::Backoff;
 
+/// How many times over a call is held for a page server that is still at work.
+const HOLDS_MAX: u32 = 45;
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(4);
+
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SuspendRequest {
@@ -29,7 +35,8 @@ pub struct SuspendRequest {
 
 /// Suspend a database
 ///
-/// Returns once it is idle, with every commit in the store. Gives 503 if uploads are stuck.
+/// Returns once it is idle, with every commit in the store. After a large load that can take minutes. Gives 503 if
+/// uploads are stuck.
 #[utoipa::path(post, path = "/api/v1/databases/{name}/suspend", params(("name" = String, Path)),
     request_body = Option<SuspendRequest>, responses((status = 200, body = DatabaseDetail)))]
 pub async fn suspend(
@@ -77,18 +84,18 @@ impl Gateway {
 
     /// Gives a row whose head covers a committed position.
     pub(super) async fn upload(&self, mut row: Row, position: Position) -> Result<Row> {
-        let backoff = Backoff::new(self.hold_time());
+        let mut watch = Watch::new(self, &row);
         let mut cause = String::from("uploads are stuck");
         while row.uploaded() < position {
             if let Some(server) = &row.page_server {
                 let flush = Flush { database: row.id, row_version: row.version, position };
-                match timeout_at(backoff.deadline, self.peers.call(server, &flush)).await {
+                match timeout_at(watch.backoff.deadline, self.peers.call(server, &flush)).await {
                     Ok(Ok(Ok(flushed))) if flushed.uploaded() >= position => return Ok(flushed),
                     Ok(Ok(Err(error))) => cause = error.to_string(),
                     _ => {}
                 }
             }
-            if !backoff.pause().await {
+            if !watch.pause(&row).await {
                 let uploaded = row.uploaded();
                 let reason = format_args!("the store has position {uploaded} of {position}: {cause}");
                 return Err(Failure::unavailable(reason));
@@ -100,13 +107,50 @@ impl Gateway {
 
     /// Waits for the page server to finish with it, unless a client has woken it again.
     async fn release(&self, mut row: Row) -> Result<Row> {
-        let backoff = Backoff::new(self.hold_time());
+        let mut watch = Watch::new(self, &row);
         while row.page_server.is_some() && computes_of(&row).next().is_none() {
-            if !backoff.pause().await {
+            if !watch.pause(&row).await {
                 return Err(Failure::unavailable("the database's page server is still storing its layers"));
             }
             row = self.reread(&row).await?;
         }
         Ok(row)
     }
+}
+
+/// Waits on a page server for one hold time after another, as long as it gets somewhere in each.
+struct Watch<'a> {
+    gateway: &'a Gateway,
+    backoff: Backoff,
+    /// The row's head when this hold time began.
+    head: Option<ObjectRef>,
+}
+
+impl<'a> Watch<'a> {
+    fn new(gateway: &'a Gateway, row: &Row) -> Self {
+        Self { gateway, backoff: Backoff::new(gateway.hold_time()), head: head_of(row) }
+    }
+
+    /// Gives false if time is up.
+    async fn pause(&mut self, row: &Row) -> bool {
+        if self.backoff.pause().await {
+            return true;
+        }
+        let (gateway, hold_time) = (self.gateway, self.gateway.hold_time());
+        let Some(server) =
+            row.page_server.as_ref().filter(|_| self.backoff.elapsed() < hold_time * HOLDS_MAX)
+        else {
+            return false;
+        };
+        let is_working = timeout(ANSWER_TIME_MAX, gateway.peers.call(server, &IsWorking(row.id))).await;
+        // Read afterwards, since the work may have ended just before the question.
+        let Ok(now) = gateway.reread(row).await else { return false };
+        let earlier = std::mem::replace(&mut self.head, head_of(&now));
+        self.backoff.deadline = Instant::now() + hold_time;
+        matches!(is_working, Ok(Ok(true))) || self.head != earlier
+    }
+}
+
+fn head_of(row: &Row) -> Option<ObjectRef> {
+    row.head.as_ref().map(|head| head.object.clone())
 }
