@@ -91,6 +91,10 @@ impl Cache {
         self.0.weight()
     }
 
+    pub fn resize(&self, bytes: u64) {
+        self.0.set_capacity(bytes);
+    }
+
     pub fn get<T: Cached>(&self, key: Key) -> Option<Arc<T>> {
         self.0.get(&(key, TypeId::of::<T>())).map(typed)
     }

@@ -127,6 +127,12 @@ impl Store {
         Self { disk: Some(Arc::new(disk)), ..self }
     }
 
+    /// Makes the cache this much smaller than its options say, by half at most, until the next call.
+    pub fn lend_cache(&self, bytes: u64) {
+        let whole = self.shared.options.cache_bytes;
+        self.cache.resize(whole - bytes.min(whole / 2));
+    }
+
     pub(crate) fn disk(&self) -> Option<&Arc<DiskCache>> {
         self.disk.as_ref()
     }

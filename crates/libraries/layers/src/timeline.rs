@@ -378,7 +378,9 @@ impl Timeline {
         let shape = base.snapshot.outline.shape.or(upload.shape);
         let learned = learned(&base.snapshot, upload.touched);
         let changes = match span {
-            Span::Records(records) => Changes::of_records(records.clone(), records.end(), size).await?,
+            Span::Records(records) => {
+                Changes::of_records(records.clone(), records.end(), size, shape).await?
+            }
             Span::Large(_, manifest) => {
                 Changes::Spool(manifest.to_spool(&base.store, upload.scratch, size, shape).await?)
             }
@@ -392,7 +394,7 @@ impl Timeline {
                     }
                     None => Arc::new(Records::new(target.point)),
                 };
-                Changes::of_records(records, target.point, size).await?
+                Changes::of_records(records, target.point, size, shape).await?
             }
         };
         let blocks_max = if upload.depth == Depth::Settle { BLOCKS_AT_REST } else { BLOCKS_ACTIVE };

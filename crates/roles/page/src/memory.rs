@@ -1,6 +1,7 @@
 //! One budget for the records that all databases hold in memory.
 //!
-//! Past half of it, the largest holders are told to make checkpoints. If those can't keep up, ingest stops, and the
+//! Past half of it, the largest holders are told to make checkpoints, and the cache gives up as much room as the
+//! records take beyond that. If checkpoints can't keep up, ingest stops, and the
 //! records wait on the log nodes, which in turn slow the writers. The last quarter is kept for databases whose
 //! readers are waiting, and no database may take more than half.
 
@@ -83,8 +84,12 @@ impl Drop for Share {
 pub async fn reclaim(server: &Server) -> ! {
     let totals = &server.memory.0;
     loop {
-        totals.over_half.notified().await;
         let mut excess = server.memory.held_bytes().saturating_sub(totals.budget / 2);
+        server.store.lend_cache(excess as u64);
+        if excess == 0 {
+            totals.over_half.notified().await;
+            continue;
+        }
         let mut databases = server.all_attached();
         databases.sort_by_cached_key(|database| std::cmp::Reverse(database.share.held.load(Relaxed)));
         for database in databases {

@@ -65,8 +65,16 @@ pub fn cpu_s(pid: i32) -> f64 {
 }
 
 pub fn memory_bytes(pid: i32) -> f64 {
+    status_bytes(pid, "VmRSS:")
+}
+
+pub fn peak_memory_bytes(pid: i32) -> f64 {
+    status_bytes(pid, "VmHWM:")
+}
+
+fn status_bytes(pid: i32, field: &str) -> f64 {
     let status = proc_file(pid, "status");
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next());
+    let kib = status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
     kib.and_then(|kib| kib.parse().ok()).unwrap_or(0.0) * 1024.0
 }
 

@@ -53,25 +53,32 @@ fn inserts(dataset: &Dataset, step: u64) -> Vec<Statement> {
 }
 
 /// Writes a new file. One thread makes rows while this one inserts them.
-pub fn write_file(dataset: &Dataset, path: &Path) -> Result<()> {
+///
+/// With `transaction_mb` it commits as an application would, for comparison with [`load`]. Otherwise it makes haste.
+pub fn write_file(dataset: &Dataset, path: &Path, transaction_mb: Option<u64>) -> Result<()> {
     ensure!(!path.exists(), "{} already exists", path.display());
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let unfinished = tempfile::NamedTempFile::new_in(folder)?;
     let connection = rusqlite::Connection::open(unfinished.path())?;
-    connection.execute_batch(
-        "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA locking_mode = EXCLUSIVE;
-         PRAGMA cache_size = -1500000; BEGIN",
-    )?;
+    connection.execute_batch(match transaction_mb {
+        Some(_) => "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL",
+        None => "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA locking_mode = EXCLUSIVE",
+    })?;
+    connection.execute_batch("PRAGMA cache_size = -1500000; BEGIN")?;
     connection.execute_batch(&dataset.schema.statements().join(";"))?;
     std::thread::scope(|scope| {
         let (made, ready) = mpsc::sync_channel(8);
         scope.spawn(move || (0..steps(dataset)).try_for_each(|step| made.send(inserts(dataset, step))));
-        ready.into_iter().flatten().try_for_each(|Statement { sql, args }| {
-            connection
-                .prepare_cached(&sql)?
-                .execute(rusqlite::params_from_iter(args.into_iter().map(SqliteValue::from)))
-                .map(drop)
-        })
+        for (statements, steps_done) in ready.into_iter().zip(1u64..) {
+            for Statement { sql, args } in statements {
+                let args = rusqlite::params_from_iter(args.into_iter().map(SqliteValue::from));
+                connection.prepare_cached(&sql)?.execute(args)?;
+            }
+            if transaction_mb.is_some_and(|mb| steps_done.is_multiple_of(mb)) {
+                connection.execute_batch("COMMIT; BEGIN")?;
+            }
+        }
+        anyhow::Ok(())
     })?;
     connection.execute_batch("COMMIT")?;
     drop(connection);
@@ -79,14 +86,18 @@ pub fn write_file(dataset: &Dataset, path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Loads an empty database, a transaction for each megabyte.
-pub async fn load(dataset: Dataset, database: &Database) -> Result<()> {
+/// Loads an empty database, in transactions of so many megabytes.
+pub async fn load(dataset: Dataset, database: &Database, transaction_mb: u64) -> Result<()> {
     let schema: Vec<_> = dataset.schema.statements().into_iter().map(|sql| Statement::new(sql, [])).collect();
     database.transact(&schema).await?;
     // A few at once, so that making, sending and committing overlap.
-    for_each(0..steps(&dataset), 4, async |step| {
-        let database = database.clone();
-        tokio::spawn(async move { database.transact(&inserts(&dataset, step)).await.map(drop) }).await?
+    for_each((0..steps(&dataset)).step_by(transaction_mb as usize), 4, async |first| {
+        let (database, own) = (database.clone(), first..(first + transaction_mb).min(steps(&dataset)));
+        tokio::spawn(async move {
+            let statements: Vec<_> = own.flat_map(|step| inserts(&dataset, step)).collect();
+            database.transact(&statements).await.map(drop)
+        })
+        .await?
     })
     .await
 }

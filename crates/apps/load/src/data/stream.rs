@@ -195,7 +195,7 @@ mod tests {
             let paths = ["streamed", "grown"].map(|name| folder.path().join(name));
             let pieces: Vec<_> = (0..file.piece_count()).map(|piece| file.piece(piece)).collect();
             std::fs::write(&paths[0], pieces.concat()).unwrap();
-            write_file(&dataset, &paths[1]).unwrap();
+            write_file(&dataset, &paths[1], None).unwrap();
             let [streamed, grown] = paths.each_ref().map(|path| path.metadata().unwrap().len());
             assert_eq!(streamed, file.bytes);
             assert!(streamed.abs_diff(grown) < grown / 10, "{schema:?}: {streamed} and {grown} bytes");

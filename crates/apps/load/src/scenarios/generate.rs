@@ -7,6 +7,7 @@ use anyhow::Result;
 use super::{Bench, positive};
 use crate::{
     Report,
+    cluster::usage,
     data::{dataset::Dataset, fill, schema::Schema},
 };
 
@@ -41,6 +42,9 @@ pub struct Options {
     /// Create this database in the cluster instead, load it through SQL, and check it from cold
     #[arg(long)]
     database: Option<String>,
+    /// Commit after each so many MiB of rows [default: 1 in a cluster; a file is one transaction with no journal]
+    #[arg(long, value_name = "MB", value_parser = positive())]
+    transaction_mb: Option<u64>,
     #[command(flatten)]
     shape: Shape,
 }
@@ -49,8 +53,8 @@ pub async fn run(options: &Options, bench: impl AsyncFn() -> Result<Bench>, repo
     let dataset = options.shape.dataset();
     report.figure("generated", "rows", dataset.rows() as f64);
     if let Some(path) = options.file.clone() {
-        let (start, target) = (Instant::now(), path.clone());
-        tokio::task::spawn_blocking(move || fill::write_file(&dataset, &target)).await??;
+        let (start, target, transaction_mb) = (Instant::now(), path.clone(), options.transaction_mb);
+        tokio::task::spawn_blocking(move || fill::write_file(&dataset, &target, transaction_mb)).await??;
         report_speed(report, path.metadata()?.len() as f64, start);
         report.figure("generated", "zstd ratio", fill::compression_ratio(&path)?);
     }
@@ -59,17 +63,33 @@ pub async fn run(options: &Options, bench: impl AsyncFn() -> Result<Bench>, repo
         let (admin, database) = (&bench.cluster.admin, bench.cluster.database(name));
         admin.create(name, serde_json::json!({})).await?;
         let start = Instant::now();
-        fill::load(dataset, &database).await?;
+        let load = fill::load(dataset, &database, options.transaction_mb.unwrap_or(1));
+        report_costs(&bench, "the load", load).await?;
         report_speed(report, admin.number(&format!("databases/{name}"), "size_bytes").await?, start);
-        bench
-            .by_role(crate::cluster::usage::memory_bytes)?
-            .scaled(1e-6)
-            .report(report, "memory MB after the load");
-        admin.suspend(name, true).await?;
+        let path = format!("databases/{name}/usage");
+        report.figure("generated", "MB of log", admin.number(&path, "bytes_written").await? / 1e6);
+        report_costs(&bench, "the suspend", admin.suspend(name, true)).await?;
+        bench.by_role(usage::peak_memory_bytes)?.scaled(1e-6).report(report, "peak memory MB");
         for _ in 0..10 {
             dataset.read_by_index(&database, fastrand::u64(..dataset.rows())).await?;
         }
     }
+    Ok(())
+}
+
+async fn report_costs(bench: &Bench, step: &str, work: impl Future<Output = Result<()>>) -> Result<()> {
+    let (store, report) = (&bench.cluster.store, &bench.report);
+    let stats =
+        async || Ok::<_, anyhow::Error>(if store.is_known() { Some(store.stats().await?) } else { None });
+    let (before, cpu_s, start) = (stats().await?, bench.cpu_s()?, Instant::now());
+    work.await?;
+    report.figure(step, "seconds", start.elapsed().as_secs_f64());
+    if let Some(used) = stats().await?.zip(before).map(|(after, before)| after.since(before)) {
+        report.figure(step, "MB uploaded", used.bytes_in / 1e6);
+        report.figure(step, "PUTs", used.put);
+        report.figure(step, "GETs", used.get);
+    }
+    bench.cpu_s()?.since(&cpu_s).report(report, &format!("CPU seconds of {step}"));
     Ok(())
 }
 

@@ -156,7 +156,7 @@ impl Population {
         let draft = super::fresh_name("draft");
         // The history of a load into random indexes is many times the database.
         bench.cluster.admin.create(&draft, json!({ "history_ms": 0 })).await?;
-        fill::load(dataset, &bench.cluster.database(&draft)).await?;
+        fill::load(dataset, &bench.cluster.database(&draft), 1).await?;
         self.publish(bench, &draft, &dataset).await
     }
 
@@ -177,7 +177,7 @@ pub async fn import(bench: &Bench, dataset: Dataset, name: &str, folder: Option<
     let path = folder.join(dataset.name() + ".db");
     if !path.exists() {
         let path = path.clone();
-        tokio::task::spawn_blocking(move || fill::write_file(&dataset, &path)).await??;
+        tokio::task::spawn_blocking(move || fill::write_file(&dataset, &path, None)).await??;
     }
     bench.report.figure("files", "mean zstd ratio", fill::compression_ratio(&path)?);
     bench.say(format!("importing {name}"));

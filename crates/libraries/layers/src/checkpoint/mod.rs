@@ -176,22 +176,23 @@ impl Checkpoint {
 
     /// The changed branch pages. A difference is replayed only if its page was one, or has changed its kind.
     async fn branches(&self, directory: &Directory) -> Result<BTreeMap<PageNo, Vec<PageNo>>> {
-        let (entries, shape) = match (&self.changes, self.shape) {
+        let (entries, among_images, shape) = match (&self.changes, self.shape) {
             (Changes::Spool(spool), _) => return Ok(spool.branches()),
-            (Changes::Memory(entries), Some(shape)) => (entries, shape),
-            (Changes::Memory(_), None) => return Ok(BTreeMap::new()),
+            (Changes::Memory(entries, branches), Some(shape)) => (entries, branches, shape),
+            (Changes::Memory(..), None) => return Ok(BTreeMap::new()),
         };
         let size = self.base.size();
         let mut candidates = Vec::new();
-        for (&page, entry) in entries {
-            if entry.kind == Kind::Image
-                || layout::is_branch(&self.base.snapshot.outline.crown, directory, page)
+        for (&page, entry) in entries.iter().filter(|(_, entry)| entry.kind != Kind::Image) {
+            if layout::is_branch(&self.base.snapshot.outline.crown, directory, page)
                 || entry.touches(shape.kind_offset(page), size).map_err(Error::in_page(page))?
             {
                 candidates.push(page);
             }
         }
-        self.children_of(candidates).await
+        let mut branches = self.children_of(candidates).await?;
+        branches.extend(among_images.clone());
+        Ok(branches)
     }
 
     /// The children of those of these pages that have any.

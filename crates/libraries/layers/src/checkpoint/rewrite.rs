@@ -9,7 +9,7 @@ use tidewell_core::PageNo;
 
 use super::{Changes, Checkpoint, Contents};
 use crate::block::{Block, SLOT_BYTES, flatten};
-use crate::directory::Directory;
+use crate::directory::{Directory, Sheet};
 use crate::entry::Entry;
 use crate::layout::Traffic;
 use crate::object::{Extent, fetch_many, prefix};
@@ -210,6 +210,14 @@ pub(super) async fn rewrite(
         room = room.saturating_sub(job.bytes());
         batches.last_mut().expect("there is a batch").push(job);
     }
+    // Splits in a random index change sheets all over the file.
+    let sheets = tokio::task::spawn_blocking(move || {
+        let encode = |(number, sheet): (u32, Arc<Sheet>)| {
+            let encoded = (!sheet.is_blank()).then(|| sheet.encode());
+            (number, sheet, encoded)
+        };
+        Ok(directory.sheets.into_iter().map(encode).collect::<Vec<_>>())
+    });
     let build = |jobs| tokio::spawn(build_batch(checkpoint.clone(), jobs));
     let mut built = stream::iter(batches).map(build).buffered(BATCHES_IN_FLIGHT).map(joined).boxed();
     while let Some(batch) = built.try_next().await? {
@@ -223,10 +231,10 @@ pub(super) async fn rewrite(
             contents.groups.insert(job.group, [job.kept, vec![Layer { extent, members }]].concat());
         }
     }
-    for (number, sheet) in directory.sheets {
+    for (number, sheet, encoded) in joined(sheets.await)? {
         contents.sheets.remove(&number);
-        if !sheet.is_blank() {
-            let (extent, _) = images.append(sheet.encode()).await?;
+        if let Some(encoded) = encoded {
+            let (extent, _) = images.append(encoded).await?;
             contents.sheets.insert(number, extent);
             if !bulk {
                 store.cache().insert(extent.cache_key(database), sheet);
