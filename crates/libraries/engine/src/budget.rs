@@ -133,6 +133,13 @@ impl Reservation {
         Self { budget, bytes: 0 }
     }
 
+    /// For memory that is already in use, and so can't be refused.
+    pub fn of(budget: Arc<Budget>, bytes: usize) -> Self {
+        let bytes = bytes - bytes % Self::STEP_BYTES;
+        budget.add_memory(bytes as i64);
+        Self { budget, bytes }
+    }
+
     /// False is a refusal, and nothing changed.
     pub fn resize(&mut self, bytes: usize) -> bool {
         let bytes = bytes - bytes % Self::STEP_BYTES;

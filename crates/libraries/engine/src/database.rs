@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewell_hrana::Error;
 
-use crate::budget::Budget;
+use crate::budget::{Budget, Reservation};
 use crate::connection::Connection;
 use crate::{Config, Session, SessionState, Storage};
 
@@ -42,6 +42,12 @@ impl Database {
     /// this never leaves a commit's outcome in doubt.
     pub fn stop(&self) {
         self.0.budget.is_stopped.store(true, Relaxed);
+    }
+
+    /// Counts an answer that waits for its client against the limits on memory, until the result is dropped.
+    /// Otherwise requests that were admitted together could each leave one behind, without bound.
+    pub fn count_answer(&self, bytes: usize) -> Box<dyn Send + Sync> {
+        Box::new(Reservation::of(self.budget().clone(), bytes))
     }
 
     /// What SQLite holds for this database.

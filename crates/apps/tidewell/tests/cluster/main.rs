@@ -11,6 +11,7 @@ mod gateway;
 mod imports;
 mod kills;
 mod known_failures;
+mod large_answers;
 mod leaks;
 mod loading;
 mod log_disks;

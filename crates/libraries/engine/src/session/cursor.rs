@@ -6,6 +6,7 @@ use tidewell_core::Position;
 use tidewell_hrana::{Col, CursorEntry, Error, StmtResult, Value, code};
 use tokio::sync::mpsc;
 
+use super::room::Room;
 use crate::ffi::fiber;
 
 pub(super) const CHUNK_BYTES: usize = 64 << 10;
@@ -14,6 +15,8 @@ pub struct CursorChunk {
     pub entries: Vec<CursorEntry>,
     /// The entries may leave once this is durable.
     pub seen: Position,
+    /// A chunk counts against its database's memory while it waits for the reader.
+    _room: Room,
 }
 
 pub(super) struct Cursor<'a> {
@@ -31,15 +34,15 @@ impl<'a> Cursor<'a> {
     }
 
     /// Sends some rows of a step that is still running.
-    pub fn send_rows(&mut self, result: &mut StmtResult, seen: Position) -> Result<(), Error> {
+    pub fn send_rows(&mut self, result: &mut StmtResult, room: Room, seen: Position) -> Result<(), Error> {
         self.add_rows(mem::take(&mut result.cols), mem::take(&mut result.rows));
-        self.send(seen)
+        self.send(room, seen)
     }
 
     pub fn end_step(
         &mut self,
         result: Result<StmtResult, Error>,
-        bytes: usize,
+        room: Room,
         seen: Position,
     ) -> Result<(), Error> {
         let end = match result {
@@ -51,8 +54,8 @@ impl<'a> Cursor<'a> {
         };
         self.entries.push(end);
         self.has_begun_step = false;
-        self.bytes += bytes;
-        if self.bytes >= CHUNK_BYTES { self.send(seen) } else { Ok(()) }
+        self.bytes += room.used_bytes();
+        if self.bytes >= CHUNK_BYTES { self.send(room, seen) } else { Ok(()) }
     }
 
     pub fn is_abandoned(&self) -> bool {
@@ -70,9 +73,9 @@ impl<'a> Cursor<'a> {
         self.entries.extend(rows.into_iter().map(|row| CursorEntry::Row { row }));
     }
 
-    fn send(&mut self, seen: Position) -> Result<(), Error> {
+    fn send(&mut self, room: Room, seen: Position) -> Result<(), Error> {
         (self.bytes, self.has_sent) = (0, true);
-        let chunk = CursorChunk { entries: mem::take(&mut self.entries), seen };
+        let chunk = CursorChunk { entries: mem::take(&mut self.entries), seen, _room: room };
         let sent = fiber::block_on(self.chunks.send(chunk))?;
         sent.map_err(|_| Error::new(code::CURSOR_NOT_OPEN, "the cursor's reader has gone"))
     }

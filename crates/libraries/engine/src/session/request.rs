@@ -66,7 +66,7 @@ impl<'a> Request<'a> {
             (self.index, self.step) = (results.len() as u32, 0);
             let response = self.respond(request);
             self.check_refusal(&response)?;
-            results.push(response.into());
+            results.push(response.map_err(|error| self.room.fit(error)).into());
         }
         Ok(results)
     }
@@ -116,7 +116,7 @@ impl<'a> Request<'a> {
             let (result, error) = match runs.then(|| self.execute(&step.stmt, None)) {
                 Some(Ok(result)) => (Some(result), None),
                 Some(Err(error)) if self.refuses(&error) => return Err(error),
-                Some(Err(error)) => (None, Some(error)),
+                Some(Err(error)) => (None, Some(self.room.fit(error))),
                 None => (None, None),
             };
             succeeded.push(result.is_some());
@@ -145,12 +145,12 @@ impl<'a> Request<'a> {
             self.is_refusable &= !cursor.has_sent;
             self.check_refusal(&result)?;
             succeeded.push(result.is_ok());
-            if cursor.end_step(result, self.room.used_bytes(), self.stream.report().seen).is_err()
+            let result = result.map_err(|error| self.room.fit(error));
+            if cursor.end_step(result, self.room.hand_over(), self.stream.report().seen).is_err()
                 || cursor.is_abandoned()
             {
                 break;
             }
-            self.room.shrink_to(0);
         }
         Ok(cursor.into_entries())
     }

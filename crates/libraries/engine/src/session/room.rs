@@ -6,6 +6,9 @@ use tidewell_hrana::{Col, Error, code};
 
 use crate::budget::{Budget, Reservation};
 
+/// What is left of an error's message when the answer has no room for it.
+const SHORT_MESSAGE_BYTES: usize = 80;
+
 pub(super) struct Room {
     used_bytes: usize,
     reservation: Reservation,
@@ -29,7 +32,7 @@ impl Room {
             return Err(too_large());
         }
         if !self.reservation.resize(self.used_bytes + bytes) {
-            let message = "out of memory: the answers being built passed this database's limit on memory";
+            let message = "out of memory: the answers not yet read passed this database's limit on memory";
             return Err(Error::new(code::SQLITE_NOMEM, message));
         }
         self.used_bytes += bytes;
@@ -39,6 +42,19 @@ impl Room {
     pub fn take_for(&mut self, cols: &[Col]) -> Result<(), Error> {
         let texts = cols.iter().flat_map(|col| [&col.name, &col.decltype]).flatten();
         self.take(size_of_val(cols) + texts.map(String::len).sum::<usize>())
+    }
+
+    /// A message can be far longer than the step that asks for it, so one that doesn't fit is cut short.
+    pub fn fit(&mut self, mut error: Error) -> Error {
+        if self.take(error.message.len()).is_err() {
+            error.message = error.message[..error.message.floor_char_boundary(SHORT_MESSAGE_BYTES)].into();
+        }
+        error
+    }
+
+    /// Starts afresh. What was taken stays counted until the result is dropped.
+    pub fn hand_over(&mut self) -> Self {
+        std::mem::replace(self, Self::new(self.reservation.budget.clone()))
     }
 
     /// Gives back all that was taken since `used_bytes` were in use.

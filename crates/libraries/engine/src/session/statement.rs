@@ -133,7 +133,8 @@ impl Request<'_> {
             .collect();
         let cols = statement.columns();
         self.room.take_for(&cols)?;
-        self.room.take(size_of_val(params.as_slice()))?;
+        let names = params.iter().flat_map(|param| &param.name).map(String::len);
+        self.room.take(size_of_val(params.as_slice()) + names.sum::<usize>())?;
         Ok(DescribeResult {
             params,
             cols,
@@ -219,8 +220,7 @@ impl Run<'_, '_> {
                 }
                 if let Some(cursor) = cursor.as_mut().filter(|_| self.room.used_bytes() >= CHUNK_BYTES) {
                     let seen = connection.file().report.seen;
-                    cursor.send_rows(&mut result, seen)?;
-                    self.room.shrink_to(0);
+                    cursor.send_rows(&mut result, self.room.hand_over(), seen)?;
                 }
             }
             has_row = connection.stepped(statement.step())?;

@@ -7,10 +7,11 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidewell_hrana::{Stmt, code};
+use tidewell_engine::Access;
+use tidewell_hrana::{Stmt, StreamRequest, code, to_json};
 use tokio::task::{JoinSet, yield_now};
 
-use crate::host::{Client, TestDb, numbers};
+use crate::host::{Client, TestDb, batch, execute, numbers};
 
 const ENDLESS: u64 = u64::MAX / 2;
 
@@ -89,6 +90,21 @@ async fn each_limit_gives_its_own_error() {
         assert_eq!(db.stream().ok("SELECT count(*), tidewell_position() FROM t").await, "0|1", "{sql}");
     }
     assert!(db.database.memory_bytes() < 1 << 20);
+}
+
+#[tokio::test]
+async fn messages_and_names_count_towards_an_answers_size() {
+    let db = TestDb::with("CREATE TABLE t (v)", |config| config.response_bytes_max = 1 << 20).await;
+    let long = "a".repeat(4000);
+    let (failing, named) = (format!("SELECT * FROM {long}"), format!("SELECT 1 WHERE :{long}"));
+    for requests in [
+        vec![execute(&failing); 2000],
+        vec![StreamRequest::Batch { batch: batch(&[failing.as_str(); 2000]) }],
+        vec![StreamRequest::Describe { sql: Some(named), sql_id: None }; 2000],
+    ] {
+        let results = db.stream().pipeline(&requests, Access::ReadWrite).await.unwrap();
+        assert!(to_json(&results).len() < 2 << 20);
+    }
 }
 
 #[tokio::test]

@@ -41,6 +41,7 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
             before: session.state().clone(),
             only_queries: guess::only_queries(&batch),
             unsent: Vec::new(),
+            counted: None,
             step_ends: Vec::new(),
             step: 0,
             started: false,
@@ -56,6 +57,7 @@ struct Response<'a> {
     before: SessionState,
     only_queries: bool,
     unsent: Vec<u8>,
+    counted: Option<Box<dyn Send + Sync>>,
     /// Each finished step, and where its entries end in `unsent`. Kept only until the first part leaves.
     step_ends: Vec<(u32, usize)>,
     step: u32,
@@ -113,16 +115,23 @@ impl Response<'_> {
 
     /// Sends parts while the batch runs. Returning drops `chunks`, which stops the batch.
     async fn stream(&mut self, mut chunks: mpsc::Receiver<CursorChunk>) -> Result<(), Stop> {
-        while let Some(CursorChunk { entries, seen }) = chunks.recv().await {
-            self.gather(&entries);
+        while let Some(chunk) = chunks.recv().await {
+            let seen = chunk.seen;
+            self.gather(&chunk.entries);
+            drop(chunk);
             let bytes_max = if self.started || self.only_queries { PART_BYTES } else { GATHERED_BYTES_MAX };
             if self.unsent.len() < bytes_max || !self.demanded().await? {
                 continue;
             }
             self.exchange.release(seen, false).await.map_err(Stop::Failed)?;
             let baton = (!self.started).then(|| self.early_baton(seen)).transpose().map_err(Stop::Failed)?;
-            let part = self.take(baton);
-            self.outlet.send(seen, part, false);
+            let mut ready = self.take(baton);
+            self.outlet.send(seen, &mut ready, false);
+            while !ready.is_empty() && self.demanded().await? {
+                self.outlet.send(seen, &mut ready, false);
+            }
+            self.unsent.extend_from_slice(&ready);
+            self.count_unsent();
         }
         Ok(())
     }
@@ -177,7 +186,13 @@ impl Response<'_> {
                 _ => {}
             }
         }
-        self.exchange.visit.buffer(self.unsent.len());
+        self.count_unsent();
+    }
+
+    fn count_unsent(&mut self) {
+        let (visit, bytes) = (&mut self.exchange.visit, self.unsent.len());
+        visit.buffer(bytes);
+        self.counted = (bytes > PART_BYTES).then(|| visit.engine.count_answer(bytes));
     }
 
     /// Replaces the entries of every step after the last durable commit.

@@ -11,6 +11,8 @@ use tokio::sync::{mpsc, oneshot};
 use crate::failure;
 
 pub const PART_BYTES: usize = 256 << 10;
+/// One row can be larger than a message between nodes may be.
+const PART_BYTES_MAX: usize = 4 * PART_BYTES;
 
 pub type Reply = Result<SqlAnswer, ComputeError>;
 /// A call that waits for the next part.
@@ -49,8 +51,10 @@ impl Outlet<'_> {
         self.next.is_some()
     }
 
-    /// Answers the demand that [`Outlet::demanded`] found.
-    pub fn send(&mut self, position: Position, body: Bytes, is_last: bool) {
+    /// Answers the demand that [`Outlet::demanded`] found, with a part from the front of `ready`.
+    pub fn send(&mut self, position: Position, ready: &mut Bytes, ends_the_answer: bool) {
+        let body = ready.split_to(ready.len().min(PART_BYTES_MAX));
+        let is_last = ends_the_answer && ready.is_empty();
         let list = || {
             let (token, (sender, demands)) = (rand::random(), mpsc::channel(1));
             self.parts.0.lock().insert(token, sender);
@@ -70,8 +74,7 @@ impl Outlet<'_> {
     pub async fn finish(mut self, position: Position, mut rest: Bytes) {
         let patience = crate::streams::TRANSACTION_IDLE_MAX;
         while tokio::time::timeout(patience, self.demanded()).await == Ok(true) {
-            let part = rest.split_to(rest.len().min(4 * PART_BYTES));
-            self.send(position, part, rest.is_empty());
+            self.send(position, &mut rest, true);
             if rest.is_empty() {
                 break;
             }

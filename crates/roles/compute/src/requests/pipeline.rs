@@ -22,6 +22,7 @@ struct Ran {
     session: Session,
     /// The results, as JSON.
     encoded: Vec<u8>,
+    counted: Option<Box<dyn Send + Sync>>,
     /// The same, if they saw anything after their first commit, and so might stand only in part.
     divisible: Option<Vec<StreamResult>>,
 }
@@ -43,12 +44,9 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
     };
     let is_divisible =
         session.commit_marks().first().is_some_and(|first| first.position < session.report().seen);
-    Ok(Box::new(Ran {
-        exchange,
-        session,
-        encoded: to_json(&results),
-        divisible: is_divisible.then_some(results),
-    }))
+    let encoded = to_json(&results);
+    let counted = (encoded.len() > PART_BYTES).then(|| exchange.visit.engine.count_answer(encoded.len()));
+    Ok(Box::new(Ran { exchange, session, encoded, counted, divisible: is_divisible.then_some(results) }))
 }
 
 pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
@@ -64,15 +62,17 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
             kept.position
         }
     };
-    let Ran { mut exchange, session, encoded, .. } = *ran;
+    let Ran { mut exchange, session, encoded, counted, .. } = *ran;
     let body = response(exchange.hand_on(session, position)?, &encoded);
     if body.len() <= PART_BYTES {
         return Ok(SqlAnswer { position, body, more: None });
     }
+    drop(encoded);
     let (first, reply) = oneshot::channel();
     host.context.spawn(async move {
         exchange.visit.buffer(body.len());
         exchange.visit.context().parts.outlet(first).finish(position, body).await;
+        drop(counted);
     });
     reply.await.unwrap_or(Err(ComputeError::OutcomeUnknown))
 }

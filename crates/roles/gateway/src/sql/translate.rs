@@ -19,13 +19,16 @@ use tidewell_wire::compute::Endpoint;
 
 use super::forward::{Answer, Query};
 use super::http::{JSON, respond, streamed};
+use super::stranded;
 use crate::body::chew;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::Destination;
 
 const PROTOBUF: &str = "application/x-protobuf";
-const PIPELINE_BYTES_MAX: usize = 128 << 20;
+/// For a request and for a pipeline's answer. Escapes can make a text six times as long, and a request must fit in a
+/// message between nodes.
+const JSON_BYTES_MAX: usize = 128 << 20;
 const FETCH_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy)]
@@ -56,7 +59,13 @@ fn parse_answer<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
 impl Translator<'_> {
     async fn forward(self, endpoint: Endpoint, request: &impl Serialize) -> Result<Answer> {
         let Self { gateway, to, min_position } = self;
-        gateway.forward(Query { to, endpoint, body: to_json(request).into(), min_position }).await
+        let body = to_json(request);
+        if body.len() > JSON_BYTES_MAX {
+            let why = format_args!("the request is too large: as JSON it is over {JSON_BYTES_MAX} bytes");
+            let baton = stranded::leading_baton(gateway, &body);
+            return stranded::answer(gateway, baton.as_ref(), endpoint, &body, Failure::too_large(why));
+        }
+        gateway.forward(Query { to, endpoint, body: body.into(), min_position }).await
     }
 
     pub async fn pipeline(self, request: &PipelineRequest) -> Result<(Position, PipelineResponse)> {
@@ -68,12 +77,8 @@ impl Translator<'_> {
         let payer = self.gateway.bodies.payer(self.to);
         while let Some(part) = answer.next_part().await? {
             json.extend_from_slice(&part);
-            let charge = self
-                .gateway
-                .bodies
-                .charge(payer, part.len())
-                .ok()
-                .filter(|_| json.len() <= PIPELINE_BYTES_MAX);
+            let charge =
+                self.gateway.bodies.charge(payer, part.len()).ok().filter(|_| json.len() <= JSON_BYTES_MAX);
             let too_large =
                 || Failure::outcome_unknown("the answer is too large to hold: read it with a cursor");
             charges.push(charge.ok_or_else(too_large)?);

@@ -1,0 +1,69 @@
+//! The largest requests and answers arrive whole or are refused, and cost other databases nothing.
+
+use serde_json::json;
+use tidewell_testkit::{Api, eventually};
+
+use crate::start;
+
+/// JSON takes six bytes for each of these characters, which is more than a message between nodes may hold.
+const CONTROL_CHARACTERS: usize = 29 << 20;
+
+/// One field of a protobuf message.
+fn field(tag: u8, content: &[u8]) -> Vec<u8> {
+    let (mut bytes, mut length) = (vec![tag << 3 | 2], content.len());
+    while length > 127 {
+        bytes.push(length as u8 | 128);
+        length >>= 7;
+    }
+    [&bytes, &[length as u8][..], content].concat()
+}
+
+#[tokio::test]
+async fn a_huge_row_leaves_a_cursor_in_parts() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await;
+    let sql = format!("SELECT CAST(zeroblob({CONTROL_CHARACTERS}) AS TEXT) AS text UNION ALL SELECT 'last'");
+    let body = json!({"batch": {"steps": [{"stmt": {"sql": sql}}]}}).to_string();
+    let answer = Api::send(api.request("POST", "/db/shop/v3/cursor").body(body)).await.unwrap();
+
+    let answer = answer.text().await.unwrap();
+    let [_baton, _begin, huge, last, end] = answer.lines().collect::<Vec<_>>()[..] else {
+        panic!("five lines")
+    };
+    let row = r#"{"type":"row","row":[{"type":"text","value":"TEXT"}]}"#;
+    assert!(huge == row.replace("TEXT", &r"\u0000".repeat(CONTROL_CHARACTERS)));
+    assert_eq!(last, row.replace("TEXT", "last"));
+    assert!(end.contains("step_end"));
+}
+
+#[tokio::test]
+async fn a_request_that_swells_as_json_is_refused() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await;
+    let argument = field(3, &field(4, &vec![1; CONTROL_CHARACTERS]));
+    let stmt = field(1, &[field(1, b"SELECT length(?)"), argument].concat());
+    let request = api.request("POST", "/db/shop/v3-protobuf/pipeline").body(field(2, &field(2, &stmt)));
+    assert_eq!(Api::send(request).await.expect_err("it is too large").status, 413);
+}
+
+#[tokio::test]
+async fn unread_answers_count_against_their_databases_memory() {
+    let cluster = start(&["--node-option", "compute=--sql-memory-mb=64"]).await;
+    let api = cluster.api();
+    let (shop, neighbour) = (api.create("shop").await, api.create("neighbour").await);
+    let large = "SELECT length(randomblob(20000000))";
+    let stmt = json!({"sql": "SELECT CAST(zeroblob(12000000) AS TEXT)"});
+    for (endpoint, body) in [
+        ("pipeline", json!({"requests": [{"type": "execute", "stmt": stmt}]}).to_string()),
+        ("cursor", json!({"batch": {"steps": [{"stmt": stmt}]}}).to_string()),
+    ] {
+        let unread =
+            Api::send(api.request("POST", &format!("/db/shop/v3/{endpoint}")).body(body)).await.unwrap();
+        assert_eq!(shop.execute(large, &[]).await.expect_err(endpoint).code, "SQLITE_NOMEM");
+        assert_eq!(neighbour.value("SELECT length(randomblob(1000000))").await, 1_000_000);
+        drop(unread);
+        eventually("the memory is given back", async || shop.execute(large, &[]).await.is_ok()).await;
+    }
+}
