@@ -15,7 +15,7 @@ use crate::state::Counters;
 pub(crate) struct Hooks {
     pub file: RefCell<DatabaseFile>,
     pub policy: Policy,
-    time_base: Duration,
+    pub time_base: Cell<Duration>,
     time_per_gib: Duration,
     /// The fiber's CPU time when the running statement began.
     began_at: Cell<Duration>,
@@ -30,7 +30,7 @@ impl Hooks {
         Self {
             file: file.into(),
             policy: Policy::default(),
-            time_base: config.statement_time_max,
+            time_base: config.statement_time_max.into(),
             time_per_gib: config.statement_time_per_gib,
             began_at: Cell::default(),
             inherited: Cell::default(),
@@ -53,11 +53,12 @@ impl Hooks {
             return false;
         }
         let used = fiber::cpu_time().saturating_sub(self.began_at.get());
-        if used <= self.time_base {
+        if used <= self.time_base.get() {
             return true;
         }
         let mut file = self.file.borrow_mut();
-        let limit = self.time_base + self.time_per_gib.mul_f64(file.peak_bytes() as f64 / f64::from(1 << 30));
+        let limit =
+            self.time_base.get() + self.time_per_gib.mul_f64(file.peak_bytes() as f64 / f64::from(1 << 30));
         if used > limit {
             let message = format!("interrupted: the statement passed its limit of {limit:.1?} of CPU time");
             file.failure = Some(Error::new(code::SQLITE_INTERRUPT, message));

@@ -4,9 +4,11 @@
 
 mod branch;
 mod clues;
+mod outline;
 mod pretend;
 mod read_ahead;
 mod scout;
+mod trail;
 
 pub use branch::read_varint;
 pub use clues::{KEY_COLUMNS_MAX, KeyPart, clue, clues};

@@ -6,7 +6,7 @@
 //!   its row. The subtree's pages have numbers past the file's real end, and are made as they are asked for.
 //!   For an INSERT, which needs its rowid to be free, it is a leaf with one row.
 //! - In an index, a leaf with a copy of one of the parent's keys, so that a search ends there.
-//! - Anywhere else, zeros.
+//! - Anywhere else, an overflow page that leads to another, so that a chain is as long as its row says.
 //!
 //! Empty rows read as NULLs, which match nothing, so they send SQLite to few pages that the real run won't need.
 
@@ -20,6 +20,7 @@ use tidewell_core::{PageNo, PageSize, Position};
 use tidewell_hrana::{Error, code};
 
 use super::branch::{Branch, TABLE_BRANCH, long_varint, read_varint};
+use super::trail::{Slot, Trail};
 use crate::sql::Kind;
 use crate::{Commit, Snapshot, Storage, WriteLock};
 
@@ -29,14 +30,15 @@ const TABLE_LEAF: u8 = 13;
 const CELLS: i128 = 16;
 /// Page numbers set aside for made-up subtrees.
 const SPARE_PAGES: u32 = 1 << 14;
-/// A statement is stopped after this many made-up pages, since it is then scanning them.
+/// A statement is stopped after this many made-up pages other than branches, since it is then scanning them.
 const MADE_UP_MAX: usize = 400;
 const MISSES_MAX: usize = 64;
+/// For each row that a query with a `LIMIT` is known to have dropped, this many more are tried.
+const TRIES_A_DROPPED_ROW: usize = 4;
+/// A record of two bytes, after its length: its header's length, and one NULL.
+const EMPTY_RECORD: [u8; 3] = [2, 2, 0];
 /// At a tree's edge, rowids are taken to run on to twice the last key, and at least this far.
 const EDGE_ROWIDS: i64 = 1 << 20;
-
-/// The rowids above the first, up to and with the second. `None` is a tree's edge.
-type Bounds = (Option<i64>, Option<i64>);
 
 pub struct Pretend {
     page_size: PageSize,
@@ -54,15 +56,19 @@ struct Pretence {
 }
 
 #[derive(Default)]
-struct Notes {
-    branches: Vec<(Branch, Bounds)>,
-    /// Each one's children, decoded once: every page that is read is sought among all of them.
-    children: Vec<Vec<u32>>,
-    missed: Vec<PageNo>,
+pub struct Notes {
+    pub trail: Trail,
+    /// The real pages that the statement wanted and didn't get.
+    pub missed: Vec<PageNo>,
+    /// How many rows are worth trying, as in [`super::outline::Outline`].
+    rows_wanted: Option<usize>,
+    /// The rows that it gave, and its misses, each of which may stand for one.
+    rows_likely: usize,
     made_up: usize,
     spares_used: u32,
-    /// The branch and child of the last miss in an index.
-    last_index_miss: Option<(usize, usize)>,
+    last_leaf: Option<Slot>,
+    /// The last miss in an index, and the step to it from the one before.
+    last_index_miss: Option<(Slot, Option<isize>)>,
 }
 
 impl Pretend {
@@ -77,17 +83,20 @@ impl Pretend {
         Self { page_size, current: Mutex::new(first.into()) }
     }
 
-    pub fn begin(&self, real: &Arc<dyn Snapshot>, kind: Kind) {
+    /// With `rows_wanted`, SQLite must keep no page that it isn't using, so that each lookup is seen.
+    pub fn begin(&self, real: &Arc<dyn Snapshot>, kind: Kind, rows_wanted: Option<usize>) {
         let mut current = self.current.lock();
         let (position, page_bytes) = (current.position.next(), current.page_bytes);
-        *current =
-            Pretence { real: real.clone(), position, page_bytes, kind: Some(kind), notes: Mutex::default() }
-                .into();
+        let notes = Notes { rows_wanted, ..Notes::default() }.into();
+        *current = Pretence { real: real.clone(), position, page_bytes, kind: Some(kind), notes }.into();
     }
 
-    /// The real pages that the statement wanted and didn't get.
-    pub fn take_missed(&self) -> Vec<PageNo> {
-        std::mem::take(&mut self.current.lock().notes.lock().missed)
+    pub fn count_row(&self) {
+        self.current.lock().notes.lock().rows_likely += 1;
+    }
+
+    pub fn take_notes(&self) -> Notes {
+        std::mem::take(&mut self.current.lock().notes.lock())
     }
 }
 
@@ -132,11 +141,12 @@ impl Snapshot for Pretence {
 
     fn cached(&self, page: PageNo) -> Option<Bytes> {
         let image = (page.0 <= self.real.page_count()).then(|| self.real.cached(page)).flatten()?;
+        let notes = &mut *self.notes.lock();
         if let Some(branch) = Branch::new(page.0, &image) {
-            let mut notes = self.notes.lock();
-            let bounds =
-                notes.parent_of(page).map_or((None, None), |(parent, index)| notes.bounds(parent, index));
-            notes.add(branch, bounds);
+            notes.trail.pass(page.0, branch);
+        } else if let Some(slot) = notes.trail.slot_of(page.0) {
+            notes.trail.count_lookup(slot);
+            notes.last_leaf = Some(slot);
         }
         if page.0 > 1 {
             return Some(image);
@@ -161,55 +171,75 @@ impl Pretence {
     /// `None` stops the statement.
     fn make_up(&self, page: PageNo, kind: Kind) -> Option<Bytes> {
         let notes = &mut *self.notes.lock();
-        let parent = notes.parent_of(page);
-        let in_index = parent.filter(|(parent, _)| !notes.branches[*parent].0.is_table());
-        // An empty row's index entries would be sought among the NULLs, at the very start.
+        let slot = notes.trail.slot_of(page.0);
+        let in_index = slot.filter(|slot| !notes.trail.parent(*slot).is_table());
+        // An empty row's index entries are sought among the NULLs, at the very start.
         let follows_empty_row = kind == Kind::UpdateOrDelete
             && notes.made_up > 0
-            && in_index.is_some_and(|(_, index)| index == 0);
-        notes.made_up += 1;
-        if follows_empty_row || notes.made_up > MADE_UP_MAX || notes.missed.len() >= MISSES_MAX {
+            && in_index.is_some_and(|slot| notes.trail.is_leftmost(slot));
+        if notes.made_up >= MADE_UP_MAX || in_index.is_some_and(|slot| notes.is_scanning(slot)) {
             return None;
         }
-        if page.0 <= self.real.page_count() {
-            notes.missed.push(page);
+        if page.0 <= self.real.page_count() && !follows_empty_row {
+            notes.miss(page, slot)?;
         }
-        let Some((parent, index)) = parent else { return Some(vec![0; self.page_bytes].into()) };
-        if in_index.is_some() {
-            // One key to a leaf would draw a scan across many more leaves than it really needs.
-            let last = notes.last_index_miss.replace((parent, index));
-            let is_scanning = last.is_some_and(|last| last.0 == parent && last.1.abs_diff(index) == 1);
-            let branch = &notes.branches[parent].0;
-            let key =
-                branch.key(index).or_else(|| branch.key(index.checked_sub(1)?)).filter(|_| !is_scanning)?;
+        let image = match slot {
+            Some(slot) if in_index.is_some() => self.index_leaf(notes.trail.parent(slot), slot.index),
+            Some(slot) => self.part_of_table(notes, page, slot, kind)?,
+            None => {
+                // It also passes for an empty page of the freelist, and for a pointer map.
+                let mut image = vec![1; self.page_bytes];
+                image[..8].copy_from_slice(&(u64::from(self.spares(notes, 1)) << 32).to_be_bytes());
+                image.into()
+            }
+        };
+        notes.made_up += usize::from(image[0] != TABLE_BRANCH);
+        Some(image)
+    }
+
+    /// The first of some new page numbers.
+    fn spares(&self, notes: &mut Notes, count: u32) -> u32 {
+        notes.spares_used += count;
+        self.real.page_count() + 1 + notes.spares_used - count
+    }
+
+    fn index_leaf(&self, parent: &Branch, index: usize) -> Bytes {
+        let copy = || {
+            let key = parent.key(index).or_else(|| parent.key(index.checked_sub(1)?))?;
             let (record_bytes, length_bytes) = read_varint(key)?;
             // A longer record might continue on an overflow page.
             let record_bytes =
                 usize::try_from(record_bytes).ok().filter(|bytes| *bytes < self.page_bytes / 6)?;
-            return Some(self.build(INDEX_LEAF, [key.get(..length_bytes + record_bytes)?], None));
-        }
+            key.get(..length_bytes + record_bytes)
+        };
+        self.build(INDEX_LEAF, [copy().unwrap_or(&EMPTY_RECORD)], None)
+    }
 
-        let (above, last) = match notes.bounds(parent, index) {
+    fn part_of_table(&self, notes: &mut Notes, page: PageNo, slot: Slot, kind: Kind) -> Option<Bytes> {
+        let (above, last) = match notes.trail.bounds(slot) {
             (Some(above), last) => {
                 (above, last.unwrap_or(above.saturating_add(above.saturating_abs().max(EDGE_ROWIDS))))
             }
             (None, last) => (last?.saturating_sub(last?.saturating_abs().max(EDGE_ROWIDS)), last?),
         };
         let span = Some(i128::from(last) - i128::from(above)).filter(|span| *span > 0)?;
-        if span <= CELLS || kind == Kind::Insert {
-            let first = if kind == Kind::Insert { last } else { above + 1 };
-            // A record of two bytes: its header's length, and one NULL.
-            let rows = (first..=last).map(|rowid| [&[2][..], &long_varint(rowid), &[2, 0]].concat());
+        // A write balances a leaf with its neighbours, which must be leaves too.
+        let is_neighbour = kind != Kind::Query
+            && notes.last_leaf.and_then(|leaf| leaf.steps_to(slot)).is_some_and(|steps| steps.abs() <= 2);
+        if span <= CELLS || kind == Kind::Insert || is_neighbour {
+            notes.last_leaf = Some(slot);
+            let first = if kind == Kind::Insert || span > CELLS { last } else { above + 1 };
+            let (length, record) = EMPTY_RECORD.split_at(1);
+            let rows = (first..=last).map(|rowid| [length, &long_varint(rowid), record].concat());
             return Some(self.build(TABLE_LEAF, rows, None));
         }
-        let first_child = self.real.page_count() + 1 + notes.spares_used;
-        notes.spares_used += CELLS as u32;
+        let first_child = self.spares(notes, CELLS as u32);
         let cell = |child: i128| {
             let key = (i128::from(above) + span * (child + 1) / CELLS) as i64;
             [&(first_child + child as u32).to_be_bytes()[..], &long_varint(key)].concat()
         };
         let image = self.build(TABLE_BRANCH, (0..CELLS - 1).map(cell), Some(first_child + CELLS as u32 - 1));
-        notes.add(Branch::new(page.0, &image)?, (Some(above), Some(last)));
+        notes.trail.add(page.0, Branch::new(page.0, &image)?, Some(slot), (Some(above), Some(last)));
         Some(image)
     }
 
@@ -238,20 +268,29 @@ impl Pretence {
 }
 
 impl Notes {
-    fn add(&mut self, branch: Branch, bounds: Bounds) {
-        self.children.push((0..branch.child_count()).map_while(|index| branch.child(index)).collect());
-        self.branches.push((branch, bounds));
+    /// `None` if the statement has missed enough.
+    fn miss(&mut self, page: PageNo, slot: Option<Slot>) -> Option<()> {
+        if let Some(slot) = slot {
+            let tried = self.trail.rows_tried_before(slot);
+            let more = tried.saturating_sub(self.rows_likely) * TRIES_A_DROPPED_ROW;
+            if self.rows_wanted.is_some_and(|wanted| tried >= wanted.saturating_add(more)) {
+                return None;
+            }
+            self.trail.count_lookup(slot);
+        }
+        self.rows_likely += 1;
+        if !self.missed.contains(&page) {
+            self.missed.push(page);
+        }
+        (self.missed.len() < MISSES_MAX).then_some(())
     }
 
-    /// The latest branch that points to `page`, and which of its children that is.
-    fn parent_of(&self, page: PageNo) -> Option<(usize, usize)> {
-        let parent = self.children.iter().rposition(|children| children.contains(&page.0))?;
-        Some((parent, self.children[parent].iter().position(|child| *child == page.0)?))
-    }
-
-    fn bounds(&self, parent: usize, index: usize) -> Bounds {
-        let (branch, (above, last)) = &self.branches[parent];
-        let rowid = |index| Some(read_varint(branch.key(index)?)?.0);
-        (index.checked_sub(1).and_then(rowid).or(*above), rowid(index).or(*last))
+    /// One key to a leaf would draw a scan of an index across many more leaves than it really needs. It takes three
+    /// neighbours in a row to tell, since two of many lookups are often neighbours by chance.
+    fn is_scanning(&mut self, slot: Slot) -> bool {
+        let (last, step_before) = self.last_index_miss.unzip();
+        let step = last.and_then(|last| last.steps_to(slot));
+        self.last_index_miss = Some((slot, step));
+        matches!(step, Some(1 | -1)) && step == step_before.flatten()
     }
 }

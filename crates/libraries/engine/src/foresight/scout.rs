@@ -6,6 +6,7 @@
 //!
 //! It has a connection, a storage and a budget of its own, and is dropped with the request.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,22 +18,31 @@ use futures::{FutureExt, StreamExt};
 use tidewell_core::PageNo;
 use tidewell_hrana::{Batch, Error, Step, Stmt, StreamRequest};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
-use super::pretend::Pretend;
+use super::outline::Outline;
+use super::pretend::{Notes, Pretend};
 use crate::budget::Budget;
 use crate::connection::Connection;
-use crate::ffi::fiber;
+use crate::ffi::{fiber, sys};
 use crate::sql::{self, Kind};
 use crate::{Access, Config, Database, Snapshot};
 
 const STATEMENTS_MAX: usize = 256;
-const STATEMENT_TIME_MAX: Duration = Duration::from_millis(10);
+const STATEMENT_TIME: Duration = Duration::from_millis(10);
+/// Each pass starts from a statement's beginning, so one that has been waiting for long gets this part of its wait too.
+const WAIT_A_STATEMENT_TIME: u32 = 16;
+const STATEMENT_TIME_MAX: Duration = Duration::from_millis(250);
 const PASS_TIME_MAX: Duration = Duration::from_millis(50);
-/// The CPU time of all of one request's passes. A join makes one for nearly every page that arrives.
-const TIME_MAX: Duration = Duration::from_millis(250);
+/// The CPU time of all of one request's passes, after which the scout rests between them, and stays only while it
+/// finds pages. A join makes a pass for nearly every page that arrives.
+const EAGER_TIME: Duration = Duration::from_millis(250);
+const REST_A_PASS_TIME: u32 = 3;
 const MEMORY_BYTES_MAX: u64 = 32 << 20;
 /// Pages that arrive this close together share a pass.
 const GATHER: Duration = Duration::from_millis(3);
+/// A query that misses this many pages at once is worth an [`Outline`].
+const MISSES_FOR_OUTLINE_MIN: usize = 4;
 
 static NO_ARGUMENTS: LazyLock<Stmt> = LazyLock::new(Stmt::default);
 
@@ -157,7 +167,7 @@ async fn explore(
 ) -> Option<()> {
     let storage = database.storage();
     let budget = Arc::new(database.budget().beside(Config {
-        statement_time_max: STATEMENT_TIME_MAX,
+        statement_time_max: STATEMENT_TIME,
         statement_time_per_gib: Duration::ZERO,
         database_memory_bytes_max: MEMORY_BYTES_MAX,
         database_bytes_max: u64::MAX,
@@ -166,27 +176,31 @@ async fn explore(
     }));
     let mut cpu = Duration::ZERO;
     let pretend = Arc::new(Pretend::new(storage.snapshot().ok()?, storage.page_size()));
-    let mut connection = fiber::run(&budget, &mut cpu, || open(&pretend, &budget)).await.ok()?.ok()?;
+    let connection = fiber::run(&budget, &mut cpu, || open(&pretend, &budget)).await.ok()?.ok()?;
+    let mut scout = Scout { connection, pretend, outlines: BTreeMap::new() };
     let mut asked = BTreeSet::new();
     let mut arriving = FuturesUnordered::new();
-    while cpu < TIME_MAX {
-        let real = storage.snapshot().ok()?;
-        let pass = || pass(&mut connection, &pretend, &real, &plan.rest(lookout, stored));
+    let began = Instant::now();
+    loop {
+        let (real, cpu_before) = (storage.snapshot().ok()?, cpu);
+        let time = STATEMENT_TIME + began.elapsed() / WAIT_A_STATEMENT_TIME;
+        scout.connection.hooks().time_base.set(time.min(STATEMENT_TIME_MAX));
+        let pass = || scout.pass(&real, &plan.rest(lookout, stored));
         for page in fiber::run(&budget, &mut cpu, pass).await.ok()? {
             if asked.insert(page) {
                 let real = real.clone();
                 arriving.push(async move { real.read(page).await.ok() });
             }
         }
+        let is_eager = cpu < EAGER_TIME;
         if arriving.is_empty() {
-            stay.then(|| lookout.stuck.notified())?.await;
+            (stay && is_eager).then(|| lookout.stuck.notified())?.await;
         } else {
             arriving.next().await??;
-            tokio::time::sleep(GATHER).await;
+            tokio::time::sleep(if is_eager { GATHER } else { (cpu - cpu_before) * REST_A_PASS_TIME }).await;
             while arriving.next().now_or_never().flatten().is_some() {}
         }
     }
-    None
 }
 
 /// The first statement's beginning reads the schema, from real pages.
@@ -199,42 +213,114 @@ fn open(pretend: &Arc<Pretend>, budget: &Arc<Budget>) -> Result<Connection, Erro
     Ok(connection)
 }
 
-/// Gives the pages that were missed, having asked for them.
-fn pass(
-    connection: &mut Connection,
-    pretend: &Pretend,
-    real: &Arc<dyn Snapshot>,
-    statements: &[(&str, &Stmt)],
-) -> Vec<PageNo> {
-    let mut missed = Vec::new();
-    for (text, stmt) in statements {
-        let Some(sql) = sql::statements(text).next() else { continue };
-        let kind = Kind::of(sql);
-        if fiber::is_cancelled() || fiber::cpu_time() > PASS_TIME_MAX {
-            break;
-        }
-        if matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete) {
-            pretend.begin(real, kind);
-            _ = try_out(connection, text, sql, kind, stmt);
-            connection.end_statement();
-            let pages = pretend.take_missed();
-            real.prefetch(&pages);
-            missed.extend(pages);
-        }
-    }
-    missed
+struct Scout {
+    connection: Connection,
+    pretend: Arc<Pretend>,
+    /// By the addresses of a statement's text and arguments.
+    outlines: BTreeMap<(usize, usize), Outline>,
 }
 
-fn try_out(connection: &mut Connection, text: &str, sql: &str, kind: Kind, stmt: &Stmt) -> Result<(), Error> {
-    connection.begin_statement()?;
-    let mut prepared =
-        connection.take_cached(text).map_or_else(|| connection.prepare(text, sql, kind), Ok)?;
-    if prepared.matches_patterns {
-        fiber::expect_patterns();
+impl Scout {
+    /// Gives the pages that were missed, having asked for them.
+    fn pass(&mut self, real: &Arc<dyn Snapshot>, statements: &[(&str, &Stmt)]) -> Vec<PageNo> {
+        let mut missed = Vec::new();
+        for (text, stmt) in statements {
+            let Some(sql) = sql::statements(text).next() else { continue };
+            let kind = Kind::of(sql);
+            if fiber::is_cancelled() || fiber::cpu_time() > PASS_TIME_MAX {
+                break;
+            }
+            if matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete) {
+                let pages = self.pages_for(real, Trial { text, sql, kind, stmt });
+                real.prefetch(&pages);
+                missed.extend(pages);
+            }
+        }
+        missed
     }
-    if sql::bind(&mut prepared.statement, stmt).is_ok() {
-        while prepared.statement.step().is_ok_and(|has_row| has_row) {}
+
+    fn pages_for(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>) -> Vec<PageNo> {
+        let key = (trial.text.as_ptr().addr(), std::ptr::from_ref(trial.stmt).addr());
+        let known = self.outlines.get(&key).map(|outline| outline.rows);
+        let mut notes = self.run(real, trial, known.flatten());
+        if known.is_none() && trial.kind == Kind::Query && notes.missed.len() >= MISSES_FOR_OUTLINE_MIN {
+            let outline = self.within_statement(|it| Outline::of(&it.connection, trial.sql, trial.stmt));
+            let outline = outline.unwrap_or_default();
+            if outline.rows.is_some() {
+                notes = self.run(real, trial, outline.rows);
+            }
+            self.outlines.insert(key, outline);
+        }
+        let Notes { trail, mut missed, .. } = notes;
+        if let Some(outline) = self.outlines.get_mut(&key) {
+            missed.extend(outline.pages_ahead(&**real, missed.len(), |root| trail.has_passed(root)));
+        }
+        missed
     }
-    connection.put_back(prepared);
-    Ok(())
+
+    fn within_statement<T>(&mut self, work: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        let outcome = self.connection.begin_statement().ok().and_then(|()| work(self));
+        self.connection.end_statement();
+        outcome
+    }
+
+    fn run(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>, rows_wanted: Option<usize>) -> Notes {
+        self.pretend.begin(real, trial.kind, rows_wanted);
+        self.within_statement(|it| {
+            if rows_wanted.is_none() {
+                return it.step_through(trial);
+            }
+            it.connection.run_own("PRAGMA cache_size = 0", &[]).ok()?;
+            it.step_through(trial);
+            it.connection.run_own("PRAGMA cache_size = -2000", &[]).ok().map(drop)
+        });
+        self.pretend.take_notes()
+    }
+
+    fn step_through(&mut self, Trial { text, sql, kind, stmt }: Trial<'_>) -> Option<()> {
+        let mut prepared = self.connection.take_cached(text).or_else(|| {
+            self.set_lenient(false);
+            self.connection.prepare(text, &past_constraints(sql), kind).ok()
+        })?;
+        if kind == Kind::UpdateOrDelete {
+            self.set_lenient(true);
+        }
+        if prepared.matches_patterns {
+            fiber::expect_patterns();
+        }
+        if sql::bind(&mut prepared.statement, stmt).is_ok() {
+            while prepared.statement.step().is_ok_and(|has_row| has_row) {
+                self.pretend.count_row();
+            }
+        }
+        self.connection.put_back(prepared);
+        Some(())
+    }
+
+    /// While lenient, SQLite goes on when an index lacks a row's entry, as a made-up leaf does. It would then also
+    /// accept writes to the schema, so a statement is always first prepared without it.
+    fn set_lenient(&self, on: bool) {
+        self.connection.handle().set_flag(sys::SQLITE_DBCONFIG_DEFENSIVE, !on);
+        self.connection.handle().set_flag(sys::SQLITE_DBCONFIG_WRITABLE_SCHEMA, on);
+    }
+}
+
+/// `sql` is the one statement within `text`.
+#[derive(Clone, Copy)]
+struct Trial<'a> {
+    text: &'a str,
+    sql: &'a str,
+    kind: Kind,
+    stmt: &'a Stmt,
+}
+
+/// An empty row breaks `NOT NULL`, which would end an UPDATE at the first of them.
+fn past_constraints(sql: &str) -> Cow<'_, str> {
+    let mut tokens = sql::tokens(sql);
+    match tokens.next() {
+        Some(verb) if verb.is("UPDATE") && !tokens.accept("OR") => {
+            format!("UPDATE OR IGNORE {}", &sql[verb.end()..]).into()
+        }
+        _ => sql.into(),
+    }
 }

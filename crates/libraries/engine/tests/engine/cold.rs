@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewell_core::PageNo;
-use tidewell_hrana::{Batch, Stmt, StreamRequest, StreamResponse, code};
+use tidewell_hrana::{Batch, NamedArg, Stmt, StreamRequest, StreamResponse, Value, code};
 use tokio::time::Instant;
 
 use crate::host::{Client, Conditions, TestDb, execute, numbers};
@@ -86,6 +86,100 @@ async fn the_scout_fetches_independent_pages_together_and_changes_nothing() {
         assert!(scouted.0 <= trips_max, "{} trips for {request:?}", scouted.0);
         assert!(scouted.1 <= plain.1 + plain.1 / 4, "{} pages, not {}, for {request:?}", scouted.1, plain.1);
     }
+}
+
+/// Each of 800 owners has 50 posts, far apart. Each post has an author with a text key, and a topic.
+async fn forum() -> TestDb {
+    let script = format!(
+        "CREATE TABLE authors (id TEXT PRIMARY KEY, name, bio);
+         CREATE TABLE topics (id INTEGER PRIMARY KEY, name);
+         CREATE TABLE posts (id INTEGER PRIMARY KEY, owner, author, topic, code UNIQUE, views NOT NULL, body);
+         CREATE INDEX posts_owner ON posts (owner);
+         {0} INSERT INTO authors SELECT printf('%0100d', i * 7919 % 20011), i, zeroblob(400) FROM n;
+         {1} INSERT INTO topics SELECT i, zeroblob(90) FROM n;
+         {2} INSERT INTO posts SELECT i, i % 800, printf('%0100d', (i * 31 % 20000 + 1) * 7919 % 20011),
+             i * 37 % 499 + 1, printf('%040d', i * 7919 % 100003), 0, zeroblob(300) FROM n;",
+        numbers(20_000),
+        numbers(500),
+        numbers(40_000)
+    );
+    TestDb::new(&script).await
+}
+
+/// Each case has the most trips that it may take, and the most pages for every hundred that it needs.
+async fn check_scouted(db: &TestDb, cases: impl IntoIterator<Item = (Stmt, u32, usize)>) {
+    let mut failures = Vec::new();
+    for (stmt, trips_max, percent_max) in cases {
+        let request = StreamRequest::Execute { stmt: stmt.clone() };
+        let (plain, scouted) = (cold(db, false, &request).await, cold(db, true, &request).await);
+        let outcome = format!(
+            "{} trips for {} pages alone, {} for {} with the scout: {:?}",
+            plain.0, plain.1, scouted.0, scouted.1, stmt.sql
+        );
+        println!("{outcome}");
+        assert_eq!(scouted.2, plain.2, "{outcome}");
+        failures
+            .extend((scouted.0 > trips_max || scouted.1 * 100 > plain.1 * percent_max).then_some(outcome));
+    }
+    assert_eq!(failures, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_join_fetches_the_rows_within_its_limit_together() {
+    let join = |rest: &str| {
+        Stmt::new(format!(
+            "SELECT a.name FROM posts p CROSS JOIN authors a ON a.id = p.author WHERE p.owner = 77 {rest}"
+        ))
+    };
+    let named_args = vec![NamedArg { name: "n".into(), value: Value::Float(20.0) }];
+    let left =
+        "SELECT a.name FROM posts p LEFT JOIN authors a ON a.id = p.author WHERE p.owner = 77 LIMIT 20";
+    let small =
+        "SELECT t.name FROM posts p CROSS JOIN topics t ON t.id = p.topic WHERE p.owner = 77 LIMIT 20";
+    let cases = [
+        (join("ORDER BY p.id DESC LIMIT 20"), 6, 150),
+        (join("LIMIT ?").with_args([Value::from(20)]), 6, 150),
+        (Stmt { named_args, ..join("LIMIT :n") }, 6, 150),
+        (join("LIMIT 10 OFFSET 10"), 6, 160),
+        (Stmt::new(left), 6, 150),
+        // These need more rows than they give.
+        (join("ORDER BY a.name LIMIT 1"), 6, 150),
+        (join("AND a.name % 10 > 0 LIMIT 20"), 6, 200),
+        (join("AND p.topic % 7 = 0 LIMIT 5"), 9, 200),
+        // The topics arrive with the posts.
+        (Stmt::new(small), 3, 130),
+    ];
+    check_scouted(&forum().await, cases).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_of_many_rows_fetches_them_and_their_index_entries_together() {
+    let cases = [
+        (Stmt::new("DELETE FROM posts WHERE owner = 77"), 10, 130),
+        (Stmt::new("UPDATE posts SET views = views + 1 WHERE owner = 77"), 5, 115),
+        (Stmt::new("UPDATE posts SET code = code || 'x' WHERE owner = 77"), 12, 130),
+    ];
+    check_scouted(&forum().await, cases).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn overflow_chains_are_followed_together() {
+    // The rows grow in no order, so one chain says nothing of where the next is.
+    let grow =
+        (0..120).map(|i| format!("UPDATE files SET body = zeroblob(18000) WHERE id = {};", i * 49 % 120 + 1));
+    let script = format!(
+        "CREATE TABLE files (id INTEGER PRIMARY KEY, kind, body); CREATE INDEX files_kind ON files (kind);
+         {} INSERT INTO files SELECT i, i % 3, zeroblob(1500) FROM n; {}",
+        numbers(120),
+        grow.collect::<String>()
+    );
+    let cases = [
+        (Stmt::new("DELETE FROM files"), 25, 130),
+        (Stmt::new("DELETE FROM files WHERE id > 5"), 25, 130),
+        (Stmt::new("DELETE FROM files WHERE kind = 1"), 25, 130),
+        (Stmt::new("SELECT sum(length(hex(body))) FROM files"), 25, 130),
+    ];
+    check_scouted(&TestDb::new(&script).await, cases).await;
 }
 
 #[tokio::test(start_paused = true)]
