@@ -1,6 +1,7 @@
 //! The cluster's nodes, as the catalog's leader sees them, and the heartbeats that keep that view.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DiskId, Incarnation, NodeName};
@@ -120,6 +121,12 @@ pub struct NodeReport {
     pub healthy: bool,
     /// How many changes the fleet had had after this node's last.
     pub changed: u64,
+}
+
+/// Roll-overs that can wait are spread over this long, so that those which a dead node causes leave the catalog
+/// room for wakes. If a third of the `awake` databases roll, that is 3,300 a second.
+pub fn roll_over_spread(awake: u64) -> Duration {
+    Duration::from_micros(100 * awake).clamp(Duration::from_millis(200), Duration::from_secs(10))
 }
 
 /// Asks a node for its machine's time.

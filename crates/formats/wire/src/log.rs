@@ -80,7 +80,8 @@ pub enum Reply {
         next: Position,
     },
     /// Comes with the answer to a `Want` that has to wait, if something else has taken the node's disk. Uploads may
-    /// never cure that, so the writer goes by its other two nodes, and leaves this one if it then falls behind.
+    /// never cure that, so the writer goes by its other two nodes, and leaves this one if it then falls behind. It also
+    /// comes before `Opened`, if the node has little room left, and the writer then prefers another.
     Cramped,
     /// The handle is sealed or unknown, for good.
     Rejected,

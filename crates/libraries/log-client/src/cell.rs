@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
@@ -62,6 +63,7 @@ impl<M: Watched> Cell<M> {
             progressed: Notify::new(),
         });
         shared.cells(cell.tag).write().insert(cell.tag, Arc::<Self>::downgrade(&cell));
+        shared.machines.fetch_add(1, Relaxed);
         cell.clone().step(Input::Tick);
         cell
     }
@@ -75,7 +77,8 @@ impl<M: Watched> Cell<M> {
         let mut state = self.state.lock();
         let State { machine, alarms, waiting } = &mut *state;
         let (now, before) = (self.shared.timers.now(), machine.progress());
-        let result = act(machine, &mut Context { now, fleet: &view.fleet, out: &mut out });
+        let machines = self.shared.machines.load(Relaxed);
+        let result = act(machine, &mut Context { now, fleet: &view.fleet, machines, out: &mut out });
         // Still under the lock, so that messages leave in the order in which the machine made them.
         out.drain(..).for_each(|output| self.carry_out(output));
         OUT.set(out);
@@ -156,5 +159,6 @@ impl<M: Watched> Stepped for Cell<M> {
 impl<M> Drop for Cell<M> {
     fn drop(&mut self) {
         self.shared.cells(self.tag).write().remove(&self.tag);
+        self.shared.machines.fetch_sub(1, Relaxed);
     }
 }

@@ -1,6 +1,7 @@
 //! A process's machines, and the delivery of their inputs.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -36,6 +37,7 @@ pub struct Shared {
     pub node: Arc<Node>,
     /// By tag, and in parts, so that threads seldom touch one lock.
     cells: Vec<Part>,
+    pub machines: AtomicU64,
     pub timers: Timers,
     down: Mutex<BTreeSet<NodeName>>,
     went_down: Notify,
@@ -44,9 +46,9 @@ pub struct Shared {
 impl LogClient {
     /// Pass the process's router through [`LogClient::routes`] too.
     pub fn new(node: Arc<Node>) -> Self {
-        let (down, went_down) = Default::default();
+        let (machines, down, went_down) = Default::default();
         let cells = (0..PARTS).map(|_| Part::default()).collect();
-        let shared = Arc::new(Shared { node, cells, timers: Timers::new(), down, went_down });
+        let shared = Arc::new(Shared { node, cells, machines, timers: Timers::new(), down, went_down });
         tokio::spawn(shared.clone().tick());
         tokio::spawn(shared.clone().sweep());
         Self(shared)

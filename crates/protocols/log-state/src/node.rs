@@ -21,7 +21,7 @@ use tidewell_wire::log::{FromLog, Reply, Request, SealAnswer, ToLog};
 pub use self::read::{Damage, DiskRead};
 pub use self::reclaim::{Concern, Full};
 use crate::Config;
-use crate::admission::Credit;
+use crate::admission::{Credit, SLOW_FROM};
 use crate::files::{Batch, Claim, FileId, Files, Place};
 use crate::frame::{Frame, Scan};
 use crate::index::{Index, Stored};
@@ -174,6 +174,9 @@ impl<P: Clone + PartialEq> LogNode<P> {
                         queued_bytes: None,
                         want: None,
                     });
+                }
+                if self.files.is_cramped() && self.files.fill() >= SLOW_FROM {
+                    self.reply(sender.clone(), id, Reply::Cramped);
                 }
                 Some(self.opened(now, id))
             }

@@ -61,6 +61,8 @@ pub struct Context<'a> {
     /// Since any fixed moment.
     pub now: Duration,
     pub fleet: &'a Fleet,
+    /// How many machines this process runs.
+    pub machines: u64,
     pub out: &'a mut Vec<Output>,
 }
 

@@ -1,7 +1,9 @@
 //! Opens a new segment on three log nodes, on three machines.
 //!
-//! It asks the best three, and then spares whenever one is slow. The first three to answer are the members.
+//! It asks the best three, and then spares whenever one is slow. The first three to answer are the members. A node
+//! whose disk something else has filled says so, and is taken only if no other will do.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewell_core::{DatabaseId, NodeName, Position, SegmentId, Term};
@@ -13,6 +15,8 @@ use crate::machine::{Context, backoff};
 use crate::replication::Replication;
 
 const SPARE_AFTER: Duration = Duration::from_millis(20);
+/// For this many rounds of asking, a cramped node is passed over.
+const CHOOSY_ROUNDS: u32 = 3;
 /// Then it starts again, with a newer view of the fleet and a later first position.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 
@@ -25,6 +29,7 @@ pub struct Opening {
     /// How many of the candidates have been asked.
     asked: usize,
     opened: Vec<Opened>,
+    cramped: Vec<NodeName>,
     rounds: u32,
     retry_at: Duration,
     give_up_at: Duration,
@@ -61,6 +66,7 @@ impl Opening {
             candidates,
             asked: 0,
             opened: Vec::new(),
+            cramped: Vec::new(),
             rounds: 0,
             retry_at: cx.now,
             give_up_at: cx.now + GIVE_UP_AFTER,
@@ -93,11 +99,18 @@ impl Opening {
 
     /// Gives the segment once its third member has answered.
     pub fn hear(&mut self, from: &NodeName, reply: &Reply, cx: &mut Context<'_>) -> Option<Replication> {
+        if matches!(reply, Reply::Cramped) && !self.cramped.contains(from) {
+            self.cramped.push(from.clone());
+            if let Some(spare) = self.candidates.get(self.asked) {
+                cx.send(&spare.name, self.id, self.request.clone());
+                self.asked += 1;
+            }
+        }
         let &Reply::Opened { handle, disk, incarnation, allowance_bytes, record_bytes_max } = reply else {
             return None;
         };
         let machine = self.candidates.iter().find(|node| node.name == *from)?.machine.clone();
-        if self.opened.iter().any(|opened| opened.machine == machine) {
+        if self.opened.iter().any(|opened| opened.machine == machine) || self.can_do_without(from) {
             return None;
         }
         let member = Member { node: from.clone(), handle, disk, incarnation };
@@ -119,6 +132,14 @@ impl Opening {
             opened.each_ref().map(|opened| opened.allowance_bytes),
             record_bytes_max,
         ))
+    }
+
+    /// If it turns out not to, the node is asked again, and gives the same answer.
+    fn can_do_without(&self, node: &NodeName) -> bool {
+        let roomy = || self.candidates.iter().filter(|other| !self.cramped.contains(&other.name));
+        self.cramped.contains(node)
+            && self.rounds <= CHOOSY_ROUNDS
+            && roomy().map(|other| &other.machine).collect::<BTreeSet<_>>().len() >= 3
     }
 
     /// Lets every node that was asked, except `members`, forget the segment.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewell_core::{NodeName, Position};
 use tidewell_wire::log::{Reply, Request};
-use tidewell_wire::row::Segment;
+use tidewell_wire::row::{Member, Segment};
 
 use crate::machine::{Context, backoff, earliest};
 use crate::tail::Tail;
@@ -244,8 +244,11 @@ impl Replication {
     }
 
     pub fn trouble(&self, cx: &Context<'_>) -> Option<Trouble> {
-        let useless = |member: &&Progress| member.lost || member.is_silent(cx);
-        if self.members.iter().filter(useless).count() >= 2 {
+        let useless = |(member, address): &(&Progress, &Member)| {
+            let dead = || cx.fleet.nodes.get(&address.node).is_some_and(|node| !node.alive);
+            member.lost || member.is_silent(cx) || member.quiet && dead()
+        };
+        if self.members.iter().zip(&self.segment.members).filter(useless).count() >= 2 {
             Some(Trouble::Stuck)
         } else if (0..3).any(|index| self.is_unfit(index, cx)) {
             Some(Trouble::Weak)

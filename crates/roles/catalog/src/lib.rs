@@ -29,7 +29,7 @@ use crate::raft::gate::Gate;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// Memory for cached rows
-    #[arg(long, default_value_t = 32, value_name = "MB")]
+    #[arg(long, default_value_t = 64, value_name = "MB")]
     pub cache_mb: usize,
     /// If every member is empty, rebuild the catalog from its backup in the store. Give this to the first member
     #[arg(long)]

@@ -1,7 +1,8 @@
 //! Gathers ops into Raft entries, the most urgent first.
 //!
 //! Only a few entries are in flight, so under load the backlog forms here, where it can be ordered and refused,
-//! and each entry's fsync is shared by many ops. An op that finds nothing in flight goes at once.
+//! and each entry's fsync is shared by many ops. An op that finds nothing in flight goes at once. Every lane has a
+//! share of each entry, so a flood in one slows the others and never stops them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,7 +13,8 @@ use tidewell_catalog_state::Op;
 use tidewell_core::Timestamp;
 use tidewell_node::metrics::{Counter, Histogram, Metrics};
 use tidewell_wire::catalog::{Answer, Applied, CatalogError, Change, Command};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::time::{sleep, timeout};
 
 use crate::raft::{Batch, Raft, not_leader};
 
@@ -21,6 +23,9 @@ const BATCH_OPS_MAX: usize = 512;
 const LANE_OPS_MAX: usize = 16_384;
 /// Just under the time after which a sender gives up on one copy of a command and sends another.
 const WAIT_MAX: Duration = Duration::from_secs(4);
+const LEISURE_OPS_MAX: usize = 32;
+/// Its sender then tries again, by when the op may have become urgent.
+const LEISURE_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Work that frees resources goes before work that takes more, or an overload would feed itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +35,15 @@ enum Lane {
     Suspends,
     Wakes,
     Rest,
+}
+
+impl Lane {
+    const ALL: [Self; 5] = [Self::TakeOvers, Self::Heads, Self::Suspends, Self::Wakes, Self::Rest];
+
+    /// How many of an entry's ops are kept for it.
+    fn share(self) -> usize {
+        if self == Self::Wakes { BATCH_OPS_MAX / 4 } else { BATCH_OPS_MAX / 32 }
+    }
 }
 
 fn lane(op: &Op) -> Lane {
@@ -63,12 +77,12 @@ fn lane(op: &Op) -> Lane {
 type Reply = oneshot::Sender<Answer<Applied>>;
 
 #[derive(Default)]
-struct Lanes([VecDeque<(Instant, Op, Reply)>; Lane::Rest as usize + 1]);
+struct Lanes([VecDeque<(Instant, Op, Reply)>; Lane::ALL.len()]);
 
 impl Lanes {
     /// Dropping a reply refuses its op.
-    fn push(&mut self, now: Instant, op: Op, reply: Reply) {
-        let lane = &mut self.0[lane(&op) as usize];
+    fn push(&mut self, now: Instant, lane: Lane, op: Op, reply: Reply) {
+        let lane = &mut self.0[lane as usize];
         if lane.len() < LANE_OPS_MAX {
             lane.push_back((now, op, reply));
         }
@@ -78,14 +92,21 @@ impl Lanes {
         for lane in &mut self.0 {
             while lane.pop_front_if(|(queued, ..)| now - *queued > WAIT_MAX).is_some() {}
         }
-        let waiting = self.0.iter_mut().flat_map(|lane| std::iter::from_fn(|| lane.pop_front()));
-        waiting.take(BATCH_OPS_MAX).map(|(_, op, reply)| (op, reply)).unzip()
+        let kept = Lane::ALL.map(|lane| self.0[lane as usize].len().min(lane.share()));
+        let mut spare = BATCH_OPS_MAX - kept.iter().sum::<usize>();
+        let taken = self.0.iter_mut().zip(kept).flat_map(|(waiting, kept)| {
+            let count = waiting.len().min(kept + spare);
+            spare -= count - kept;
+            waiting.drain(..count)
+        });
+        taken.map(|(_, op, reply)| (op, reply)).unzip()
     }
 }
 
 pub struct Proposer {
     lanes: Mutex<Lanes>,
     queued: Notify,
+    leisure: Arc<Semaphore>,
     refused: Counter,
     seconds: Histogram,
 }
@@ -95,6 +116,7 @@ impl Proposer {
         let proposer = Arc::new(Self {
             lanes: Mutex::default(),
             queued: Notify::new(),
+            leisure: Arc::new(Semaphore::new(LEISURE_OPS_MAX)),
             refused: metrics.counter("catalog_commands_refused", "Commands refused for overload"),
             seconds: metrics.seconds("catalog_command_seconds", "From a command's arrival to its answer"),
         });
@@ -107,13 +129,29 @@ impl Proposer {
     /// Queues the op at once, so that ops of one lane apply in the order of these calls.
     pub fn propose(self: &Arc<Self>, op: Op) -> impl Future<Output = Answer<Applied>> + use<> {
         let (proposer, queued, (reply, answer)) = (self.clone(), Instant::now(), oneshot::channel());
-        self.lanes.lock().push(queued, op, reply);
+        self.lanes.lock().push(queued, lane(&op), op, reply);
         self.queued.notify_one();
         async move {
             let answer = answer.await.inspect_err(|_| _ = proposer.refused.inc());
             proposer.seconds.observe(queued.elapsed().as_secs_f64());
             answer.unwrap_or(Err(CatalogError::Overloaded))
         }
+    }
+
+    /// For an op that nothing waits for. A few go at a time, and each then rests as long as it took, so the slower
+    /// this member gets, the fewer it takes, and the less of the work that follows from them.
+    pub async fn propose_at_leisure(self: &Arc<Self>, op: Op) -> Answer<Applied> {
+        let Ok(turn) = timeout(LEISURE_WAIT_MAX, self.leisure.clone().acquire_owned()).await else {
+            return Err(CatalogError::Overloaded);
+        };
+        let began = Instant::now();
+        let answer = self.propose(op).await;
+        let rest = sleep(began.elapsed());
+        tokio::spawn(async move {
+            rest.await;
+            drop(turn);
+        });
+        answer
     }
 
     async fn propose_entries(self: Arc<Self>, raft: Raft) {
@@ -129,5 +167,30 @@ impl Proposer {
                 reply.send(results.next().ok_or_else(|| not_leader(&raft))).ok();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_core::DatabaseId;
+
+    use super::*;
+
+    /// Queues so many ops in each lane, and counts each lane's ops in the next entry.
+    fn entry(queued: [usize; 5]) -> [usize; 5] {
+        let (mut lanes, now) = (Lanes::default(), Instant::now());
+        let op = |lane| Op::ExpirePins { database: DatabaseId(lane as u128) };
+        for (lane, count) in Lane::ALL.into_iter().zip(queued) {
+            (0..count).for_each(|_| lanes.push(now, lane, op(lane), oneshot::channel().0));
+        }
+        let (ops, _) = lanes.take(now);
+        Lane::ALL.map(|lane| ops.iter().filter(|taken| **taken == op(lane)).count())
+    }
+
+    #[test]
+    fn a_flood_in_one_lane_stops_no_other() {
+        assert_eq!(entry([5000; 5]), [336, 16, 16, 128, 16]);
+        assert_eq!(entry([5000, 0, 0, 3, 0]), [509, 0, 0, 3, 0]);
+        assert_eq!(entry([0, 0, 5000, 5000, 0]), [0, 0, 384, 128, 0]);
     }
 }

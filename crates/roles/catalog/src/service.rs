@@ -109,7 +109,11 @@ async fn command(leader: Arc<Leader>, command: Command) -> Answer<Applied> {
         remove_member(&leader, node, *disk).await?;
     }
     let deleting = matches!(command, Command::Delete { .. });
-    let mut applied = leader.member.proposer.propose(command.into()).await?;
+    let proposer = &leader.member.proposer;
+    let mut applied = match leader.is_precaution(&command) {
+        true => proposer.propose_at_leisure(command.into()).await?,
+        false => proposer.propose(command.into()).await?,
+    };
     if let Some(id) = applied.row.as_ref().filter(|row| deleting && !row.deleted).map(|row| row.id) {
         // The deletion has begun, so `Unavailable`, which promises that nothing was done, would be untrue.
         buried(&leader, id).await.map_err(|_| CatalogError::NotLeader { leader_address: None })?;

@@ -53,6 +53,7 @@ pub struct Database {
     pub detached: CancellationToken,
     pub keeper_has_news: Notify,
     pub ingest_is_awaited: Notify,
+    load_is_awaited: Notify,
     pub share: Share,
     notes: Mutex<Notes>,
 }
@@ -88,6 +89,7 @@ impl Database {
             detached: CancellationToken::new(),
             keeper_has_news: Notify::new(),
             ingest_is_awaited: Notify::new(),
+            load_is_awaited: Notify::new(),
             share: server.memory.share(),
             notes: Mutex::new(Notes {
                 demands,
@@ -141,6 +143,11 @@ impl Database {
     }
 
     async fn load(&self, server: &Server) -> tidewell_layers::Result<Loaded> {
+        let _turn = tokio::select! {
+            biased;
+            () = self.load_is_awaited.notified() => None,
+            turn = server.unawaited_loads.acquire() => turn.ok(),
+        };
         let (row, _loading) = (self.row(), server.metrics.begin_load());
         let timeline =
             Arc::new(Timeline::open(&server.store, self.id, row.page_size, row.head.as_ref()).await?);
@@ -165,6 +172,10 @@ impl Database {
         self.hurry_ingest();
     }
 
+    pub fn hurry_load(&self) {
+        self.load_is_awaited.notify_one();
+    }
+
     pub fn hurry_ingest(&self) {
         self.ingest_is_awaited.notify_one();
     }
@@ -177,6 +188,9 @@ impl Database {
                 let progress = progress.borrow_and_update();
                 (progress.loaded.clone(), progress.applied, progress.failure.clone())
             };
+            if loaded.is_none() {
+                self.hurry_load();
+            }
             match (loaded, failure) {
                 (Some(loaded), _) if applied >= position => return Ok(loaded.timeline),
                 (_, Some(failure)) => return Err(failure),
@@ -209,6 +223,15 @@ impl Database {
     pub fn demand(&self, change: impl FnOnce(&mut Demands)) {
         self.amend(change);
         self.keeper_has_news.notify_one();
+    }
+
+    /// Its claim on a turn at the store: whether someone waits, and then how much an upload would free.
+    pub fn weight(&self) -> usize {
+        let demands = self.demands();
+        if demands.flush > self.row().uploaded() {
+            return usize::MAX;
+        }
+        self.share.unuploaded_bytes() + if demands.memory_pressure { self.share.held_bytes() } else { 0 }
     }
 
     pub fn touch(&self, pages: impl IntoIterator<Item = PageNo>) {

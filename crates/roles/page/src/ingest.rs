@@ -24,7 +24,9 @@ pub async fn run(server: Arc<Server>, database: Arc<Database>, Loaded { timeline
     loop {
         let awaited = || database.wanted() > timeline.applied().position;
         while !server.memory.admits(&database.share, awaited()) {
-            database.demand(|demands| demands.memory_pressure = true);
+            if database.share.is_large() {
+                database.demand(|demands| demands.memory_pressure = true);
+            }
             timeout(MEMORY_PAUSE, database.ingest_is_awaited.notified()).await.ok();
         }
         let Followed::Records { records, .. } = follower.next().await else {

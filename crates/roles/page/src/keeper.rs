@@ -1,7 +1,7 @@
 //! Does a database's chores, one at a time: uploads, head swaps and deletions. Only a large checkpoint has company:
 //! records go up beside it, so that the log is trimmed meanwhile.
 //!
-//! A failure delays only this database. Nothing is trimmed or deleted on the word of a head that the catalog
+//! A failure delays only this database, unless the store itself is down. Nothing is trimmed or deleted on the word of a head that the catalog
 //! hasn't recorded.
 //!
 //! The keeper reaches the clock, the catalog and the rest of the server only through a [`Station`], so the
@@ -132,7 +132,7 @@ impl<'a, S: Station> Keeper<'a, S> {
             let outcome =
                 match schedule::next_chore(&row, &timeline.backlog(), &station.demands(), station.now()) {
                     Chore::Upload(depth) => Box::pin(self.upload(&row, depth)).await,
-                    Chore::Checkpoint => Box::pin(self.checkpoint(&row)).await,
+                    Chore::Checkpoint => Box::pin(self.checkpoint()).await,
                     Chore::Tidy => Box::pin(self.tidy(&row)).await,
                     Chore::Learn => Box::pin(self.learn(&row)).await,
                     Chore::Wait(until) => {
@@ -162,7 +162,9 @@ impl<'a, S: Station> Keeper<'a, S> {
         self.station.pins().await.context("can't read the pins")
     }
 
-    fn retention(&self, row: &Row, pins: &[Pin]) -> Retention {
+    /// By the newest row, since a turn at the store can be long in coming.
+    fn retention(&self, pins: &[Pin]) -> Retention {
+        let row = self.station.row();
         let (awake, terms) = (row.owner.is_some() || !row.replicas.is_empty(), self.station.terms());
         Retention {
             now: self.station.now(),
@@ -179,10 +181,9 @@ impl<'a, S: Station> Keeper<'a, S> {
         Upload { depth, log_bytes_max, generation: self.generation, retention, shape, touched, scratch }
     }
 
-    async fn checkpoint(&self, row: &Row) -> anyhow::Result<()> {
+    async fn checkpoint(&self) -> anyhow::Result<()> {
         let Self { station, timeline, .. } = *self;
-        let (turn, retention, touched) =
-            (station.turn().await, &self.retention(row, &[]), &station.touched());
+        let (turn, retention, touched) = (station.turn().await, &self.retention(&[]), &station.touched());
         timeline.close_span();
         let mut making = pin!(station.beside(async move {
             let _turn = turn;
@@ -217,7 +218,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         let upload_age_ms = station.terms().upload_age_ms;
         let turn = station.turn().await;
         let (began, pins) = (station.now(), self.pins().await?);
-        let (retention, touched) = (self.retention(row, &pins), &station.touched());
+        let (retention, touched) = (self.retention(&pins), &station.touched());
         let upload = self.plan(depth, &retention, touched);
         // The recorded head's garbage goes meanwhile. If that fails, it stays listed.
         let (head, _) = tokio::join!(timeline.upload(upload), self.delete_garbage());
@@ -298,7 +299,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         head: &Head,
         survey: (Option<Signposts>, u64),
     ) -> anyhow::Result<()> {
-        let retention = self.retention(row, &self.pins().await?);
+        let retention = self.retention(&self.pins().await?);
         let mut head = head.with_signposts(survey.0, survey.1, row.generation, &retention).await?;
         // The rest of the tidying is still to do.
         head.due_by(Timestamp(0));
@@ -330,7 +331,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         if !timeline.backlog().settled || row.head.is_none() {
             return Ok(());
         }
-        let retention = self.retention(row, &pins);
+        let retention = self.retention(&pins);
         match timeline.retimed(&retention).await? {
             Some(head) => station.learn(Some(self.swap(row, head, &retention).await?.0)),
             None => self.upload(row, Depth::Settle).await?,

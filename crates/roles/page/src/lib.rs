@@ -15,6 +15,7 @@ pub mod schedule;
 mod server;
 mod station;
 mod survey;
+mod turns;
 
 use tidewell_core::TreeShape;
 use tidewell_node::{Node, NodeArgs};
@@ -51,5 +52,8 @@ pub async fn run(args: NodeArgs, options: Options, shape: TreeShape) -> anyhow::
     node.serve(server.routes())?;
     let reporter = server.clone();
     node.report(move || reporter.vitals());
-    memory::reclaim(&server).await
+    tokio::select! {
+        never = memory::reclaim(&server) => never,
+        never = server.turns.watch(&server.store, &node.info.name, &server.metrics.upload_failures) => never,
+    }
 }

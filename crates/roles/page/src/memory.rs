@@ -62,6 +62,19 @@ impl Memory {
 }
 
 impl Share {
+    pub fn held_bytes(&self) -> usize {
+        self.held.load(Relaxed)
+    }
+
+    pub fn unuploaded_bytes(&self) -> usize {
+        self.unuploaded.load(Relaxed)
+    }
+
+    /// Whether a checkpoint of its own would do much for a server that is short of memory.
+    pub fn is_large(&self) -> bool {
+        self.held_bytes() >= self.totals.budget / 256
+    }
+
     pub fn set(&self, backlog: &Backlog) {
         let change = |own: &AtomicUsize, total: &AtomicUsize, to: usize| {
             total.fetch_add(to, Relaxed);
@@ -92,12 +105,13 @@ pub async fn reclaim(server: &Server) -> ! {
         }
         let mut databases = server.all_attached();
         databases.sort_by_cached_key(|database| std::cmp::Reverse(database.share.held.load(Relaxed)));
+        let outage = server.turns.outage().is_some();
         for database in databases {
             if excess == 0 {
                 break;
             }
-            // One whose uploads fail will free nothing, so others have to.
-            if database.upload_failure().is_none() {
+            // One whose uploads fail will free nothing, so others have to, unless theirs would fail too.
+            if outage || database.upload_failure().is_none() {
                 excess = excess.saturating_sub(database.share.held.load(Relaxed));
             }
             database.demand(|demands| demands.memory_pressure = true);

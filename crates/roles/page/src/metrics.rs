@@ -22,6 +22,7 @@ pub struct Metrics {
     pub record_bytes: Counter,
     pub upload_seconds: Histogram,
     pub upload_failures: Counter,
+    pub uploads_waiting: Gauge,
     pub objects_deleted: Counter,
     load_seconds: Histogram,
     cache_bytes: Gauge,
@@ -47,7 +48,9 @@ impl Metrics {
             upload_seconds: registry
                 .seconds("page_upload_seconds", "Time to upload a head and have it recorded"),
             upload_failures: registry
-                .counter("page_upload_failures", "Uploads and deletions that must be tried again"),
+                .counter("page_upload_failures", "Uploads, deletions and probes that must be tried again"),
+            uploads_waiting: registry
+                .gauge("page_uploads_waiting", "Uploads and deletions that wait for a turn at the store"),
             objects_deleted: registry
                 .counter("page_objects_deleted", "Garbage and strays deleted from the store"),
             load_seconds: registry

@@ -141,9 +141,11 @@ pub async fn flush(server: Arc<Server>, request: Flush) -> Result<Row, PageError
             ended.and(Err(PageError::NotHere))
         }
     };
-    patiently(&server, work).await.map_err(|error| match (error, database.upload_failure()) {
-        (PageError::Unavailable(_), Some(cause)) => PageError::Unavailable(cause),
-        (error, _) => error,
+    patiently(&server, work).await.map_err(|error| {
+        match (error, server.turns.outage().or(database.upload_failure())) {
+            (PageError::Unavailable(_), Some(cause)) => PageError::Unavailable(cause),
+            (error, _) => error,
+        }
     })
 }
 

@@ -21,10 +21,12 @@ use tokio::sync::Semaphore;
 use crate::database::Database;
 use crate::memory::Memory;
 use crate::metrics::Metrics;
+use crate::turns::Turns;
 use crate::{Options, reads, schedule};
 
 const RELEASES_REMEMBERED: usize = 8192;
-const UPLOADS_AT_ONCE: usize = 512;
+/// Loads of heads that nobody waits for. A dead server leaves thousands, and all at once they would hold up wakes.
+const UNAWAITED_LOADS_AT_ONCE: usize = 16;
 /// Past this many reads under way, more are refused.
 const READS_AT_ONCE: usize = 16_384;
 
@@ -36,7 +38,8 @@ pub struct Server {
     pub store: Store,
     pub memory: Memory,
     pub metrics: Metrics,
-    pub uploads: Semaphore,
+    pub turns: Turns,
+    pub unawaited_loads: Semaphore,
     pub reads: Semaphore,
     databases: RwLock<HashMap<DatabaseId, Arc<Database>>>,
     /// The row versions that lately took databases away, so that an older row that arrives late brings none back.
@@ -58,7 +61,8 @@ impl Server {
             store: Store::new(node.store()?, limits).with_disk_cache(disk),
             memory: Memory::new(ingest_bytes as usize),
             metrics: Metrics::new(&node.metrics),
-            uploads: Semaphore::new(UPLOADS_AT_ONCE),
+            turns: Turns::new(),
+            unawaited_loads: Semaphore::new(UNAWAITED_LOADS_AT_ONCE),
             reads: Semaphore::new(READS_AT_ONCE),
             databases: RwLock::default(),
             released: Cache::new(RELEASES_REMEMBERED),
@@ -88,6 +92,7 @@ impl Server {
             .notice(move |UploadSoon(databases), _| {
                 for database in databases.into_iter().filter_map(|id| pressed.attached(id)) {
                     database.demand(|demands| demands.press(Timestamp::now()));
+                    database.hurry_load();
                     database.hurry_ingest();
                 }
             })
@@ -103,6 +108,7 @@ impl Server {
 
     pub fn vitals(&self) -> Vitals {
         self.metrics.sample(&self.store, &self.memory);
+        self.metrics.uploads_waiting.set(self.turns.waiting() as i64);
         Vitals {
             ready: true,
             databases: self.metrics.databases.get() as u64,

@@ -72,6 +72,7 @@ impl Station for Assignment {
             Event::ChoreEnded { failure, failures } => {
                 if let Some(error) = &failure {
                     metrics.upload_failures.inc();
+                    self.server.turns.doubt();
                     if failures == 1 {
                         tracing::warn!(database = %database.id, error, "a chore failed, and will be tried again");
                     }
@@ -112,7 +113,15 @@ impl Station for Assignment {
     }
 
     async fn turn(&self) -> impl Sized {
-        self.server.uploads.acquire().await
+        let mut turn = self.server.turns.join(self.database.weight());
+        loop {
+            // The keeper looks at everything again after its chore, so it doesn't miss the news taken here.
+            tokio::select! {
+                biased;
+                () = turn.called() => return turn,
+                () = self.database.keeper_has_news.notified() => turn.reweigh(self.database.weight()),
+            }
+        }
     }
 
     async fn pins(&self) -> Answer<Vec<Pin>> {

@@ -176,3 +176,24 @@ async fn writers_leave_a_log_node_whose_disk_something_else_has_filled() {
     assert!(cluster.is_running(full) && load.take_failures().is_empty());
     load.verify().await;
 }
+
+#[tokio::test]
+async fn new_segments_avoid_a_log_node_whose_disk_something_else_has_filled() {
+    if !in_own_namespace().await {
+        return;
+    }
+    let mut cluster = start(&["--log-nodes", "5", "--log-disk-limit-mb", "64"]).await;
+    let full = &cluster.names("log")[0];
+    let _disk = give_own_disk(&mut cluster, full).await;
+    fill_disk(&cluster, full);
+    let knows = async || cluster.metric(full, "tidewell_log_fill_permille").await == Some(1000.0);
+    eventually("it has seen that", knows).await;
+
+    // It would be in 24 of 40 segments. It may still stand in, when the others are slow to answer.
+    let mut members = Vec::new();
+    for name in (0..40).map(|n| format!("db-{n}")) {
+        cluster.api().create(&name).await.run("CREATE TABLE t (x)").await;
+        members.extend(cluster.api().show(&name).await["log_nodes"].as_array().unwrap().clone());
+    }
+    assert!(members.len() == 120 && members.iter().filter(|node| *node == full).count() <= 6, "{members:?}");
+}

@@ -116,3 +116,23 @@ async fn ingest_stays_within_its_budget_while_uploads_are_stuck() {
         assert_cold(&api, name, 60, 500).await;
     }
 }
+
+#[tokio::test]
+async fn while_every_put_fails_uploads_wait_for_one_probe_and_then_all_go() {
+    let cluster = start(&["--page-servers", "1", "--node-option", "page=--upload-age-ms=50"]).await;
+    let (api, server) = (cluster.api(), &cluster.names("page")[0]);
+    let names: Vec<_> = (0..20).map(|n| format!("db-{n}")).collect();
+    let databases = futures::future::join_all(names.iter().map(|name| api.create(name))).await;
+    cluster.store().set_faults(json!({"put_error_rate": 1})).await;
+    for database in &databases {
+        database.run("CREATE TABLE t AS SELECT 7 AS x").await;
+    }
+    let all_wait = async || cluster.metric(server, "tidewell_page_uploads_waiting").await == Some(20.0);
+    eventually("no database tries for itself", all_wait).await;
+
+    cluster.store().set_faults(json!({"put_error_rate": 0})).await;
+    for (database, name) in databases.iter().zip(&names) {
+        api.evict(name).await;
+        assert_eq!(database.value("SELECT x FROM t").await, 7);
+    }
+}

@@ -30,7 +30,7 @@ const ABOVE_NEIGHBOURS_MAX: f64 = 1.1;
 /// Differences this small say nothing.
 const SLACK: f64 = 2.0;
 /// In thousandths of its tightest budget.
-const PRESSURE_HIGH: u16 = 900;
+pub const PRESSURE_HIGH: u16 = 900;
 /// With no more nodes than this, all are neighbours.
 const FEW: usize = 4;
 

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use tidewell_core::{Incarnation, NodeName, Timestamp};
 use tidewell_wire::fleet::{NodeInfo, Role};
-use tidewell_wire::row::{Process, Row, Segment};
+use tidewell_wire::row::{Member, Process, Row, Segment};
 
+use super::choice::PRESSURE_HIGH;
 use super::{Liveness, Standing};
 use crate::Entry;
 
@@ -84,9 +85,24 @@ fn sound_holders<'a>(segment: &'a Segment, fleet: &Liveness) -> BTreeSet<&'a Nod
     sound.map(|(node, _)| node).collect()
 }
 
+/// Whether the row's owner serves, and two members of its open segment seem to work.
+pub fn still_commits(row: &Row, fleet: &Liveness) -> bool {
+    let works = |member: &&Member| {
+        fleet.standing(&member.node, Some(member.incarnation)) != Standing::Gone
+            && fleet.peer(&member.node).is_some_and(|peer| !peer.in_doubt())
+    };
+    row.owner.as_ref().is_some_and(|owner| !owner.taking_over)
+        && row.open_segment().is_some_and(|open| open.members.iter().filter(works).count() >= 2)
+}
+
 /// The oldest closed segment that is short of copies.
 pub fn short_segment<'a>(row: &'a Row, fleet: &Liveness) -> Option<&'a Segment> {
     row.segments.iter().find(|segment| segment.end.is_some() && sound_holders(segment, fleet).len() < COPIES)
+}
+
+/// Whether one more loss could leave a closed segment with no copy.
+pub fn has_last_copy(row: &Row, fleet: &Liveness) -> bool {
+    row.segments.iter().any(|segment| segment.end.is_some() && sound_holders(segment, fleet).len() < 2)
 }
 
 /// The nodes that aren't healthy on this row's account: each lost a copy of a segment that is still short.
@@ -98,13 +114,18 @@ pub fn lost_by(row: &Row, fleet: &Liveness) -> Vec<NodeName> {
     lost.map(|(node, _)| node.clone()).collect()
 }
 
-/// The log node for a further copy, on a machine that has none, and in a zone that has none if it can be.
+/// The log node for a further copy, on a machine that has none, and if it can be, with room and in a zone that has none.
 /// `attempt` moves the choice on after a failure.
 pub fn copy_target(segment: &Segment, fleet: &Liveness, attempt: u32) -> Option<NodeInfo> {
     let sound = sound_holders(segment, fleet).into_iter().filter_map(|node| fleet.peer(node));
     let sound: Vec<_> = sound.map(|peer| &peer.state.info).collect();
     let apart = |info: &&NodeInfo| sound.iter().all(|holder| holder.machine != info.machine);
     let mut targets: Vec<_> = fleet.workers(Role::Log).map(|peer| &peer.state.info).filter(apart).collect();
+    let roomy =
+        |info: &&NodeInfo| fleet.peer(&info.name).is_some_and(|peer| peer.vitals.pressure < PRESSURE_HIGH);
+    if attempt == 0 && targets.iter().any(roomy) {
+        targets.retain(roomy);
+    }
     let new_zone = |info: &&NodeInfo| sound.iter().all(|holder| holder.zone != info.zone);
     if attempt == 0 && targets.iter().any(new_zone) {
         targets.retain(new_zone);

@@ -9,6 +9,6 @@ mod liveness;
 mod placer;
 
 pub use choice::Reason;
-pub use chores::{Chore, chores, copy_target, lost_by, short_segment};
+pub use chores::{Chore, chores, copy_target, has_last_copy, lost_by, short_segment, still_commits};
 pub use liveness::{Liveness, Peer, Probe, Standing, Tick};
 pub use placer::{Placer, Want};

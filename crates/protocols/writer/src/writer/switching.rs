@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::RngExt;
 use tidewell_core::{SegmentId, Term};
 use tidewell_wire::catalog::{Answer, Applied, CatalogError, Change, Command, Refusal, Switch};
+use tidewell_wire::fleet::{Role, roll_over_spread};
 use tidewell_wire::row::Row;
 
 use super::{End, Phase, Status, Writer};
@@ -16,8 +17,6 @@ use crate::opening::{Opening, Plan};
 use crate::placement::{candidates, could_span_more_zones};
 use crate::replication::Trouble;
 
-/// Roll-overs that can wait are spread over this long, so that a dead node doesn't swamp the catalog.
-const WEAK_SPREAD: Duration = Duration::from_millis(200);
 /// Leaving a slow node loads the others, which can make them slow, so that happens rarely.
 const SLOW_SPREAD: Duration = Duration::from_secs(10);
 
@@ -75,7 +74,10 @@ impl Writer {
             (Some(trouble), _) => {
                 let spread = match trouble {
                     Trouble::Crowded | Trouble::Slow => SLOW_SPREAD,
-                    Trouble::Weak => WEAK_SPREAD,
+                    Trouble::Weak => {
+                        let computes = cx.fleet.nodes.values().filter(|node| node.info.role == Role::Compute);
+                        roll_over_spread(cx.machines * computes.filter(|node| node.alive).count() as u64)
+                    }
                     Trouble::Stuck => Duration::ZERO,
                 };
                 self.phase = Phase::Due(cx.now + spread.mul_f32(self.rng.random()), trouble);

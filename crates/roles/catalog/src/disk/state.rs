@@ -60,6 +60,8 @@ struct Audience {
 
 pub(super) struct Shared {
     pub database: Database,
+    /// The memory for cached values. The file's cache of packed blocks has as much.
+    values_bytes: usize,
     current: RwLock<Current>,
     /// Locked before `current`, and held while an entry is applied.
     audience: Mutex<Audience>,
@@ -74,7 +76,8 @@ pub struct State(pub(super) Arc<Shared>);
 
 impl State {
     pub fn open(folder: &Path, cache_bytes: usize) -> io::Result<Self> {
-        let database = super::open(folder, "state.redb", cache_bytes)?;
+        let values_bytes = cache_bytes / 2;
+        let database = super::open(folder, "state.redb", cache_bytes - values_bytes)?;
         write(&database, |transaction| {
             transaction.open_table(STATE)?;
             transaction.open_table(PROGRESS)?;
@@ -83,8 +86,9 @@ impl State {
         let (file, applied) = read_file(&database)?;
         Ok(Self(Arc::new(Shared {
             database,
+            values_bytes,
             flushed: Mutex::new(applied.last_log_id),
-            current: RwLock::new(Current { layers: Layers::new(file), applied }),
+            current: RwLock::new(Current { layers: Layers::new(file, values_bytes), applied }),
             audience: Mutex::default(),
             flush_wanted: Notify::new(),
             receiving: Mutex::default(),
@@ -135,8 +139,7 @@ impl State {
         })?;
         *flushed = applied.last_log_id;
         let file = read_file(&self.0.database)?.0;
-        let layers = &mut self.0.current.write().layers;
-        (layers.file, layers.flushing) = (file, Arc::default());
+        self.0.current.write().layers.flushed(file);
         Ok(())
     }
 
@@ -153,8 +156,10 @@ impl State {
             save_progress(transaction, &meta)
         })?;
         *flushed = meta.last_log_id;
-        *self.0.current.write() =
-            Current { layers: Layers::new(read_file(&self.0.database)?.0), applied: meta };
+        *self.0.current.write() = Current {
+            layers: Layers::new(read_file(&self.0.database)?.0, self.0.values_bytes),
+            applied: meta,
+        };
         Ok(())
     }
 

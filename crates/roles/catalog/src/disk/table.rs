@@ -1,11 +1,15 @@
 //! The state machine's table: recent changes in memory, over a read transaction of the file.
 //!
 //! Applying a command therefore never waits for the disk. Raft's log makes the changes durable until they are flushed.
+//! Values read from the file are cached, since an awake database's row is read many times, and unpacking its block
+//! costs more than the rest of a command.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
 use tidewell_catalog_state::{Table, TableMut};
 
 use super::Block;
@@ -14,16 +18,42 @@ use super::Block;
 pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 pub type FileTable = redb::ReadOnlyTable<&'static [u8], &'static [u8]>;
 
+/// About what a row's key and value take in the cache, and what each entry adds to them.
+const CACHED_BYTES_USUAL: usize = 512;
+const CACHED_OVERHEAD_BYTES: usize = 96;
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<Vec<u8>, Vec<u8>> for BySize {
+    fn weight(&self, key: &Vec<u8>, value: &Vec<u8>) -> u64 {
+        (key.len() + value.len() + CACHED_OVERHEAD_BYTES) as u64
+    }
+}
+
 pub struct Layers {
     pub(super) recent: Changes,
     /// Changes that a flush is writing.
     pub(super) flushing: Arc<Changes>,
     pub(super) file: FileTable,
+    /// Agrees with `file`.
+    cached: Cache<Vec<u8>, Vec<u8>, BySize>,
 }
 
 impl Layers {
-    pub(super) fn new(file: FileTable) -> Self {
-        Self { recent: Changes::new(), flushing: Arc::default(), file }
+    pub(super) fn new(file: FileTable, cache_bytes: usize) -> Self {
+        let cached = Cache::with_weighter(cache_bytes / CACHED_BYTES_USUAL, cache_bytes as u64, BySize);
+        Self { recent: Changes::new(), flushing: Arc::default(), file, cached }
+    }
+
+    /// Takes the file as a flush has left it.
+    pub(super) fn flushed(&mut self, file: FileTable) {
+        for (key, value) in std::mem::take(&mut self.flushing).iter() {
+            if let (Some((key, _)), Some(value)) = (self.cached.remove(key), value) {
+                self.cached.insert(key, value.clone());
+            }
+        }
+        self.file = file;
     }
 
     fn block(&self, key: &[u8]) -> Block {
@@ -36,10 +66,12 @@ impl Table for Layers {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         match self.recent.get(key).or_else(|| self.flushing.get(key)) {
             Some(changed) => changed.clone(),
-            None => {
+            None => self.cached.get(key).or_else(|| {
                 let block = self.block(key);
-                block.position(key).ok().map(|at| block.pairs[at].1.to_vec())
-            }
+                let value = block.pairs[block.position(key).ok()?].1.to_vec();
+                self.cached.insert(key.to_vec(), value.clone());
+                Some(value)
+            }),
         }
     }
 

@@ -4,21 +4,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tidewell_catalog_state::leader::{Chore, Standing, Want, copy_target, short_segment};
+use tidewell_catalog_state::leader::{Chore, Standing, Want, copy_target, has_last_copy, short_segment};
 use tidewell_catalog_state::{Entry, Op, read};
 use tidewell_core::{DatabaseId, NodeName};
 use tidewell_wire::catalog::{Answer, Applied, Command};
 use tidewell_wire::compute::{Settle, Suspend, Target};
-use tidewell_wire::fleet::Role;
+use tidewell_wire::fleet::{Role, roll_over_spread};
 use tidewell_wire::log::CopySegment;
 use tidewell_wire::page::Flush;
 use tidewell_wire::row::{Process, Row, Usage};
+use tokio::time::{Instant, sleep_until};
 
 use super::{Desk, Leader};
 
 const CALL_TIME: Duration = Duration::from_secs(10);
 /// How long a repair waits for an upload before it copies the segment instead.
 const UPLOAD_TIME: Duration = Duration::from_secs(2);
+/// For one page server. That many uploads take about a tenth of a core.
+const REPAIR_EVERY: Duration = Duration::from_millis(5);
 const COPY_TIME: Duration = Duration::from_secs(120);
 const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
@@ -28,9 +31,9 @@ const COMPLAIN_AT_ATTEMPT: u32 = 10;
 /// How many chores of a kind may be under way.
 pub fn at_once(chore: Chore) -> usize {
     match chore {
-        Chore::AssignPageServer | Chore::DropReplica | Chore::Repair => 1024,
-        Chore::TakeOver | Chore::RollOver => 256,
-        Chore::Bury | Chore::Vacate | Chore::ExpirePins => 64,
+        Chore::Repair => 1024,
+        Chore::AssignPageServer | Chore::TakeOver => 256,
+        Chore::RollOver | Chore::DropReplica | Chore::Bury | Chore::Vacate | Chore::ExpirePins => 64,
     }
 }
 
@@ -38,6 +41,9 @@ impl Leader {
     pub(super) async fn see_to(self: Arc<Self>, id: DatabaseId, chore: Chore) {
         let mut pause = PAUSE_MIN;
         for attempt in 0.. {
+            if let Some(time) = self.not_before(id, chore) {
+                sleep_until(time).await;
+            }
             let mut changes = self.fleet_changed.subscribe();
             let turn = self.turns[chore as usize].acquire().await;
             let Some(entry) = self.if_needed(id, chore) else { return };
@@ -53,6 +59,26 @@ impl Leader {
             }
             tokio::time::timeout(pause.mul_f64(rand::random_range(0.5..1.0)), changes.changed()).await.ok();
             pause = PAUSE_MAX.min(2 * pause);
+        }
+    }
+
+    /// A dead log node leaves thousands of chores that no client waits for. They are spread out, so that wakes go on.
+    fn not_before(&self, id: DatabaseId, chore: Chore) -> Option<Instant> {
+        match chore {
+            // The owner nearly always sees to it unasked, and reminding it would cost more than the roll-over.
+            Chore::RollOver => {
+                let spread = roll_over_spread(self.member.state.read(read::totals).awake);
+                Some(Instant::now() + spread.mul_f64(rand::random_range(1.0..2.0)))
+            }
+            Chore::Repair => {
+                let desk = &mut *self.desk.lock();
+                let row = self.member.state.read(|table| read::row(table, id))?;
+                let server = row.page_server.clone().filter(|_| !has_last_copy(&row, &desk.fleet))?;
+                let next = desk.next_repair.entry(server).or_insert_with(Instant::now);
+                *next = Instant::now().max(*next + REPAIR_EVERY);
+                Some(*next)
+            }
+            _ => None,
         }
     }
 

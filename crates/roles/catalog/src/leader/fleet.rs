@@ -29,6 +29,8 @@ const DUE_ROWS_PER_TICK: usize = 32;
 /// How many rows that aren't awake a page server may hold, on average, before due work waits.
 const ASLEEP_ROWS_PER_SERVER: u64 = 8192;
 const SCAN_ROWS: usize = 128;
+/// A scan of a log node's rows rests this many times as long as it works.
+const LOG_SCAN_REST: u32 = 3;
 const TEND_EVERY: Duration = Duration::from_millis(500);
 /// For how many rounds a compute must hold fewer databases than the rows give it before it is sent them again.
 const AUDIT_AFTER_ROUNDS: u32 = 10;
@@ -79,7 +81,7 @@ impl Leader {
         desk.placer.joined(&desk.fleet, info);
         tracing::info!(node = %name, incarnation = %info.incarnation, alive, draining, "a node's standing");
         desk.to_scan.insert(name.clone());
-        self.scan_wanted.notify_one();
+        self.scan_wanted.send_replace(());
         self.fleet_changed.send_replace(());
     }
 
@@ -244,24 +246,33 @@ impl Leader {
         due.iter().for_each(|entry| drop(self.review(desk, entry)));
     }
 
-    /// Reviews each changed node's rows, and sends them to it again. Dead nodes go first.
-    pub(super) async fn scan_nodes(self: Arc<Self>) {
+    /// Reviews each changed node's rows, and sends them to it again. Dead nodes go first. One task does the log
+    /// nodes, at leisure, since no client waits for them and a review holds the desk, which every wake needs.
+    pub(super) async fn scan_nodes(self: Arc<Self>, log_nodes: bool) {
+        let mut wanted = self.scan_wanted.subscribe();
         loop {
             let next = {
                 let desk = &mut *self.desk.lock();
                 let states = desk.to_scan.iter().filter_map(|name| Some(&desk.fleet.peer(name)?.state));
-                let next = states.min_by_key(|state| state.alive).cloned();
-                desk.scanning = next.as_ref().and_then(|state| desk.to_scan.take(&state.info.name));
+                let ours = states.filter(|state| (state.info.role == Role::Log) == log_nodes);
+                let next = ours.min_by_key(|state| state.alive).cloned();
+                let name = next.as_ref().and_then(|state| desk.to_scan.take(&state.info.name));
+                if log_nodes {
+                    desk.scanning = name;
+                }
                 next
             };
             let Some(NodeState { info, .. }) = next else {
-                self.scan_wanted.notified().await;
+                wanted.changed().await.ok();
                 continue;
             };
-            let mut after = None;
+            let (mut after, mut began) = (None, Instant::now());
             while let Some(last) = self.review_some(&info, after) {
-                after = Some(last);
                 tokio::task::yield_now().await;
+                if log_nodes {
+                    sleep(LOG_SCAN_REST * began.elapsed()).await;
+                }
+                (after, began) = (Some(last), Instant::now());
             }
         }
     }
@@ -320,7 +331,7 @@ impl Leader {
             }
         }
         desk.to_scan.extend(behind);
-        self.scan_wanted.notify_one();
+        self.scan_wanted.send_replace(());
     }
 
     async fn cool_hot_spot(&self) {

@@ -21,11 +21,11 @@ use openraft::alias::WatchReceiverOf;
 use openraft::async_runtime::WatchReceiver;
 use openraft::metrics::RaftServerMetrics;
 use parking_lot::Mutex;
-use tidewell_catalog_state::leader::{Chore, Liveness, Placer, Want, lost_by};
+use tidewell_catalog_state::leader::{Chore, Liveness, Placer, Want, lost_by, still_commits};
 use tidewell_catalog_state::{Entry, Outcome, read};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
-use tidewell_wire::catalog::{Answer, CatalogError, Placement};
-use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tidewell_wire::catalog::{Answer, CatalogError, Change, Command, Placement};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::backup;
@@ -40,7 +40,7 @@ pub struct Leader {
     has_quorum: AtomicBool,
     /// Marks each change of a node's standing.
     fleet_changed: watch::Sender<()>,
-    scan_wanted: Notify,
+    scan_wanted: watch::Sender<()>,
     /// Bounds each kind of chore, so that waiting clients, whose wakes come another way, go first.
     turns: [Semaphore; Chore::ALL.len()],
     /// Seals that wait for their answers, by nonce.
@@ -54,10 +54,12 @@ struct Desk {
     running: HashSet<(DatabaseId, Chore)>,
     /// The rows that are short of copies, and the nodes that lost them.
     short: HashMap<DatabaseId, Vec<NodeName>>,
-    /// The nodes whose rows wait for a review, and the one whose rows are having it.
+    /// The nodes whose rows wait for a review, and the log node whose rows are having it.
     to_scan: BTreeSet<NodeName>,
     scanning: Option<NodeName>,
     probing: HashSet<NodeName>,
+    /// When each page server may next be asked for a repair's upload.
+    next_repair: HashMap<NodeName, tokio::time::Instant>,
     outboxes: HashMap<NodeName, notify::Outbox>,
 }
 
@@ -111,6 +113,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             to_scan: BTreeSet::new(),
             scanning: None,
             probing: HashSet::new(),
+            next_repair: HashMap::new(),
             outboxes: HashMap::new(),
         };
         for (node, database) in departures {
@@ -121,7 +124,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             desk: Mutex::new(desk),
             has_quorum: AtomicBool::new(true),
             fleet_changed: watch::Sender::new(()),
-            scan_wanted: Notify::new(),
+            scan_wanted: watch::Sender::new(()),
             turns: Chore::ALL.map(|chore| Semaphore::new(chores::at_once(chore))),
             seals: Mutex::default(),
             ended: CancellationToken::new(),
@@ -131,7 +134,8 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
     member.metrics.leading.set(1);
     tracing::info!(term, "leading the catalog");
     leader.spawn(leader.clone().tick());
-    leader.spawn(leader.clone().scan_nodes());
+    leader.spawn(leader.clone().scan_nodes(true));
+    leader.spawn(leader.clone().scan_nodes(false));
     leader.spawn(leader.clone().tend_fleet());
     backup::keep(member).await
 }
@@ -159,6 +163,14 @@ impl Leader {
             }
         }
         chores
+    }
+
+    /// Whether the command is a roll-over that no commit waits for, as far as this leader can tell.
+    pub fn is_precaution(&self, command: &Command) -> bool {
+        let Command::Switch(switch) = command else { return false };
+        matches!(switch.change, Change::Roll { .. })
+            && (self.member.state.read(|table| read::row(table, switch.database)))
+                .is_some_and(|row| still_commits(&row, &self.desk.lock().fleet))
     }
 
     /// Gives the id instead, if the name's database is in the middle of its deletion.
