@@ -43,11 +43,22 @@ pub struct Bodies {
 pub struct Payer(usize);
 
 /// Bytes taken from a share and from the budget, until it is dropped.
-pub struct Charge([OwnedSemaphorePermit; 2]);
+#[derive(Default)]
+pub struct Charge(Vec<OwnedSemaphorePermit>);
 
 impl Charge {
-    fn merge(&mut self, more: Self) {
-        self.0.iter_mut().zip(more.0).for_each(|(held, more)| held.merge(more));
+    pub fn merge(&mut self, more: Self) {
+        for more in more.0 {
+            match self.0.iter_mut().find(|held| Arc::ptr_eq(held.semaphore(), more.semaphore())) {
+                Some(held) => held.merge(more),
+                None => self.0.push(more),
+            }
+        }
+    }
+
+    /// Lasts until the last reference to the bytes has gone.
+    pub fn attach(self, bytes: impl Into<Bytes>) -> Bytes {
+        if self.0.is_empty() { bytes.into() } else { Bytes::from_owner(Charged(bytes.into(), self)) }
     }
 }
 
@@ -58,7 +69,6 @@ pub struct Unread {
     pub start: Bytes,
 }
 
-/// Holds its share of the budget until the last reference to its bytes has gone.
 struct Charged(Bytes, #[expect(dead_code, reason = "held for its drop")] Charge);
 
 impl AsRef<[u8]> for Charged {
@@ -92,7 +102,7 @@ impl Bodies {
         gathered: &mut BytesMut,
     ) -> Result<Bytes> {
         let mut pace = self.pace();
-        let mut charge = None::<Charge>;
+        let mut charge = Charge::default();
         while let Some(chunk) = pace.next(body).await? {
             if gathered.is_empty() && body.0.is_end_stream() && chunk.len() <= SMALL_BYTES.min(bytes_max) {
                 return Ok(chunk);
@@ -104,18 +114,10 @@ impl Bodies {
                 )));
             }
             if gathered.len() > SMALL_BYTES {
-                let more = self.charge(payer, chunk.len())?;
-                match &mut charge {
-                    Some(charge) => charge.merge(more),
-                    None => charge = Some(more),
-                }
+                charge.merge(self.charge(payer, chunk.len())?);
             }
         }
-        let whole = std::mem::take(gathered).freeze();
-        Ok(match charge {
-            Some(charge) => Bytes::from_owner(Charged(whole, charge)),
-            None => whole,
-        })
+        Ok(charge.attach(std::mem::take(gathered)))
     }
 
     pub fn charge(&self, payer: Payer, bytes: usize) -> Result<Charge> {
@@ -125,7 +127,7 @@ impl Bodies {
                 Failure::overloaded(format_args!("the {holder} has too many large requests"), 1000)
             })
         };
-        Ok(Charge([take(&self.shares[payer.0], "team")?, take(&self.budget, "gateway")?]))
+        Ok(Charge(vec![take(&self.shares[payer.0], "team")?, take(&self.budget, "gateway")?]))
     }
 
     pub fn pace(&self) -> Pace {

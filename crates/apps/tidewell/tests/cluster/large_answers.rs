@@ -67,3 +67,25 @@ async fn unread_answers_count_against_their_databases_memory() {
         eventually("the memory is given back", async || shop.execute(large, &[]).await.is_ok()).await;
     }
 }
+
+#[tokio::test]
+async fn a_translated_answer_counts_at_the_gateway_until_it_is_read() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await;
+    // Three of these are more than a team may have there.
+    let sql = "SELECT CAST(zeroblob(16000000) AS TEXT)";
+    let send = |path, body: Vec<u8>| Api::send(api.request("POST", path).body(body));
+    let pipeline = || send("/db/shop/v1/execute", json!({"stmt": {"sql": sql}}).to_string().into());
+    let batch = field(2, &field(1, &field(2, &field(1, sql.as_bytes()))));
+    let mut cursor = send("/db/shop/v3-protobuf/cursor", batch).await.unwrap();
+    let mut received = 0;
+    while received < 4096 {
+        received += cursor.chunk().await.unwrap().unwrap().len();
+    }
+    let unread = pipeline().await.unwrap();
+
+    assert!(pipeline().await.expect_err("there is no room").message.contains("too large to hold"));
+    drop((cursor, unread));
+    eventually("there is room again", async || pipeline().await.is_ok()).await;
+}

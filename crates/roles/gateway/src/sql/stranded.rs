@@ -13,7 +13,7 @@ use tidewell_wire::baton::Baton;
 use tidewell_wire::compute::Endpoint;
 
 use super::forward::Answer;
-use crate::body::chew;
+use crate::body::{Payer, SMALL_BYTES, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 
@@ -33,11 +33,16 @@ pub fn answer(
     };
     gateway.metrics.failed(&failure);
     let aborted = gateway.batons.seal(&baton.clone().abandoned());
-    let body = chew(body.len(), || match endpoint {
-        Endpoint::Pipeline => pipeline(aborted, from_json(body).ok(), &failure.into()),
-        Endpoint::Cursor => cursor(aborted, from_json(body).ok(), &failure.into()),
-    });
-    Ok(Answer::whole(baton.position, body.into()))
+    let error = Error::from(failure);
+    let answer_to = |body: &[u8]| match endpoint {
+        Endpoint::Pipeline => pipeline(aborted.clone(), from_json(body).ok(), &error),
+        Endpoint::Cursor => cursor(aborted.clone(), from_json(body).ok(), &error),
+    };
+    // An error for each statement can be many times the request's size. Without room for that, there is just one.
+    let answer = chew(body.len(), || answer_to(body));
+    let charge = gateway.bodies.charge(Payer::default(), answer.len().saturating_sub(SMALL_BYTES));
+    let answer = charge.map_or_else(|_| answer_to(b"").into(), |charge| charge.attach(answer));
+    Ok(Answer::whole(baton.position, answer))
 }
 
 /// Finds the baton in the start of a body that is too large to parse. Computes, and clients that send one, put it first.

@@ -1,13 +1,13 @@
 //! The variants that computes don't speak, as JSON pipelines and cursors: version 1 and protobuf.
 //!
-//! An answer is parsed here, so a pipeline's must fit in memory. A cursor's is translated as it streams.
+//! An answer is parsed here, so a pipeline's must fit in memory. A cursor's is translated as it streams, a row at a
+//! time. What is large of either is added to the caller's `charge`, which must last until the client has taken it.
 
 use std::sync::Arc;
 
-use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::Response;
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewell_core::Position;
@@ -20,7 +20,7 @@ use tidewell_wire::compute::Endpoint;
 use super::forward::{Answer, Query};
 use super::http::{JSON, respond, streamed};
 use super::stranded;
-use crate::body::chew;
+use crate::body::{Charge, Payer, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::Destination;
@@ -30,6 +30,8 @@ const PROTOBUF: &str = "application/x-protobuf";
 /// message between nodes.
 const JSON_BYTES_MAX: usize = 128 << 20;
 const FETCH_BYTES: usize = 256 << 10;
+/// A cursor that holds more than this of an unfinished line draws on the budget.
+const LINE_BYTES_FREE: usize = 256 << 10;
 
 #[derive(Clone, Copy)]
 pub struct Translator<'a> {
@@ -40,6 +42,8 @@ pub struct Translator<'a> {
 
 /// A cursor's lines, which the compute's parts may split anywhere.
 pub struct Cursor {
+    gateway: Arc<Gateway>,
+    payer: Payer,
     answer: Answer,
     unread: BytesMut,
     /// How much of `unread` is known to hold no line end.
@@ -68,34 +72,40 @@ impl Translator<'_> {
         gateway.forward(Query { to, endpoint, body: body.into(), min_position }).await
     }
 
-    pub async fn pipeline(self, request: &PipelineRequest) -> Result<(Position, PipelineResponse)> {
+    pub async fn pipeline(
+        self,
+        request: &PipelineRequest,
+        charge: &mut Charge,
+    ) -> Result<(Position, PipelineResponse)> {
         let mut answer = self.forward(Endpoint::Pipeline, request).await?;
         if let Some(whole) = answer.take_whole() {
             return Ok((answer.position, parse_answer(&whole)?));
         }
-        let (mut json, mut charges) = (Vec::new(), Vec::new());
+        let mut json = Vec::new();
         let payer = self.gateway.bodies.payer(self.to);
         while let Some(part) = answer.next_part().await? {
             json.extend_from_slice(&part);
-            let charge =
+            let more =
                 self.gateway.bodies.charge(payer, part.len()).ok().filter(|_| json.len() <= JSON_BYTES_MAX);
             let too_large =
                 || Failure::outcome_unknown("the answer is too large to hold: read it with a cursor");
-            charges.push(charge.ok_or_else(too_large)?);
+            charge.merge(more.ok_or_else(too_large)?);
         }
         Ok((answer.position, parse_answer(&json)?))
     }
 
     pub async fn cursor(self, request: &CursorRequest) -> Result<(CursorResponse, Cursor)> {
         let answer = self.forward(Endpoint::Cursor, request).await?;
-        let mut cursor = Cursor { answer, unread: BytesMut::new(), searched: 0 };
-        let start = cursor.line(true).await?.unwrap_or_default();
+        let (gateway, payer) = (self.gateway.clone(), self.gateway.bodies.payer(self.to));
+        let mut cursor = Cursor { gateway, payer, answer, unread: BytesMut::new(), searched: 0 };
+        let start = cursor.line(true, &mut Charge::default()).await?.unwrap_or_default();
         Ok((parse_answer(&start)?, cursor))
     }
 
     pub async fn protobuf_pipeline(self, body: &[u8]) -> Result<Response> {
-        let (position, response) = self.pipeline(&parse_request(body, protobuf::decode_pipeline)?).await?;
-        Ok(respond(position, PROTOBUF, protobuf::encode_pipeline(response).into()))
+        let (request, mut charge) = (parse_request(body, protobuf::decode_pipeline)?, Charge::default());
+        let (position, response) = self.pipeline(&request, &mut charge).await?;
+        Ok(respond(position, PROTOBUF, charge.attach(protobuf::encode_pipeline(response)).into()))
     }
 
     pub async fn protobuf_cursor(self, body: &[u8]) -> Result<Response> {
@@ -103,13 +113,13 @@ impl Translator<'_> {
         let position = cursor.answer.position;
         let start = Some(protobuf::encode_cursor_start(start));
         let parts = futures::stream::try_unfold((start, cursor), async |(start, mut cursor)| {
-            let mut part = start.unwrap_or_default();
+            let (mut part, mut charge) = (start.unwrap_or_default(), Charge::default());
             if part.is_empty() {
-                for entry in cursor.fetch(usize::MAX).await? {
+                for entry in cursor.fetch(usize::MAX, &mut charge).await? {
                     protobuf::append_cursor_entry(entry, &mut part);
                 }
             }
-            Ok((!part.is_empty()).then(|| (Bytes::from(part), (None, cursor))))
+            Ok((!part.is_empty()).then(|| (charge.attach(part), (None, cursor))))
         });
         Ok(respond(position, PROTOBUF, streamed(parts)))
     }
@@ -137,7 +147,8 @@ impl Translator<'_> {
             result: T,
         }
         let pipeline = PipelineRequest { baton: None, requests: vec![request, StreamRequest::Close] };
-        let (position, response) = self.pipeline(&pipeline).await?;
+        let mut charge = Charge::default();
+        let (position, response) = self.pipeline(&pipeline, &mut charge).await?;
         let body = match response.results.into_iter().next().map(|result| result.into_result()) {
             Some(Ok(StreamResponse::Execute { result })) => to_json(&Outcome { result }),
             Some(Ok(StreamResponse::Batch { result })) => to_json(&Outcome { result }),
@@ -152,16 +163,16 @@ impl Translator<'_> {
             }
             _ => return Err(Failure::outcome_unknown("the answer doesn't match the request")),
         };
-        Ok(respond(position, JSON, Body::from(body)))
+        Ok(respond(position, JSON, charge.attach(body).into()))
     }
 }
 
 impl Cursor {
     /// Waits for the first entry only, and stops at a modest size. Gives none at the end.
-    pub async fn fetch(&mut self, count_max: usize) -> Result<Vec<CursorEntry>> {
+    pub async fn fetch(&mut self, count_max: usize, charge: &mut Charge) -> Result<Vec<CursorEntry>> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
         while entries.len() < count_max && bytes < FETCH_BYTES {
-            let Some(line) = self.line(entries.is_empty()).await? else { break };
+            let Some(line) = self.line(entries.is_empty(), charge).await? else { break };
             bytes += line.len();
             entries.push(parse_answer(&line)?);
         }
@@ -172,18 +183,29 @@ impl Cursor {
         self.unread.is_empty() && self.answer.is_done()
     }
 
-    async fn line(&mut self, wait: bool) -> Result<Option<BytesMut>> {
+    async fn line(&mut self, wait: bool, charge: &mut Charge) -> Result<Option<BytesMut>> {
         loop {
             if let Some(end) = self.unread[self.searched..].iter().position(|byte| *byte == b'\n') {
                 let length = std::mem::take(&mut self.searched) + end + 1;
-                return Ok(Some(self.unread.split_to(length)));
+                let line = self.unread.split_to(length);
+                if length > LINE_BYTES_FREE {
+                    // Or what follows it would keep its buffer alive.
+                    self.unread = self.unread[..].into();
+                }
+                return Ok(Some(line));
             }
             self.searched = self.unread.len();
             if !wait {
                 return Ok(None);
             }
             match self.answer.next_part().await? {
-                Some(part) => self.unread.extend_from_slice(&part),
+                Some(part) => {
+                    if self.unread.len() > LINE_BYTES_FREE {
+                        let too_large = |_| Failure::outcome_unknown("a row is too large to hold just now");
+                        charge.merge(self.gateway.bodies.charge(self.payer, part.len()).map_err(too_large)?);
+                    }
+                    self.unread.extend_from_slice(&part);
+                }
                 None if self.unread.is_empty() => return Ok(None),
                 None => return Err(Failure::outcome_unknown("the answer is cut short")),
             }

@@ -162,7 +162,7 @@ impl Connection {
                     .then(|| self.socket.gateway.bodies.charge(payer, bytes))
                     .transpose()
                 {
-                    Ok(charge) => charge,
+                    Ok(charge) => charge.unwrap_or_default(),
                     Err(failure) => {
                         self.answer(request_id, Err(failure.into())).await;
                         return Ok(());

@@ -46,7 +46,7 @@ struct Socket {
 }
 
 /// What a request holds of its socket's allowance and of the gateway's budget, until its response is written.
-type Share = (Option<OwnedSemaphorePermit>, Option<Charge>);
+type Share = (Option<OwnedSemaphorePermit>, Charge);
 type Outgoing = (Message, Share);
 
 pub async fn upgrade(

@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 
 use super::{Share, Socket};
 use crate::auth::Grant;
+use crate::body::Charge;
 use crate::failure::{Failure, Result};
 use crate::sql::translate::{Cursor, Translator};
 
@@ -53,12 +54,12 @@ impl Stream {
 
     async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Job>) {
         let mut next = jobs.recv().await;
-        while let Some(Job { request_id, token, work, share }) =
+        while let Some(Job { request_id, token, work, mut share }) =
             next.filter(|_| !self.socket.outbox.is_closed())
         {
             next = jobs.try_recv().ok();
             let is_last = matches!(next, Some(Job { work: Work::Close, .. }));
-            let result = self.work(&token, work, is_last).await;
+            let result = self.work(&token, work, is_last, &mut share.1).await;
             self.socket.send(ServerMessage::response(request_id, result), share).await;
             if next.is_none() {
                 next = jobs.recv().await;
@@ -67,7 +68,14 @@ impl Stream {
         self.close().await;
     }
 
-    async fn work(&mut self, token: &str, work: Work, is_last: bool) -> Result<SocketResponse, Error> {
+    /// A large answer is added to `charge`.
+    async fn work(
+        &mut self,
+        token: &str,
+        work: Work,
+        is_last: bool,
+        charge: &mut Charge,
+    ) -> Result<SocketResponse, Error> {
         match work {
             Work::Run(_) | Work::OpenCursor { .. } if self.cursor.is_some() => {
                 Err(Error::new(code::PROTOCOL_ERROR, "the stream has a cursor open"))
@@ -76,7 +84,7 @@ impl Stream {
                 // Clients send a close right behind a lone statement, and this saves it a round trip.
                 let requests = [request].into_iter().chain(is_last.then_some(StreamRequest::Close)).collect();
                 let request = PipelineRequest { baton: self.baton.clone(), requests };
-                let sent = async { self.authorize(token).await?.pipeline(&request).await }.await;
+                let sent = async { self.authorize(token).await?.pipeline(&request, charge).await }.await;
                 let (_, response) = sent.map_err(|failure| self.failed(failure))?;
                 self.baton = response.baton;
                 let result = response.results.into_iter().next();
@@ -92,7 +100,7 @@ impl Stream {
                 (self.baton, self.cursor) = (start.baton, Some((cursor_id, Some(cursor))));
                 Ok(SocketResponse::OpenCursor)
             }
-            Work::FetchCursor { cursor_id, max_count } => self.fetch(cursor_id, max_count).await,
+            Work::FetchCursor { cursor_id, max_count } => self.fetch(cursor_id, max_count, charge).await,
             Work::CloseCursor { cursor_id } => {
                 self.cursor.take_if(|(open, _)| *open == cursor_id);
                 Ok(SocketResponse::CloseCursor)
@@ -104,7 +112,12 @@ impl Stream {
         }
     }
 
-    async fn fetch(&mut self, cursor_id: i32, max_count: u32) -> Result<SocketResponse, Error> {
+    async fn fetch(
+        &mut self,
+        cursor_id: i32,
+        max_count: u32,
+        charge: &mut Charge,
+    ) -> Result<SocketResponse, Error> {
         let (_, slot) = self
             .cursor
             .as_mut()
@@ -113,7 +126,7 @@ impl Stream {
         let Some(cursor) = slot else {
             return Ok(SocketResponse::FetchCursor { entries: Vec::new(), done: true });
         };
-        Ok(match cursor.fetch(max_count as usize).await {
+        Ok(match cursor.fetch(max_count as usize, charge).await {
             Ok(entries) => SocketResponse::FetchCursor { entries, done: cursor.is_done() },
             Err(failure) => {
                 *slot = None;
@@ -152,7 +165,7 @@ impl Stream {
         if let Some(Ok(translator)) =
             self.grant.as_ref().filter(|_| is_held).map(|it| translator(&self.socket, it))
         {
-            translator.pipeline(&request).await.ok();
+            translator.pipeline(&request, &mut Charge::default()).await.ok();
         }
     }
 }
