@@ -230,13 +230,6 @@ pub struct Placement {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Spread(pub String);
 
-/// Reads, in order of id, the rows that name a node in any way. An empty answer ends the list.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RowsOn {
-    pub node: NodeName,
-    pub after: Option<DatabaseId>,
-}
-
 /// The leader sends each new version of a row to its page server and its computes, those that the change
 /// removed too, until they answer. A restarted node, and every node under a new leader, gets all of its rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -254,7 +247,6 @@ crate::calls! {
     0x0104: List => Answer<Vec<Row>>;
     0x0105: Route => Answer<Option<Placement>>;
     0x0106: Spread => Answer<Option<Placement>>;
-    0x0107: RowsOn => Answer<Vec<Row>>;
     0x0111: Peek => Answer<Option<Row>>;
     0x0110: EvictEverywhere => Answer<()>;
     0x0002: RowsChanged => ();

@@ -46,8 +46,6 @@ impl Notice for Clues {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadPages {
     pub database: DatabaseId,
-    /// The version of the row that named this server. A server that has an older one reads the row first.
-    pub row_version: u64,
     pub pages: Vec<(PageNo, Position)>,
     /// No page asked for changes between its own position and this one, so the server may read it anywhere in
     /// between, and needs no history for a page that last changed long ago. It must be committed: a later
@@ -66,7 +64,6 @@ pub struct Pages {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Describe {
     pub database: DatabaseId,
-    pub row_version: u64,
     pub position: Position,
 }
 
@@ -80,7 +77,6 @@ pub struct Description {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Newest {
     pub database: DatabaseId,
-    pub row_version: u64,
     /// A committed position, which the server waits for.
     pub at_least: Position,
 }
@@ -89,7 +85,6 @@ pub struct Newest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Flush {
     pub database: DatabaseId,
-    pub row_version: u64,
     pub position: Position,
 }
 

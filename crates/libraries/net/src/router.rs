@@ -30,20 +30,11 @@ impl Router {
         C: Call,
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        self.call_on_link(move |request, _| handler(request))
+        self.call_in_line(|_| None, move |request, _| handler(request))
     }
 
-    /// As [`Router::call`], for a handler that needs to know who asks.
-    #[must_use]
-    pub fn call_on_link<C, F>(self, handler: impl Fn(C, &Link) -> F + Send + Sync + 'static) -> Self
-    where
-        C: Call,
-        F: Future<Output = C::Reply> + Send + 'static,
-    {
-        self.call_in_line(|_| None, handler)
-    }
-
-    /// As [`Router::call_on_link`]. Calls for which `line` gives a number run in that line of the executor.
+    /// As [`Router::call`], and tells the handler who asks. Calls for which `line` gives a number run in that
+    /// line of the executor.
     #[must_use]
     pub fn call_in_line<C, F>(
         self,

@@ -10,7 +10,7 @@ use tidewell_net::Router;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{
     Answer, Applied, CatalogError, Command, EvictEverywhere, List, Lookup, Peek, Placement, ReadPins,
-    ReadRows, Route, RowsOn, Spread,
+    ReadRows, Route, Spread,
 };
 use tidewell_wire::fleet::{Heartbeat, ListNodes, Role, Suspect};
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
@@ -20,7 +20,6 @@ use crate::leader::Leader;
 use crate::member::Slot;
 use crate::raft::members::{self, Join};
 
-const ROWS_ON_PAGE: usize = 1024;
 /// How long a deletion's sender, and a wake that meets one, wait for its seal.
 const SEAL_WAIT: Duration = Duration::from_secs(3);
 
@@ -83,12 +82,6 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             .read(|table, ReadPins(database)| read::pins(table, database))
             .read(|table, Lookup(name)| read::lookup(table, &name).map(|entry| entry.row))
             .read(|table, list: List| read::list(table, &list))
-            .read(|table, RowsOn { node, after }| {
-                read::entries_on(table, &node, after, ROWS_ON_PAGE)
-                    .into_iter()
-                    .map(|entry| entry.row)
-                    .collect()
-            })
             .read(|table, ReadTeam(name)| read::team(table, &name))
             .read(|table, list: ListTeams| read::teams(table, &list))
             .read(|table, ReadTotals| read::totals(table))

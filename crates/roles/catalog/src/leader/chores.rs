@@ -164,7 +164,7 @@ impl Leader {
     async fn repair(&self, row: &Row, attempt: u32) -> anyhow::Result<()> {
         let short = |row: &Row| short_segment(row, &self.desk.lock().fleet).cloned();
         if let Some(server) = &row.page_server {
-            let flush = Flush { database: row.id, row_version: row.version, position: row.position };
+            let flush = Flush { database: row.id, position: row.position };
             if matches!(self.call(server, UPLOAD_TIME, flush).await, Ok(Ok(_))) {
                 return Ok(());
             }

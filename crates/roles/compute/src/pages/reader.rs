@@ -99,9 +99,8 @@ impl Pages {
         wanted: &[Version],
     ) -> Result<Vec<Bytes>, PageError> {
         let database = self.claim.database();
-        let request =
-            |row_version| ReadPages { database, row_version, pages: wanted.to_vec(), unchanged_until };
-        let reply = server::ask(&self.claim, request).await?;
+        let request = ReadPages { database, pages: wanted.to_vec(), unchanged_until };
+        let reply = server::ask(&self.claim, &request).await?;
         let named = reply.pages.iter().map(|(page, at, image)| ((*page, *at), image.len()));
         if reply.database != database || !named.eq(wanted.iter().map(|key| (*key, self.page_size.bytes()))) {
             tracing::error!(%database, "a page server answered with other pages than those asked for");

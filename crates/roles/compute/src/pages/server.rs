@@ -17,8 +17,7 @@ const PATIENCE: Duration = Duration::from_secs(25);
 const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
-/// `request` is given the version of the row that named the server.
-pub async fn ask<T, C>(claim: &Claim, request: impl Fn(u64) -> C) -> Result<T, PageError>
+pub async fn ask<T, C>(claim: &Claim, request: &C) -> Result<T, PageError>
 where
     C: Call<Reply = Result<T, PageError>>,
 {
@@ -29,7 +28,7 @@ where
             let row = claim.row();
             let attempt = async {
                 match &row.page_server {
-                    Some(server) => match ask_one(claim, server, request(row.version)).await {
+                    Some(server) => match ask_one(claim, server, request).await {
                         Err(PageError::Unavailable(why)) => reason = why,
                         Err(PageError::NotHere) => {}
                         answer => return Some(answer),
@@ -57,12 +56,12 @@ where
 }
 
 /// Gives `NotHere` if the server can't be reached.
-async fn ask_one<T, C>(claim: &Claim, server: &NodeName, request: C) -> Result<T, PageError>
+async fn ask_one<T, C>(claim: &Claim, server: &NodeName, request: &C) -> Result<T, PageError>
 where
     C: Call<Reply = Result<T, PageError>>,
 {
     let node = &claim.context.node;
-    let reply = node.link(server).call(&request);
+    let reply = node.link(server).call(request);
     let worry = async {
         loop {
             sleep(SUSPECT_AFTER).await;
@@ -81,8 +80,7 @@ where
 }
 
 pub async fn describe(claim: &Claim, position: Position) -> Result<Description, ComputeError> {
-    let database = claim.database();
-    ask(claim, |row_version| Describe { database, row_version, position }).await.map_err(refusal)
+    ask(claim, &Describe { database: claim.database(), position }).await.map_err(refusal)
 }
 
 pub fn refusal(error: PageError) -> ComputeError {

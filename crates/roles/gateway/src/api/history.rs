@@ -83,7 +83,7 @@ impl Gateway {
                 Point::Time(time) => {
                     // Only a time after the last uploaded commit has to wait for an upload, but it starts at once.
                     if let Some(server) = row.page_server.as_ref().filter(|_| row.uploaded() < newest) {
-                        let flush = Flush { database: row.id, row_version: row.version, position: newest };
+                        let flush = Flush { database: row.id, position: newest };
                         drop(self.node.link(server).call(&flush));
                     }
                     let known = self.position_at(&store, &row, time).await?;

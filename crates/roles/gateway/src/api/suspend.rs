@@ -88,7 +88,7 @@ impl Gateway {
         let mut cause = String::from("uploads are stuck");
         while row.uploaded() < position {
             if let Some(server) = &row.page_server {
-                let flush = Flush { database: row.id, row_version: row.version, position };
+                let flush = Flush { database: row.id, position };
                 match timeout_at(watch.backoff.deadline, self.peers.call(server, &flush)).await {
                     Ok(Ok(Ok(flushed))) if flushed.uploaded() >= position => return Ok(flushed),
                     Ok(Ok(Err(error))) => cause = error.to_string(),
