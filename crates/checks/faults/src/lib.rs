@@ -11,6 +11,7 @@ pub mod check;
 pub mod client;
 pub mod gaps;
 pub mod lab;
+pub mod library;
 pub mod model;
 pub mod nemesis;
 pub mod record;
@@ -21,6 +22,9 @@ use std::time::Duration;
 
 /// How long a healed cluster may take to do anything, before that counts as no progress.
 pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// How far a replica may be behind: in commits, in a delete, and in a revocation.
+pub const REPLICA_LAG_MS: u64 = 10_000;
 
 /// Tries `attempt` until it gives something, for up to [`PATIENCE`].
 pub async fn patiently<T, F: Future<Output = Option<T>>>(mut attempt: impl FnMut() -> F) -> Option<T> {

@@ -13,7 +13,7 @@ use crate::record::{Life, Op};
 
 pub const KEYS: u64 = 1024;
 pub const PAD_BYTES_MAX: u64 = 12_000;
-const MODULUS: u64 = 2_147_483_647;
+pub(crate) const MODULUS: u64 = 2_147_483_647;
 /// The message with which a write fails if its name has come to mean another database.
 pub const ANOTHER_LIFE: &str = "another life";
 
@@ -68,7 +68,7 @@ impl Cells {
 }
 
 /// A pad is a slice of one random blob, so it doesn't compress, and yet SQL can verify it.
-fn pad(value: &str, bytes: &str) -> String {
+pub(crate) fn pad(value: &str, bytes: &str) -> String {
     format!("substr((SELECT bytes FROM noise), {value} % 20000 + 1, {bytes})")
 }
 
@@ -90,25 +90,34 @@ pub fn ballast(op: Op, rows: u64) -> [Statement; 2] {
 
 /// A SQLite file with nothing but ballast, to be imported and then given the [`schema`].
 pub fn file(page_bytes: u64, auto_vacuum: bool, rows: u64) -> anyhow::Result<Vec<u8>> {
+    let [_, fill] = ballast(0, rows);
+    file_of(page_bytes, auto_vacuum, &fill.sql)
+}
+
+pub(crate) fn file_of(page_bytes: u64, auto_vacuum: bool, fill: &str) -> anyhow::Result<Vec<u8>> {
     let file = tempfile::NamedTempFile::new()?;
     let settings = format!("PRAGMA page_size = {page_bytes}; PRAGMA auto_vacuum = {}", u8::from(auto_vacuum));
-    let [_, fill] = ballast(0, rows);
-    let script = [&settings, "PRAGMA synchronous = OFF", &NOISE.join(";"), &fill.sql].join(";");
+    let script = [&settings, "PRAGMA synchronous = OFF", &NOISE.join(";"), fill].join(";");
     rusqlite::Connection::open(&file)?.execute_batch(&script)?;
     Ok(std::fs::read(file)?)
 }
 
+pub(crate) fn numbers() -> [String; 2] {
+    let fill = format!(
+        "WITH RECURSIVE n(k) AS (SELECT 0 UNION ALL SELECT k + 1 FROM n LIMIT {KEYS})
+         INSERT OR IGNORE INTO number SELECT k FROM n"
+    );
+    ["CREATE TABLE IF NOT EXISTS number (k INTEGER PRIMARY KEY)".into(), fill]
+}
+
 /// Sets up an empty database. Run twice, it changes nothing the second time.
 pub fn schema(life: Life) -> Vec<Statement> {
-    let new_pad = pad("v", "NEW.bytes");
+    let (new_pad, [numbers, fill_numbers]) = (pad("v", "NEW.bytes"), numbers());
     let statements = [
         "CREATE TABLE IF NOT EXISTS identity (one INTEGER PRIMARY KEY, life)",
         &format!("INSERT OR IGNORE INTO identity VALUES (1, {life})"),
-        "CREATE TABLE IF NOT EXISTS number (k INTEGER PRIMARY KEY)",
-        &format!(
-            "WITH RECURSIVE n(k) AS (SELECT 0 UNION ALL SELECT k + 1 FROM n LIMIT {KEYS})
-             INSERT OR IGNORE INTO number SELECT k FROM n"
-        ),
+        &numbers,
+        &fill_numbers,
         "CREATE TABLE IF NOT EXISTS cell (k INTEGER PRIMARY KEY, v, pad)",
         "CREATE INDEX IF NOT EXISTS cell_v ON cell (v)",
         "CREATE TABLE IF NOT EXISTS journal (position INTEGER PRIMARY KEY, parent, life, op, low, high, bytes)",
@@ -139,6 +148,7 @@ pub fn adopt(life: Life, source: Life) -> Vec<Statement> {
     vec![Statement::with("UPDATE identity SET life = ?1 WHERE life = ?2", [life, source])]
 }
 
+pub(crate) const INTEGRITY: &str = "(SELECT group_concat(integrity_check) FROM pragma_integrity_check)";
 const LAST_OP: &str = "coalesce((SELECT op FROM journal ORDER BY position DESC LIMIT 1), 0)";
 
 /// One statement for each change. The first also writes the journal, and returns its row.
@@ -185,7 +195,7 @@ pub fn view(keys: Range<u64>, known: u64, audit: bool) -> Statement {
     let audit = match audit {
         true => format!(
             "SELECT json_object('writes', count(*), 'op_sum', coalesce(sum(op), 0),
-               'integrity', (SELECT group_concat(integrity_check) FROM pragma_integrity_check)
+               'integrity', {INTEGRITY}
                  || (SELECT iif(sum(pad IS NOT {right_ballast}) OR count(*) != max(k) OR min(v - k) != max(v - k),
                    ', but the ballast is wrong', '') FROM ballast)) FROM journal"
         ),

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::check::Promise;
+use crate::library::Joined;
 use crate::model::{Change, Digest};
 
 /// Names one write. It also names the state which that write leaves, and 0 names the empty state.
@@ -78,8 +79,20 @@ pub enum What {
     Show {
         result: Result<Status, Failure>,
     },
-    /// A request with a token that doesn't allow it.
+    Usage {
+        result: Result<Usage, Failure>,
+    },
+    /// Names that were listed, beside those that must and may be, and the most that a quota allows.
+    List {
+        required: Vec<String>,
+        optional: Vec<String>,
+        most: Option<usize>,
+        result: Result<Vec<String>, Failure>,
+    },
+    /// A request with a token that doesn't allow it, or a write to a replica.
     Trespass {
+        #[serde(default)]
+        how: String,
         failure: Option<Failure>,
     },
     /// A node of this role had a full disk for the length of the event.
@@ -97,6 +110,8 @@ pub enum What {
 
 impl What {
     pub const SEPARATELY: &str = "separately";
+    /// The `how` of the first request that any replica of the life was sent.
+    pub const FIRST: &str = "first";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -150,6 +165,16 @@ pub struct Status {
     pub uploaded_position: u64,
 }
 
+/// The totals of `GET databases/NAME/usage` that only rise.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub active_ms: u64,
+    pub cpu_ms: u64,
+    pub wakes: u64,
+    pub commits: u64,
+    pub bytes_written: u64,
+}
+
 /// One statement's view of a database.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Seen {
@@ -163,6 +188,9 @@ pub struct Seen {
     pub keys: std::ops::Range<u64>,
     pub digest: Digest,
     pub audit: Option<Audit>,
+    /// From another statement of the same transaction.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub joined: Option<Joined>,
 }
 
 /// What only a read of the whole database shows.

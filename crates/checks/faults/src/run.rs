@@ -20,13 +20,22 @@ pub async fn in_lab(dir: &Path, lab: &lab::Options, load: &workload::Options) ->
     let workload = Workload::start(lab.session.clone(), load).with_surges(load);
     let recovered = Nemesis::new(&lab, &workload).run(load.seed, load.seconds).await;
     workload.stop().await;
-    conclude(&lab, &if recovered { workload.databases() } else { Vec::new() }).await
+    read_from_cold(&lab, &if recovered { workload.databases() } else { Vec::new() }).await;
+    // Deleting destroys the evidence of any other failure.
+    if verdict(&lab)?.passed() {
+        lab.require_no_leftovers().await;
+    }
+    close(&lab).await
 }
 
 /// Reads the databases from cold, stops the lab and checks its record.
-///
-/// Once they are idle, only the catalog and the store may matter, so every other disk is emptied.
 pub async fn conclude(lab: &Lab, databases: &[Arc<Database>]) -> Result<Report> {
+    read_from_cold(lab, databases).await;
+    close(lab).await
+}
+
+/// Once they are idle, only the catalog and the store may matter, so every other disk is emptied.
+async fn read_from_cold(lab: &Lab, databases: &[Arc<Database>]) {
     lab.session.record.note("evict everything, and read it from cold".into());
     lab.heal().await;
     if lab.session.evict_all(databases).await {
@@ -36,9 +45,17 @@ pub async fn conclude(lab: &Lab, databases: &[Arc<Database>]) -> Result<Report> 
         lab.heal().await;
         lab.session.audit_all(databases).await;
     }
+}
+
+fn verdict(lab: &Lab) -> Result<Report> {
+    lab.session.record.flush();
+    Ok(check(&record::load(&lab.dir.join("record.jsonl"))?))
+}
+
+async fn close(lab: &Lab) -> Result<Report> {
     let deleted = lab.store_total("delete").await.unwrap_or(0);
     lab.close();
-    let mut report = check(&record::load(&lab.dir.join("record.jsonl"))?);
+    let mut report = verdict(lab)?;
     report.counts.insert("deletes in the store, since its last start".into(), deleted);
     Ok(report)
 }

@@ -28,6 +28,7 @@ fn churn(scene: &Scene) -> Workload {
         seed,
         seconds: 0,
         families: 16,
+        herd: 0,
         rate: 100.0,
         history_ms: 5000,
         skewed_clocks: false,

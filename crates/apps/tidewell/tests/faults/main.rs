@@ -52,6 +52,7 @@ async fn a_short_fault_run_keeps_every_promise() {
         seed,
         seconds: 50,
         families: 8,
+        herd: 24,
         rate: 150.0,
         history_ms: 5000,
         skewed_clocks: false,

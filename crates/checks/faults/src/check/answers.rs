@@ -2,19 +2,22 @@
 
 use std::collections::HashMap;
 
-use super::{Promise, Report};
+use super::{Promise, REPLICA_LAG, Report};
 use crate::model::ANOTHER_LIFE;
 use crate::record::{Event, Failure, Life, Micros, Source, What};
 
 const WRITERS_WAIT: Micros = 30_000_000;
 
+/// For each life: its source, and when it had been set up.
+type Creations = HashMap<Life, (Option<Life>, Micros)>;
+
 pub fn check(events: &[Event], report: &mut Report) {
     // For each life: when its first delete was sent, and when one was answered.
     let mut deletes: HashMap<Life, (Micros, Micros)> = HashMap::new();
-    let mut sources: HashMap<Life, Option<Life>> = HashMap::new();
+    let mut creations: Creations = HashMap::new();
     for event in events {
         if let What::Create { from, .. } = &event.what {
-            sources.insert(event.life, from.map(|(source, _)| source));
+            creations.insert(event.life, (from.map(|(source, _)| source), event.end));
         }
         if let What::Delete { failure } = &event.what {
             let times = deletes.entry(event.life).or_insert((event.start, Micros::MAX));
@@ -28,7 +31,7 @@ pub fn check(events: &[Event], report: &mut Report) {
             What::Create { from: None, .. } => ("create", None),
             What::Create { .. } => ("branch or copy", None),
             What::Write { result, .. } => ("write", result.as_ref().err()),
-            What::Read { how, failure, .. } if ["export", "slow cursor"].contains(&&**how) => {
+            What::Read { how, failure, .. } if ["export", "slow cursor", "join"].contains(&&**how) => {
                 (&**how, failure.as_ref())
             }
             What::Read { source: Source::Primary, failure, .. } => ("read", failure.as_ref()),
@@ -38,6 +41,19 @@ pub fn check(events: &[Event], report: &mut Report) {
             What::Delete { failure } => ("delete", failure.as_ref()),
             What::Call { failure, .. } => ("other call", failure.as_ref()),
             What::Show { result } => ("status", result.as_ref().err()),
+            What::Usage { result } => ("usage", result.as_ref().err()),
+            What::List { required, optional, most, result } => {
+                let right = |names: &Vec<String>| {
+                    required.iter().all(|name| names.contains(name))
+                        && names.iter().all(|name| required.contains(name) || optional.contains(name))
+                        && names.is_sorted_by(|a, b| a < b)
+                        && most.is_none_or(|most| names.len() <= most)
+                };
+                if result.as_ref().is_ok_and(|names| !right(names)) {
+                    report.breach(Promise::Lists, event, "these are not the databases that may be".into());
+                }
+                ("list", result.as_ref().err())
+            }
             What::Recall { expected, result } => {
                 if result.as_ref().is_ok_and(|got| got != expected) {
                     report.breach(Promise::Streams, event, "the stream's state is not its own".into());
@@ -50,9 +66,9 @@ pub fn check(events: &[Event], report: &mut Report) {
                 }
                 continue;
             }
-            What::Trespass { failure } => {
+            What::Trespass { failure, .. } => {
                 if failure.is_none() {
-                    report.breach(Promise::Access, event, "a token did what it may not".into());
+                    report.breach(Promise::Access, event, "a forbidden request succeeded".into());
                 }
                 ("forbidden request", failure.as_ref())
             }
@@ -66,7 +82,7 @@ pub fn check(events: &[Event], report: &mut Report) {
         let outcome = match failure {
             None => "ok",
             Some(failure) if delete_sent < event.end && says_gone(failure) => "gone",
-            Some(failure) if is_before_setup(event, failure, &sources) => "before its first commit",
+            Some(failure) if is_before_setup(event, failure, &creations) => "before its first commit",
             Some(failure) if is_turned_away(event, failure) => "turned away",
             Some(failure) if met_full_disk(event, failure, &full_disks) => "SQLITE_FULL, on a full disk",
             Some(failure) => {
@@ -77,7 +93,8 @@ pub fn check(events: &[Event], report: &mut Report) {
             }
         };
         *report.counts.entry(format!("{kind}: {outcome}")).or_default() += 1;
-        if failure.is_none() && event.start > deleted && !event.is_from_replica() {
+        let lag = if event.is_from_replica() { REPLICA_LAG } else { 0 };
+        if failure.is_none() && event.start > deleted.saturating_add(lag) {
             report.breach(Promise::Deletion, event, "succeeded after the database was deleted".into());
         }
         check_positions(event, report);
@@ -104,13 +121,14 @@ fn met_full_disk(event: &Event, failure: &Failure, full_disks: &[&Event]) -> boo
         && full_disks.iter().any(|full| full.start < event.end && event.start < full.end)
 }
 
-/// A replica that is asked for no position may show a database as it was created: empty, or as its source.
-fn is_before_setup(event: &Event, failure: &Failure, sources: &HashMap<Life, Option<Life>>) -> bool {
-    let What::Read { source: Source::Replica { min_position: None }, seen, .. } = &event.what else {
+/// A replica that is asked for no position may show a new database as it was created: empty, or as its source.
+fn is_before_setup(event: &Event, failure: &Failure, creations: &Creations) -> bool {
+    let What::Read { source: Source::Replica { min_position: None }, seen, how, .. } = &event.what else {
         return false;
     };
     seen.is_empty()
-        && sources.get(&event.life).is_some_and(|source| match source {
+        && creations.get(&event.life).is_some_and(|(source, set_up)| match source {
+            _ if how == What::FIRST || event.start > set_up + REPLICA_LAG => false,
             Some(source) => failure.message == format!("{ANOTHER_LIFE}: {source}"),
             None => failure.message.contains("no such table"),
         })

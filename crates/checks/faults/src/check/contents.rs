@@ -53,6 +53,9 @@ pub fn check(events: &[Event], writes: &Writes, report: &mut Report) {
                 report.breach(Promise::Contents, event, format!("has {:?}, not {digest:?}", seen.digest));
             } else if let Some(audit) = seen.audit.as_ref().filter(|audit| **audit != journal) {
                 report.breach(Promise::Contents, event, format!("has {audit:?}, not {journal:?}"));
+            } else if let Some(joined) = seen.joined.as_ref().filter(|got| **got != got.expected(&cells)) {
+                let why = format!("has {joined:?}, not {:?}", joined.expected(&cells));
+                report.breach(Promise::Contents, event, why);
             }
         }
         stack.extend(children.remove(&op).unwrap_or_default().into_iter().map(Step::Enter));

@@ -17,8 +17,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Event, Life, Link, Op, Seen, Source, What};
+use crate::record::{Event, Life, Link, Micros, Op, Seen, Source, What};
 
+const REPLICA_LAG: Micros = crate::REPLICA_LAG_MS * 1000;
 const EXAMPLES_MAX: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,6 +38,8 @@ pub enum Promise {
     Positions,
     /// A replica answers at the position asked for or later, and a stream never goes back.
     MinPosition,
+    /// A replica starts with every commit, and never answers from more than 10 s ago.
+    Freshness,
     /// A branch, copy or restore shows exactly its point in history.
     PointInTime,
     /// A deleted database stays gone.
@@ -45,7 +48,11 @@ pub enum Promise {
     Streams,
     /// A database's status is current, and never goes back.
     Status,
-    /// A read-only token, or another database's, doesn't write, and a team's revoked one does nothing.
+    /// A list has the databases that exist, and a team's has only its own, within its quota.
+    Lists,
+    /// Usage never goes back, and counts no commit twice.
+    Usage,
+    /// A replica, a read-only token or another database's doesn't write, and a revoked token does nothing.
     Access,
     /// Every error is a documented one, in its documented form.
     Errors,
@@ -53,6 +60,8 @@ pub enum Promise {
     NoCrash,
     /// A log node's folder stays within its limit.
     DiskLimit,
+    /// Deleted databases leave nothing in the store, or in the totals.
+    Leftovers,
     /// Once faults end, every node turns healthy and every database works.
     Progress,
 }

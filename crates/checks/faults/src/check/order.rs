@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::RangeInclusive;
 
 use super::timeline::Timeline;
-use super::{Promise, Report, Writes};
-use crate::record::{Event, Failure, Life, Op, What};
+use super::{Promise, REPLICA_LAG, Report, Writes};
+use crate::record::{Event, Failure, Life, Op, Source, What};
 
 pub fn check(events: &[Event], writes: &Writes, report: &mut Report) {
     let mut timelines: BTreeMap<Life, Timeline> = BTreeMap::new();
@@ -38,6 +38,7 @@ pub fn check(events: &[Event], writes: &Writes, report: &mut Report) {
 
     for event in events {
         check_real_time(event, &timelines[&event.life], writes, report);
+        check_freshness(event, &timelines[&event.life], report);
         check_origin(event, &mut timelines, report);
     }
     for (life, timeline) in &timelines {
@@ -60,6 +61,15 @@ fn check_real_time(event: &Event, timeline: &Timeline, writes: &Writes, report: 
             event,
             format!("saw position {position}, after {shown} was answered"),
         );
+    }
+}
+
+fn check_freshness(event: &Event, timeline: &Timeline, report: &mut Report) {
+    let What::Read { how, seen, source: Source::Replica { .. }, .. } = &event.what else { return };
+    let lag = if how == What::FIRST { 0 } else { REPLICA_LAG };
+    let due = timeline.at_least(event.start.saturating_sub(lag));
+    if seen.first().is_some_and(|seen| seen.position < due) {
+        report.breach(Promise::Freshness, event, format!("lacks position {due}"));
     }
 }
 

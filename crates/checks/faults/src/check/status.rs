@@ -1,13 +1,14 @@
-//! What `GET databases/NAME` says, against what clients have been told by other means.
+//! What a database's status and usage say, against what clients have been told by other means.
 
 use super::timeline::Timeline;
 use super::{Promise, Report};
-use crate::record::{Event, Micros, What};
+use crate::record::{Event, Micros, Usage, What};
 
 /// `events` are one life's, in the order of their ends. Its status is asked for by one caller at a time.
 pub fn check(timeline: &Timeline, events: &[&Event], report: &mut Report) {
     let mut suspends: Vec<(Micros, u64)> = Vec::new();
     let (mut term, mut uploaded) = (0, 0);
+    let mut totals = [0; 5];
     for event in events {
         match &event.what {
             What::Call { call, failure: None } if ["suspend", "evict"].contains(&&**call) => {
@@ -33,6 +34,18 @@ pub fn check(timeline: &Timeline, events: &[&Event], report: &mut Report) {
                     report.breach(Promise::Status, event, format!("the status {why}"));
                 }
                 (term, uploaded) = (status.term, status.uploaded_position);
+            }
+            What::Usage { result: Ok(usage) } => {
+                let Usage { active_ms, cpu_ms, wakes, commits, bytes_written } = *usage;
+                let before =
+                    std::mem::replace(&mut totals, [active_ms, cpu_ms, wakes, commits, bytes_written]);
+                if totals.iter().zip(before).any(|(now, before)| *now < before) {
+                    report.breach(Promise::Usage, event, format!("the totals were {before:?} before"));
+                }
+                let made = timeline.at_most(event.end).saturating_sub(timeline.first.saturating_sub(1));
+                if commits > made {
+                    report.breach(Promise::Usage, event, format!("it has made only {made} positions"));
+                }
             }
             _ => {}
         }

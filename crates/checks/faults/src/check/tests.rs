@@ -1,8 +1,9 @@
 //! The checker on histories that are right, and on histories with one thing wrong.
 
-use super::{Promise, check};
+use super::{Promise, REPLICA_LAG, check};
+use crate::library::Joined;
 use crate::model::{Cells, Change, KEYS};
-use crate::record::{Ack, Audit, Event, Failure, Life, Link, Op, Seen, Source, Status, Target, What};
+use crate::record::{Ack, Audit, Event, Failure, Life, Link, Op, Seen, Source, Status, Target, Usage, What};
 
 const REPLICA: Source = Source::Replica { min_position: None };
 
@@ -34,6 +35,7 @@ fn view(position: u64, journal: &[(u64, Op)]) -> Seen {
         keys: 0..KEYS,
         digest: cells.digest(0..KEYS),
         audit,
+        joined: None,
     }
 }
 
@@ -64,6 +66,13 @@ impl History {
     fn concurrently(&mut self) -> &mut Self {
         let [.., before, last] = &mut self.events[..] else { panic!() };
         last.start = before.start;
+        self
+    }
+
+    /// Makes the last request begin 10 s later.
+    fn much_later(&mut self) -> &mut Self {
+        let last = self.events.last_mut().unwrap();
+        (last.start, last.end) = (last.start + REPLICA_LAG, last.end + REPLICA_LAG);
         self
     }
 
@@ -123,6 +132,18 @@ fn a_stale_read_is_right_only_on_a_replica_or_while_the_write_runs() {
     History::new().add(1, stream(vec![view(3, TWO), view(2, ONE)])).breaks(Promise::MinPosition);
     let at_least = Source::Replica { min_position: Some(3) };
     History::new().see(at_least, vec![view(2, ONE)]).breaks(Promise::MinPosition);
+}
+
+#[test]
+fn a_replica_starts_fresh_and_lags_only_so_far() {
+    let first = |seen| What::Read { how: What::FIRST.into(), source: REPLICA, seen, failure: None };
+    History::new().add(1, first(vec![view(3, TWO)])).holds();
+    History::new().add(1, first(vec![view(2, ONE)])).breaks(Promise::Freshness);
+    History::new().see(REPLICA, vec![view(3, TWO)]).much_later().holds();
+    History::new().see(REPLICA, vec![view(2, ONE)]).much_later().breaks(Promise::Freshness);
+    let delete = || What::Delete { failure: None };
+    History::new().add(1, delete()).see(REPLICA, vec![view(3, TWO)]).holds();
+    History::new().add(1, delete()).see(REPLICA, vec![view(3, TWO)]).much_later().breaks(Promise::Deletion);
 }
 
 #[test]
@@ -289,9 +310,45 @@ fn a_status_is_current() {
 }
 
 #[test]
+fn a_join_shows_the_state_of_its_transaction() {
+    let join = |cells: &Cells| {
+        let joined = Joined { keys: 10..11, limit: 20, rows: 0, sum: 0, bad: 0 }.expected(cells);
+        vec![Seen { joined: Some(joined), ..view(3, TWO) }]
+    };
+    let mut cells = Cells::default();
+    History::new().see(REPLICA, join(&cells)).breaks(Promise::Contents);
+    cells.apply(10, &changes(10)[1], |_, _| {});
+    History::new().see(REPLICA, join(&cells)).holds();
+}
+
+#[test]
+fn usage_only_rises_and_counts_each_commit_once() {
+    let usage = |commits, cpu_ms| What::Usage { result: Ok(Usage { commits, cpu_ms, ..Usage::default() }) };
+    History::new().add(1, usage(2, 5)).add(1, usage(3, 5)).read(3, TWO).holds();
+    History::new().add(1, usage(3, 5)).add(1, usage(3, 4)).breaks(Promise::Usage);
+    History::new().add(1, usage(4, 5)).read(3, TWO).breaks(Promise::Usage);
+}
+
+#[test]
+fn a_list_has_what_exists_once_each_and_within_the_quota() {
+    let names = |letters: &str| letters.chars().map(String::from).collect::<Vec<_>>();
+    let list = |listed| What::List {
+        required: names("a"),
+        optional: names("bc"),
+        most: Some(2),
+        result: Ok(names(listed)),
+    };
+    History::new().add(0, list("a")).add(0, list("ac")).holds();
+    for wrong in ["b", "ad", "aa", "abc"] {
+        History::new().add(0, list(wrong)).breaks(Promise::Lists);
+    }
+}
+
+#[test]
 fn a_token_writes_only_where_it_may() {
-    History::new().add(1, What::Trespass { failure: Some(error(403, "FORBIDDEN")) }).holds();
-    History::new().add(1, What::Trespass { failure: None }).breaks(Promise::Access);
+    let trespass = |failure| What::Trespass { how: String::new(), failure };
+    History::new().add(1, trespass(Some(error(403, "FORBIDDEN")))).holds();
+    History::new().add(1, trespass(None)).breaks(Promise::Access);
     History::new().fail(12, 403, "FORBIDDEN").breaks(Promise::Errors);
 }
 

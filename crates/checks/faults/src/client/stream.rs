@@ -30,7 +30,7 @@ pub struct Answer {
 pub struct Stream {
     client: Client,
     path: String,
-    source: Source,
+    pub source: Source,
     transport: Transport,
     baton: Value,
     socket: Option<WebSocketStream<MaybeTlsStream<TcpStream>>>,

@@ -10,6 +10,7 @@
 //! ```
 
 mod disk;
+mod leftovers;
 mod network;
 mod volume;
 
@@ -22,7 +23,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 pub use network::{Network, NodeId};
@@ -45,6 +46,8 @@ const ROLES: [(&str, usize); 6] =
 /// About how long a page server keeps a commit before it uploads it.
 pub const UPLOAD_AGE_MS: u64 = 2000;
 const STORE: NodeId = 0;
+const STORE_ACCESS_KEY: &str = "lab";
+const SKEW_S_MAX: i32 = 300;
 const LISTEN_PORT: u16 = 9501;
 const PROXY_PORT: u16 = 9502;
 const METRICS_PORT: u16 = 9503;
@@ -69,7 +72,7 @@ pub struct Options {
     /// Leave out the seed's earlier episodes, to get to a failure sooner
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     pub first_episode: usize,
-    /// An option of `tidewell node` for one role, as in page=--threads=4. May be repeated
+    /// An option of `tidewell node` for one role or node, as in page=--threads=4. May be repeated
     #[arg(long, value_name = "ROLE=OPTION")]
     pub node_option: Vec<String>,
 }
@@ -90,6 +93,8 @@ pub struct Node {
     full_since: Mutex<Option<Micros>>,
     /// Its last process ended for want of space, and a service manager would start another.
     ran_out_of_space: AtomicBool,
+    /// How often a newcomer has taken its place.
+    replacements: AtomicU32,
 }
 
 struct Process {
@@ -103,6 +108,19 @@ struct Process {
 }
 
 impl Node {
+    /// The name by which the cluster knows it.
+    pub fn present_name(&self) -> String {
+        match self.replacements.load(Relaxed) {
+            0 => self.name.clone(),
+            count => format!("{}-{count}", self.name),
+        }
+    }
+
+    /// From its next start it is a newcomer, on the same address.
+    pub fn rename(&self) {
+        self.replacements.fetch_add(1, Relaxed);
+    }
+
     fn address(&self, port: u16) -> SocketAddr {
         (self.ip, port).into()
     }
@@ -119,6 +137,9 @@ pub struct Lab {
     pub dir: PathBuf,
     pub options: Options,
     http: reqwest::Client,
+    store_secret_key: String,
+    /// Wrong clocks are all to be as far ahead as any has been.
+    clocks_ahead: AtomicBool,
 }
 
 impl Lab {
@@ -128,8 +149,8 @@ impl Lab {
         ensure!(!dir.join("logs").exists(), "{} holds an earlier run", dir.display());
         fs::create_dir_all(dir.join("logs"))?;
         let secret = || std::iter::repeat_with(fastrand::alphanumeric).take(40).collect::<String>();
-        let token = format!("twa_{}", secret());
-        let credentials = json!({"secret": secret(), "admin_token": token, "store_access_key": "lab", "store_secret_key": secret()});
+        let (token, store_secret_key) = (format!("twa_{}", secret()), secret());
+        let credentials = json!({"secret": secret(), "admin_token": token, "store_access_key": STORE_ACCESS_KEY, "store_secret_key": store_secret_key});
         let mut file =
             File::options().create(true).append(true).mode(0o600).open(dir.join("credentials.json"))?;
         write!(file, "{credentials}")?;
@@ -151,6 +172,7 @@ impl Lab {
                 running: Mutex::default(),
                 full_since: Mutex::default(),
                 ran_out_of_space: false.into(),
+                replacements: 0.into(),
             });
         }
         let gateways = nodes.iter().filter(|node| node.role == "gateway").map(|node| node.url(LISTEN_PORT));
@@ -162,6 +184,8 @@ impl Lab {
             dir: dir.into(),
             options: options.clone(),
             http: reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PATIENCE / 20).build()?,
+            store_secret_key,
+            clocks_ahead: false.into(),
         });
         for (id, node) in lab.nodes.iter().enumerate() {
             let listener = TcpListener::bind(node.address(STORE_PROXY_PORT)).await.context("can't listen")?;
@@ -207,7 +231,7 @@ impl Lab {
         let mut command = Command::new(&self.options.tidewell);
         let members =
             self.role("catalog").into_iter().map(|id| self.nodes[id].address(PROXY_PORT).to_string());
-        command.args(["node", node.role, "--name", &node.name, "--machine", &node.name]);
+        command.args(["node", node.role, "--name", &node.present_name(), "--machine", &node.name]);
         command.arg("--data-dir").arg(&node.dir).arg("--credentials").arg(self.dir.join("credentials.json"));
         command.arg(format!("--listen={}", node.address(LISTEN_PORT)));
         command.arg(format!("--metrics-listen={}", node.address(METRICS_PORT)));
@@ -226,15 +250,20 @@ impl Lab {
             "page=--cache-mb=16".into(),
             "page=--grace-ms=500".into(),
             "compute=--cache-mb=8".into(),
+            "gateway=--abandon-ms=15000".into(),
+            "gateway-2=--wakes-max=16".into(),
+            "gateway-2=--wake-queue-max=48".into(),
         ];
         let options =
             usual.iter().chain(&self.options.node_option).filter_map(|option| option.split_once('='));
-        let options = options.filter(|(role, _)| *role == node.role).map(|(_, option)| option);
+        let options =
+            options.filter(|(whose, _)| [node.role, &node.name].contains(whose)).map(|(_, option)| option);
         let last_of_each: BTreeMap<_, _> = options.map(|option| (option.split('=').next(), option)).collect();
         command.args(last_of_each.values());
         if let Some(library) = &self.options.faketime {
             command.env("LD_PRELOAD", library).env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
-            command.env("FAKETIME", format!("{:+}", fastrand::i32(-300..=300)));
+            let least = if self.clocks_ahead.load(Relaxed) { SKEW_S_MAX } else { -SKEW_S_MAX };
+            command.env("FAKETIME", format!("{:+}", fastrand::i32(least..=SKEW_S_MAX)));
         }
         command.env("TIDEWELL_PARENT_PID", std::process::id().to_string()).stdin(Stdio::null());
         command
@@ -367,8 +396,7 @@ impl Lab {
             self.resume(id);
             self.start_node(id).await;
         }
-        let calm =
-            json!({"latency_ms": [0, 10], "error_rate": 0.01, "put_error_rate": 0, "put_bytes_per_s": null});
+        let calm = json!({"latency_ms": [0, 10], "error_rate": 0.01, "put_error_rate": 0, "put_error_keys": null, "put_bytes_per_s": null});
         patiently(|| async {
             self.restart_those_out_of_space().await;
             self.store_faults(calm.clone()).await.then_some(())
@@ -393,7 +421,7 @@ impl Lab {
                 let lacking = |names: Vec<String>| {
                     self.all()
                         .into_iter()
-                        .filter(|id| !names.contains(&self.nodes[*id].name))
+                        .filter(|id| !names.contains(&self.nodes[*id].present_name()))
                         .collect::<Vec<_>>()
                 };
                 let late = listed.map(lacking);

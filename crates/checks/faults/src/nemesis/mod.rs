@@ -82,7 +82,7 @@ impl<'a> Nemesis<'a> {
             Step::Drain(node) => {
                 self.note(format!("drain {}", lab.nodes[node].name));
                 self.drained.push(node);
-                let path = format!("nodes/{}/drain", lab.nodes[node].name);
+                let path = format!("nodes/{}/drain", lab.nodes[node].present_name());
                 let _ = tokio::time::timeout(DRAIN_WAIT, lab.session.client.call("POST", &path, Value::Null))
                     .await;
             }
@@ -161,12 +161,15 @@ impl<'a> Nemesis<'a> {
         } else if how < 2 && self.lab.has_saved_disk(id) {
             self.note(format!("give {} an old disk", node.name));
             self.lab.put_back_disk(id);
-        } else if node.role == "log" && retire {
+        } else if ["log", "catalog"].contains(&node.role) && retire {
             self.note(format!("destroy and retire the disk of {}", node.name));
             self.lab.wipe(id);
             self.lab.forget_saved_disk(id);
-            let path = format!("nodes/{}/retire", node.name);
+            let path = format!("nodes/{}/retire", node.present_name());
             patiently(|| async { self.lab.session.client.call("POST", &path, Value::Null).await.ok() }).await;
+            if node.role == "catalog" {
+                node.rename();
+            }
         } else {
             self.note(format!("give {} an empty disk", node.name));
             self.lab.wipe(id);
@@ -178,7 +181,7 @@ impl<'a> Nemesis<'a> {
 
     async fn end_drains(&mut self) {
         for node in std::mem::take(&mut self.drained) {
-            let path = format!("nodes/{}/drain", self.lab.nodes[node].name);
+            let path = format!("nodes/{}/drain", self.lab.nodes[node].present_name());
             patiently(|| async { self.lab.session.client.call("DELETE", &path, Value::Null).await.ok() })
                 .await;
         }

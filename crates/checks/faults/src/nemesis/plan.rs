@@ -194,6 +194,7 @@ impl Plan {
             16 | 17 => {
                 let faults = [
                     json!({"put_error_rate": 1}),
+                    json!({"put_error_rate": 1, "put_error_keys": format!("db/{:x}", self.rng.u8(..16))}),
                     json!({"error_rate": 0.4}),
                     json!({"latency_ms": [50, 1500]}),
                     json!({"put_bytes_per_s": 100_000}),
@@ -221,12 +222,13 @@ impl Plan {
         self.steps.push(Step::Harm(victims, harm));
     }
 
-    /// Mostly one node; sometimes a few, a whole role, or everything.
+    /// Mostly one node; sometimes a few, a whole role, about half, or everything.
     fn victims(&mut self) -> Victims {
         Victims::Nodes(match self.rng.u8(..20) {
             0 => nodes_of(&EVERY_ROLE),
             1 | 2 => nodes_of(&[self.pick(&ROLES)]),
-            3..7 => vec![self.any_node(), self.any_node(), self.any_node()],
+            3 => nodes_of(&EVERY_ROLE).into_iter().filter(|_| self.rng.bool()).collect(),
+            4..7 => vec![self.any_node(), self.any_node(), self.any_node()],
             7 | 8 => return Victims::CatalogLeader,
             _ => vec![self.any_node()],
         })

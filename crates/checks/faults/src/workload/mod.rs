@@ -3,6 +3,8 @@
 //! Each family has a task that starts transactions at random moments without waiting for earlier ones, and a task
 //! that suspends, restores, branches, deletes and creates its databases underneath them.
 
+mod accounts;
+mod fleet;
 mod operator;
 mod probes;
 mod session;
@@ -26,7 +28,7 @@ use crate::check::Promise;
 use crate::client::Transport;
 use crate::model::{self, Change, KEYS, PAD_BYTES_MAX};
 use crate::record::{Source, Target};
-use crate::{PATIENCE, patiently, sleep_ms};
+use crate::{PATIENCE, library, patiently, sleep_ms};
 
 const IN_FLIGHT_MAX: usize = 24;
 const FAMILY_SIZE_MAX: usize = 3;
@@ -43,6 +45,9 @@ pub struct Options {
     /// Families of up to three databases. The Nth gets 1/N of the first one's traffic
     #[arg(long, default_value_t = 12)]
     pub families: u64,
+    /// Small databases that are all wanted at once, every few seconds
+    #[arg(long, default_value_t = 200)]
+    pub herd: u64,
     /// Transactions a second, in all
     #[arg(long, default_value_t = 400.0)]
     pub rate: f64,
@@ -61,11 +66,23 @@ struct Family {
     deleted: Option<Arc<Database>>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    /// Its first database lasts for the whole run.
+    Lasting,
+    Passing,
+    /// Its databases are large, so less happens to them. Others suspend them too, so no name is used twice.
+    Library {
+        imported: bool,
+    },
+}
+
 pub struct Workload {
     pub session: Session,
     families: Vec<Arc<Mutex<Family>>>,
     /// Left alone between surges.
     resting: Vec<Arc<Mutex<Family>>>,
+    herd: Arc<Mutex<Family>>,
     stop: CancellationToken,
     tasks: TaskTracker,
 }
@@ -83,17 +100,18 @@ impl Workload {
                 Operator::new(session.clone(), [3000, 20, 400][rank as usize % 3], options.history_ms);
             operator.clocks_agree = !options.skewed_clocks;
             let prefix = format!("{prefix}-{rank}");
-            tasks.spawn(manage(operator, family.clone(), prefix, rank % 4 == 1, rng.fork(), stop.clone()));
+            let kind = if rank % 4 == 1 { Kind::Lasting } else { Kind::Passing };
+            tasks.spawn(manage(operator, family.clone(), prefix, kind, rng.fork(), stop.clone()));
             let rate = options.rate / shares / rank as f64;
             let traffic = traffic(session.clone(), family.clone(), rate, rng.fork(), tasks.clone());
             tasks.spawn(stop.clone().run_until_cancelled_owned(traffic));
             families.push(family);
         }
-        Self { session, families, resting: Vec::new(), stop, tasks }
+        Self { session, families, resting: Vec::new(), herd: Arc::default(), stop, tasks }
     }
 
     pub fn databases(&self) -> Vec<Arc<Database>> {
-        [surges::live(&self.families), surges::live(&self.resting)].concat()
+        [surges::live(&self.families), surges::live(&self.resting), self.herd.lock().live.clone()].concat()
     }
 
     /// Starts work that [`Self::stop`] waits for.
@@ -110,7 +128,8 @@ impl Workload {
             });
             self.session.require(&database, "a commit", done.await)
         };
-        join_all(surges::live(&self.families).into_iter().map(commit)).await.into_iter().all(|done| done)
+        let databases = [surges::live(&self.families), self.herd.lock().live.clone()].concat();
+        join_all(databases.into_iter().map(commit)).await.into_iter().all(|done| done)
     }
 
     /// Starts nothing more, and waits for what is under way.
@@ -243,23 +262,23 @@ fn change(rng: &mut Rng) -> Change {
     }
 }
 
-/// With `keep_first`, the family's first database lasts for the whole run.
 async fn manage(
     mut operator: Operator,
     family: Arc<Mutex<Family>>,
     prefix: String,
-    keep_first: bool,
+    kind: Kind,
     mut rng: Rng,
     stop: CancellationToken,
 ) {
     let mut fresh_names = (0..).map(|number| format!("{prefix}-{number}"));
-    let mut freed_name = None;
+    let (mut freed_name, is_library) = (None, matches!(kind, Kind::Library { .. }));
     while !stop.is_cancelled() {
         let (live, mut rng) = (family.lock().live.clone(), rng.fork());
         let chosen = rng.choice(&live);
         let point = chosen.and_then(|database| point(database, operator.clocks_agree, &mut rng));
-        let room = live.len() < FAMILY_SIZE_MAX;
-        let origin = match (chosen, rng.u8(..21), point) {
+        let room = live.len() < FAMILY_SIZE_MAX - usize::from(is_library);
+        let origin = match (chosen, rng.u8(..23), point) {
+            (None, ..) | (_, 0 | 20, _) if is_library && room => Some(new_library(kind, &mut rng).await),
             (None, ..) => Some(if rng.bool() { Origin::Empty } else { import(&mut rng) }),
             (_, 20, _) if room => Some(import(&mut rng)),
             (_, 0, _) if room => Some(Origin::Empty),
@@ -271,12 +290,12 @@ async fn manage(
             (Some(source), 3..6, Some(point)) if room => Some(Origin::Branch(source, point)),
             (Some(database), action, point) => {
                 match (action, point) {
-                    (6..9, _) if !(keep_first && database.life == live[0].life) => {
+                    (6..9, _) if !(kind == Kind::Lasting && database.life == live[0].life) => {
                         family.lock().deleted = Some(database.clone());
                         operator.delete(database).await;
                         family.lock().live.retain(|other| other.life != database.life);
-                        freed_name =
-                            Some(database.name.clone()).filter(|name| !operator.doubtful.contains(name));
+                        freed_name = Some(database.name.clone())
+                            .filter(|name| !is_library && !operator.doubtful.contains(name));
                         continue;
                     }
                     (9..11, Some(point)) => _ = operator.restore(database, point).await,
@@ -286,19 +305,39 @@ async fn manage(
                         let transport = if rng.bool() { Transport::Pipeline } else { Transport::Socket };
                         operator.session.trespass(database, rng.choice(&live).unwrap(), transport).await
                     }
+                    (19, _) => operator.session.write_to_replica(database).await,
+                    (21 | 22, _) => {
+                        let names = live.iter().map(|database| database.name.clone()).collect();
+                        operator.session.list(&format!("{prefix}-"), names, &operator.doubtful).await
+                    }
                     _ => {}
+                }
+                if rng.bool() {
+                    operator.session.meter(database).await;
                 }
                 operator.session.show(database).await;
                 None
             }
         };
         if let Some(origin) = origin {
+            // A request meant for an earlier life of the name could start a replica too.
+            let try_replica = rng.bool() && freed_name.is_none();
             let name = freed_name.take().or_else(|| fresh_names.next()).unwrap();
             let created = operator.create(&name, origin).await;
+            if let Some(database) = created.as_ref().filter(|_| try_replica) {
+                operator.session.start_replica(database).await;
+            }
             family.lock().live.extend(created);
         }
-        stop.run_until_cancelled(sleep_ms(rng.u64(..3000))).await;
+        stop.run_until_cancelled(sleep_ms(rng.u64(..if is_library { 12_000 } else { 3000 }))).await;
     }
+}
+
+async fn new_library(kind: Kind, rng: &mut Rng) -> Origin<'static> {
+    let page_bytes = rng.choice([1024, 4096, 4096, 16_384]).unwrap();
+    let file = move || (kind == Kind::Library { imported: true }).then(|| library::file(page_bytes));
+    let file = tokio::task::spawn_blocking(file).await.unwrap();
+    Origin::Library(file.transpose().expect("a file can be made"))
 }
 
 fn import(rng: &mut Rng) -> Origin<'static> {

@@ -12,7 +12,7 @@ use crate::check::Promise;
 use crate::client::{Statement, Stream, Transport};
 use crate::model::{self, KEYS};
 use crate::record::{Failure, Life, Micros, Source, Target, What};
-use crate::sleep_ms;
+use crate::{library, sleep_ms};
 
 const RETRY_MS: u64 = 100;
 
@@ -21,6 +21,8 @@ pub enum Origin<'a> {
     Empty,
     /// From a [`model::file`].
     Import(Vec<u8>),
+    /// Imported from a [`library::file`], or else filled through SQL.
+    Library(Option<Vec<u8>>),
     Copy(&'a Database),
     Branch(&'a Database, Point),
 }
@@ -54,7 +56,7 @@ impl Operator {
         let Session { client, record, .. } = self.session.clone();
         let (life, start) = (self.session.new_id(), record.now());
         let (source, from, point) = match origin {
-            Origin::Empty | Origin::Import(_) => (None, Value::Null, None),
+            Origin::Empty | Origin::Import(_) | Origin::Library(_) => (None, Value::Null, None),
             Origin::Copy(source) => (Some(source), json!({"database": source.name, "copy": true}), None),
             Origin::Branch(source, point) => {
                 let mut from = self.fields(point.target);
@@ -68,7 +70,9 @@ impl Operator {
         let settings = format!("idle_timeout_ms={idle}&history_ms={history}");
         let ask = || async {
             match &origin {
-                Origin::Import(file) => client.import(name, &settings, file).await,
+                Origin::Import(file) | Origin::Library(Some(file)) => {
+                    client.import(name, &settings, file).await
+                }
                 _ => client.call("POST", "databases", body.clone()).await.map(drop),
             }
         };
@@ -83,9 +87,13 @@ impl Operator {
             }
         }
 
-        let database = Database::new(name, life, 0);
+        let new_library = matches!(origin, Origin::Library(_));
+        let database = Database::new(name, life, source.map_or(new_library, |source| source.is_library));
         let mut setup = source.map_or_else(|| model::schema(life), |source| model::adopt(life, source.life));
-        if let Origin::Import(_) = origin {
+        if new_library {
+            setup.extend(library::schema());
+        }
+        if let Origin::Import(_) | Origin::Library(Some(_)) = origin {
             // The schema would hide it if the file's tables were missing.
             setup.insert(0, Statement::new("SELECT count(*) FROM ballast"));
         }
@@ -100,7 +108,8 @@ impl Operator {
         });
         sent = record.now();
         let seen = loop {
-            let view = model::view(0..KEYS, known, true);
+            // A scan of a library would outlast the gaps between faults.
+            let view = model::view(0..KEYS, known, !database.is_library);
             match self.session.view(&database, Source::Primary, view, Transport::Pipeline).await {
                 Ok(seen) => break seen,
                 Err(failure) => {

@@ -1,11 +1,10 @@
-//! Requests that test the edges of the promises: answers that commit nothing, requests sent without waiting, what a
-//! stream remembers, and tokens that must not write.
+//! Requests that test the edges of the promises: answers that commit nothing, requests sent without waiting, and what
+//! a stream remembers.
 
 use std::ops::Range;
 
 use fastrand::Rng;
-use futures::future::join_all;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use super::session::decode;
 use super::{Database, Session, keys};
@@ -28,6 +27,15 @@ impl Session {
         let value = stream.run_slowly(&model::after_padding(view), stall).await;
         let seen = value.and_then(|value| self.seen(database, &value, None));
         self.record_read(database, start, "slow cursor".into(), source, vec![seen])
+    }
+
+    /// Commits, and at once asks a replica, which nobody has asked before.
+    pub(super) async fn start_replica(&self, database: &Database) {
+        let _ = self.touch(database).await;
+        let (start, source) = (self.record.now(), Source::Replica { min_position: None });
+        let view = model::view(0..8, database.known(), false);
+        let seen = self.view(database, source, view, Transport::Pipeline).await;
+        let _ = self.record_read(database, start, What::FIRST.into(), source, vec![seen]);
     }
 
     /// A write that fails with an error that tells what it saw. That must be committed, and the write never.
@@ -165,41 +173,5 @@ impl Session {
         let shown = self.client.call("GET", &format!("databases/{}", database.name), Value::Null).await;
         let result = shown.and_then(|shown| serde_json::from_value::<Status>(shown).map_err(malformed));
         self.record.add(start, database.life, What::Show { result });
-    }
-
-    /// Uses a team's token, revokes it, and tries it again. The team has a database of the same name.
-    pub async fn revoke(&self, team: &str) -> Option<()> {
-        // Each takes effect once, and is a conflict from then on.
-        let _ = self.client.call("POST", "teams", json!({"name": team})).await;
-        let _ = self.client.call("POST", "databases", json!({"name": team, "team": team})).await;
-        let path = format!("teams/{team}/tokens");
-        let issued = self.client.call("POST", &path, Value::Null).await.ok()?;
-        let client = self.client.with_token(issued["token"].as_str()?);
-        let select = async || {
-            let start = self.record.now();
-            let mut stream = Stream::new(&client, team, Primary, Transport::Pipeline);
-            (start, stream.run(&[Statement::new("SELECT 1")], true).await.err())
-        };
-        join_all((0..6).map(|_| select())).await.iter().find(|(_, failure)| failure.is_none())?;
-        self.client.call("DELETE", &path, Value::Null).await.ok()?;
-        for (start, failure) in join_all((0..6).map(|_| select())).await {
-            self.record.add(start, 0, What::Trespass { failure });
-        }
-        Some(())
-    }
-
-    /// Tries a write with a token that `issuer` gave: a read-only one if that is the same database.
-    pub async fn trespass(&self, database: &Database, issuer: &Database, transport: Transport) {
-        let access = if issuer.life == database.life { "read_only" } else { "read_write" };
-        let (start, path) = (self.record.now(), format!("databases/{}/tokens", issuer.name));
-        let issued = self.client.call("POST", &path, json!({"access": access})).await;
-        let failure = issued.as_ref().err().cloned();
-        self.record.add(start, issuer.life, What::Call { call: "token".into(), failure });
-        let Ok(issued) = issued else { return };
-        let client = self.client.with_token(issued["token"].as_str().unwrap_or_default());
-        let write = model::write(database.life, self.new_id(), &[Change { keys: 0..1, bytes: 1 }]);
-        let start = self.record.now();
-        let failure = Stream::new(&client, &database.name, Primary, transport).run(&write, true).await.err();
-        self.record.add(start, database.life, What::Trespass { failure });
     }
 }

@@ -13,12 +13,14 @@ use crate::check::Promise;
 use crate::client::{Answer, Client, Statement, Stream, Transport, malformed};
 use crate::model::{self, ANOTHER_LIFE, Change, KEYS};
 use crate::record::{Ack, Failure, Life, Link, Micros, Recorder, Seen, Source, What};
-use crate::sleep_ms;
+use crate::{library, sleep_ms};
 
 /// One life of a database, and what its clients know of it.
 pub struct Database {
     pub name: String,
     pub life: Life,
+    /// It has the tables of a [`library`](crate::library).
+    pub(super) is_library: bool,
     /// The highest position whose history is in the record.
     known: AtomicU64,
     /// The highest position that anyone has heard of.
@@ -28,8 +30,15 @@ pub struct Database {
 }
 
 impl Database {
-    pub(super) fn new(name: &str, life: Life, known: u64) -> Self {
-        Self { name: name.into(), life, known: known.into(), newest: 0.into(), past: Mutex::default() }
+    pub(super) fn new(name: &str, life: Life, is_library: bool) -> Self {
+        Self {
+            name: name.into(),
+            life,
+            is_library,
+            known: 0.into(),
+            newest: 0.into(),
+            past: Mutex::default(),
+        }
     }
 
     pub fn newest(&self) -> u64 {
@@ -38,6 +47,11 @@ impl Database {
 
     pub(super) fn known(&self) -> u64 {
         self.known.load(Relaxed)
+    }
+
+    fn audit(&self) -> Statement {
+        let audit = model::view(0..KEYS, self.known(), true);
+        if self.is_library { library::with_scans(audit) } else { audit }
     }
 
     pub(super) fn past(&self) -> Vec<(u64, Micros)> {
@@ -232,8 +246,7 @@ impl Session {
 
     /// Reads every page, and has SQLite check them.
     pub async fn audit(&self, database: &Database, source: Source) -> Result<u64, Failure> {
-        let start = self.record.now();
-        let statement = model::view(0..KEYS, database.known(), true);
+        let (start, statement) = (self.record.now(), database.audit());
         let seen = self.view(database, source, statement, Transport::Pipeline).await;
         self.record_read(database, start, "audit".into(), source, vec![seen])
     }

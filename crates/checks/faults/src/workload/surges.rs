@@ -9,7 +9,7 @@ use fastrand::Rng;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-use super::{Database, Family, Operator, Options, Session, Style, Workload, keys, manage};
+use super::{Database, Family, Kind, Operator, Options, Session, Style, Workload, keys, manage};
 use crate::client::Transport::{Cursor, Pipeline};
 use crate::model::{Change, KEYS, PAD_BYTES_MAX};
 use crate::record::Source;
@@ -30,7 +30,14 @@ impl Workload {
             let mut operator = Operator::new(self.session.clone(), 20, history_ms);
             operator.clocks_agree = !options.skewed_clocks;
             let prefix = format!("r{:x}", fastrand::u32(..));
-            self.spawn(manage(operator, family.clone(), prefix, false, rng.fork(), self.stop.clone()));
+            self.spawn(manage(
+                operator,
+                family.clone(),
+                prefix,
+                Kind::Passing,
+                rng.fork(),
+                self.stop.clone(),
+            ));
             self.repeat(vec![family.clone()], 2000..10_000, rng.fork(), overwrite);
             self.resting.push(family);
         }
@@ -61,6 +68,19 @@ impl Workload {
                 }
             });
         }
+        for _ in 0..6 {
+            let name = format!("k{:x}", fastrand::u32(..));
+            self.repeat(every(), 0..4000, rng.fork(), move |session, _, _| {
+                let name = name.clone();
+                async move { _ = session.revoke_for_database(&name).await }
+            });
+        }
+        let team = format!("q{:x}", fastrand::u32(..));
+        self.repeat(every(), 0..3000, rng.fork(), move |session, _, _| {
+            let team = team.clone();
+            async move { _ = session.press_quota(&team).await }
+        });
+        self.add_fleet(options, rng);
         self
     }
 
@@ -76,7 +96,7 @@ impl Workload {
     }
 
     /// Does `work` on any database of `families`, again and again, with a gap before each time.
-    fn repeat<F: Future<Output = ()> + Send>(
+    pub(super) fn repeat<F: Future<Output = ()> + Send>(
         &self,
         families: Vec<Arc<Mutex<Family>>>,
         gap_ms: Range<u64>,

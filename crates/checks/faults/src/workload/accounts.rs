@@ -1,0 +1,136 @@
+//! What the management calls say of databases, teams and tokens: lists, usage, quotas and revocations.
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use super::{Database, Session};
+use crate::client::{Client, Statement, Stream, Transport, malformed};
+use crate::model::{self, Change};
+use crate::record::Source::{self, Primary};
+use crate::record::{Failure, What};
+use crate::{REPLICA_LAG_MS, sleep_ms};
+
+const QUOTA: usize = 3;
+
+impl Client {
+    /// The names that begin with `prefix`, in pages of `page` names.
+    pub async fn list(&self, prefix: &str, page: usize) -> Result<Vec<String>, Failure> {
+        let (mut names, mut after) = (Vec::new(), String::new());
+        loop {
+            let path = format!("databases?prefix={prefix}&limit={page}{after}");
+            let listed = self.call("GET", &path, Value::Null).await?;
+            let databases = listed["databases"].as_array().ok_or_else(|| malformed(&listed))?;
+            names.extend(databases.iter().filter_map(|database| database["name"].as_str().map(String::from)));
+            let Some(next) = listed["next"].as_str() else { return Ok(names) };
+            after = format!("&after={next}");
+        }
+    }
+}
+
+impl Session {
+    /// Asks for the database's usage. Its name must not come to mean another life meanwhile.
+    pub async fn meter(&self, database: &Database) {
+        let start = self.record.now();
+        let shown = self.client.call("GET", &format!("databases/{}/usage", database.name), Value::Null).await;
+        let result = shown.and_then(|shown| serde_json::from_value(shown).map_err(malformed));
+        self.record.add(start, database.life, What::Usage { result });
+    }
+
+    /// Lists a family, whose names nobody else creates or deletes.
+    pub(super) async fn list(&self, prefix: &str, required: Vec<String>, doubtful: &[String]) {
+        let (start, optional) = (self.record.now(), doubtful.to_vec());
+        let result = self.client.list(prefix, 2).await;
+        self.record.add(start, 0, What::List { required, optional, most: None, result });
+    }
+
+    /// A team races to create more databases than its quota allows, lists them, and deletes them.
+    pub(super) async fn press_quota(&self, team: &str) -> Option<()> {
+        let _ = self.client.call("POST", "teams", json!({"name": team, "quota": {"databases": QUOTA}})).await;
+        let issued = self.client.call("POST", &format!("teams/{team}/tokens"), Value::Null).await.ok()?;
+        let client = self.client.with_token(issued["token"].as_str()?);
+        let names: Vec<_> = (0..QUOTA * 2).map(|number| format!("{team}-{number}")).collect();
+        join_all(names.iter().map(|name| client.call("POST", "databases", json!({"name": name})))).await;
+        let (start, result) = (self.record.now(), client.list("", 100).await);
+        let list = What::List { required: Vec::new(), optional: names.clone(), most: Some(QUOTA), result };
+        self.record.add(start, 0, list);
+        let paths: Vec<_> = names.iter().map(|name| format!("databases/{name}")).collect();
+        join_all(paths.iter().map(|path| client.call("DELETE", path, Value::Null))).await;
+        Some(())
+    }
+
+    /// Uses a team's token, revokes it, and tries it again. The team has a database of the same name.
+    pub async fn revoke(&self, team: &str) -> Option<()> {
+        // Each takes effect once, and is a conflict from then on.
+        let _ = self.client.call("POST", "teams", json!({"name": team})).await;
+        let _ = self.client.call("POST", "databases", json!({"name": team, "team": team})).await;
+        self.outlive(team, &format!("teams/{team}/tokens"), Value::Null, 0).await
+    }
+
+    /// The same with the token of a database, which is kept awake.
+    pub async fn revoke_for_database(&self, name: &str) -> Option<()> {
+        let _ = self.client.call("POST", "databases", json!({"name": name, "idle_timeout_ms": 60_000})).await;
+        self.outlive(
+            name,
+            &format!("databases/{name}/tokens"),
+            json!({"access": "read_write"}),
+            REPLICA_LAG_MS,
+        )
+        .await
+    }
+
+    /// The token is tried on new streams, and on ones that it opened while it was good.
+    async fn outlive(&self, name: &str, path: &str, body: Value, replica_lag_ms: u64) -> Option<()> {
+        let issued = self.client.call("POST", path, body).await.ok()?;
+        let client = self.client.with_token(issued["token"].as_str()?);
+        let open = |number: usize| {
+            let source = if number % 3 == 2 { Source::Replica { min_position: None } } else { Primary };
+            Stream::new(
+                &client,
+                name,
+                source,
+                if number < 3 { Transport::Socket } else { Transport::Pipeline },
+            )
+        };
+        let select = async |stream: &mut Stream| {
+            (self.record.now(), stream.run(&[Statement::new("SELECT 1")], false).await.err())
+        };
+        let mut streams: Vec<_> = (0..6).map(open).collect();
+        let mut used = join_all(streams.iter_mut().map(select)).await.into_iter();
+        streams.retain(|_| used.next().is_some_and(|(_, failure)| failure.is_none()));
+        streams.first()?;
+        self.client.call("DELETE", path, Value::Null).await.ok()?;
+        streams.extend((2..8).map(open));
+        let try_again = async |stream: &mut Stream| {
+            sleep_ms(if stream.source == Primary { 0 } else { replica_lag_ms }).await;
+            let how = format!("revoked at {path}, on {:?}", stream.source);
+            let (start, failure) = select(stream).await;
+            self.record.add(start, 0, What::Trespass { how, failure });
+        };
+        join_all(streams.iter_mut().map(try_again)).await;
+        Some(())
+    }
+
+    /// Tries a write with a token that `issuer` gave: a read-only one if that is the same database.
+    pub async fn trespass(&self, database: &Database, issuer: &Database, transport: Transport) {
+        let access = if issuer.life == database.life { "read_only" } else { "read_write" };
+        let (start, path) = (self.record.now(), format!("databases/{}/tokens", issuer.name));
+        let issued = self.client.call("POST", &path, json!({"access": access})).await;
+        let failure = issued.as_ref().err().cloned();
+        self.record.add(start, issuer.life, What::Call { call: "token".into(), failure });
+        let Ok(issued) = issued else { return };
+        let client = self.client.with_token(issued["token"].as_str().unwrap_or_default());
+        self.write_in_vain(database, Stream::new(&client, &database.name, Primary, transport), access).await
+    }
+
+    pub(super) async fn write_to_replica(&self, database: &Database) {
+        let replica = Source::Replica { min_position: Some(database.newest()) };
+        let stream = Stream::new(&self.client, &database.name, replica, Transport::Pipeline);
+        self.write_in_vain(database, stream, "replica").await
+    }
+
+    async fn write_in_vain(&self, database: &Database, mut stream: Stream, how: &str) {
+        let write = model::write(database.life, self.new_id(), &[Change { keys: 0..1, bytes: 1 }]);
+        let (start, failure) = (self.record.now(), stream.run(&write, true).await.err());
+        self.record.add(start, database.life, What::Trespass { how: how.into(), failure });
+    }
+}
