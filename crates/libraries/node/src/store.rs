@@ -6,7 +6,7 @@ use anyhow::Context;
 use object_store::RetryConfig;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 
-use crate::store_client::Endpoints;
+use crate::store_client::Client;
 use crate::{Credentials, StoreArgs};
 
 impl StoreArgs {
@@ -25,7 +25,9 @@ impl StoreArgs {
             .with_secret_access_key(&credentials.store_secret_key)
             .with_unsigned_payload(self.store_url.iter().all(|url| keeps_bytes_intact(url)))
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .with_http_connector(Endpoints(self.store_url.iter().map(host).collect::<anyhow::Result<_>>()?))
+            .with_http_connector(Client::new(
+                self.store_url.iter().map(host).collect::<anyhow::Result<_>>()?,
+            )?)
             // A bulk delete has its keys in the body, where they can't be routed.
             .with_disable_bulk_delete(self.store_url.len() > 1);
         Ok(Arc::new(store.build()?))

@@ -1,38 +1,70 @@
-//! The HTTP client under the S3 client. It differs from the stock one in two ways.
+//! The HTTP client under the S3 client. It differs from the stock one in three ways.
 //!
-//! A copy may take minutes, since the store moves up to a gigabyte before it answers. All else keeps the usual 30 s.
+//! A connection's buffer stays small. The stock one's grows to 400 KB and is kept, and a storm has thousands.
+//!
+//! A copy may take minutes, since the store moves up to a gigabyte before it answers. All else has 30 s.
 //!
 //! Databases can be spread over several stand-in stores, since one process can't play S3 for a large fleet. A request
 //! is signed for the first endpoint, and then sent to the one that holds its database.
 
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
+use hyper::body::{Body, Bytes, Frame, Incoming};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::{self, connect};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
+    HttpResponseBody, HttpService,
 };
+use rustls_platform_verifier::BuilderVerifierExt;
 use tidewell_core::{DatabaseId, checksum};
+use tokio::time::{Sleep, sleep};
 
+const BUFFER_BYTES_MAX: usize = 64 << 10;
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
+const REQUEST_TIME_MAX: Duration = Duration::from_secs(30);
 const COPY_TIME_MAX: Duration = Duration::from_secs(600);
+const USER_AGENT: &str = concat!("tidewell/", env!("CARGO_PKG_VERSION"));
 
-#[derive(Debug)]
-pub struct Endpoints(pub Vec<http::uri::Authority>);
-
-#[derive(Debug)]
-struct Client {
+#[derive(Clone, Debug)]
+pub struct Client {
     endpoints: Vec<http::uri::Authority>,
-    usual: HttpClient,
-    for_copies: HttpClient,
+    pool: legacy::Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>,
 }
 
-impl HttpConnector for Endpoints {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let connect = |options: &_| ReqwestConnector::default().connect(options);
-        Ok(HttpClient::new(Client {
-            endpoints: self.0.clone(),
-            usual: connect(options)?,
-            for_copies: connect(&options.clone().with_timeout(COPY_TIME_MAX))?,
-        }))
+/// An answer's body, which fails once its request's time is up.
+struct Timed {
+    body: Incoming,
+    late: Pin<Box<Sleep>>,
+}
+
+fn too_late() -> HttpError {
+    HttpError::new_boxed(HttpErrorKind::Timeout, "the store took too long to answer".into())
+}
+
+impl Body for Timed {
+    type Data = Bytes;
+    type Error = HttpError;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        task: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, HttpError>>> {
+        match Pin::new(&mut self.body).poll_frame(task) {
+            Poll::Pending => self.late.as_mut().poll(task).map(|()| Some(Err(too_late()))),
+            frame => frame.map_err(|error| HttpError::new(HttpErrorKind::Interrupted, error)),
+        }
+    }
+}
+
+impl HttpConnector for Client {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
     }
 }
 
@@ -42,12 +74,46 @@ impl HttpService for Client {
         if self.endpoints.len() > 1 {
             self.redirect(&mut request);
         }
+        request.headers_mut().insert(http::header::USER_AGENT, http::HeaderValue::from_static(USER_AGENT));
         let is_copy = request.headers().contains_key("x-amz-copy-source");
-        if is_copy { &self.for_copies } else { &self.usual }.execute(request).await
+        let mut late = Box::pin(sleep(if is_copy { COPY_TIME_MAX } else { REQUEST_TIME_MAX }));
+        let response = tokio::select! {
+            biased;
+            response = self.pool.request(request) => response,
+            () = &mut late => return Err(too_late()),
+        };
+        let response = response.map_err(|error| {
+            let kind = if error.is_connect() { HttpErrorKind::Connect } else { HttpErrorKind::Request };
+            // Only the error's sources say what went wrong.
+            HttpError::new_boxed(kind, format!("{:#}", anyhow::Error::new(error)).into())
+        })?;
+        Ok(response.map(|body| HttpResponseBody::new(Timed { body, late })))
     }
 }
 
 impl Client {
+    pub fn new(endpoints: Vec<http::uri::Authority>) -> anyhow::Result<Self> {
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let tls = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_platform_verifier()?
+            .with_no_client_auth();
+        let mut tcp = connect::HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_TIME_MAX));
+        let connector = HttpsConnectorBuilder::new()
+            .with_tls_config(tls)
+            .https_or_http()
+            .enable_http1()
+            .wrap_connector(tcp);
+        let pool = legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .http1_max_buf_size(BUFFER_BYTES_MAX)
+            .build(connector);
+        Ok(Self { endpoints, pool })
+    }
+
     fn redirect(&self, request: &mut HttpRequest) {
         // A key and a listing's prefix both hold the database's id. All else is on the first endpoint.
         let target = request.uri().path_and_query().map_or("", |target| target.as_str());
@@ -64,22 +130,32 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
-    use object_store::client::HttpRequestBody;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::time::{Instant, pause, resume};
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_copy_outlasts_the_usual_timeout() {
+    /// How long the client waits for a store that sends `start` and no more.
+    async fn patience(header: &str, start: &[u8]) -> Duration {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}/bucket/key", listener.local_addr().unwrap());
-        let slow =
-            axum::Router::new().fallback(async || tokio::time::sleep(Duration::from_millis(500)).await);
-        tokio::spawn(axum::serve(listener, slow).into_future());
-        let options = ClientOptions::new().with_allow_http(true).with_timeout(Duration::from_millis(20));
-        let client = Endpoints(Vec::new()).connect(&options).unwrap();
-        let put =
-            |header| http::Request::put(&url).header(header, "a").body(HttpRequestBody::empty()).unwrap();
-        assert!(client.execute(put("x-amz-copy-source")).await.is_ok());
-        assert!(client.execute(put("x-amz-meta-other")).await.is_err());
+        let request = http::Request::put(format!("http://{}/bucket/key", listener.local_addr().unwrap()));
+        let request = request.header(header, "a").body(HttpRequestBody::empty()).unwrap();
+        let (client, began) = (Client::new(Vec::new()).unwrap(), Instant::now());
+        let call = tokio::spawn(async move { client.call(request).await?.into_body().bytes().await });
+        let mut socket = listener.accept().await.unwrap().0;
+        socket.read_u8().await.unwrap();
+        socket.write_all(start).await.unwrap();
+        pause();
+        assert_eq!(call.await.unwrap().unwrap_err().kind(), HttpErrorKind::Timeout);
+        resume();
+        began.elapsed()
+    }
+
+    #[tokio::test]
+    async fn a_silent_store_fails_a_request_and_a_copy_much_later() {
+        for start in [&b""[..], b"HTTP/1.1 200 OK\r\ncontent-length: 9\r\n\r\npart"] {
+            assert!((REQUEST_TIME_MAX..COPY_TIME_MAX).contains(&patience("x-amz-meta-other", start).await));
+            assert!(patience("x-amz-copy-source", start).await >= COPY_TIME_MAX);
+        }
     }
 }
