@@ -5,6 +5,7 @@
 mod blocks;
 mod log;
 mod log_file;
+mod paced;
 mod snapshot;
 mod state;
 mod table;
@@ -33,7 +34,8 @@ const LOG_STRETCH_BYTES: u64 = 4 << 20;
 fn open(folder: &Path, name: &str, cache_bytes: usize) -> io::Result<Database> {
     let path = folder.join(name);
     tidewell_node::create_atomically(&path, |draft| Database::create(draft).map(drop).or_io())?;
-    Database::builder().set_cache_size(cache_bytes).open(path).or_io()
+    let file = paced::PacedFile::open(&path)?;
+    Database::builder().set_cache_size(cache_bytes).create_with_backend(file).or_io()
 }
 
 /// Raft's storage traits speak in `io::Error`.

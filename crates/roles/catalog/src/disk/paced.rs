@@ -1,0 +1,58 @@
+//! The state's file, synced a little at a time.
+//!
+//! A flush in a storm changes thousands of scattered pages. Synced at once, they would fill the disk's queue, and every
+//! sync of Raft's log, or of a log node on the same disk, would wait behind them. The folder's lock covers the file.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use redb::{BackendError, StorageBackend};
+
+const UNSYNCED_BYTES_MAX: usize = 256 << 10;
+
+#[derive(Debug)]
+pub struct PacedFile {
+    file: File,
+    unsynced_bytes: AtomicUsize,
+}
+
+impl PacedFile {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).open(path)?;
+        // Redb would take it for a new one.
+        if file.metadata()?.len() == 0 {
+            return Err(io::Error::other(format!("{} is empty", path.display())));
+        }
+        Ok(Self { file, unsynced_bytes: 0.into() })
+    }
+}
+
+impl StorageBackend for PacedFile {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        Ok(self.file.read_exact_at(out, offset)?)
+    }
+
+    fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        Ok(self.file.set_len(length)?)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        self.unsynced_bytes.store(0, Relaxed);
+        Ok(self.file.sync_data()?)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.file.write_all_at(data, offset)?;
+        if self.unsynced_bytes.fetch_add(data.len(), Relaxed) >= UNSYNCED_BYTES_MAX {
+            self.sync_data()?;
+        }
+        Ok(())
+    }
+}
