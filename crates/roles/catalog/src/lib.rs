@@ -6,6 +6,7 @@
 
 mod backup;
 mod barrier;
+mod crowd;
 mod disk;
 mod leader;
 mod member;

@@ -1,8 +1,8 @@
 //! Gathers ops into Raft entries, the most urgent first.
 //!
 //! Only a few entries are in flight, so under load the backlog forms here, where it can be ordered and refused,
-//! and each entry's fsync is shared by many ops. An op that finds nothing in flight goes at once. Every lane has a
-//! share of each entry, so a flood in one slows the others and never stops them.
+//! and each entry's fsync is shared by many ops. An op that finds nothing in flight goes at once, unless wakes come
+//! in a [`Crowd`]. Every lane has a share of each entry, so a flood in one slows the others and never stops them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,8 +14,9 @@ use tidewell_core::Timestamp;
 use tidewell_node::metrics::{Counter, Histogram, Metrics};
 use tidewell_wire::catalog::{Answer, Applied, CatalogError, Change, Command};
 use tokio::sync::{Notify, Semaphore, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
+use crate::crowd::Crowd;
 use crate::raft::{Batch, Raft, not_leader};
 
 const ENTRIES_IN_FLIGHT: usize = 2;
@@ -105,6 +106,7 @@ impl Lanes {
 
 pub struct Proposer {
     lanes: Mutex<Lanes>,
+    crowd: Mutex<Crowd>,
     queued: Notify,
     leisure: Arc<Semaphore>,
     refused: Counter,
@@ -115,6 +117,7 @@ impl Proposer {
     pub fn start(raft: Raft, metrics: &Metrics) -> Arc<Self> {
         let proposer = Arc::new(Self {
             lanes: Mutex::default(),
+            crowd: Mutex::default(),
             queued: Notify::new(),
             leisure: Arc::new(Semaphore::new(LEISURE_OPS_MAX)),
             refused: metrics.counter("catalog_commands_refused", "Commands refused for overload"),
@@ -129,10 +132,13 @@ impl Proposer {
     /// Queues the op at once, so that ops of one lane apply in the order of these calls.
     pub fn propose(self: &Arc<Self>, op: Op) -> impl Future<Output = Answer<Applied>> + use<> {
         let (proposer, queued, (reply, answer)) = (self.clone(), Instant::now(), oneshot::channel());
-        self.lanes.lock().push(queued, lane(&op), op, reply);
+        let lane = lane(&op);
+        let in_crowd = (lane == Lane::Wakes).then(|| self.crowd.lock().join(queued));
+        self.lanes.lock().push(queued, lane, op, reply);
         self.queued.notify_one();
         async move {
             let answer = answer.await.inspect_err(|_| _ = proposer.refused.inc());
+            drop(in_crowd);
             proposer.seconds.observe(queued.elapsed().as_secs_f64());
             answer.unwrap_or(Err(CatalogError::Overloaded))
         }
@@ -156,11 +162,17 @@ impl Proposer {
 
     async fn propose_entries(self: Arc<Self>, raft: Raft) {
         loop {
+            let turn = self.crowd.lock().turn(Instant::now());
+            if let Some(turn) = turn {
+                sleep_until(turn.into()).await;
+                continue;
+            }
             let (ops, replies) = self.lanes.lock().take(Instant::now());
             if ops.is_empty() {
                 self.queued.notified().await;
                 continue;
             }
+            self.crowd.lock().entry_starts(Instant::now());
             let written = raft.client_write(Batch { now: Timestamp::now(), ops }).await;
             let mut results = written.map(|written| written.data).unwrap_or_default().into_iter();
             for reply in replies {

@@ -1,0 +1,56 @@
+//! Spaces Raft entries out while wakes come in a crowd.
+//!
+//! An entry costs the members several times what its op does, and three syncs. A cold wake loses nothing by sharing
+//! one, since it is waiting for the store meanwhile. Wakes that come one at a time, however fast, are no crowd.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// A wake that finds this many others unanswered is in a crowd, which is then taken to last for a while.
+const CROWD_WAKES: usize = 3;
+const CROWD_LASTS: Duration = Duration::from_millis(50);
+const CROWD_GAP: Duration = Duration::from_millis(3);
+
+#[derive(Default)]
+pub struct Crowd {
+    unanswered: Arc<()>,
+    seen_at: Option<Instant>,
+    last_entry_at: Option<Instant>,
+}
+
+impl Crowd {
+    /// The wake counts until the result is dropped.
+    pub fn join(&mut self, now: Instant) -> Arc<()> {
+        if Arc::strong_count(&self.unanswered) > CROWD_WAKES {
+            self.seen_at = Some(now);
+        }
+        self.unanswered.clone()
+    }
+
+    pub fn entry_starts(&mut self, now: Instant) {
+        self.last_entry_at = Some(now);
+    }
+
+    /// When the next entry may start, if that is not yet.
+    pub fn turn(&self, now: Instant) -> Option<Instant> {
+        let turn = self.last_entry_at? + CROWD_GAP;
+        (now < turn && now < self.seen_at? + CROWD_LASTS).then_some(turn)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_wakes_that_overlap_wait_for_a_turn() {
+        let (mut crowd, now) = (Crowd::default(), Instant::now());
+        crowd.entry_starts(now);
+        (0..100).for_each(|_| drop(crowd.join(now)));
+        assert_eq!(crowd.turn(now), None);
+        drop([(); CROWD_WAKES + 1].map(|()| crowd.join(now)));
+        assert_eq!([now, now + CROWD_GAP].map(|at| crowd.turn(at)), [Some(now + CROWD_GAP), None]);
+        crowd.entry_starts(now + CROWD_LASTS);
+        assert_eq!(crowd.turn(now + CROWD_LASTS), None);
+    }
+}
