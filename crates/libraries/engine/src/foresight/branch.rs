@@ -5,6 +5,8 @@
 //! cell:   | child: u32 | a table's rowid, or an index's record: all of the child's keys are at or below it |
 //! ```
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use crate::TREE_SHAPE;
@@ -43,6 +45,15 @@ impl Branch {
             self.cell(index)?
         };
         at.first_chunk().copied().map(u32::from_be_bytes)
+    }
+
+    pub fn children(&self) -> Arc<[u32]> {
+        (0..self.child_count()).map(|index| self.child(index).unwrap_or(0)).collect()
+    }
+
+    /// Whether the two share their bytes, which says that the page hasn't changed between them.
+    pub fn is_same_image(&self, other: &Self) -> bool {
+        self.image.as_ptr() == other.image.as_ptr()
     }
 
     pub fn index_of(&self, child: u32) -> Option<usize> {

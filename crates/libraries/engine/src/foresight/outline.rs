@@ -4,10 +4,13 @@
 //! - Which trees it will come to. If many rows are each about to look something up in a tree of few parts, they will
 //!   need most of those parts, and the whole tree may as well be fetched while the rows are.
 
+use std::f64::consts::LN_2;
+
 use tidewell_core::PageNo;
 use tidewell_hrana::{Stmt, Value};
 
 use super::branch::Branch;
+use super::pretend::MISSES_MAX;
 use crate::Snapshot;
 use crate::connection::Connection;
 use crate::ffi::Statement;
@@ -26,7 +29,8 @@ pub struct Outline {
     pub rows: Option<usize>,
     /// The roots of the trees that it opens.
     roots: Vec<u32>,
-    /// The rows that were waiting at once, from when there first were many. `roots` then has only the trees to come.
+    /// The most parts that a tree fetched whole may have. Set once many rows wait, and `roots` then has only the trees
+    /// still to come.
     width: Option<usize>,
 }
 
@@ -71,7 +75,9 @@ impl Outline {
         was_reached: impl Fn(u32) -> bool,
     ) -> Vec<PageNo> {
         if self.width.is_none() && missed >= ROWS_FOR_WHOLE_TREES_MIN {
-            self.width = Some(self.rows.unwrap_or(missed).max(missed));
+            // So many lookups are likely to need half of a tree of this many parts.
+            self.width =
+                Some((self.rows.unwrap_or(0).clamp(missed, MISSES_MAX.max(missed)) as f64 / LN_2) as usize);
             self.roots.retain(|root| !was_reached(*root));
         }
         let Some(width) = self.width else { return Vec::new() };
@@ -101,7 +107,7 @@ fn rows_to_try(program: &[Instruction], argument: impl Fn(i64) -> Option<i64>) -
 }
 
 /// The missing pages of a tree's levels of up to `width` pages. A page server fetches a lowest branch's leaves
-/// together, so one of them is asked for too.
+/// together, so one of them is asked for too: from the middle, since the ends may have come with the wake.
 fn whole_tree(real: &dyn Snapshot, root: u32, width: usize) -> Vec<PageNo> {
     let mut wanted = Vec::new();
     let mut image = |page: u32| {
@@ -120,7 +126,10 @@ fn whole_tree(real: &dyn Snapshot, root: u32, width: usize) -> Vec<PageNo> {
             // The right edge comes with a wake, so it costs nothing to look at.
             let edge = last.child(last.child_count() - 1);
             if edge.is_some_and(|page| image(page).is_some_and(|edge| !Branch::is_one(page, &edge))) {
-                branches.iter().filter_map(|branch| branch.child(0)).for_each(|page| _ = image(page));
+                branches
+                    .iter()
+                    .filter_map(|branch| branch.child(branch.child_count() / 2))
+                    .for_each(|page| _ = image(page));
             }
             break;
         }

@@ -32,7 +32,7 @@ const CELLS: i128 = 16;
 const SPARE_PAGES: u32 = 1 << 14;
 /// A statement is stopped after this many made-up pages other than branches, since it is then scanning them.
 const MADE_UP_MAX: usize = 400;
-const MISSES_MAX: usize = 64;
+pub const MISSES_MAX: usize = 64;
 /// For each row that a query with a `LIMIT` is known to have dropped, this many more are tried.
 const TRIES_A_DROPPED_ROW: usize = 4;
 /// A record of two bytes, after its length: its header's length, and one NULL.
@@ -56,10 +56,9 @@ struct Pretence {
 }
 
 #[derive(Default)]
-pub struct Notes {
-    pub trail: Trail,
-    /// The real pages that the statement wanted and didn't get.
-    pub missed: Vec<PageNo>,
+struct Notes {
+    trail: Trail,
+    missed: Vec<PageNo>,
     /// How many rows are worth trying, as in [`super::outline::Outline`].
     rows_wanted: Option<usize>,
     /// The rows that it gave, and its misses, each of which may stand for one.
@@ -87,7 +86,8 @@ impl Pretend {
     pub fn begin(&self, real: &Arc<dyn Snapshot>, kind: Kind, rows_wanted: Option<usize>) {
         let mut current = self.current.lock();
         let (position, page_bytes) = (current.position.next(), current.page_bytes);
-        let notes = Notes { rows_wanted, ..Notes::default() }.into();
+        let trail = current.notes.lock().trail.next();
+        let notes = Notes { trail, rows_wanted, ..Notes::default() }.into();
         *current = Pretence { real: real.clone(), position, page_bytes, kind: Some(kind), notes }.into();
     }
 
@@ -95,8 +95,14 @@ impl Pretend {
         self.current.lock().notes.lock().rows_likely += 1;
     }
 
-    pub fn take_notes(&self) -> Notes {
-        std::mem::take(&mut self.current.lock().notes.lock())
+    /// The real pages that the statement wanted and didn't get.
+    pub fn take_missed(&self) -> Vec<PageNo> {
+        std::mem::take(&mut self.current.lock().notes.lock().missed)
+    }
+
+    /// Whether the statement read this branch.
+    pub fn has_passed(&self, page: u32) -> bool {
+        self.current.lock().notes.lock().trail.has_passed(page)
     }
 }
 
@@ -229,17 +235,24 @@ impl Pretence {
         if span <= CELLS || kind == Kind::Insert || is_neighbour {
             notes.last_leaf = Some(slot);
             let first = if kind == Kind::Insert || span > CELLS { last } else { above + 1 };
-            let (length, record) = EMPTY_RECORD.split_at(1);
-            let rows = (first..=last).map(|rowid| [length, &long_varint(rowid), record].concat());
+            let rows = (first..=last).map(|rowid| {
+                let mut cell = [EMPTY_RECORD[0]; 12];
+                cell[1..10].copy_from_slice(&long_varint(rowid));
+                cell[10..].copy_from_slice(&EMPTY_RECORD[1..]);
+                cell
+            });
             return Some(self.build(TABLE_LEAF, rows, None));
         }
         let first_child = self.spares(notes, CELLS as u32);
         let cell = |child: i128| {
             let key = (i128::from(above) + span * (child + 1) / CELLS) as i64;
-            [&(first_child + child as u32).to_be_bytes()[..], &long_varint(key)].concat()
+            let mut cell = [0; 13];
+            cell[..4].copy_from_slice(&(first_child + child as u32).to_be_bytes());
+            cell[4..].copy_from_slice(&long_varint(key));
+            cell
         };
         let image = self.build(TABLE_BRANCH, (0..CELLS - 1).map(cell), Some(first_child + CELLS as u32 - 1));
-        notes.trail.add(page.0, Branch::new(page.0, &image)?, Some(slot), (Some(above), Some(last)));
+        notes.trail.pass_made_up(page.0, Branch::new(page.0, &image)?, slot, (Some(above), Some(last)));
         Some(image)
     }
 
@@ -250,7 +263,8 @@ impl Pretence {
         last_child: Option<u32>,
     ) -> Bytes {
         let mut page = vec![0; self.page_bytes];
-        let mut header = vec![kind, 0, 0, 0, 0, 0, 0, 0];
+        let mut header = Vec::with_capacity(12 + 2 * CELLS as usize);
+        header.extend([kind, 0, 0, 0, 0, 0, 0, 0]);
         header.extend(last_child.into_iter().flat_map(u32::to_be_bytes));
         // Cells fill only the first half, so as to keep clear of any reserved bytes at the end.
         let (mut start, mut count) = (self.page_bytes / 2 + 16, 0u16);

@@ -21,7 +21,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::outline::Outline;
-use super::pretend::{Notes, Pretend};
+use super::pretend::Pretend;
 use crate::budget::Budget;
 use crate::connection::Connection;
 use crate::ffi::{fiber, sys};
@@ -39,7 +39,7 @@ const PASS_TIME_MAX: Duration = Duration::from_millis(50);
 const EAGER_TIME: Duration = Duration::from_millis(250);
 const REST_A_PASS_TIME: u32 = 3;
 const MEMORY_BYTES_MAX: u64 = 32 << 20;
-/// Pages that arrive this close together share a pass.
+/// Passes are at least this far apart, so that pages that arrive together share one.
 const GATHER: Duration = Duration::from_millis(3);
 /// A query that misses this many pages at once is worth an [`Outline`].
 const MISSES_FOR_OUTLINE_MIN: usize = 4;
@@ -196,8 +196,12 @@ async fn explore(
         if arriving.is_empty() {
             (stay && is_eager).then(|| lookout.stuck.notified())?.await;
         } else {
+            let passed = Instant::now();
             arriving.next().await??;
-            tokio::time::sleep(if is_eager { GATHER } else { (cpu - cpu_before) * REST_A_PASS_TIME }).await;
+            // The real run is waiting for a lone page too, and often needs nothing after it.
+            let since = if arriving.is_empty() { Instant::now() } else { passed };
+            let rest = if is_eager { GATHER } else { (cpu - cpu_before) * REST_A_PASS_TIME };
+            tokio::time::sleep_until(since + rest).await;
             while arriving.next().now_or_never().flatten().is_some() {}
         }
     }
@@ -242,18 +246,17 @@ impl Scout {
     fn pages_for(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>) -> Vec<PageNo> {
         let key = (trial.text.as_ptr().addr(), std::ptr::from_ref(trial.stmt).addr());
         let known = self.outlines.get(&key).map(|outline| outline.rows);
-        let mut notes = self.run(real, trial, known.flatten());
-        if known.is_none() && trial.kind == Kind::Query && notes.missed.len() >= MISSES_FOR_OUTLINE_MIN {
+        let mut missed = self.run(real, trial, known.flatten());
+        if known.is_none() && trial.kind == Kind::Query && missed.len() >= MISSES_FOR_OUTLINE_MIN {
             let outline = self.within_statement(|it| Outline::of(&it.connection, trial.sql, trial.stmt));
             let outline = outline.unwrap_or_default();
             if outline.rows.is_some() {
-                notes = self.run(real, trial, outline.rows);
+                missed = self.run(real, trial, outline.rows);
             }
             self.outlines.insert(key, outline);
         }
-        let Notes { trail, mut missed, .. } = notes;
         if let Some(outline) = self.outlines.get_mut(&key) {
-            missed.extend(outline.pages_ahead(&**real, missed.len(), |root| trail.has_passed(root)));
+            missed.extend(outline.pages_ahead(&**real, missed.len(), |root| self.pretend.has_passed(root)));
         }
         missed
     }
@@ -264,7 +267,7 @@ impl Scout {
         outcome
     }
 
-    fn run(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>, rows_wanted: Option<usize>) -> Notes {
+    fn run(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>, rows_wanted: Option<usize>) -> Vec<PageNo> {
         self.pretend.begin(real, trial.kind, rows_wanted);
         self.within_statement(|it| {
             if rows_wanted.is_none() {
@@ -274,7 +277,7 @@ impl Scout {
             it.step_through(trial);
             it.connection.run_own("PRAGMA cache_size = -2000", &[]).ok().map(drop)
         });
-        self.pretend.take_notes()
+        self.pretend.take_missed()
     }
 
     fn step_through(&mut self, Trial { text, sql, kind, stmt }: Trial<'_>) -> Option<()> {

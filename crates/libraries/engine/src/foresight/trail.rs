@@ -1,6 +1,11 @@
 //! Where one run of a statement has been in the trees: the branches that it passed, and how often it went down.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use super::branch::{Branch, read_varint};
+
+const DECODED_MAX: usize = 512;
 
 /// The rowids above the first, up to and with the second. `None` is a tree's edge.
 pub type Bounds = (Option<i64>, Option<i64>);
@@ -15,10 +20,10 @@ pub struct Slot {
 struct Node {
     page: u32,
     branch: Branch,
-    /// Decoded once: every page that is read is sought among them.
-    children: Vec<u32>,
+    /// Every page that is read is sought among them.
+    children: Arc<[u32]>,
     bounds: Bounds,
-    /// Its index in `lookups`.
+    /// Its index in `trees`.
     tree: usize,
     is_leftmost: bool,
 }
@@ -28,8 +33,10 @@ pub struct Trail {
     nodes: Vec<Node>,
     /// The branch read last, which is nearly always the next page's parent.
     latest: usize,
-    /// For each tree, how many descents have ended in it.
-    lookups: Vec<usize>,
+    /// For each tree, its root's node and how many descents have ended in it.
+    trees: Vec<(usize, usize)>,
+    /// Real branches' children, which go on from one run to the next: decoding them is most of a run's work.
+    decoded: BTreeMap<u32, (Branch, Arc<[u32]>)>,
 }
 
 impl Slot {
@@ -40,23 +47,38 @@ impl Slot {
 }
 
 impl Trail {
-    /// Notes that a real branch was read, perhaps not for the first time.
-    pub fn pass(&mut self, page: u32, branch: Branch) {
-        match self.nodes.iter().position(|node| node.page == page) {
-            Some(known) => self.latest = known,
-            None => {
-                let slot = self.slot_of(page);
-                self.add(page, branch, slot, slot.map_or((None, None), |slot| self.bounds(slot)));
-            }
-        }
+    /// A trail for the next run.
+    pub fn next(&mut self) -> Self {
+        let decoded = Some(std::mem::take(&mut self.decoded)).filter(|decoded| decoded.len() <= DECODED_MAX);
+        Self { decoded: decoded.unwrap_or_default(), ..Self::default() }
     }
 
-    pub fn add(&mut self, page: u32, branch: Branch, slot: Option<Slot>, bounds: Bounds) {
-        let tree = slot.map_or(self.lookups.len(), |slot| self.nodes[slot.node].tree);
-        self.lookups.resize(self.lookups.len().max(tree + 1), 0);
-        let children = (0..branch.child_count()).map_while(|index| branch.child(index)).collect();
-        let is_leftmost = slot.is_none_or(|slot| self.is_leftmost(slot));
+    /// Notes that a real branch was read, perhaps not for the first time.
+    pub fn pass(&mut self, page: u32, branch: Branch) {
+        if let Some(known) = self.nodes.iter().position(|node| node.page == page) {
+            self.latest = known;
+            return;
+        }
+        let known = self.decoded.get(&page).filter(|(known, _)| known.is_same_image(&branch));
+        let children = known.map(|(_, children)| children.clone()).unwrap_or_else(|| {
+            let children = branch.children();
+            self.decoded.insert(page, (branch.clone(), children.clone()));
+            children
+        });
+        let slot = self.slot_of(page);
+        self.add(page, branch, children, slot, slot.map_or((None, None), |slot| self.bounds(slot)));
+    }
+
+    pub fn pass_made_up(&mut self, page: u32, branch: Branch, slot: Slot, bounds: Bounds) {
+        let children = branch.children();
+        self.add(page, branch, children, Some(slot), bounds);
+    }
+
+    fn add(&mut self, page: u32, branch: Branch, children: Arc<[u32]>, slot: Option<Slot>, bounds: Bounds) {
         self.latest = self.nodes.len();
+        let tree = slot.map_or(self.trees.len(), |slot| self.nodes[slot.node].tree);
+        self.trees.extend(slot.is_none().then_some((self.latest, 0)));
+        let is_leftmost = slot.is_none_or(|slot| self.is_leftmost(slot));
         self.nodes.push(Node { page, branch, children, bounds, tree, is_leftmost });
     }
 
@@ -65,11 +87,11 @@ impl Trail {
     }
 
     pub fn slot_of(&self, page: u32) -> Option<Slot> {
-        let has_it = |node: &Node| node.children.contains(&page);
-        let node = match self.nodes.get(self.latest) {
-            Some(latest) if has_it(latest) => self.latest,
-            _ => self.nodes.iter().rposition(has_it)?,
-        };
+        // A cursor keeps its root, so a new lookup doesn't read that again.
+        let latest = (self.latest < self.nodes.len()).then_some(self.latest);
+        let roots = self.trees.iter().map(|(root, _)| *root);
+        let mut likeliest_first = latest.into_iter().chain(roots).chain((0..self.nodes.len()).rev());
+        let node = likeliest_first.find(|&node| self.nodes[node].children.contains(&page))?;
         Some(Slot { node, index: self.nodes[node].children.iter().position(|child| *child == page)? })
     }
 
@@ -89,13 +111,13 @@ impl Trail {
 
     /// A descent has ended here, at a leaf or a miss.
     pub fn count_lookup(&mut self, slot: Slot) {
-        self.lookups[self.nodes[slot.node].tree] += 1;
+        self.trees[self.nodes[slot.node].tree].1 += 1;
     }
 
     /// How many rows were tried before the one that has led to `slot`. A row takes one lookup in each of its trees,
     /// so in the others it may have been counted already.
     pub fn rows_tried_before(&self, slot: Slot) -> usize {
-        let most = self.lookups.iter().max().map_or(0, |most| most.saturating_sub(1));
-        most.max(self.lookups[self.nodes[slot.node].tree])
+        let most = self.trees.iter().map(|(_, lookups)| lookups.saturating_sub(1)).max().unwrap_or(0);
+        most.max(self.trees[self.nodes[slot.node].tree].1)
     }
 }
