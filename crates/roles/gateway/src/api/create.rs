@@ -99,6 +99,7 @@ impl Gateway {
         let copy = source.copy == Some(true);
         let parent = self.lookup(&grant, &source.database).await?;
         self.check_name_is_free(&row.name).await?;
+        let _turn = self.history_turn(&grant).await?;
         self.at_point(parent, point, |pinned| self.fork(pinned, row, copy)).await
     }
 

@@ -1,6 +1,5 @@
 //! SQLite files in and out. Both stream, through a compressed spool in the gateway's folder.
 
-use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,14 +9,12 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures::{StreamExt, TryStreamExt};
-use parking_lot::Mutex;
+use futures::StreamExt;
 use serde::Deserialize;
 use tidewell_layers::{Store, StoreOptions};
 use tidewell_node::Node;
 use tidewell_transfer as transfer;
 use tidewell_wire::row::Row;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use utoipa::IntoParams;
 
 use super::Shared;
@@ -25,6 +22,7 @@ use super::create::with_head;
 use super::databases::{DatabaseDetail, SettingsChange};
 use super::extract::{Caller, Database, Name, Query};
 use super::history::{Pinned, Point};
+use super::turns::{Turn, Turns};
 use crate::auth::Grant;
 use crate::body::Lingering;
 use crate::failure::{Failure, Result};
@@ -33,16 +31,15 @@ use crate::gateway::Gateway;
 const FILE_BYTES_MAX: u64 = 256 << 30;
 /// Each holds buffers, and a spool on disk.
 const TRANSFERS_MAX: usize = 32;
-/// So that one team's slow clients can't hold them all.
-const TEAM_TRANSFERS_MAX: usize = 8;
+/// Each may hold all the commits between two checkpoints in memory.
+const HISTORY_CALLS_MAX: usize = 64;
 const SQLITE_FILE: &str = "application/vnd.sqlite3";
 
 pub struct Transfers {
     store: Store,
     spool_dir: PathBuf,
-    running: Arc<Semaphore>,
-    /// The teams that have any running or waiting.
-    teams: Mutex<HashMap<String, Arc<Semaphore>>>,
+    files: Turns,
+    pub(super) history: Turns,
 }
 
 impl Transfers {
@@ -50,15 +47,9 @@ impl Transfers {
         Ok(Self {
             store: Store::new(node.store()?, StoreOptions::default()),
             spool_dir: node.args.data_dir.clone(),
-            running: Arc::new(Semaphore::new(TRANSFERS_MAX)),
-            teams: Mutex::default(),
+            files: Turns::new("imports and exports", TRANSFERS_MAX),
+            history: Turns::new("calls on history", HISTORY_CALLS_MAX),
         })
-    }
-
-    fn share_of(&self, team: &str) -> Arc<Semaphore> {
-        let mut teams = self.teams.lock();
-        teams.retain(|_, share| Arc::strong_count(share) > 1);
-        teams.entry(team.to_owned()).or_insert_with(|| Semaphore::new(TEAM_TRANSFERS_MAX).into()).clone()
     }
 
     /// Its cache ends with the call that uses it, so an eviction has nothing to find on a gateway.
@@ -107,7 +98,7 @@ pub async fn export(State(gateway): Shared, Database { row, .. }: Database) -> R
 }
 
 impl Gateway {
-    async fn export(&self, pinned: Pinned, turn: Vec<OwnedSemaphorePermit>) -> Result<Response> {
+    async fn export(&self, pinned: Pinned, turn: Turn) -> Result<Response> {
         let (store, spool_dir, row) = (&pinned.store, &self.transfers.spool_dir, &pinned.row);
         let export = transfer::export(store, row.id, row.head.as_ref(), pinned.position, spool_dir).await?;
         let headers = [
@@ -119,15 +110,8 @@ impl Gateway {
         Ok((headers, Body::from_stream(export.stream.inspect(move |_| _ = &turn))).into_response())
     }
 
-    async fn transfer_turn(&self, row: &Row) -> Result<Vec<OwnedSemaphorePermit>> {
-        let share = row.team.as_ref().map(|team| self.transfers.share_of(team));
-        let limits = futures::stream::iter(share.into_iter().chain([self.transfers.running.clone()]));
-        let turn =
-            tokio::time::timeout(self.hold_time(), limits.then(Semaphore::acquire_owned).try_collect());
-        turn.await
-            .ok()
-            .and_then(Result::ok)
-            .ok_or_else(|| Failure::overloaded("too many imports and exports are running", 5000))
+    async fn transfer_turn(&self, row: &Row) -> Result<Turn> {
+        self.transfers.files.take(row.team.as_deref(), self.hold_time()).await
     }
 
     async fn import(self: Arc<Self>, row: Row, body: Lingering) -> Result<Row> {

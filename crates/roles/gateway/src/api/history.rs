@@ -21,6 +21,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::extract::{Database, Input, Query, Time, rfc3339};
+use super::turns::Turn;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -54,6 +55,14 @@ pub struct Pinned {
 }
 
 impl Gateway {
+    /// The admin needs none, and so can make copies in bulk.
+    pub(super) async fn history_turn(&self, grant: &Grant) -> Result<Turn> {
+        match grant.team() {
+            None => Ok(Turn::default()),
+            team => self.transfers.history.take(team, self.hold_time()).await,
+        }
+    }
+
     /// Pins a point for some work. Whoever finds it outside the history, the caller is told the present window:
     /// that can be the catalog, the head or a compute, if the pin lapses while the work is held up.
     pub(super) async fn at_point<T, F: Future<Output = Result<T>>>(
@@ -194,7 +203,7 @@ pub struct Commit {
     responses((status = 200, body = Commit)))]
 pub async fn commit(
     State(gateway): Shared,
-    Database { row, .. }: Database,
+    Database { row, grant }: Database,
     Query(query): Query<CommitQuery>,
 ) -> Result<Json<Commit>> {
     let find = |pinned: Pinned| async move {
@@ -205,7 +214,9 @@ pub async fn commit(
         };
         Ok(Json(Commit { position: position.0, committed_at: (time.0 > 0).then(|| rfc3339(time)) }))
     };
-    gateway.at_point(row, Point::new(query.position, query.timestamp)?, find).await
+    let point = Point::new(query.position, query.timestamp)?;
+    let _turn = gateway.history_turn(&grant).await?;
+    gateway.at_point(row, point, find).await
 }
 
 /// Give one of the two.
@@ -244,13 +255,14 @@ impl Errand for Restoring {
     request_body = RestoreRequest, responses((status = 200, body = Restored)))]
 pub async fn restore(
     State(gateway): Shared,
-    Database { row, .. }: Database,
+    Database { row, grant }: Database,
     Input(request): Input<RestoreRequest>,
 ) -> Result<Json<Restored>> {
     let point = Point::new(request.position, request.timestamp)?;
     if matches!(point, Point::Now) {
         return Err(Failure::bad_request("give the position or the timestamp to restore"));
     }
+    let _turn = gateway.history_turn(&grant).await?;
     gateway.at_point(row, point, |pinned| gateway.restore(pinned)).await.map(Json)
 }
 

@@ -10,6 +10,7 @@ mod state;
 mod suspend;
 mod teams;
 mod tokens;
+mod turns;
 mod usage;
 
 use std::sync::Arc;

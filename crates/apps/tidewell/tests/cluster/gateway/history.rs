@@ -277,3 +277,23 @@ async fn usage_counts_once_however_often_it_is_read_and_outlives_a_deletion() {
     team.delete("shop").await;
     assert_eq!(billed().await, 5);
 }
+
+#[tokio::test]
+async fn a_teams_calls_on_history_take_turns_at_the_gateways_memory() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let team = with_new_token(&api, "teams", json!({"name": "red"})).await;
+    let shop = team.create("shop").await;
+    shop.run("CREATE TABLE t (n)").await;
+    // Each call has to read all these commits, 10 MB.
+    shop.run(&"INSERT INTO t VALUES (randomblob(100000));".repeat(100)).await;
+    api.evict("shop").await;
+
+    for found in join_all((0..200).map(|_| team.get("databases/shop/commit?position=100"))).await {
+        assert_eq!(found["position"], 100);
+    }
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node("gateway-1").pid)).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let peak_kib: u64 = peak.trim_end_matches("kB").trim().parse().unwrap();
+    assert!(peak_kib < 800 << 10, "{peak}, where all at once take 2 GB");
+}
