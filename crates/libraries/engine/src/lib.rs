@@ -31,6 +31,7 @@ pub use files::{ChangedPage, Commit};
 pub use foresight::{KEY_COLUMNS_MAX, KeyPart, clue, clues, read_varint};
 pub use memory::MemoryStorage;
 pub use session::{Access, CommitMark, CursorChunk, Report, Session};
+pub use sql::{Token, quoted, tokens};
 pub use state::SessionState;
 pub use storage::{Snapshot, Storage, WriteLock};
 use tidewell_core::TreeShape;

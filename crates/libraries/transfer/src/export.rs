@@ -86,7 +86,7 @@ pub async fn check(
     temp_dir: &Path,
 ) -> Result<Verified, Error> {
     match rebuild(store, database, Some(head), head.position, temp_dir).await? {
-        Some(Rebuilt { spool, page_count, .. }) => verify(&spool, page_count).await,
+        Some(Rebuilt { spool, page_count, .. }) => verify(&spool, page_count, temp_dir).await,
         None => Ok(Verified::default()),
     }
 }

@@ -37,7 +37,7 @@ pub async fn import(
     let mut first_page = Pages::read(&*spool, PageNo(1))?.to_vec();
     normalize(&mut first_page, page_count);
     spool.write(PageNo(1), &first_page)?;
-    let roots = verify(&spool, page_count).await?.roots;
+    let roots = verify(&spool, page_count, temp_dir).await?.roots;
 
     // A task of its own, so that a caller who gives up can't stop it between its uploads and their removal.
     let (reply, outcome) = tokio::sync::oneshot::channel();

@@ -9,11 +9,13 @@ mod file;
 mod import;
 mod survey;
 
+use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use tidewell_core::PageNo;
 use tidewell_layers::Spool;
+use tokio::runtime::Handle;
 
 pub use export::{Export, check, export};
 pub use file::Verified;
@@ -55,7 +57,13 @@ impl file::Pages for Spool {
     }
 }
 
-async fn verify(spool: &Arc<Spool>, page_count: u32) -> Result<Verified, Error> {
-    let spool = spool.clone();
-    work(move || file::verify(&*spool, page_count)).await
+async fn verify(spool: &Arc<Spool>, page_count: u32, temp_dir: &Path) -> Result<Verified, Error> {
+    let (walked, spool, temp_dir) = (spool.clone(), spool.clone(), temp_dir.to_owned());
+    let (verified, doubts) = work(move || file::verify(&*walked, page_count)).await?;
+    if !doubts.is_empty() {
+        // On a thread of its own, since one tenant's SQL must not hold up the others' transfers.
+        let evaluate = move || Handle::current().block_on(file::evaluate(spool, &doubts, &temp_dir));
+        tokio::task::spawn_blocking(evaluate).await.expect("a check doesn't panic")?;
+    }
+    Ok(verified)
 }

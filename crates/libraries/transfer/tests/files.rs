@@ -14,6 +14,7 @@ const CONTENT: &str = "
     CREATE TABLE items (id INTEGER PRIMARY KEY, name TEXT, body BLOB);
     CREATE INDEX by_name ON items (name);
     CREATE INDEX some ON items (body) WHERE id % 50 = 0;
+    CREATE INDEX folded ON items (upper(name) DESC, length(body));
     CREATE TABLE pairs (a TEXT PRIMARY KEY, b UNIQUE) WITHOUT ROWID;
     CREATE VIEW names AS SELECT name FROM items;
     CREATE TRIGGER pair AFTER INSERT ON items BEGIN INSERT INTO pairs VALUES (new.name, new.id); END;
@@ -94,6 +95,14 @@ async fn sound_indexes_of_every_kind_are_accepted() {
         CREATE TABLE w (x, g AS (x), a, b COLLATE NOCASE, PRIMARY KEY (b DESC, a, b), UNIQUE (x, a)) WITHOUT ROWID;
         INSERT OR IGNORE INTO w (x, a, b) SELECT id % 9, a, r FROM t; CREATE INDEX w1 ON w (g, b COLLATE BINARY);
         CREATE TABLE d (id INTEGER PRIMARY KEY DESC, a UNIQUE); INSERT OR IGNORE INTO d SELECT id, a FROM t;
+        CREATE INDEX t7 ON t (lower(a) COLLATE NOCASE DESC, r * 2 ASC, CAST(a AS TEXT), a || x'ff') WHERE typeof(a) != 'null';
+        CREATE INDEX w2 ON w (hex(a)) WHERE x > 3;
+        CREATE TABLE odd (_rowid_, asc, b); INSERT INTO odd VALUES (7, 1, 'A'), (8, 2, 'a');
+        CREATE INDEX o1 ON odd (1 + asc); CREATE INDEX o2 ON odd (b) WHERE b LIKE 'a';
+        CREATE VIRTUAL TABLE f4 USING fts4 (content=odd, b); CREATE VIRTUAL TABLE f5 USING fts5 (b, content = odd);
+        INSERT INTO f4 (docid, b) VALUES (1, 'A'); INSERT INTO f5 (rowid, b) VALUES (1, 'A');
+        CREATE VIRTUAL TABLE f3 USING fts3; INSERT INTO f3 SELECT n FROM t WHERE id < 99;
+        CREATE VIRTUAL TABLE terms USING fts5vocab (f5, row);
         UPDATE t SET n = upper(n), r = r + 1 WHERE id % 3 = 0"
     );
     for pragmas in
@@ -138,6 +147,12 @@ async fn an_empty_database_exports_as_a_file_that_imports() {
 async fn extensions_that_we_lack_are_no_damage() {
     let foreign = "CREATE TABLE t (a); INSERT INTO t VALUES (1); CREATE INDEX i ON t (a); ANALYZE; PRAGMA writable_schema = ON;
         UPDATE sqlite_schema SET sql = 'CREATE TABLE t (a COLLATE localized CHECK (unknown(a)))' WHERE name = 't';
+        CREATE TABLE u (a); INSERT INTO u VALUES (1); CREATE INDEX j ON u (-a); CREATE INDEX k ON u (a) WHERE a;
+        CREATE VIRTUAL TABLE f5 USING fts5 (a); CREATE VIRTUAL TABLE f4 USING fts4 (a);
+        CREATE VIRTUAL TABLE z USING fts4 (a); INSERT INTO z VALUES ('a'); CREATE VIRTUAL TABLE x USING fts5 (a, content = gone);
+        UPDATE sqlite_schema SET sql = replace(sql, '(a)', '(a, compress=zip, uncompress=unzip)') WHERE name = 'z';
+        UPDATE sqlite_schema SET sql = replace(sql, '-a', 'unknown(a)') WHERE name = 'j';
+        UPDATE sqlite_schema SET sql = replace(sql, '(a)', '(a, tokenize=icu)') WHERE name IN ('f4', 'f5');
         INSERT INTO sqlite_schema VALUES ('table', 'v', 'v', 0, 'CREATE VIRTUAL TABLE v USING vec0 (e float[4])')";
     round_trip(&build("", foreign), u64::MAX).await.unwrap();
 }
@@ -156,10 +171,30 @@ async fn a_refusal_names_its_cause() {
         );
         build("", &content)
     };
+    let mut long_value = build(
+        "",
+        "CREATE TABLE t (a); CREATE INDEX i ON t (a); INSERT INTO t VALUES (printf('%.9000cy', 'x'))",
+    );
+    let last = long_value.windows(3).position(|text| text == b"xxy").unwrap();
+    long_value[last] = b'z';
+    let misordered = "CREATE TABLE t (a); CREATE INDEX i ON t (a); INSERT INTO t VALUES ('a'), ('B');
+        PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = 'CREATE INDEX i ON t (a COLLATE NOCASE)' WHERE name = 'i'";
     for (file, cause) in [
         (redefined("INDEX i ON t (a DESC)"), "keys out of order"),
         (redefined("UNIQUE INDEX i ON t (a)"), "repeats a key"),
         (redefined("INDEX i ON t (b)"), "index i disagrees with its table"),
+        (redefined("INDEX i ON t (a) WHERE b < 3"), "index i disagrees with its table"),
+        (redefined("INDEX i ON t (a + 1)"), "index i disagrees with its table"),
+        (redefined("INDEX i ON t (json(a || ''{''))"), "malformed JSON"),
+        (long_value, "index i disagrees with its table"),
+        (
+            build(
+                "",
+                "CREATE VIRTUAL TABLE f USING fts5 (a); INSERT INTO f VALUES ('a'); UPDATE f_content SET c0 = 'b'",
+            ),
+            "table f fails",
+        ),
+        (build("PRAGMA encoding = 'UTF-16le'", misordered), "table t fails"),
         (vec![], "it is empty"),
         (b"CREATE TABLE t (a);\n".to_vec(), "it is text"),
         (vec![0x1f, 0x8b, 8, 0], "compressed"),
@@ -177,7 +212,7 @@ async fn a_refusal_names_its_cause() {
 }
 
 #[tokio::test]
-async fn random_damage_to_the_structure_is_refused_whenever_sqlite_finds_it() {
+async fn random_damage_is_refused_whenever_sqlite_finds_it() {
     let dir = tempfile::tempdir().unwrap();
     let seeds = std::env::var("TIDEWELL_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
     let files = ["", "PRAGMA auto_vacuum = INCREMENTAL"]
@@ -198,17 +233,13 @@ async fn random_damage_to_the_structure_is_refused_whenever_sqlite_finds_it() {
         match round_trip(&file, u64::MAX).await {
             Err(Error::Invalid(_)) => refused += 1,
             Err(error) => panic!("seed {seed}: {error}"),
-            // SQLite reports damage to the structure under this heading, and wrong values without it.
             Ok(accepted) => {
                 let verdict =
                     integrity_check(&accepted, dir.path()).unwrap_or_else(|error| error.to_string());
-                // A partial index's entries and a virtual table's content take SQL to judge.
-                let takes_sql = ["index some", "words", "boxes"].iter().any(|name| verdict.contains(name));
-                let is_wrong = verdict.contains("index") || verdict.contains("PRIMARY KEY order");
+                // A changed definition can name an extension, or add a constraint.
+                let is_excused = ["no such", "unknown function", "NULL value", "NUMERIC value"];
                 assert!(
-                    !verdict.starts_with("*** in database")
-                        && !verdict.contains("schema")
-                        && (takes_sql || !is_wrong),
+                    verdict == "ok" || is_excused.iter().any(|it| verdict.contains(it)),
                     "seed {seed}: {verdict}"
                 );
             }

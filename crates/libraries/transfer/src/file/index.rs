@@ -1,8 +1,8 @@
 //! What the schema asks of each tree's records: that keys are in order, and that an index holds what its table does.
 //!
 //! Looking up each row in each index would be a random read apiece. Instead both sides add up a hash of every entry,
-//! and the sums must be equal. No SQL is run, so an indexed expression counts towards the order but not the sum, and
-//! a partial index has only its order checked.
+//! and the sums must be equal. No SQL is run here, so the table's sum for a partial index or an indexed expression is
+//! left to [`super::evaluate`].
 
 use std::cmp::Ordering;
 use std::collections::HashMap;
@@ -13,6 +13,8 @@ use rusqlite::{Connection, Row};
 use tidewell_core::mix;
 
 use super::Header;
+use super::definition::{Field, entries_query};
+use super::evaluate::{Doubts, Unmatched};
 use super::record::{Collation, Value};
 use super::schema::SchemaRow;
 
@@ -23,8 +25,13 @@ pub struct Rules {
     order: Vec<(Collation, bool)>,
     /// How many of those fields no two keys may share, unless one is null.
     unique_fields: Option<usize>,
-    /// One for a full index. For a table, one for each of those.
+    /// Two keys could not be compared.
+    is_order_unknown: AtomicBool,
+    /// For a table, one for each full index, of the fields that its rows store. For an index, the first is the same if it
+    /// is full, and the last is of whole entries.
     pub digests: Vec<Digest>,
+    /// For a table: the name of each index, and the query that gives its entries.
+    indexes: Vec<(String, String)>,
 }
 
 pub struct Digest {
@@ -54,7 +61,11 @@ impl Rules {
             }
             let (a, b) = before.get(at).zip(after.get(at)).ok_or("has a key with too few values")?;
             match a.compare(b, collation).map(|order| if is_descending { order.reverse() } else { order }) {
-                None | Some(Ordering::Less) => return Ok(()),
+                None => {
+                    self.is_order_unknown.store(true, Relaxed);
+                    return Ok(());
+                }
+                Some(Ordering::Less) => return Ok(()),
                 Some(Ordering::Greater) => return Err("has keys out of order"),
                 Some(Ordering::Equal) => {}
             }
@@ -74,7 +85,7 @@ impl Rules {
                     values.get(at).unwrap_or(&Value::Null).hash()
                 }
             };
-            *sum = sum.wrapping_add(digest.sources.iter().map(hash).fold(1, |all, one| mix(all ^ one)));
+            *sum = sum.wrapping_add(hash_entry(digest.sources.iter().map(hash)));
         }
     }
 
@@ -83,6 +94,39 @@ impl Rules {
             digest.sum.fetch_add(*sum, Relaxed);
         }
     }
+}
+
+/// Of the hashes of an entry's fields.
+pub fn hash_entry(fields: impl Iterator<Item = u64>) -> u64 {
+    fields.fold(1, |all, one| mix(all ^ one))
+}
+
+/// What is left to settle about a table once every tree has been walked, if anything.
+pub fn doubts(all: &HashMap<String, Rules>, table: &str) -> Option<Doubts> {
+    let of_table = &all[table];
+    let mut takes_full_check = of_table.is_order_unknown.load(Relaxed);
+    let mut indexes = Vec::new();
+    for (name, query) in &of_table.indexes {
+        takes_full_check |= all[name].is_order_unknown.load(Relaxed);
+        let whole = all[name].digests.last().expect("an index has a digest");
+        let covers = |digest: &Digest| {
+            digest.index == *name
+                && digest.sources.len() == whole.sources.len()
+                && !digest.is_unknown.load(Relaxed)
+        };
+        if !of_table.digests.iter().any(covers) {
+            indexes.push(Unmatched {
+                name: name.clone(),
+                query: query.clone(),
+                sum: whole.sum.load(Relaxed),
+            });
+        }
+    }
+    (takes_full_check || !indexes.is_empty()).then(|| Doubts {
+        table: table.into(),
+        indexes,
+        takes_full_check,
+    })
 }
 
 impl Digest {
@@ -107,6 +151,7 @@ fn ask<T>(
 }
 
 struct Column {
+    name: String,
     is_stored: bool,
     is_primary: bool,
     has_default: bool,
@@ -138,11 +183,13 @@ pub fn rules(
             Ok(KeyField { column: row.get("cid")?, order, is_declared: row.get("key")? })
         })
     };
+    let definitions: HashMap<_, _> = schema.iter().map(|row| (&row.name, &*row.sql)).collect();
     let mut all = HashMap::new();
     for SchemaRow { name: table, .. } in schema.iter().filter(|row| row.kind == "table" && row.root != 0) {
         let columns = ask(blank, "table_xinfo", table, |row| {
             let has_default = row.get_ref("dflt_value")? != rusqlite::types::ValueRef::Null;
             Ok(Column {
+                name: row.get("name")?,
                 is_stored: row.get::<_, i64>("hidden")? != 2,
                 is_primary: row.get("pk")?,
                 has_default,
@@ -174,7 +221,7 @@ pub fn rules(
             let mut of_index = Rules {
                 order: fields.iter().map(|field| field.order).collect(),
                 unique_fields: is_unique.then(|| fields.iter().filter(|field| field.is_declared).count()),
-                digests: Vec::new(),
+                ..Rules::default()
             };
             if !is_partial {
                 let both = |(at, field): (usize, &KeyField)| {
@@ -184,6 +231,17 @@ pub fn rules(
                 of_table.digests.push(Digest::new(index, in_table));
                 of_index.digests.push(Digest::new(index, in_index));
             }
+            if of_index.digests.first().is_none_or(|digest| digest.sources.len() < fields.len()) {
+                let whole = (0..fields.len()).map(|at| Source::Field { at, has_default: false });
+                of_index.digests.push(Digest::new(index, whole.collect()));
+            }
+            let named = fields.iter().map(|field| match columns.get(field.column as usize) {
+                Some(column) => Field::Column(column.name.clone()),
+                None if field.column == -1 => Field::Rowid,
+                None => Field::Expression,
+            });
+            let definition = definitions.get(index).copied().unwrap_or_default();
+            of_table.indexes.push((index.clone(), entries_query(table, definition, named)));
             all.insert(index.clone(), of_index);
         }
         all.insert(table.clone(), of_table);

@@ -1,8 +1,10 @@
 //! SQLite's file format, as far as it takes to tell a sound file from a damaged one.
 //!
-//! Uploaded files are untrusted and the gateway holds every tenant's keys, so their pages are read here, in safe
-//! Rust, rather than by SQLite. The check matches `PRAGMA integrity_check`, short of what needs SQL to be run.
+//! Uploaded files are untrusted, so their pages are read here, in safe Rust, and SQLite sees only a file whose structure
+//! is sound, for the few checks that take SQL. Together they match `PRAGMA integrity_check`, short of its constraints.
 
+mod definition;
+mod evaluate;
 mod header;
 mod index;
 mod record;
@@ -10,6 +12,7 @@ mod schema;
 mod tree_page;
 mod verify;
 
+pub use evaluate::evaluate;
 pub use header::{HEADER_BYTES, Header, empty_database, normalize};
 pub use schema::{SchemaRow, with_schema};
 pub use tree_page::{TreePage, fields};

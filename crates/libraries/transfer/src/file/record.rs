@@ -1,11 +1,12 @@
 //! A record's values, and how SQLite orders them.
 //!
-//! Only the start of a long value is kept, so a row of any size takes little memory.
+//! Only the start of a long value is kept, with a checksum of the whole, so a row of any size takes little memory.
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
 
 use super::tree_page::fields;
 use super::{damaged, take_varint};
@@ -29,6 +30,8 @@ pub enum Value<'a> {
 pub struct Clipped<'a> {
     start: Cow<'a, [u8]>,
     bytes: usize,
+    /// Of all its bytes, if they are more than `start`.
+    checksum: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,27 +43,41 @@ pub enum Collation {
 }
 
 impl<'a> Value<'a> {
-    fn new(kind: u64, start: Cow<'a, [u8]>, bytes: usize) -> Self {
+    pub fn real(real: f64) -> Self {
+        match real {
+            real if real.is_nan() => Self::Null,
+            real if real.fract() == 0.0 && (i64::MIN as f64..i64::MAX as f64).contains(&real) => {
+                Self::Integer(real as i64)
+            }
+            real => Self::Real(real),
+        }
+    }
+
+    /// `text` is in the database's encoding.
+    pub fn text(text: &'a [u8]) -> Self {
+        Self::Text(text.into())
+    }
+
+    pub fn blob(blob: &'a [u8]) -> Self {
+        Self::Blob(blob.into())
+    }
+
+    fn new(kind: u64, content: Clipped<'a>) -> Self {
+        let start = &content.start;
         let integer = |sign| start.iter().fold(sign, |value: i64, &byte| value << 8 | i64::from(byte));
         match kind {
             1..=6 => Self::Integer(integer(-i64::from(start[0] >> 7))),
-            7 => match f64::from_bits(integer(0) as u64) {
-                real if real.is_nan() => Self::Null,
-                real if real.fract() == 0.0 && (i64::MIN as f64..i64::MAX as f64).contains(&real) => {
-                    Self::Integer(real as i64)
-                }
-                real => Self::Real(real),
-            },
+            7 => Self::real(f64::from_bits(integer(0) as u64)),
             8 | 9 => Self::Integer(kind as i64 - 8),
             0 | 10 | 11 => Self::Null,
-            _ if kind.is_multiple_of(2) => Self::Blob(Clipped { start, bytes }),
-            _ => Self::Text(Clipped { start, bytes }),
+            _ if kind.is_multiple_of(2) => Self::Blob(content),
+            _ => Self::Text(content),
         }
     }
 
     pub fn hash(&self) -> u64 {
-        let of = |Clipped { start, bytes }: &Clipped| {
-            u64::from(tidewell_core::checksum(start)) << 32 | *bytes as u64
+        let of = |Clipped { start, bytes, checksum }: &Clipped| {
+            u64::from(checksum.unwrap_or_else(|| tidewell_core::checksum(start))) << 32 | *bytes as u64
         };
         match self {
             Self::Null => 0x6e75_6c6c_0000_0001,
@@ -93,9 +110,22 @@ impl<'a> Value<'a> {
     }
 }
 
+impl<'a> From<&'a [u8]> for Clipped<'a> {
+    fn from(whole: &'a [u8]) -> Self {
+        let (start, rest) = whole.split_at(whole.len().min(KEPT_BYTES_MAX));
+        let checksum = (!rest.is_empty()).then(|| tidewell_core::checksum(whole));
+        Self { start: start.into(), bytes: whole.len(), checksum }
+    }
+}
+
 impl Clipped<'_> {
     fn compare(&self, other: &Self, collation: Collation) -> Option<Ordering> {
         let is_clipped = self.bytes.max(other.bytes) > KEPT_BYTES_MAX;
+        if is_clipped
+            && (self.bytes, self.checksum, &self.start) == (other.bytes, other.checksum, &other.start)
+        {
+            return Some(Ordering::Equal);
+        }
         let (mut a, mut b) = (&*self.start, &*other.start);
         match collation {
             Collation::Binary | Collation::NoCase => {}
@@ -125,10 +155,7 @@ fn malformed() -> Error {
 pub fn values(record: &[u8]) -> Result<Vec<Value<'_>>, Error> {
     let (header_bytes, fields) = fields(record).ok_or_else(malformed)?;
     let mut body = &record[header_bytes..];
-    let value = |(kind, bytes)| {
-        let whole = body.split_off(..bytes as usize)?;
-        Some(Value::new(kind, whole[..whole.len().min(KEPT_BYTES_MAX)].into(), whole.len()))
-    };
+    let value = |(kind, bytes)| Some(Value::new(kind, body.split_off(..bytes as usize)?.into()));
     fields.map(value).collect::<Option<_>>().ok_or_else(malformed)
 }
 
@@ -140,20 +167,22 @@ pub fn spilled_values(
     let header_bytes = take_varint(&mut &*local).filter(|&bytes| bytes <= HEADER_BYTES_MAX);
     let header_bytes = header_bytes.ok_or_else(malformed)? as usize;
     let mut piece = Bytes::copy_from_slice(local);
-    let mut take = |mut bytes: usize, kept_bytes: usize| {
-        let mut kept = Vec::new();
-        while bytes > 0 {
+    let mut take = |bytes: usize, kept_bytes: usize| {
+        let (mut kept, mut left) = (Vec::new(), bytes);
+        let mut digest = (bytes > kept_bytes).then(|| Digest::new(CrcAlgorithm::Crc32Iscsi));
+        while left > 0 {
             if piece.is_empty() {
                 piece = rest.next().ok_or_else(malformed)??;
             }
-            let part = piece.split_to(bytes.min(piece.len()));
+            let part = piece.split_to(left.min(piece.len()));
             kept.extend_from_slice(&part[..part.len().min(kept_bytes - kept.len())]);
-            bytes -= part.len();
+            digest.iter_mut().for_each(|digest| digest.update(&part));
+            left -= part.len();
         }
-        Ok::<_, Error>(kept)
+        let checksum = digest.map(|digest| digest.finalize() as u32);
+        Ok::<_, Error>(Clipped { start: kept.into(), bytes, checksum })
     };
-    let header = take(header_bytes, header_bytes)?;
-    let value =
-        |(kind, bytes)| Ok(Value::new(kind, take(bytes as usize, KEPT_BYTES_MAX)?.into(), bytes as usize));
+    let header = take(header_bytes, header_bytes)?.start;
+    let value = |(kind, bytes)| Ok(Value::new(kind, take(bytes as usize, KEPT_BYTES_MAX)?));
     fields(&header).ok_or_else(malformed)?.1.map(value).collect()
 }

@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tidewell_core::{PageNo, mix};
 
-use super::index::Rules;
+use super::evaluate::Doubts;
+use super::index::{self, Rules};
 use super::record::{self, Value};
 use super::schema::{self, SchemaRow};
 use super::tree_page::{Payload, TreePage};
@@ -74,7 +75,8 @@ struct Walk<'a> {
     schema_bytes: AtomicU64,
 }
 
-pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<Verified, Error> {
+/// Also gives what only SQL can settle.
+pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<(Verified, Vec<Doubts>), Error> {
     let header = Header::parse(&pages.read(PageNo(1))?)?;
     if header.page_count.is_some_and(|stated| stated != page_count) {
         return Err(damaged("its header has the wrong page count"));
@@ -91,6 +93,7 @@ pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<Verified, Error> {
     walk.tree(1, &Rules::default(), Place { in_schema: true, by_rowid: Some(true), ..Place::default() })?;
     let mut schema: Vec<_> = std::mem::take(&mut *walk.schema.lock()).into_values().collect();
     let rules = schema::load(&schema, &header)?;
+    let mut doubts: Vec<_> = schema.iter().filter_map(Doubts::of_virtual_table).collect();
     schema.retain(|row| row.root != 0);
     schema.sort_by_key(|row| row.root);
 
@@ -110,7 +113,7 @@ pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<Verified, Error> {
         if entries != rows {
             return Err(damaged(format!("index {index:.100} has {entries} entries for {rows} rows")));
         }
-        if rules[index].digests.iter().any(|of_index| digest.differs_from(of_index)) {
+        if rules[index].digests.first().is_some_and(|of_index| digest.differs_from(of_index)) {
             return Err(damaged(format!("index {index:.100} disagrees with its table; REINDEX may mend it")));
         }
     }
@@ -120,7 +123,9 @@ pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<Verified, Error> {
         return Err(damaged("its header names the wrong page as the last root"));
     }
     walk.account_for_the_rest()?;
-    Ok(Verified { roots, tables: tables.len(), rows: tables.iter().map(|table| entries[table]).sum() })
+    doubts.extend(tables.iter().filter_map(|table| index::doubts(&rules, table)));
+    let rows = tables.iter().map(|table| entries[table]).sum();
+    Ok((Verified { roots, tables: tables.len(), rows }, doubts))
 }
 
 fn link_hash(page: u32, link: u8, parent: u32) -> u64 {

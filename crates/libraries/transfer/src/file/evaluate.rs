@@ -1,0 +1,207 @@
+//! The checks that take SQL: partial indexes, indexed expressions and virtual tables.
+//!
+//! They run once the walk has found the structure sound, on the engine that computes use, and so within its limits.
+//! An index is compared with one scan of its table, by the walk's sum of hashes. `PRAGMA integrity_check` makes a random
+//! read for each entry, so it sees only the tables that are still in doubt.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, ready};
+use tidewell_core::{PageNo, PageSize, Position};
+use tidewell_engine::{Access, Config, Database, SessionState, Snapshot, Storage, WriteLock, quoted, tokens};
+use tidewell_hrana::{self as hrana, Batch, CursorEntry, Step, Stmt, code};
+use tidewell_layers::Spool;
+
+use super::index::hash_entry;
+use super::record::Value;
+use super::{Header, Pages, SchemaRow, damaged};
+use crate::Error;
+
+/// The time for all of a file's SQL, which a tenant wrote.
+const TIME_MAX: Duration = Duration::from_secs(60);
+const TIME_PER_GIB: Duration = Duration::from_secs(600);
+/// How SQLite says that it lacks an extension. What needs one can't be used, and so gives no wrong answer.
+const LACKS: [&str; 3] = ["no such function", "unknown function", "no such collation"];
+
+/// What the walk couldn't settle about one table.
+#[derive(Debug)]
+pub struct Doubts {
+    pub table: String,
+    pub indexes: Vec<Unmatched>,
+    /// No scan would settle it.
+    pub takes_full_check: bool,
+}
+
+/// An index whose entries must be the rows of `query`.
+#[derive(Debug)]
+pub struct Unmatched {
+    pub name: String,
+    pub query: String,
+    pub sum: u64,
+}
+
+impl Doubts {
+    /// FTS4 would compare a table with content that it keeps elsewhere, which its owner may rightly have left out of it.
+    pub fn of_virtual_table(row: &SchemaRow) -> Option<Self> {
+        let pairs = || tokens(&row.sql).zip(tokens(&row.sql).skip(1));
+        let follows_content = pairs().any(|(a, b)| a.is("USING") && b.name().eq_ignore_ascii_case("fts4"))
+            && pairs().any(|(a, b)| a.is("content") && b.is("="));
+        (row.kind == "table" && row.root == 0 && !follows_content).then(|| Self {
+            table: row.name.clone(),
+            indexes: Vec::new(),
+            takes_full_check: true,
+        })
+    }
+}
+
+struct Judge {
+    database: Database,
+    encoding: u32,
+}
+
+/// It blocks its thread whenever it reads a page.
+pub async fn evaluate(spool: Arc<Spool>, doubts: &[Doubts], temp_dir: &Path) -> Result<(), Error> {
+    let gib = f64::from(spool.page_count()) * spool.page_size().bytes() as f64 / f64::from(1 << 30);
+    let time_max = TIME_MAX + TIME_PER_GIB.mul_f64(gib);
+    let config = Config { statement_time_max: time_max, scout_after: None, ..Config::new(temp_dir) };
+    let encoding = Header::parse(&Pages::read(&*spool, PageNo(1))?)?.encoding;
+    let judge = Judge { database: Database::new(config.into(), Arc::new(File(spool))), encoding };
+    let started = Instant::now();
+    for doubts in doubts {
+        let verdict = judge.settle(doubts);
+        tokio::time::timeout(time_max.saturating_sub(started.elapsed()), verdict).await.map_err(|_| {
+            Error::Invalid(format!("the indexes of table {:.100} take too long to check", doubts.table))
+        })??;
+    }
+    Ok(())
+}
+
+impl Judge {
+    async fn settle(&self, doubts: &Doubts) -> Result<(), Error> {
+        let mut differs = None;
+        for index in &doubts.indexes {
+            let mut sum = 0u64;
+            let add = |row: Vec<hrana::Value>| {
+                sum = sum.wrapping_add(hash_entry(row.iter().map(|value| self.hash(value))));
+            };
+            match self.run(&index.query, add).await {
+                Ok(()) if sum == index.sum => {}
+                Err(error) if LACKS.iter().any(|start| error.message.starts_with(start)) => {}
+                // It may yet be sound: text that isn't Unicode, for one, doesn't come through unchanged.
+                _ => differs = differs.or(Some(&index.name)),
+            }
+        }
+        if differs.is_none() && !doubts.takes_full_check {
+            return Ok(());
+        }
+        let (check, mut verdict) = (format!("PRAGMA integrity_check({})", quoted(&doubts.table)), None);
+        let note = |mut row: Vec<hrana::Value>| verdict = verdict.take().or(row.pop());
+        let outcome = self.run(&check, note).await;
+        let cause = match (&outcome, verdict.as_ref().and_then(hrana::Value::as_text)) {
+            (Ok(()), Some("ok") | None) => return Ok(()),
+            (Err(error), _) if error.code == code::UNAVAILABLE => {
+                return Err(tidewell_layers::Error::Unavailable(error.message.clone()).into());
+            }
+            // Modules, tokenizers and collations that we lack fail in many ways, but not as corruption.
+            (Err(error), _) if differs.is_none() && error.code != "SQLITE_CORRUPT" => return Ok(()),
+            (_, Some(verdict)) if verdict.starts_with("unable to validate") => return Ok(()),
+            (Err(error), _) => &error.message,
+            (_, Some(verdict)) => verdict,
+        };
+        Err(damaged(match differs {
+            Some(index) => {
+                format!("index {index:.100} disagrees with its table; REINDEX may mend it: {cause:.200}")
+            }
+            None => format!("table {:.100} fails its check: {cause:.200}", doubts.table),
+        }))
+    }
+
+    fn hash(&self, value: &hrana::Value) -> u64 {
+        let wide = |text: &str, unit: fn(u16) -> [u8; 2]| {
+            Value::text(&text.encode_utf16().flat_map(unit).collect::<Vec<_>>()).hash()
+        };
+        match value {
+            hrana::Value::Null => Value::Null.hash(),
+            hrana::Value::Integer(integer) => Value::Integer(*integer).hash(),
+            hrana::Value::Float(real) => Value::real(*real).hash(),
+            hrana::Value::Text(text) if self.encoding == 2 => wide(text, u16::to_le_bytes),
+            hrana::Value::Text(text) if self.encoding == 3 => wide(text, u16::to_be_bytes),
+            hrana::Value::Text(text) => Value::text(text.as_bytes()).hash(),
+            hrana::Value::Blob(blob) => Value::blob(blob).hash(),
+        }
+    }
+
+    async fn run(&self, sql: &str, mut take: impl FnMut(Vec<hrana::Value>)) -> Result<(), hrana::Error> {
+        let statements = ["PRAGMA ignore_check_constraints = 1", sql];
+        let batch =
+            Batch { steps: statements.map(|sql| Step { condition: None, stmt: Stmt::new(sql) }).into() };
+        let mut outcome = Ok(());
+        let mut read = |entries: Vec<CursorEntry>| {
+            for entry in entries {
+                match entry {
+                    CursorEntry::Row { row } => take(row),
+                    CursorEntry::StepError { error, .. } | CursorEntry::Error { error } => {
+                        outcome = Err(error)
+                    }
+                    CursorEntry::StepBegin { .. } | CursorEntry::StepEnd { .. } => {}
+                }
+            }
+        };
+        let (sender, mut chunks) = tokio::sync::mpsc::channel(1);
+        let mut session = self.database.session(SessionState::default());
+        let query = async move { session.cursor(&batch, Access::ReadOnly, &sender).await };
+        let reader = async {
+            while let Some(chunk) = chunks.recv().await {
+                read(chunk.entries);
+            }
+        };
+        let (last, ()) = tokio::join!(query, reader);
+        read(last?);
+        outcome
+    }
+}
+
+#[derive(Clone)]
+struct File(Arc<Spool>);
+
+impl Storage for File {
+    fn page_size(&self) -> PageSize {
+        self.0.page_size()
+    }
+
+    fn snapshot(&self) -> Result<Arc<dyn Snapshot>, hrana::Error> {
+        Ok(Arc::new(self.clone()))
+    }
+
+    fn lock(&self) -> BoxFuture<'_, Result<Box<dyn WriteLock>, hrana::Error>> {
+        Box::pin(ready(Err(hrana::Error::new(code::SQLITE_READONLY, "a check writes nothing"))))
+    }
+}
+
+impl Snapshot for File {
+    fn position(&self) -> Position {
+        Position(0)
+    }
+
+    fn page_count(&self) -> u32 {
+        self.0.page_count()
+    }
+
+    fn epoch(&self) -> u64 {
+        0
+    }
+
+    fn cached(&self, page: PageNo) -> Option<Bytes> {
+        Pages::read(&*self.0, page).ok()
+    }
+
+    fn read(&self, page: PageNo) -> BoxFuture<'_, Result<Bytes, hrana::Error>> {
+        let image = Pages::read(&*self.0, page);
+        Box::pin(ready(image.map_err(|error| hrana::Error::new(code::UNAVAILABLE, error.to_string()))))
+    }
+
+    fn prefetch(&self, _: &[PageNo]) {}
+}
