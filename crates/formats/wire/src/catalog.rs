@@ -73,7 +73,8 @@ pub enum Command {
         lasts_ms: u64,
     },
     /// Says that a tombstone's objects are gone. The first time, it falls due again after `again_ms`, in case an
-    /// upload lands late. The second time, it is dropped.
+    /// upload lands late. The second time, it is dropped. Generation 0, which no page server has, brings a
+    /// dropped one back for another last look.
     Purge {
         database: DatabaseId,
         generation: Generation,

@@ -56,7 +56,17 @@ impl<T: TableMut> Machine<'_, T> {
     }
 
     pub fn purge(&mut self, id: DatabaseId, generation: Generation, again_ms: u64) -> Verdict {
-        let Some(entry) = read::entry(self.table, id) else { return Ok(()) };
+        let Some(entry) = read::entry(self.table, id) else {
+            // An id that was never spent may be a database that a rebuilt catalog has lost, whose objects must stay.
+            if generation == Generation(0) && self.table.get(&keys::spent(id)).is_some() {
+                // The time is above any version that the row had.
+                let mut entry =
+                    Entry::new(Row { version: self.now.0, deleted: true, ..Row::new(id, String::new()) });
+                entry.grave = Some(Grave::Swept(Timestamp(self.now.0.saturating_add(again_ms))));
+                self.save(None, Some(entry));
+            }
+            return Ok(());
+        };
         if !entry.row.deleted || entry.row.generation != generation || entry.pinned {
             self.row = Some(entry.row);
             return Err(Refusal::Superseded);

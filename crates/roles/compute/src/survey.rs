@@ -17,6 +17,7 @@ const RECHECK: Duration = Duration::from_secs(1);
 
 pub async fn run(context: Arc<Context>, request: Survey) -> Result<Option<Signposts>, ComputeError> {
     let Survey { database, generation, head } = request;
+    let _uploading = context.node.catalog.uploading(database);
     let survey = async {
         let _turn = context.surveys.acquire().await;
         let trees = Head::trees(&context.store.with_own_cache(), database, &head).await?;

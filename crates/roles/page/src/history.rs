@@ -16,5 +16,6 @@ pub async fn find_time(server: Arc<Server>, request: FindTime) -> Result<Option<
 
 pub async fn branch(server: Arc<Server>, request: Branch) -> Result<HeadRef, PageError> {
     let head = Head::open(&server.store, request.database, &request.head).await.map_err(page_error)?;
+    let _uploading = server.node.catalog.uploading(request.child);
     head.branch(request.position, request.child).await.map_err(page_error)
 }

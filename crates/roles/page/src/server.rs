@@ -150,8 +150,14 @@ impl Server {
             }
             database.detach();
             databases.remove(&row.id);
+            // It was taken away, perhaps in mid-upload, and perhaps long ago.
+            if !known.deleted && (row.deleted || row.generation != known.generation) {
+                self.node.catalog.uploads_ended(row.id);
+            }
         }
-        if self.released.peek(&row.id).is_some_and(|version| version >= row.version) {
+        // A tombstone can come back after its row has gone.
+        let is_back = |version| version == u64::MAX && row.deleted;
+        if self.released.peek(&row.id).is_some_and(|version| version >= row.version && !is_back(version)) {
             return self.count(&mut databases);
         }
         if ours {
@@ -165,7 +171,12 @@ impl Server {
     /// Lets go of a database whose row is gone.
     pub fn forget(&self, id: DatabaseId) {
         let mut databases = self.databases.write();
-        databases.remove(&id).inspect(|database| database.detach());
+        if let Some(database) = databases.remove(&id) {
+            database.detach();
+            if !database.row().deleted {
+                self.node.catalog.uploads_ended(id);
+            }
+        }
         self.released.insert(id, u64::MAX);
         self.count(&mut databases);
     }

@@ -117,6 +117,14 @@ fn a_tombstone_is_visited_once_more_for_late_uploads() {
     }
     assert_eq!(read::row(&catalog.table, DB), None);
     assert_eq!(catalog.run(create(DB, "db")), Err(Refusal::Superseded));
+
+    let look_again = |database| Command::Purge { database, generation: Default::default(), again_ms: 0 };
+    let unknown = DatabaseId(DB.0 + 77);
+    for database in [DB, DB, unknown] {
+        catalog.ok(look_again(database));
+    }
+    assert!(catalog.row(DB).deleted && read::row(&catalog.table, unknown).is_none());
+    assert_eq!(catalog.run(create(DB, "db")), Err(Refusal::Superseded));
 }
 
 #[test]

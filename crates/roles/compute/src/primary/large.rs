@@ -43,6 +43,7 @@ impl Turn {
         let context = &pages.claim.context;
         let purpose = PinPurpose::Upload { position: record.position, term: record.term };
         let pin = Pinned::new(&pages.claim, purpose).await?;
+        let _uploading = context.node.catalog.uploading(record.database);
         let writer = LargeWriter::new(&context.store, record.database, pin.id, pages.page_size);
         let mut changed = (bytes <= context.cache.budget().bytes_max() as u64 / 2).then(Vec::new);
         let (manifest, commit) = tokio::select! {

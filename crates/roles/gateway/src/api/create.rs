@@ -10,6 +10,7 @@ use serde::Deserialize;
 use tidewell_core::{DatabaseId, HeadRef, Position};
 use tidewell_hrana::code;
 use tidewell_layers::Head;
+use tidewell_node::Uploading;
 use tidewell_wire::catalog::{Command, Lookup, Refusal};
 use tidewell_wire::page::Branch;
 use tidewell_wire::row::Row;
@@ -121,16 +122,17 @@ impl Gateway {
     }
 
     /// Has the catalog see to the deletion of an id's objects, unless it gets a row. Dropping the result starts the wait.
-    pub(super) async fn intend(&self, database: DatabaseId) -> Result<AbortOnDropHandle<()>> {
+    pub(super) async fn intend(&self, database: DatabaseId) -> Result<(AbortOnDropHandle<()>, Uploading)> {
         let (catalog, lasts_ms) = (self.node.catalog.clone(), self.options.abandon_ms);
         let command = Command::Intend { database, lasts_ms };
         catalog.call(&command).await?.verdict?;
-        Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+        let renewals = tokio::spawn(async move {
             loop {
                 tokio::time::sleep(Duration::from_millis(lasts_ms / 10)).await;
                 catalog.call(&command).await.ok();
             }
-        })))
+        });
+        Ok((AbortOnDropHandle::new(renewals), self.node.catalog.uploading(database)))
     }
 
     /// Adds the row. If the catalog certainly hasn't, its objects are deleted.

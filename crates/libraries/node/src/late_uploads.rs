@@ -1,0 +1,49 @@
+//! Has a deleted database's keys listed once more, if this process may have added one after their last listing.
+//!
+//! No delay of that listing is long enough for a process that was frozen or cut off. But such a process knows what it
+//! was uploading, so whoever has uploaded looks at the row afterwards. While there is one, a listing is still to come.
+
+use std::time::Duration;
+
+use tidewell_core::{DatabaseId, Generation};
+use tidewell_wire::catalog::Command;
+use tokio::time::sleep;
+
+use crate::Catalog;
+
+const PAUSE: Duration = Duration::from_secs(1);
+/// For a request that was abandoned on its way to the store.
+const LANDING_MS: u64 = 5000;
+
+/// To be dropped once no more objects are sent for its database.
+pub struct Uploading(Catalog, DatabaseId);
+
+impl Drop for Uploading {
+    fn drop(&mut self) {
+        self.0.uploads_ended(self.1);
+    }
+}
+
+impl Catalog {
+    pub fn uploading(&self, database: DatabaseId) -> Uploading {
+        Uploading(self.clone(), database)
+    }
+
+    /// Returns at once.
+    pub fn uploads_ended(&self, database: DatabaseId) {
+        let catalog = self.clone();
+        tokio::spawn(async move {
+            let look_again = Command::Purge { database, generation: Generation(0), again_ms: LANDING_MS };
+            loop {
+                match catalog.row(database).await {
+                    // The listing that is under way may be the last.
+                    Ok(Some(row)) if row.deleted && row.page_server.is_some() => {}
+                    Ok(Some(_)) => break,
+                    Ok(None) if catalog.call(&look_again).await.is_ok() => break,
+                    Ok(None) | Err(_) => {}
+                }
+                sleep(PAUSE).await;
+            }
+        });
+    }
+}
