@@ -5,6 +5,7 @@
 
 mod alter;
 mod cursor;
+mod rebuild;
 mod request;
 mod room;
 mod statement;

@@ -7,9 +7,9 @@ use tidewell_hrana::{DescribeParam, DescribeResult, Error, Stmt, StmtResult, cod
 use super::cursor::{CHUNK_BYTES, Cursor};
 use super::request::Request;
 use super::room::{Room, too_large};
-use super::{Access, CommitMark, Report, alter};
+use super::{Access, CommitMark, Report, alter, rebuild};
 use crate::connection::{Connection, Prepared};
-use crate::ffi::fiber;
+use crate::ffi::{fiber, sys};
 use crate::sql::{self, Kind, Mode};
 
 /// Failures on which SQLite may roll back a whole transaction, though no rule of SQL's says so.
@@ -182,10 +182,17 @@ impl Run<'_, '_> {
         if prepared.checks_integrity {
             connection.refresh_text_indexes()?;
         }
+        let is_rebuild = kind == Kind::Other && rebuild::would_lose_rows(connection, text)?;
+        if is_rebuild {
+            connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);
+        }
         connection.hooks().policy.mode.set(if kind == Kind::Vacuum { Mode::Vacuum } else { Mode::User });
         let result = sql::bind(&mut prepared.statement, stmt)
             .and_then(|()| self.step(&mut prepared, stmt.want_rows != Some(false)));
         self.connection.hooks().policy.mode.set(Mode::User);
+        if is_rebuild {
+            self.connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, true);
+        }
         self.connection.put_back(prepared);
         result
     }

@@ -8,5 +8,6 @@ mod limits;
 mod patterns;
 mod protocol;
 mod random_sql;
+mod rebuilds;
 mod storage;
 mod streams;
