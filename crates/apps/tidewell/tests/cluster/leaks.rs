@@ -33,7 +33,7 @@ async fn an_upload_that_lands_after_a_deletion_goes_too() {
 
 /// The test sends the upload itself, as if the node had been frozen just before sending it.
 async fn a_frozen_nodes_upload_goes_after_the_last_listing(field: &str) {
-    let cluster = start(&["--node-option", "page=--grace-ms=20"]).await;
+    let cluster = start(&["--node-option", "page=--grace-ms=100"]).await;
     let api = cluster.api();
     let shop = api.create("shop").await;
     shop.run("CREATE TABLE t (pad)").await;
@@ -51,8 +51,8 @@ async fn a_frozen_nodes_upload_goes_after_the_last_listing(field: &str) {
     cluster.store().set_faults(json!({"put_bytes_per_s": null})).await;
     api.delete("shop").await;
     eventually("its objects are deleted", async || keys(&cluster).await.is_empty()).await;
-    // Until the last listing, which is over within 6 s.
-    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    // Until the last listing, which is over in about 11 s.
+    tokio::time::sleep(std::time::Duration::from_secs(14)).await;
     cluster.store().bucket().put(&late.into(), "late".into()).await.unwrap();
     cluster.resume(&frozen);
     eventually("the late upload is deleted", async || keys(&cluster).await.is_empty()).await;
