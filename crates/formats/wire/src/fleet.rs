@@ -129,11 +129,16 @@ pub fn roll_over_spread(awake: u64) -> Duration {
     Duration::from_micros(100 * awake).clamp(Duration::from_millis(200), Duration::from_secs(10))
 }
 
+/// Asks the catalog's leader which bucket the cluster is in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBucket;
+
 /// Asks a node for its machine's time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadClock;
 
 crate::calls! {
+    0x018e: ReadBucket => Answer<String>;
     0x018f: ReadClock => tidewell_core::Timestamp;
     0x0180: Heartbeat => Answer<FleetUpdate>;
     0x0181: Suspect => Answer<()>;

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_net::{Network, Router};
-use tidewell_wire::fleet::Heartbeat;
+use tidewell_wire::fleet::{Heartbeat, ReadBucket, Role};
 
-use crate::Node;
+use crate::{Catalog, Node};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -21,12 +21,31 @@ pub fn start(node: Arc<Node>) -> std::io::Result<()> {
     Ok(())
 }
 
+/// Ends a node that names another bucket than the leader does, as one without `--store-bucket` may, before it is given
+/// work. Its uploads would go where no other node looks, and the log would then let go of them.
+async fn check_bucket(node: &Node, catalog: &Catalog) {
+    let cluster = loop {
+        match catalog.call(&ReadBucket).await {
+            Ok(bucket) => break bucket,
+            Err(_) => tokio::time::sleep(HEARTBEAT_INTERVAL / 10).await,
+        }
+    };
+    let own = &node.args.store.store_bucket;
+    if *own != cluster {
+        tracing::error!("this node's --store-bucket is {own}, but the catalog's leader has {cluster}");
+        std::process::exit(2);
+    }
+}
+
 async fn beat(node: &Node) {
     let network = Network::new(node.network.identity().clone());
     network.route(Router::new());
     let (members, clock_network) = (node.args.catalog.clone(), network.clone());
     tokio::spawn(async move { crate::clock::keep(clock_network, &members).await });
     let catalog = node.catalog.on(network, 2 * HEARTBEAT_INTERVAL);
+    if !matches!(node.info.role, Role::Log | Role::Store) {
+        check_bucket(node, &catalog).await;
+    }
     loop {
         let next = tokio::time::sleep(HEARTBEAT_INTERVAL);
         let heartbeat =

@@ -12,7 +12,7 @@ use tidewell_wire::catalog::{
     Answer, Applied, CatalogError, Command, EvictEverywhere, List, Lookup, Peek, Placement, ReadPins,
     ReadRows, Route, Spread,
 };
-use tidewell_wire::fleet::{Heartbeat, ListNodes, Role, Suspect};
+use tidewell_wire::fleet::{Heartbeat, ListNodes, ReadBucket, Role, Suspect};
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
 
 use crate::disk::Layers;
@@ -73,6 +73,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
                 leader.suspect(&node).await;
                 Ok(())
             })
+            .call(|leader, ReadBucket| async move { Ok(leader.member.node.args.store.store_bucket.clone()) })
             .call(|leader, ListNodes| async move { Ok(leader.list_nodes().await) })
             .call(|leader, join: Join| async move {
                 leader.member.barrier.pass().await?;

@@ -1,6 +1,7 @@
 //! What an operator does to a running cluster: adding nodes, restarting them in turn, and naming zones.
 
 use std::collections::BTreeSet;
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, eventually};
@@ -40,6 +41,26 @@ async fn a_rolling_restart_of_every_role_fails_no_request() {
         assert_eq!(load.take_failures(), [], "{name}");
     }
     load.verify().await;
+}
+
+#[tokio::test]
+async fn a_node_or_a_run_that_names_another_bucket_is_refused() {
+    let cluster = start(&[]).await;
+    let page = cluster.node("page-1");
+    cluster.kill(&page.name).await;
+    let mut node = tokio::process::Command::new(&page.command[0]);
+    node.args(&page.command[1..]).arg("--store-bucket=other").kill_on_drop(true);
+    let refusal = fails(&mut node, "--store-bucket is other, but the catalog's leader has tidewell");
+    tokio::time::timeout(tidewell_testkit::PATIENCE, refusal).await.expect("the node ends");
+
+    let (dir, store) = (tempfile::tempdir().unwrap(), cluster.manifest().store_url);
+    std::fs::copy(cluster.dir().join("credentials.json"), dir.path().join("credentials.json")).unwrap();
+    let up = ["up", "--dir", dir.path().to_str().unwrap(), "--port", "0", "--store-url", &store];
+    let mut first =
+        cluster.command(&up).args(["--store-bucket", "mine"]).stdout(Stdio::null()).spawn().unwrap();
+    eventually("it answers", async || dir.path().join("cluster.json").exists()).await;
+    first.kill().await.unwrap();
+    fails(&mut cluster.command(&up), "made with --store-bucket mine").await;
 }
 
 #[tokio::test]
