@@ -60,6 +60,11 @@ impl Row {
         }
     }
 
+    /// Stands for a row that has been dropped. The time is its version, and so is above any that the row had.
+    pub fn tombstone(id: DatabaseId, now: Timestamp) -> Self {
+        Self { version: now.0, deleted: true, ..Self::new(id, String::new()) }
+    }
+
     pub fn open_segment(&self) -> Option<&Segment> {
         self.segments.last().filter(|segment| segment.end.is_none())
     }

@@ -59,9 +59,7 @@ impl<T: TableMut> Machine<'_, T> {
         let Some(entry) = read::entry(self.table, id) else {
             // An id that was never spent may be a database that a rebuilt catalog has lost, whose objects must stay.
             if generation == Generation(0) && self.table.get(&keys::spent(id)).is_some() {
-                // The time is above any version that the row had.
-                let mut entry =
-                    Entry::new(Row { version: self.now.0, deleted: true, ..Row::new(id, String::new()) });
+                let mut entry = Entry::new(Row::tombstone(id, self.now));
                 entry.grave = Some(Grave::Swept(Timestamp(self.now.0.saturating_add(again_ms))));
                 self.save(None, Some(entry));
             }

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewell_catalog_state::{Duty, duties, read};
-use tidewell_core::{DatabaseId, NodeName};
+use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::RowsChanged;
+use tidewell_wire::fleet::Role;
 use tidewell_wire::row::Row;
 
 use super::{Desk, Leader};
@@ -60,8 +61,13 @@ impl Leader {
 
     async fn deliver(self: Arc<Self>, node: NodeName) {
         while let Some(ids) = self.next_for(&node) {
-            let rows =
-                self.member.state.read(|table| ids.iter().filter_map(|id| read::row(table, *id)).collect());
+            // A page server that was away for the whole of a deletion has no other way to hear of it.
+            let serves_pages =
+                self.desk.lock().fleet.peer(&node).is_some_and(|peer| peer.state.info.role == Role::Page);
+            let gone = |id| serves_pages.then(|| Row::tombstone(id, Timestamp::now()));
+            let rows = self.member.state.read(|table| {
+                ids.iter().filter_map(|&id| read::row(table, id).or_else(|| gone(id))).collect()
+            });
             let sent = Instant::now();
             if self.call(&node, CALL_TIME, RowsChanged(rows)).await.is_ok() {
                 self.desk.lock().placer.answered(&node, sent.elapsed());
