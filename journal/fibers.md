@@ -72,3 +72,11 @@ leaving the built-in in place would bring back calls of minutes. The private lay
 
 **The schema was read twice.** The statements that install that guard loaded the schema, before the connection's limits were set, and the first real statement
 threw it away and loaded it again. Opening is now a statement of its own, within the limits, and its schema is kept.
+
+**A third look, at `LIKE` and at full text.** Leaving the built-in `LIKE` alone and lowering SQLite's limit on patterns as large values are allocated needs nothing private, but
+nothing runs between two calls of one expression, so their sum stays unbounded. Rewriting the SQL to keep the index would need the planner's knowledge of affinity and collation, and misses views and triggers.
+The guard stays.
+
+Thirteen contrived full-text queries were timed at three sizes. Ten stayed under 6 s, and `highlight` and `bm25` took 24 s, the first ending at the time limit. FTS5's `NEAR` doesn't allocate, and takes the square of its phrases times the
+text: 1,000 phrases on 10,000 tokens ran for 31 s, past the limit. No limit can refuse it. The query may be computed in SQL, a module's `xFilter` can't be reached, and
+a table without `tokenize =` bypasses any tokenizer that is registered later to count terms. So the watchdog now gives a thread that has been inside one call for 20 s the lowest priority.

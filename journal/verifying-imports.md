@@ -35,3 +35,13 @@ three collations. Looking each row up in each index would be a random read apiec
 hash of every entry, and the sums must match. Only a value's first KiB is kept, so that rows of any size take little memory.
 The random test now judges by `integrity_check`, and excuses only partial indexes and virtual tables. A second test builds sound
 indexes of every kind on awkward values, since a false refusal would be worse than the gap was.
+
+## What takes SQL
+
+Partial indexes, indexed expressions and virtual tables were the remaining ways for a damaged file to give wrong answers. They need the expression evaluated, so SQLite now
+does see the file, but only after the walk has found it sound, and through the engine, with a compute's limits. Computes hold the same keys as a gateway and run the same SQL a moment later.
+
+`integrity_check` on each such table would be shortest, but makes a random read for each entry of each index. So the index's definition is turned into a query, one scan of the table gives the same sum of hashes as
+the walk, and `integrity_check` is only the judge when the sums differ. That makes the scan safe to get wrong: text that isn't Unicode, or a column named `_rowid_`, costs time and not a false refusal.
+
+A first version tried again under `case_sensitive_like`, for indexes written that way. Its test showed that SQLite refuses to make such an index.

@@ -1,10 +1,15 @@
 //! The tasks that one thread keeps for itself, because what they need is in its cache.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
+use rustix::process::{Pid, setpriority_process};
+
+/// A thread that the watchdog finds inside the same task this many times has outlasted a statement's time limit.
+const HOPELESS_AFTER_LOOKS: u32 = if cfg!(test) { 200 } else { 20_000 };
+const NICEST: i32 = 19;
 
 /// How a task wants to be run.
 #[derive(Default)]
@@ -29,6 +34,7 @@ pub struct Desk {
     pub held: Mutex<Held>,
     /// Odd while a task runs.
     ticks: AtomicU64,
+    is_demoted: AtomicBool,
 }
 
 #[derive(Default)]
@@ -49,6 +55,11 @@ impl Held {
 }
 
 impl Desk {
+    /// Whether it runs only on cores that are otherwise idle. That can't be undone, and its children would inherit it.
+    pub fn is_demoted(&self) -> bool {
+        self.is_demoted.load(Relaxed)
+    }
+
     pub fn tick(&self) {
         self.ticks.store(self.ticks.load(Relaxed) + 1, Relaxed);
     }
@@ -58,17 +69,24 @@ pub struct Watched {
     pub desk: Arc<Desk>,
     ticks: u64,
     looks: u32,
+    thread: Pid,
 }
 
 impl Watched {
+    /// For the calling thread.
     pub fn new(desk: Arc<Desk>) -> Self {
-        Self { desk, ticks: 0, looks: 0 }
+        Self { desk, ticks: 0, looks: 0, thread: rustix::thread::gettid() }
     }
 
     /// Gives how many looks in a row have found the thread still inside the same task.
     pub fn look(&mut self) -> u32 {
         let before = std::mem::replace(&mut self.ticks, self.desk.ticks.load(Relaxed));
         self.looks = if self.ticks == before && before % 2 == 1 { self.looks.saturating_add(1) } else { 0 };
+        if self.looks == HOPELESS_AFTER_LOOKS {
+            self.desk.is_demoted.store(true, Relaxed);
+            // Linux keeps a priority for each thread, and lets any process lower its own.
+            _ = setpriority_process(Some(self.thread), NICEST);
+        }
         self.looks
     }
 }

@@ -182,6 +182,22 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_task_that_never_returns_gets_only_idle_cores_and_its_thread_is_not_used_again() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let (executor, usual) = (Executor::start(1, Duration::ZERO).unwrap(), niceness());
+        let (sender, seen) = oneshot::channel();
+        executor.spawn(async move {
+            while niceness() < 19 {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            tokio::task::yield_now().await;
+            sender.send(niceness()).unwrap();
+        });
+        assert_eq!(timeout(PATIENCE, seen).await.unwrap().unwrap(), usual);
+        echoes(&executor).await;
+    }
+
+    #[tokio::test]
     async fn tasks_that_block_hold_up_only_themselves() {
         let (executor, mut release) = (Executor::start(2, Duration::ZERO).unwrap(), Vec::new());
         echoes(&executor).await;

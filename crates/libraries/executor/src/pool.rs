@@ -4,6 +4,7 @@
 //! tasks ready it runs those itself, and nobody leads meanwhile, so what arrives in that time forms the next batch.
 //! A thread gets help when it sees more than a round of work ahead, or when nobody has led for a round. A watchdog
 //! does that for one that is stuck inside a single task. If that lasts, the thread stops counting as one of the pool's.
+//! After 20 s it gets only the CPU time that nobody else wants, and it ends when its task returns.
 //!
 //! Only the head of a line is ready. So however long a line is, it takes one thread and one place in the queue.
 
@@ -217,6 +218,9 @@ impl Pool {
     }
 
     fn add_thread(self: &Arc<Self>) -> io::Result<()> {
+        if DESK.with(|desk| desk.is_demoted()) {
+            return Err(io::Error::other("the watchdog must start it"));
+        }
         let pool = self.clone();
         let work = move || {
             let _context = pool.runtime.enter();
@@ -238,6 +242,9 @@ impl Pool {
                 task.run();
                 desk.tick();
                 RUNNING.set(ptr::null());
+                if desk.is_demoted() {
+                    return self.retire(&desk);
+                }
                 (shift.now, shift.tasks) = (Instant::now(), shift.tasks + 1);
                 if shift.now - shift.reviewed > REVIEW_EVERY {
                     self.review(&desk, &shift);
@@ -245,6 +252,15 @@ impl Pool {
                 }
             }
         }
+    }
+
+    /// Leaves this thread's work to the others, or to the one that the watchdog will start.
+    fn retire(&self, desk: &Arc<Desk>) {
+        let mut state = self.state.lock();
+        state.clear(&mut desk.held.lock());
+        state.watched.retain(|thread| !Arc::ptr_eq(&thread.desk, desk));
+        state.awake -= 1;
+        wake_leader(state);
     }
 
     /// Gives this thread's next task. Its desk is empty if there is none.
