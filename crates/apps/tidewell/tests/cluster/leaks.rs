@@ -44,8 +44,8 @@ async fn a_frozen_nodes_upload_goes_after_the_last_listing(field: &str) {
     if field == "compute" {
         cluster.store().set_faults(json!({"put_bytes_per_s": 100_000})).await;
         tokio::spawn(async move { shop.script("INSERT INTO t VALUES (randomblob(60000000))").await });
-        let is_large = |key: &String| key.contains("/large/");
-        eventually("a large transaction uploads", async || keys(&cluster).await.iter().any(is_large)).await;
+        eventually("a large transaction uploads", async || cluster.store().total("bytes_in").await > 200_000)
+            .await;
     }
     cluster.pause(&frozen);
     cluster.store().set_faults(json!({"put_bytes_per_s": null})).await;
