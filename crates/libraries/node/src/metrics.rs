@@ -1,6 +1,8 @@
 //! Prometheus metrics. No series may be for one database, or an idle database would cost memory.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 pub use prometheus_client::metrics::counter::Counter;
@@ -52,5 +54,33 @@ impl Metrics {
         let kind = [("content-type", "application/openmetrics-text; version=1.0.0; charset=utf-8")];
         let page = axum::routing::get(move || std::future::ready((kind, metrics.text())));
         tokio::spawn(axum::serve(listener, axum::Router::new().route("/metrics", page)).into_future());
+    }
+}
+
+/// A histogram that also keeps its latest times, for the node's heartbeat.
+pub struct RecentTimes {
+    histogram: Histogram,
+    count_max: usize,
+    age_max: Duration,
+    latest: Mutex<VecDeque<(Instant, Duration)>>,
+}
+
+impl RecentTimes {
+    pub fn new(histogram: Histogram, count_max: usize, age_max: Duration) -> Self {
+        Self { histogram, count_max, age_max, latest: Mutex::default() }
+    }
+
+    pub fn observe(&self, took: Duration) {
+        self.histogram.observe(took.as_secs_f64());
+        let mut latest = self.latest.lock();
+        latest.truncate(self.count_max - 1);
+        latest.push_front((Instant::now(), took));
+    }
+
+    pub fn p99_ms(&self) -> u32 {
+        let recent = |&(at, took): &(Instant, Duration)| (at.elapsed() < self.age_max).then_some(took);
+        let mut times: Vec<_> = self.latest.lock().iter().map_while(recent).collect();
+        times.sort_unstable();
+        times.get(times.len() * 99 / 100).map_or(0, |took| took.as_millis() as u32)
     }
 }

@@ -67,7 +67,7 @@ impl Gateway {
             ready: true,
             pressure: (waiting * 1000 / self.options.wake_queue_max.max(1) as u64) as u16,
             waking: waiting + self.metrics.wakes_running.get() as u64,
-            wake_p99_ms: self.metrics.recent_wake_p99().as_millis() as u32,
+            wake_p99_ms: self.metrics.wakes.p99_ms(),
             ..Vitals::default()
         }
     }

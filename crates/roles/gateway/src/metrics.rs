@@ -1,11 +1,9 @@
 //! The gateway's metrics. None is for one database or one team.
 
-use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
-use tidewell_node::metrics::{self, Counter, Gauge, Histogram};
+use tidewell_node::metrics::{self, Counter, Gauge, Histogram, RecentTimes};
 
 use crate::failure::Failure;
 
@@ -20,9 +18,8 @@ pub struct Metrics {
     pub calls_overdue: Gauge,
     pub wakes_running: Gauge,
     pub wakes_waiting: Gauge,
+    pub wakes: RecentTimes,
     failures: Family<[(&'static str, String); 1], Counter>,
-    wake_seconds: Histogram,
-    recent_wakes: Mutex<VecDeque<(Instant, Duration)>>,
 }
 
 /// Counts in a gauge until it is dropped.
@@ -53,33 +50,18 @@ impl Metrics {
             wakes_running: registry.gauge("gateway_wakes_running", "Wakes under way"),
             wakes_waiting: registry.gauge("gateway_wakes_waiting", "Wakes that wait their turn"),
             failures: registry.register("gateway_failures", "Failed requests, by code", Family::default()),
-            wake_seconds: registry
-                .seconds("gateway_wake_seconds", "Time to an idle database's first answer, queue included"),
-            recent_wakes: Mutex::default(),
+            wakes: RecentTimes::new(
+                registry.seconds(
+                    "gateway_wake_seconds",
+                    "Time to an idle database's first answer, queue included",
+                ),
+                RECENT_WAKES_MAX,
+                RECENT,
+            ),
         }
     }
 
     pub fn failed(&self, failure: &Failure) {
         self.failures.get_or_create(&[("code", failure.code.to_string())]).inc();
-    }
-
-    pub fn woke(&self, took: Duration) {
-        self.wake_seconds.observe(took.as_secs_f64());
-        let mut recent = self.recent_wakes.lock();
-        recent.truncate(RECENT_WAKES_MAX - 1);
-        recent.push_front((Instant::now(), took));
-    }
-
-    pub fn recent_wake_p99(&self) -> Duration {
-        let since = Instant::now().checked_sub(RECENT);
-        let mut waits: Vec<_> = self
-            .recent_wakes
-            .lock()
-            .iter()
-            .take_while(|(at, _)| Some(*at) > since)
-            .map(|wake| wake.1)
-            .collect();
-        waits.sort_unstable();
-        waits.get(waits.len() * 99 / 100).copied().unwrap_or_default()
     }
 }

@@ -1,12 +1,10 @@
 //! The page server's metrics.
 
-use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use tidewell_layers::Store;
-use tidewell_node::metrics::{self, Counter, Gauge, Histogram};
+use tidewell_node::metrics::{self, Counter, Gauge, Histogram, RecentTimes};
 
 use crate::memory::Memory;
 
@@ -24,13 +22,12 @@ pub struct Metrics {
     pub upload_failures: Counter,
     pub uploads_waiting: Gauge,
     pub objects_deleted: Counter,
-    load_seconds: Histogram,
+    pub loads: RecentTimes,
     cache_bytes: Gauge,
     disk_cache_bytes: Gauge,
     ingest_bytes: Gauge,
     unuploaded_bytes: Gauge,
     store: [Counter; 4],
-    recent_loads: Mutex<VecDeque<(Instant, Duration)>>,
 }
 
 /// Counts a load of a head for as long as it lasts.
@@ -53,8 +50,12 @@ impl Metrics {
                 .gauge("page_uploads_waiting", "Uploads and deletions that wait for a turn at the store"),
             objects_deleted: registry
                 .counter("page_objects_deleted", "Garbage and strays deleted from the store"),
-            load_seconds: registry
-                .seconds("page_load_seconds", "Time from a database's assignment until it can be read"),
+            loads: RecentTimes::new(
+                registry
+                    .seconds("page_load_seconds", "Time from a database's assignment until it can be read"),
+                LOADS_REMEMBERED,
+                RECENT,
+            ),
             cache_bytes: registry.gauge("page_cache_bytes", "Bytes in the cache of heads and layers"),
             disk_cache_bytes: registry.gauge("page_disk_cache_bytes", "Bytes of layers cached on disk"),
             ingest_bytes: registry
@@ -68,7 +69,6 @@ impl Metrics {
                 registry.counter("page_store_read_bytes", "Bytes read from the store"),
                 registry.counter("page_store_written_bytes", "Bytes written to the store"),
             ],
-            recent_loads: Mutex::default(),
         }
     }
 
@@ -89,23 +89,12 @@ impl Metrics {
         self.loading.inc();
         Loading(self, Instant::now())
     }
-
-    pub fn recent_load_p99_ms(&self) -> u32 {
-        let loads = self.recent_loads.lock();
-        let mut times: Vec<_> =
-            loads.iter().filter(|(at, _)| at.elapsed() < RECENT).map(|&(_, took)| took).collect();
-        times.sort_unstable();
-        times.get(times.len() * 99 / 100).map_or(0, |took| took.as_millis() as u32)
-    }
 }
 
 impl Drop for Loading<'_> {
     fn drop(&mut self) {
         let Self(metrics, began) = *self;
         metrics.loading.dec();
-        metrics.load_seconds.observe(began.elapsed().as_secs_f64());
-        let mut loads = metrics.recent_loads.lock();
-        loads.truncate(LOADS_REMEMBERED - 1);
-        loads.push_front((Instant::now(), began.elapsed()));
+        metrics.loads.observe(began.elapsed());
     }
 }

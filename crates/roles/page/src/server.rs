@@ -115,7 +115,7 @@ impl Server {
             pressure: self.memory.permille(),
             backlog_bytes: self.memory.unuploaded_bytes() as u64,
             waking: self.metrics.loading.get() as u64,
-            wake_p99_ms: self.metrics.recent_load_p99_ms(),
+            wake_p99_ms: self.metrics.loads.p99_ms(),
         }
     }
 

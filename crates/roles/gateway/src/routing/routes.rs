@@ -225,7 +225,7 @@ impl Flight {
     pub fn land(&self, answered: bool) {
         let turn = self.turn.lock().take();
         if turn.is_some() && answered {
-            self.routes.metrics.woke(self.started.elapsed());
+            self.routes.metrics.wakes.observe(self.started.elapsed());
         }
         let mut flights = self.routes.flights.lock();
         if flights.get(&self.key).is_some_and(|listed| std::ptr::eq(listed.as_ptr(), self)) {
