@@ -25,5 +25,7 @@ An idle database's replica asks nothing more than before, since the row that reg
 A primary can't have a lease, or commits would need the catalog. So a revocation waits until the primary has heard or has been replaced.
 That is also what lets a replica trust the primary's row.
 
+Twenty times, twenty commits were followed at once by a new replica's first read. Before, 18 of those reads lacked a commit, and after, none. Their median went from 4.8 to 5.5 ms.
+
 **The price.** A replica used to go on through any outage. Now it refuses 10 s after its primary has stopped confirming, and can't start during a take-over.
 Computes also connect to each other, though only from a replica in use to its primary.

@@ -43,5 +43,6 @@ does see the file, but only after the walk has found it sound, and through the e
 
 `integrity_check` on each such table would be shortest, but makes a random read for each entry of each index. So the index's definition is turned into a query, one scan of the table gives the same sum of hashes as
 the walk, and `integrity_check` is only the judge when the sums differ. That makes the scan safe to get wrong: text that isn't Unicode, or a column named `_rowid_`, costs time and not a false refusal.
+A file of 474 MB, with two million rows, an index on an expression and a partial one, imported in 2.1 to 2.8 s before, and in 3.9 to 4.6 s after, though on a build with debug assertions.
 
 A first version tried again under `case_sensitive_like`, for indexes written that way. Its test showed that SQLite refuses to make such an index.

@@ -186,6 +186,10 @@ async fn a_refusal_names_its_cause() {
         (redefined("INDEX i ON t (a) WHERE b < 3"), "index i disagrees with its table"),
         (redefined("INDEX i ON t (a + 1)"), "index i disagrees with its table"),
         (redefined("INDEX i ON t (json(a || ''{''))"), "malformed JSON"),
+        (
+            redefined(&format!("INDEX i ON t (max({}))", ["a || zeroblob(100000000 + b)"; 20].join(", "))),
+            "can't be checked",
+        ),
         (long_value, "index i disagrees with its table"),
         (
             build(

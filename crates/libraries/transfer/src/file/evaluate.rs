@@ -23,6 +23,8 @@ use crate::Error;
 /// The time for all of a file's SQL, which a tenant wrote.
 const TIME_MAX: Duration = Duration::from_secs(60);
 const TIME_PER_GIB: Duration = Duration::from_secs(600);
+/// For all the checks in a process.
+const MEMORY_BYTES_MAX: u64 = 2 << 30;
 /// How SQLite says that it lacks an extension. What needs one can't be used, and so gives no wrong answer.
 const LACKS: [&str; 3] = ["no such function", "unknown function", "no such collation"];
 
@@ -66,7 +68,12 @@ struct Judge {
 pub async fn evaluate(spool: Arc<Spool>, doubts: &[Doubts], temp_dir: &Path) -> Result<(), Error> {
     let gib = f64::from(spool.page_count()) * spool.page_size().bytes() as f64 / f64::from(1 << 30);
     let time_max = TIME_MAX + TIME_PER_GIB.mul_f64(gib);
-    let config = Config { statement_time_max: time_max, scout_after: None, ..Config::new(temp_dir) };
+    let config = Config {
+        statement_time_max: time_max,
+        process_memory_bytes_max: MEMORY_BYTES_MAX,
+        scout_after: None,
+        ..Config::new(temp_dir)
+    };
     let encoding = Header::parse(&Pages::read(&*spool, PageNo(1))?)?.encoding;
     let judge = Judge { database: Database::new(config.into(), Arc::new(File(spool))), encoding };
     let started = Instant::now();
@@ -105,18 +112,25 @@ impl Judge {
             (Err(error), _) if error.code == code::UNAVAILABLE => {
                 return Err(tidewell_layers::Error::Unavailable(error.message.clone()).into());
             }
+            (Err(error), _) if [code::SQLITE_NOMEM, code::SQLITE_INTERRUPT].contains(&&*error.code) => {
+                let (table, cause) = (&doubts.table, &error.message);
+                return Err(Error::Invalid(format!(
+                    "the indexes of table {table:.100} can't be checked: {cause}"
+                )));
+            }
             // Modules, tokenizers and collations that we lack fail in many ways, but not as corruption.
             (Err(error), _) if differs.is_none() && error.code != "SQLITE_CORRUPT" => return Ok(()),
             (_, Some(verdict)) if verdict.starts_with("unable to validate") => return Ok(()),
             (Err(error), _) => &error.message,
             (_, Some(verdict)) => verdict,
         };
-        Err(damaged(match differs {
-            Some(index) => {
-                format!("index {index:.100} disagrees with its table; REINDEX may mend it: {cause:.200}")
-            }
-            None => format!("table {:.100} fails its check: {cause:.200}", doubts.table),
-        }))
+        Err(match differs {
+            Some(index) => Error::Invalid(format!(
+                "index {index:.100} disagrees with its table ({cause:.200}). The file is damaged, or was written by a \
+                 SQLite that computes the index differently. Drop the index and create it again here, or import a dump"
+            )),
+            None => damaged(format!("table {:.100} fails its check: {cause:.200}", doubts.table)),
+        })
     }
 
     fn hash(&self, value: &hrana::Value) -> u64 {
