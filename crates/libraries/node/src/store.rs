@@ -16,6 +16,8 @@ impl StoreArgs {
     pub fn connect(&self, credentials: &Credentials) -> anyhow::Result<Arc<AmazonS3>> {
         let host =
             |url: &String| url.parse::<http::Uri>()?.authority().cloned().context("--store-url needs a host");
+        let hosts = self.store_url.iter().map(host).collect::<anyhow::Result<_>>()?;
+        let is_https = self.store_url.iter().any(|url| url.to_ascii_lowercase().starts_with("https:"));
         let store = AmazonS3Builder::new()
             .with_endpoint(self.store_url.first().context("--store-url is needed")?.trim_end_matches('/'))
             .with_allow_http(true)
@@ -25,9 +27,7 @@ impl StoreArgs {
             .with_secret_access_key(&credentials.store_secret_key)
             .with_unsigned_payload(self.store_url.iter().all(|url| keeps_bytes_intact(url)))
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .with_http_connector(Client::new(
-                self.store_url.iter().map(host).collect::<anyhow::Result<_>>()?,
-            )?)
+            .with_http_connector(Client::new(hosts, is_https)?)
             // A bulk delete has its keys in the body, where they can't be routed.
             .with_disable_bulk_delete(self.store_url.len() > 1);
         Ok(Arc::new(store.build()?))

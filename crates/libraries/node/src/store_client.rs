@@ -92,18 +92,21 @@ impl HttpService for Client {
 }
 
 impl Client {
-    pub fn new(endpoints: Vec<http::uri::Authority>) -> anyhow::Result<Self> {
+    pub fn new(endpoints: Vec<http::uri::Authority>, is_https: bool) -> anyhow::Result<Self> {
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let tls = rustls::ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_platform_verifier()?
-            .with_no_client_auth();
+        let tls =
+            rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+        // A bare container has no certificates.
+        let tls = match is_https {
+            true => tls.with_platform_verifier()?,
+            false => tls.with_root_certificates(rustls::RootCertStore::empty()),
+        };
         let mut tcp = connect::HttpConnector::new();
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIME_MAX));
         let connector = HttpsConnectorBuilder::new()
-            .with_tls_config(tls)
+            .with_tls_config(tls.with_no_client_auth())
             .https_or_http()
             .enable_http1()
             .wrap_connector(tcp);
@@ -140,7 +143,7 @@ mod tests {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let request = http::Request::put(format!("http://{}/bucket/key", listener.local_addr().unwrap()));
         let request = request.header(header, "a").body(HttpRequestBody::empty()).unwrap();
-        let (client, began) = (Client::new(Vec::new()).unwrap(), Instant::now());
+        let (client, began) = (Client::new(Vec::new(), false).unwrap(), Instant::now());
         let call = tokio::spawn(async move { client.call(request).await?.into_body().bytes().await });
         let mut socket = listener.accept().await.unwrap().0;
         socket.read_u8().await.unwrap();

@@ -64,6 +64,15 @@ async fn a_node_or_a_run_that_names_another_bucket_is_refused() {
 }
 
 #[tokio::test]
+async fn a_machine_with_no_certificates_can_use_a_plain_store() {
+    let (cluster, empty) = (start(&[]).await, tempfile::tempdir().unwrap());
+    cluster.api().create("shop").await.run("CREATE TABLE t (n)").await;
+    cluster.api().suspend("shop").await;
+    let mut check = cluster.command(&["check", "shop"]);
+    succeeds(check.env("SSL_CERT_FILE", "/dev/null").env("SSL_CERT_DIR", empty.path())).await;
+}
+
+#[tokio::test]
 async fn added_nodes_take_work_with_no_change_to_the_others() {
     let mut cluster = start(&["--computes", "1", "--page-servers", "1", "--log-nodes", "3"]).await;
     let load = Load::start(&cluster).await;
