@@ -1,0 +1,19 @@
+# What one request can make a node hold
+
+Every limit was on what a client sends, or on the rows that SQLite returns. A reading of the nodes from end to end asked another question of
+each buffer: how large can it get, and whose budget pays until it is freed? Each of these was then reproduced with ordinary requests.
+
+| a tenant sends | what happened | now |
+| --- | --- | --- |
+| a cursor over 29 MiB of control characters | the row took six times that as JSON, more than a message between nodes may. The link closed, and other tenants' commits got `OUTCOME_UNKNOWN` | a large row leaves in parts |
+| the same text as a protobuf argument | the same, in the other direction | 413, judged by its size as JSON |
+| 1 MB of failing statements that share a stored text | each error repeated the text: 900 MB of answer | messages are cut, and count as rows |
+| 200 look-ups of an old commit at once | each read 10 MB of log into a cache of its own: 2.4 GB on the gateway | a team has 16 turns: 0.3 GB |
+
+An answer also stopped counting as soon as it was made, though its client might never read it. It now counts against its database on the compute, and against
+its team on the gateway, until it has been sent.
+
+**Turns or bytes.** A budget in bytes would suit the calls on history better than a count, but a timestamp's epoch, and so its size, is known only once it has been read. A count
+would have slowed the making of thousands of copies, so the admin's calls take no turn.
+
+**Still uncounted.** Answers of up to 256 KiB on a WebSocket, one for each of its 1,024 streams.
