@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore};
 use tidewell_catalog_state::backup::{drop_intentions, ids, revive, unfound};
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
@@ -148,15 +149,19 @@ async fn compare_with_store(
     let client = member.node.store()?;
     let (mut unknown, mut headed, mut later) =
         (BTreeSet::new(), BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-    let mut offset = ROOT.into();
-    let mut listing = client.list_with_offset(Some(&ROOT.into()), &offset);
+    // SeaweedFS lists nothing if it is told to start after a key that lacks the prefix.
+    let list = |after: Option<&Path>| match after {
+        Some(after) => client.list_with_offset(Some(&ROOT.into()), after),
+        None => client.list(Some(&ROOT.into())),
+    };
+    let (mut listing, mut last) = (list(None), None);
     while let Some(object) = listing.next().await {
         let Ok(ObjectMeta { location, last_modified, .. }) = object else {
             sleep(CALL_TIME / 50).await;
-            listing = client.list_with_offset(Some(&ROOT.into()), &offset);
+            listing = list(last.as_ref());
             continue;
         };
-        offset = location;
+        let offset = &*last.insert(location);
         let Some((id, generation)) = written_by(offset.as_ref()) else { continue };
         match read::row(table, id) {
             None => drop(unknown.insert(id)),
