@@ -123,6 +123,11 @@ pub struct NodeReport {
     pub changed: u64,
 }
 
+/// Heartbeats are rarer in a fleet of over 200 nodes, since each costs the catalog's leader three packets.
+pub fn heartbeat_interval(nodes: usize) -> Duration {
+    Duration::from_micros(1250 * nodes as u64).clamp(Duration::from_millis(250), Duration::from_millis(750))
+}
+
 /// Roll-overs that can wait are spread over this long, so that those which a dead node causes leave the catalog
 /// room for wakes. If a third of the `awake` databases roll, that is 3,300 a second.
 pub fn roll_over_spread(awake: u64) -> Duration {

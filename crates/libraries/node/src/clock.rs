@@ -3,6 +3,7 @@
 //! Commits are stamped on one machine, looked up by time on another, and expired on a third. With one time for all,
 //! a machine whose clock is wrong, even a member's, moves none of those. No promise about positions depends on it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -11,7 +12,10 @@ use tidewell_net::Network;
 use tidewell_wire::fleet::ReadClock;
 use tokio::time::{sleep, timeout};
 
-const READ_EVERY: Duration = Duration::from_secs(1);
+use crate::Node;
+
+const HEARTBEATS_A_READING: u32 = 4;
+const READ_TIME_MAX: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 const WARN_AT_MS: u64 = 1000;
 
@@ -36,11 +40,12 @@ fn corrected(correction_ms: i64, leads: &[Option<Lead>]) -> Option<i64> {
     (2 * leads.iter().flatten().count() > leads.len()).then(|| correction_ms.max(least).min(most))
 }
 
-pub async fn keep(network: Network, members: &[String]) {
+pub async fn keep(network: Network, node: Arc<Node>) {
+    let members = &node.args.catalog;
     let read = async |member: &String| {
         let link = network.link(member);
         let sent = Timestamp::on_this_machine().0 as i64;
-        let theirs = timeout(READ_EVERY, link.call(&ReadClock)).await.ok()?.ok()?.0 as i64;
+        let theirs = timeout(READ_TIME_MAX, link.call(&ReadClock)).await.ok()?.ok()?.0 as i64;
         Some(Lead { least_ms: theirs - Timestamp::on_this_machine().0 as i64, most_ms: theirs - sent })
     };
     let (mut correction_ms, mut pause) = (0, RETRY_AFTER);
@@ -53,7 +58,7 @@ pub async fn keep(network: Network, members: &[String]) {
         }
         // The first readings come quickly, since a connection's first round trip is a slow one.
         sleep(pause).await;
-        pause = READ_EVERY.min(pause * 2);
+        pause = (HEARTBEATS_A_READING * node.heartbeat_interval()).min(pause * 2);
     }
 }
 

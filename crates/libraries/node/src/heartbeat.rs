@@ -13,6 +13,7 @@ use tidewell_wire::fleet::{Heartbeat, ReadBucket, Role};
 
 use crate::{Catalog, Node};
 
+/// In a small fleet.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn start(node: Arc<Node>) -> std::io::Result<()> {
@@ -37,17 +38,16 @@ async fn check_bucket(node: &Node, catalog: &Catalog) {
     }
 }
 
-async fn beat(node: &Node) {
+async fn beat(node: &Arc<Node>) {
     let network = Network::new(node.network.identity().clone());
     network.route(Router::new());
-    let (members, clock_network) = (node.args.catalog.clone(), network.clone());
-    tokio::spawn(async move { crate::clock::keep(clock_network, &members).await });
+    tokio::spawn(crate::clock::keep(network.clone(), node.clone()));
     let catalog = node.catalog.on(network, 2 * HEARTBEAT_INTERVAL);
     if !matches!(node.info.role, Role::Log | Role::Store) {
         check_bucket(node, &catalog).await;
     }
     loop {
-        let next = tokio::time::sleep(HEARTBEAT_INTERVAL);
+        let next = tokio::time::sleep(node.heartbeat_interval());
         let heartbeat =
             Heartbeat { info: node.info.clone(), vitals: node.vitals(), known: node.fleet().version };
         if let Ok(update) = catalog.call_within(8 * HEARTBEAT_INTERVAL, &heartbeat).await {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use object_store::aws::AmazonS3;
@@ -13,7 +13,7 @@ use tidewell_core::{Incarnation, NodeName, Timestamp};
 use tidewell_executor::Executor;
 use tidewell_net::{Identity, Network, Router};
 use tidewell_wire::Ping;
-use tidewell_wire::fleet::{Fleet, NodeInfo, ReadClock, Role, Suspect, Vitals};
+use tidewell_wire::fleet::{Fleet, NodeInfo, ReadClock, Role, Suspect, Vitals, heartbeat_interval};
 use tidewell_wire::row::Process;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, watch};
@@ -148,6 +148,10 @@ impl Node {
 
     pub fn watch_fleet(&self) -> watch::Receiver<Arc<Fleet>> {
         self.fleet.subscribe()
+    }
+
+    pub(crate) fn heartbeat_interval(&self) -> Duration {
+        heartbeat_interval(self.fleet().nodes.len())
     }
 
     /// Brings the next heartbeat forward.

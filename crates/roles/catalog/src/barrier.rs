@@ -1,9 +1,14 @@
 //! Linearizable reads. All the reads that wait share one round of confirmation that this member still leads.
 
+use std::sync::Arc;
+
 use openraft::ReadPolicy;
+use tidewell_node::Node;
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
 
+use crate::crowd::gap;
 use crate::raft::{Raft, not_leader};
 
 const WAITING_MAX: usize = 65_536;
@@ -11,15 +16,19 @@ const WAITING_MAX: usize = 65_536;
 pub struct Barrier(mpsc::Sender<oneshot::Sender<Answer<()>>>);
 
 impl Barrier {
-    pub fn start(raft: Raft) -> Self {
+    pub fn start(raft: Raft, node: Arc<Node>) -> Self {
         let (sender, mut queue) = mpsc::channel::<oneshot::Sender<_>>(WAITING_MAX);
         tokio::spawn(async move {
             let mut round = Vec::new();
             // A read joins only a round that starts after it arrived.
             while queue.recv_many(&mut round, WAITING_MAX).await > 0 {
+                let (began, gap) = (Instant::now(), gap(&node));
                 let confirmed = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
                 let answer = confirmed.map(drop).map_err(|_| not_leader(&raft));
                 round.drain(..).for_each(|read| drop(read.send(answer.clone())));
+                if began.elapsed() < gap {
+                    sleep_until(began + gap).await;
+                }
             }
         });
         Self(sender)

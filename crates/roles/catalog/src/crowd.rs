@@ -2,14 +2,26 @@
 //!
 //! An entry costs the members several times what its op does, and three syncs. A cold wake loses nothing by sharing
 //! one, since it is waiting for the store meanwhile. Wakes that come one at a time, however fast, are no crowd.
+//!
+//! In a large fleet the leader is short of packets, not of time, so there all entries and rounds of reads keep a [`gap`].
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+use tidewell_node::Node;
 
 /// A wake that finds this many others unanswered is in a crowd, which is then taken to last for a while.
 const CROWD_WAKES: usize = 3;
 const CROWD_LASTS: Duration = Duration::from_millis(50);
 const CROWD_GAP: Duration = Duration::from_millis(3);
+const GAP_FROM_NODES: usize = 100;
+const GAP_FOR_EACH_NODE: Duration = Duration::from_micros(15);
+const GAP_MAX: Duration = Duration::from_millis(8);
+
+/// The least time from one exchange with the other members to the next of its kind. Zero in a small fleet.
+pub fn gap(node: &Node) -> Duration {
+    GAP_MAX.min(GAP_FOR_EACH_NODE * node.fleet().nodes.len().saturating_sub(GAP_FROM_NODES) as u32)
+}
 
 #[derive(Default)]
 pub struct Crowd {
@@ -32,9 +44,10 @@ impl Crowd {
     }
 
     /// When the next entry may start, if that is not yet.
-    pub fn turn(&self, now: Instant) -> Option<Instant> {
-        let turn = self.last_entry_at? + CROWD_GAP;
-        (now < turn && now < self.seen_at? + CROWD_LASTS).then_some(turn)
+    pub fn turn(&self, now: Instant, gap: Duration) -> Option<Instant> {
+        let crowded = self.seen_at.is_some_and(|seen| now < seen + CROWD_LASTS);
+        let turn = self.last_entry_at? + if crowded { gap.max(CROWD_GAP) } else { gap };
+        (now < turn).then_some(turn)
     }
 }
 
@@ -47,10 +60,14 @@ mod tests {
         let (mut crowd, now) = (Crowd::default(), Instant::now());
         crowd.entry_starts(now);
         (0..100).for_each(|_| drop(crowd.join(now)));
-        assert_eq!(crowd.turn(now), None);
+        assert_eq!(crowd.turn(now, Duration::ZERO), None);
         drop([(); CROWD_WAKES + 1].map(|()| crowd.join(now)));
-        assert_eq!([now, now + CROWD_GAP].map(|at| crowd.turn(at)), [Some(now + CROWD_GAP), None]);
+        assert_eq!(
+            [now, now + CROWD_GAP].map(|at| crowd.turn(at, Duration::ZERO)),
+            [Some(now + CROWD_GAP), None]
+        );
         crowd.entry_starts(now + CROWD_LASTS);
-        assert_eq!(crowd.turn(now + CROWD_LASTS), None);
+        assert_eq!(crowd.turn(now + CROWD_LASTS, Duration::ZERO), None);
+        assert_eq!(crowd.turn(now + CROWD_LASTS, GAP_MAX), Some(now + CROWD_LASTS + GAP_MAX));
     }
 }

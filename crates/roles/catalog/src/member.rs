@@ -73,8 +73,8 @@ impl Member {
         Ok(Arc::new(Self {
             store: Store::new(node.store()?, StoreOptions::default()),
             directory,
-            proposer: Proposer::start(raft.clone(), registry),
-            barrier: Barrier::start(raft.clone()),
+            proposer: Proposer::start(raft.clone(), &node),
+            barrier: Barrier::start(raft.clone(), node.clone()),
             leader: RwLock::default(),
             node,
             raft,

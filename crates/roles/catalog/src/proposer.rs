@@ -11,12 +11,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewell_catalog_state::Op;
 use tidewell_core::Timestamp;
-use tidewell_node::metrics::{Counter, Histogram, Metrics};
+use tidewell_node::Node;
+use tidewell_node::metrics::{Counter, Histogram};
 use tidewell_wire::catalog::{Answer, Applied, CatalogError, Change, Command};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{sleep, sleep_until, timeout};
 
-use crate::crowd::Crowd;
+use crate::crowd::{Crowd, gap};
 use crate::raft::{Batch, Raft, not_leader};
 
 const ENTRIES_IN_FLIGHT: usize = 2;
@@ -114,7 +115,8 @@ pub struct Proposer {
 }
 
 impl Proposer {
-    pub fn start(raft: Raft, metrics: &Metrics) -> Arc<Self> {
+    pub fn start(raft: Raft, node: &Arc<Node>) -> Arc<Self> {
+        let metrics = &node.metrics;
         let proposer = Arc::new(Self {
             lanes: Mutex::default(),
             crowd: Mutex::default(),
@@ -124,7 +126,7 @@ impl Proposer {
             seconds: metrics.seconds("catalog_command_seconds", "From a command's arrival to its answer"),
         });
         for _ in 0..ENTRIES_IN_FLIGHT {
-            tokio::spawn(proposer.clone().propose_entries(raft.clone()));
+            tokio::spawn(proposer.clone().propose_entries(raft.clone(), node.clone()));
         }
         proposer
     }
@@ -160,9 +162,9 @@ impl Proposer {
         answer
     }
 
-    async fn propose_entries(self: Arc<Self>, raft: Raft) {
+    async fn propose_entries(self: Arc<Self>, raft: Raft, node: Arc<Node>) {
         loop {
-            let turn = self.crowd.lock().turn(Instant::now());
+            let turn = self.crowd.lock().turn(Instant::now(), gap(&node));
             if let Some(turn) = turn {
                 sleep_until(turn.into()).await;
                 continue;

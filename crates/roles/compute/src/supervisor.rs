@@ -2,6 +2,7 @@
 //!
 //! Requests don't signal it. It sleeps until the earliest moment at which anything could be due, and looks.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use tidewell_log_client::End;
@@ -14,6 +15,7 @@ use crate::replica::Replica;
 
 /// The most usage that a crash can leave uncounted.
 const METER_EVERY: Duration = Duration::from_secs(60);
+const METER_BEAT: Duration = Duration::from_millis(250);
 const STREAM_CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A database that was taken over for no client waits this long for one.
 const UNWANTED_STAY: Duration = Duration::from_secs(2);
@@ -123,9 +125,9 @@ async fn follow_log(database: &Database) {
 async fn meter(database: &Database) {
     let (claim, mut reported) = (database.claim(), Usage::default());
     // Spread out, since a storm wakes many at once.
-    sleep(METER_EVERY.mul_f32(rand::random_range(0.5..1.0))).await;
+    sleep_until(on_the_beat(Instant::now() + METER_EVERY.mul_f32(rand::random_range(0.5..1.0)))).await;
     loop {
-        let (usage, next) = (database.usage(), Instant::now() + METER_EVERY);
+        let (usage, next) = (database.usage(), on_the_beat(Instant::now() + METER_EVERY));
         if usage != reported {
             let command = Command::Meter { database: claim.database(), claim: claim.id, usage };
             if let Ok(applied) = Box::pin(claim.context.node.catalog.call(&command)).await {
@@ -141,6 +143,12 @@ async fn meter(database: &Database) {
         }
         sleep_until(next).await;
     }
+}
+
+/// Rounds a time down, so that a compute's reports share their packets to the catalog.
+fn on_the_beat(time: Instant) -> Instant {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    *START + METER_BEAT * (time - *START).div_duration_f64(METER_BEAT) as u32
 }
 
 /// Takes this compute out of the row, if it was `asked` to go. Gives whether it left on its own terms.

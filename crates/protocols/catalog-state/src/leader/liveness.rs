@@ -12,14 +12,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewell_core::{Incarnation, NodeName};
-use tidewell_wire::fleet::{FleetUpdate, FleetVersion, NodeInfo, NodeState, Role, Vitals};
+use tidewell_wire::fleet::{
+    FleetUpdate, FleetVersion, NodeInfo, NodeState, Role, Vitals, heartbeat_interval,
+};
 use tidewell_wire::ring::Ring;
 
 use crate::{NodeRecord, Op};
 
-/// After this much silence the leader dials the node, and gives it no new work if there is a choice.
-const DOUBT_AFTER: Duration = Duration::from_millis(600);
-const DEAD_AFTER: Duration = Duration::from_millis(1750);
+/// Once a heartbeat is this late the leader dials the node, and gives it no new work if there is a choice.
+const DOUBT_AFTER: Duration = Duration::from_millis(350);
+const DEAD_AFTER: Duration = Duration::from_millis(1500);
 /// How long a node that answers may take to find a new leader.
 const FINDING_TIME_MAX: Duration = Duration::from_secs(5);
 /// The most silence that one tick can count, however late it comes.
@@ -33,6 +35,8 @@ pub struct Peer {
     /// This leader has heard from it or given up on it. Until then `state` is the last leader's view.
     pub judged: bool,
     silence: Duration,
+    /// How much of that is beyond the time between its heartbeats.
+    late: Duration,
     /// The process before this one, whose last heartbeats may still be on their way.
     previous: Option<Incarnation>,
     /// Its record's key in `published`.
@@ -41,7 +45,7 @@ pub struct Peer {
 
 impl Peer {
     pub fn in_doubt(&self) -> bool {
-        self.silence >= DOUBT_AFTER
+        self.late >= DOUBT_AFTER
     }
 }
 
@@ -95,6 +99,7 @@ impl Liveness {
             vitals,
             judged: false,
             silence,
+            late: Duration::ZERO,
             previous: None,
             changed: 0,
         })
@@ -149,7 +154,8 @@ impl Liveness {
             peer.state.draining = false;
             peer.state.info = info;
         }
-        (peer.state.alive, peer.vitals, peer.silence) = (vitals.ready, vitals, Duration::ZERO);
+        (peer.state.alive, peer.vitals) = (vitals.ready, vitals);
+        (peer.silence, peer.late) = Default::default();
         let first = !std::mem::replace(&mut peer.judged, true);
         if changed {
             self.rings = Default::default();
@@ -181,7 +187,7 @@ impl Liveness {
             Probe::Refused => self.give_up(name),
             Probe::Answered(other) if other != expected && peer.judged => self.give_up(name),
             Probe::Answered(_) if !peer.judged && self.age < FINDING_TIME_MAX => {
-                peer.silence = Duration::ZERO;
+                (peer.silence, peer.late) = Default::default();
                 false
             }
             Probe::Answered(_) | Probe::Silent => false,
@@ -196,14 +202,19 @@ impl Liveness {
         news
     }
 
+    fn heartbeat_interval(&self) -> Duration {
+        heartbeat_interval(self.peers.len())
+    }
+
     pub fn tick(&mut self, elapsed: Duration) -> Tick {
         let elapsed = elapsed.min(TICK_MAX);
         self.age += elapsed;
-        let mut tick = Tick::default();
+        let (mut tick, interval) = (Tick::default(), self.heartbeat_interval());
         for (name, peer) in &mut self.peers {
             peer.silence += elapsed;
+            peer.late = peer.silence.saturating_sub(interval);
             if (peer.state.alive || !peer.judged) && peer.in_doubt() {
-                let list = if peer.silence >= DEAD_AFTER { &mut tick.dead } else { &mut tick.to_probe };
+                let list = if peer.late >= DEAD_AFTER { &mut tick.dead } else { &mut tick.to_probe };
                 list.push(name.clone());
             }
         }
@@ -224,7 +235,11 @@ impl Liveness {
     /// Without an incarnation, whichever process now has the name will do.
     pub fn standing(&self, name: &NodeName, incarnation: Option<Incarnation>) -> Standing {
         let Some(Peer { state, judged, .. }) = self.peers.get(name) else {
-            return if self.age < DEAD_AFTER { Standing::Fine } else { Standing::Gone };
+            return if self.age < self.heartbeat_interval() + DEAD_AFTER {
+                Standing::Fine
+            } else {
+                Standing::Gone
+            };
         };
         if !judged {
             Standing::Fine

@@ -9,10 +9,10 @@ use tidewell_core::{
     DatabaseId, DiskId, Handle, HeadRef, Incarnation, NodeName, ObjectRef, Position, SegmentId,
 };
 use tidewell_net::{Identity, Network, Router};
-use tidewell_node::{Catalog, HEARTBEAT_INTERVAL};
+use tidewell_node::Catalog;
 use tidewell_wire::Ping;
 use tidewell_wire::catalog::{Change, Command, Route, RowsChanged, Switch};
-use tidewell_wire::fleet::{FleetVersion, Heartbeat, ListNodes, NodeInfo, Role, Vitals};
+use tidewell_wire::fleet::{FleetVersion, Heartbeat, ListNodes, NodeInfo, Role, Vitals, heartbeat_interval};
 use tidewell_wire::row::{Member, Owner, Process, Row, Segment, Usage};
 
 use crate::members::Members;
@@ -51,16 +51,16 @@ fn head(database: DatabaseId, position: Position) -> HeadRef {
     }
 }
 
-async fn beat(catalog: Catalog, info: NodeInfo) {
+async fn beat(catalog: Catalog, info: NodeInfo, interval: Duration) {
     let mut known = FleetVersion::default();
-    tokio::time::sleep(HEARTBEAT_INTERVAL.mul_f64(rand::random())).await;
+    tokio::time::sleep(interval.mul_f64(rand::random())).await;
     loop {
         // It claims to hold everything, or the leader would ask it to settle databases.
         let vitals = Vitals { ready: true, databases: u64::MAX, ..Vitals::default() };
         if let Ok(update) = catalog.call(&Heartbeat { info: info.clone(), vitals, known }).await {
             known = update.version;
         }
-        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        tokio::time::sleep(interval).await;
     }
 }
 
@@ -90,7 +90,7 @@ impl Fleet {
                 incarnation: INCARNATION,
                 disk: DiskId(1),
             };
-            tokio::spawn(beat(catalog.clone(), info));
+            tokio::spawn(beat(catalog.clone(), info, heartbeat_interval(nodes)));
             clients.push(catalog);
         }
         Ok(Self { clients, rows, turns: AtomicU64::new(0) })

@@ -298,7 +298,7 @@ impl Leader {
                 let desk = self.desk.lock();
                 desk.fleet.peers().for_each(|peer| self.record(&desk, peer));
             }
-            self.time_lagging(&mut self.desk.lock());
+            self.tend_outboxes(&mut self.desk.lock());
             self.audit_computes(&mut short_rounds);
             self.cool_hot_spot().await;
         }
@@ -316,12 +316,15 @@ impl Leader {
 
     /// A wake can be recorded after its compute has given up on it. The row then names a live process that knows
     /// nothing of it, which shows as a count that stays too low. Sent its rows again, the compute settles them.
-    fn audit_computes(self: &Arc<Self>, short_rounds: &mut HashMap<NodeName, u32>) {
+    fn audit_computes(self: &Arc<Self>, short_rounds: &mut HashMap<NodeName, (u32, u64)>) {
         let (desk, mut behind) = (&mut *self.desk.lock(), Vec::new());
         for peer in desk.fleet.workers(Role::Compute) {
             let name = &peer.state.info.name;
-            let rounds = short_rounds.entry(name.clone()).or_default();
-            *rounds = if peer.vitals.databases < desk.placer.held(name) { *rounds + 1 } else { 0 };
+            // Its count is a heartbeat old, so it is compared with the least that it has held since it first fell short.
+            let ((rounds, least), held) =
+                (short_rounds.entry(name.clone()).or_default(), desk.placer.held(name));
+            *least = if *rounds == 0 { held } else { held.min(*least) };
+            *rounds = if peer.vitals.databases < *least { *rounds + 1 } else { 0 };
             if *rounds >= AUDIT_AFTER_ROUNDS
                 && (*rounds / AUDIT_AFTER_ROUNDS).is_power_of_two()
                 && (*rounds).is_multiple_of(AUDIT_AFTER_ROUNDS)

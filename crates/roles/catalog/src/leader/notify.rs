@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rand::seq::IteratorRandom;
 use tidewell_catalog_state::{Duty, duties, read};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::RowsChanged;
@@ -14,8 +15,10 @@ use tidewell_wire::fleet::Role;
 use tidewell_wire::row::Row;
 
 use super::{Desk, Leader};
+use crate::crowd::gap;
 
 const ROWS_PER_CALL: usize = 256;
+const TIMED_MAX: usize = 32;
 const CALL_TIME: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -29,18 +32,34 @@ pub struct Outbox {
 
 impl Leader {
     pub(super) fn announce(self: &Arc<Self>, desk: &mut Desk, before: Option<&Row>, after: &Row) {
-        if before.is_some_and(|before| before.version == after.version) {
+        // No node acts on usage, and every awake database reports some each minute.
+        let same =
+            |before: &Row| Row { version: after.version, usage: after.usage, ..before.clone() } == *after;
+        if before.is_some_and(same) {
             return;
         }
-        for (node, _) in
-            before.into_iter().chain([after]).flat_map(duties).filter(|(_, duty)| *duty != Duty::Log)
-        {
-            self.tell(desk, node, [after.id]);
+        // An owner has the answer to its own wake or suspend, so in a large fleet these go later, many to a call.
+        let own_doing = before.is_some_and(|before| before.owner.is_some() != after.owner.is_some());
+        let owner_knows = own_doing && !after.deleted && !gap(&self.member.node).is_zero();
+        for (node, duty) in before.into_iter().chain([after]).flat_map(duties) {
+            match duty {
+                Duty::Log => {}
+                Duty::Owner if owner_knows => {
+                    _ = desk.outboxes.entry(node.clone()).or_default().waiting.insert(after.id)
+                }
+                _ => self.tell(desk, node, [after.id]),
+            }
         }
     }
 
-    pub(super) fn time_lagging(self: &Arc<Self>, desk: &mut Desk) {
-        for node in desk.placer.lagging() {
+    /// Sends what was put off, and times some of the nodes that may be slow. When the leader itself is, all seem so.
+    pub(super) fn tend_outboxes(self: &Arc<Self>, desk: &mut Desk) {
+        let resting =
+            desk.outboxes.iter().filter(|(_, outbox)| !outbox.sending && !outbox.waiting.is_empty());
+        for node in resting.map(|(node, _)| node.clone()).collect::<Vec<_>>() {
+            self.tell(desk, &node, []);
+        }
+        for node in desk.placer.lagging().into_iter().sample(&mut rand::rng(), TIMED_MAX) {
             desk.outboxes.entry(node.clone()).or_default().timing = true;
             self.tell(desk, &node, []);
         }
