@@ -12,6 +12,8 @@ use bytes::Bytes;
 use crate::TREE_SHAPE;
 
 pub const TABLE_BRANCH: u8 = 5;
+pub const INDEX_LEAF: u8 = 10;
+pub const TABLE_LEAF: u8 = 13;
 
 #[derive(Clone)]
 pub struct Branch {

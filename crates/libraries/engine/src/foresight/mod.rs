@@ -5,6 +5,7 @@
 mod branch;
 mod clues;
 mod outline;
+mod overflow;
 mod pretend;
 mod read_ahead;
 mod scout;

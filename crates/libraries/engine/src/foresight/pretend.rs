@@ -19,13 +19,11 @@ use parking_lot::Mutex;
 use tidewell_core::{PageNo, PageSize, Position};
 use tidewell_hrana::{Error, code};
 
-use super::branch::{Branch, TABLE_BRANCH, long_varint, read_varint};
+use super::branch::{Branch, INDEX_LEAF, TABLE_BRANCH, TABLE_LEAF, long_varint, read_varint};
 use super::trail::{Slot, Trail};
 use crate::sql::Kind;
 use crate::{Commit, Snapshot, Storage, WriteLock};
 
-const INDEX_LEAF: u8 = 10;
-const TABLE_LEAF: u8 = 13;
 /// Made-up pages are this full at most, which fits the smallest page size and leaves room for inserts.
 const CELLS: i128 = 16;
 /// Page numbers set aside for made-up subtrees.

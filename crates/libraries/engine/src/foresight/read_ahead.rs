@@ -3,7 +3,7 @@
 //! Neighbours in a tree are rarely neighbours in the file, so a scan is recognized by the tree: SQLite reads one
 //! child of a branch after another, in either direction. Such a *run* then gets a *lane* for its own level and for
 //! each above. A lane goes along its level ahead of SQLite, the further ahead the longer the scan has lasted. Pages
-//! with no parent, such as a long blob's, are followed by number.
+//! with no parent, such as a long blob's, are followed by number. Where that fails, see [`Overflow`].
 //!
 //! A run begins only at a miss, so a warm statement pays for no more than noting which branches it passed.
 
@@ -12,7 +12,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tidewell_core::PageNo;
 
-use super::branch::Branch;
+use super::branch::{Branch, TABLE_LEAF};
+use super::overflow::Overflow;
 use crate::Snapshot;
 
 const RECENT_BRANCHES_MAX: usize = 24;
@@ -37,6 +38,7 @@ pub(crate) struct ReadAhead {
     runs: VecDeque<Run>,
     lanes: VecDeque<Lane>,
     chain: Chain,
+    overflow: Overflow,
 }
 
 /// A branch page, and one of its children.
@@ -63,6 +65,8 @@ struct Lane {
     /// The pages that SQLite should read next at this level, and how many of them have been asked for.
     ahead: VecDeque<u32>,
     asked: usize,
+    /// How many overflow pages each of the first of them has, once those are being followed.
+    overflows: VecDeque<usize>,
     steps: usize,
     /// The steps that take it to the end of its first branch. Most scans end there, so till then it asks no further.
     steps_to_edge: usize,
@@ -79,12 +83,15 @@ impl ReadAhead {
     pub fn end_statement(&mut self) {
         self.runs.clear();
         self.lanes.clear();
-        self.chain = Chain::default();
+        (self.chain, self.overflow) = Default::default();
     }
 
     /// SQLite has read this page.
     pub fn note(&mut self, snapshot: &dyn Snapshot, page: u32, image: &Bytes, was_missed: bool) {
         let is_branch = Branch::is_one(page, image);
+        if self.overflow.note(page, image, was_missed && !self.chain.is_next(page)) {
+            self.follow_overflow(snapshot, image.len());
+        }
         if let Some(index) = self.lanes.iter_mut().position(|lane| lane.advance_to(page)) {
             let mut lane = self.lanes.remove(index).expect("it was just found");
             lane.ask(snapshot, image.len());
@@ -99,7 +106,8 @@ impl ReadAhead {
             && self.chain.steps >= STEPS_BEFORE_TRUST
         {
             self.chain.ask(snapshot, image.len());
-        } else if was_missed {
+        } else if was_missed || self.overflow.is_on() && image[0] == TABLE_LEAF {
+            // A DELETE may go over its leaves twice, and need their overflow only when they are no longer missed.
             self.begin_run(snapshot, page);
         }
         if is_branch {
@@ -110,6 +118,20 @@ impl ReadAhead {
                 .filter(|lane| lane.ahead.is_empty())
                 .for_each(|lane| lane.ask(snapshot, image.len()));
         }
+    }
+
+    fn follow_overflow(&mut self, snapshot: &dyn Snapshot, page_bytes: usize) {
+        for lane in self.lanes.iter_mut().filter(|lane| !lane.of_branches) {
+            let mut ahead: usize = lane.overflows.iter().sum();
+            while ahead < BYTES_AHEAD_MAX / page_bytes
+                && let Some(&leaf) = lane.ahead.get(lane.overflows.len())
+                && let Some(pages) = self.overflow.add(snapshot, leaf)
+            {
+                lane.overflows.push_back(pages);
+                ahead += pages;
+            }
+        }
+        prefetch(snapshot, self.overflow.follow(snapshot));
     }
 
     fn remember(&mut self, branch: u32) {
@@ -156,6 +178,7 @@ impl ReadAhead {
                 of_branches: of_branches || !is_own,
                 ahead: VecDeque::new(),
                 asked: 0,
+                overflows: VecDeque::new(),
                 steps,
                 steps_to_edge: steps + left,
             };
@@ -199,6 +222,7 @@ impl Lane {
             return false;
         };
         self.ahead.drain(..=skipped);
+        self.overflows.drain(..self.overflows.len().min(skipped + 1));
         self.asked = self.asked.saturating_sub(skipped + 1);
         self.steps += skipped + 1;
         true
@@ -248,8 +272,12 @@ impl Lane {
 }
 
 impl Chain {
+    fn is_next(&self, page: u32) -> bool {
+        self.last > 0 && page > self.last && page - self.last <= CHAIN_GAP_MAX
+    }
+
     fn advance_to(&mut self, page: u32) -> bool {
-        let follows = self.last > 0 && page > self.last && page - self.last <= CHAIN_GAP_MAX;
+        let follows = self.is_next(page);
         if follows {
             self.last = page;
             self.steps += 1;

@@ -285,7 +285,7 @@ impl Scout {
             self.set_lenient(false);
             self.connection.prepare(text, &past_constraints(sql), kind).ok()
         })?;
-        if kind == Kind::UpdateOrDelete {
+        if kind != Kind::Query {
             self.set_lenient(true);
         }
         if prepared.matches_patterns {

@@ -162,24 +162,47 @@ async fn a_write_of_many_rows_fetches_them_and_their_index_entries_together() {
     check_scouted(&forum().await, cases).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn overflow_chains_are_followed_together() {
-    // The rows grow in no order, so one chain says nothing of where the next is.
-    let grow =
-        (0..120).map(|i| format!("UPDATE files SET body = zeroblob(18000) WHERE id = {};", i * 49 % 120 + 1));
+/// The rows grow in no order, so one chain of overflow pages says nothing of where the next is.
+async fn files(count: u64) -> TestDb {
+    let grow = |i| format!("UPDATE files SET body = zeroblob(18000) WHERE id = {};", i * 49 % count + 1);
     let script = format!(
         "CREATE TABLE files (id INTEGER PRIMARY KEY, kind, body); CREATE INDEX files_kind ON files (kind);
-         {} INSERT INTO files SELECT i, i % 3, zeroblob(1500) FROM n; {}",
-        numbers(120),
-        grow.collect::<String>()
+         BEGIN; {} INSERT INTO files SELECT i, i % 3, zeroblob(1500) FROM n; {} COMMIT",
+        numbers(count),
+        (0..count).map(grow).collect::<String>()
     );
+    TestDb::new(&script).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scout_follows_overflow_chains_together() {
     let cases = [
-        (Stmt::new("DELETE FROM files"), 25, 130),
-        (Stmt::new("DELETE FROM files WHERE id > 5"), 25, 130),
-        (Stmt::new("DELETE FROM files WHERE kind = 1"), 25, 130),
-        (Stmt::new("SELECT sum(length(hex(body))) FROM files"), 25, 130),
+        (Stmt::new("DELETE FROM files"), 12, 130),
+        (Stmt::new("DELETE FROM files WHERE id > 5"), 12, 130),
+        (Stmt::new("DELETE FROM files WHERE kind = 1"), 8, 130),
+        (Stmt::new("SELECT sum(length(hex(body))) FROM files"), 14, 130),
     ];
-    check_scouted(&TestDb::new(&script).await, cases).await;
+    check_scouted(&files(120).await, cases).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_follows_overflow_chains_together_if_it_reads_them() {
+    let (files, mut failures) = (files(2000).await, Vec::new());
+    for (sql, trips_max, pages_max) in [
+        ("SELECT sum(length(hex(body))) FROM files", 130, 9500),
+        ("PRAGMA quick_check", 130, 9500),
+        ("DELETE FROM files", 130, 9500),
+        ("DELETE FROM files WHERE id > 5", 130, 9500),
+        ("DELETE FROM files WHERE id % 100 > 0", 130, 9500),
+        ("SELECT sum(kind) FROM files NOT INDEXED", 15, 1100),
+        ("SELECT sum(length(hex(body))) FROM files WHERE id % 100 = 0", 100, 1900),
+    ] {
+        let (trips, pages, _) = cold(&files, false, &execute(sql)).await;
+        let outcome = format!("{trips} trips for {pages} pages: {sql}");
+        println!("{outcome}");
+        failures.extend((trips > trips_max || pages > pages_max).then_some(outcome));
+    }
+    assert_eq!(failures, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
