@@ -62,7 +62,7 @@ was not enough: the reads were short, and their results too small to stall a cur
 | a read-only token may write | `Access`, within 5 s |
 
 The check of revoked tokens, and `Status`'s rules other than staleness, were tried on made-up histories only.
-The run doesn't replace or rebuild the catalog, and doesn't look at usage or quotas. Its losses of power don't tear writes; the simulator's do.
+The run doesn't rebuild the catalog. Its losses of power don't tear writes; the simulator's do.
 
 ## Where the check itself was wrong
 
@@ -170,3 +170,53 @@ tried to thaw it first. A lock now orders the two (23d7f89), and a 75-second run
 listed the first as alive, which is outside the limit of one disk at a time. It had taken a process that the catalog never heard of for one
 declared dead. With that corrected, and reviewed apart from its author, seeds 0 to 199,999 passed, and as many runs as before (35%) lost a second disk. All 43 weakened rules were caught,
 the last at seed 35,955.
+
+## A second reading of the promises
+
+The README and docs were read again for promises, and each was looked for in the checker's code. These had no check, or no load that reached them.
+
+| gap | what was added | shown to fail by |
+| --- | --- | --- |
+| Few databases reached the 4 MiB at which signposts begin, and none was read by a join of such tables | two families of about 30 MB, whose tables follow the model's cells through triggers | four kinds of spoilt row in plain SQLite, and a made-up history. No wrong node was built for it |
+| About 40 databases never filled a wake queue, or gave a dead node much to hand over | 200 more, wanted at once, and a queue of 48 on one gateway. A 12-minute run then had about 3,000 refusals | |
+| A replica could be stale by any amount, so nothing was asked of it | `Freshness`, once replicas had a lease | ee53e23, before the lease, in each of three short runs |
+| Usage | `Usage` | a catalog that adds each report's whole total: 15 times in 30 s |
+| Lists and quotas | `Lists` | a catalog that allows one database too many: 18 times in 30 s |
+| A database's revoked token, on new and on open streams | more for `Access` | a compute that ignores the token's epoch: 114 times in 30 s |
+| Objects that outlive their database | `Leftovers` | a page server that skips one purge in sixteen |
+| A catalog member was never replaced | retirement, and a newcomer on the same address, followed by the episode's faults | |
+
+**A wrong guess.** The large databases were first audited as the small ones are. `integrity_check` looks up a row for each index entry, which with an 8 MB cache
+took longer than any gap between faults, so a 2-minute run made four joins. They are now scanned a table at a time against the cells, and
+`integrity_check` runs on their exports.
+
+### The starved run
+
+Seed 4234026092, which had crashed the lab, failed `Progress` on ee53e23 after 10 minutes. The machine's load was 110 to 146 on 20 cores, and Linux shared
+them out by process session, so all 15 nodes together got as much as one compiler run. In a like run their threads waited four to nine times as long as they ran.
+
+- In one database a `DELETE` of 88 rows held the write lock from about second 400 to 610, and ended 9 s after the load did. The other committed
+  over 40 times while its line stayed longer than 30 s, and the probe never got a turn.
+- Writers in line got the documented `SQLITE_BUSY` after 30 s. No answer was wrong, and no documented bound was passed: a holder's waits for pages have none.
+- With the whole cluster on one busy core, a fetch took 170 to 300 ms on average and brought about four pages. A delete follows each row's overflow chain, so that
+  fits a lock held for minutes, though the failed run's own fetches weren't measured.
+
+The check was left as it is, and the limit is now in promises.md. The later runs start each node with `setsid`, so that each gets a share of its own. That makes the
+failure rarer and doesn't mend it.
+
+### The runs
+
+Release builds without LTO, with `--power-loss` unless noted. The first five had one share of the CPU for the whole cluster.
+
+| nodes as at | seed | minutes | log limit, clocks | faults (losses of power) | acknowledged commits | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| ee53e23 | 4234026092 | 10 of 30 | 32 MB, skewed | 80 (16) | 54,723 | **failed**: `Progress`, twice (above) |
+| ee53e23 | 4234026092 | 1 of 30 | 32 MB, skewed | | | stopped unchecked, since it was starved too |
+| ee53e23, new checks | 209679322 | 2 | 32 MB | 68 (14) | 14,051 | **failed**: `Freshness` and `Errors`, both from stale replicas, which that commit allowed |
+| the same | 4187445606 | 2 | 32 MB | 38 (9) | 20,314 | **failed**: `Errors`, likewise, and `Progress`: a full read of 2 MB timed out at 45 s, for 2 minutes. Probably starved too |
+| the same | 4187445606 | 1.7 | 32 MB | 75 (18) | 28,475 | **failed**: `Freshness`, likewise |
+| ee53e23, on one core | 4234026092 | 3 | 32 MB, no losses of power | 45 | 10,803 | held |
+| ee53e23 | 4234026092 | 30 | 32 MB, skewed | 869 (227) | 329,625 | held |
+| 092c164, new checks from here on | 2423088885 | 2.5 | 32 MB, skewed | 142 (48) | 42,060 | held |
+| 092c164 | 4086838020 | 3 | 32 MB | 57 (18) | 31,281 | held |
+| 9ee9daf | 3201193548 | 12 | 32 MB | 303 (75) | 128,373 | held |
