@@ -7,7 +7,7 @@ each buffer: how large can it get, and whose budget pays until it is freed? Each
 | --- | --- | --- |
 | a cursor over 29 MiB of control characters | the row took six times that as JSON, more than a message between nodes may. The link closed, and other tenants' commits got `OUTCOME_UNKNOWN` | a large row leaves in parts |
 | the same text as a protobuf argument | the same, in the other direction | 413, judged by its size as JSON |
-| 1 MB of failing statements that share a stored text | each error repeated the text: 900 MB of answer | messages are cut, and count as rows |
+| 1 MB of failing statements | their error messages came to 900 MB | messages are cut, and count as rows |
 | 200 look-ups of an old commit at once | each read 10 MB of log into a cache of its own: 2.4 GB on the gateway | a team has 16 turns: 0.3 GB |
 
 An answer also stopped counting as soon as it was made, though its client might never read it. It now counts against its database on the compute, and against

@@ -62,7 +62,8 @@ impl<O: clap::Args> Arguments<O> {
             .enable_all()
             .build()?;
         let ended = runtime.block_on(role(self.node, self.options));
-        runtime.shutdown_background();
+        // The executor's threads run until the process ends, and would panic at the timers of a stopped runtime.
+        std::mem::forget(runtime);
         ended
     }
 }
