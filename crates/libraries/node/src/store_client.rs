@@ -1,6 +1,9 @@
-//! The HTTP client under the S3 client. It differs from the stock one in three ways.
+//! The HTTP client under the S3 client. It differs from the stock one in four ways.
 //!
 //! A connection's buffer stays small. The stock one's grows to 400 KB and is kept, and a storm has thousands.
+//!
+//! A connection ends with a reset. A storm cuts off over a thousand hedges' losers a second, and after a polite close
+//! each would keep its port for a minute, of the 28,000 that there are.
 //!
 //! A copy may take minutes, since the store moves up to a gigabyte before it answers. All else has 30 s.
 //!
@@ -15,7 +18,7 @@ use std::time::Duration;
 use hyper::body::{Body, Bytes, Frame, Incoming};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{self, connect};
-use hyper_util::rt::{TokioExecutor, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
@@ -23,7 +26,9 @@ use object_store::client::{
 };
 use rustls_platform_verifier::BuilderVerifierExt;
 use tidewell_core::{DatabaseId, checksum};
+use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
+use tower::util::MapResponse;
 
 const BUFFER_BYTES_MAX: usize = 64 << 10;
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
@@ -31,10 +36,13 @@ const REQUEST_TIME_MAX: Duration = Duration::from_secs(30);
 const COPY_TIME_MAX: Duration = Duration::from_secs(600);
 const USER_AGENT: &str = concat!("tidewell/", env!("CARGO_PKG_VERSION"));
 
+type Socket = TokioIo<TcpStream>;
+type Dialer = MapResponse<connect::HttpConnector, fn(Socket) -> Socket>;
+
 #[derive(Clone, Debug)]
 pub struct Client {
     endpoints: Vec<http::uri::Authority>,
-    pool: legacy::Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>,
+    pool: legacy::Client<HttpsConnector<Dialer>, HttpRequestBody>,
 }
 
 /// An answer's body, which fails once its request's time is up.
@@ -105,6 +113,10 @@ impl Client {
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIME_MAX));
+        let tcp: Dialer = MapResponse::new(tcp, |socket| {
+            _ = socket.inner().set_zero_linger();
+            socket
+        });
         let connector = HttpsConnectorBuilder::new()
             .with_tls_config(tls.with_no_client_auth())
             .https_or_http()
