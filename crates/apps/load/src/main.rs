@@ -1,13 +1,16 @@
 use std::process::ExitCode;
 
 use clap::Parser;
+use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
-#[tokio::main]
-async fn main() -> anyhow::Result<ExitCode> {
+fn main() -> anyhow::Result<ExitCode> {
     let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most, most)?;
-    let report = tidewell_load::Cli::parse().run().await?;
+    // Once there are threads, each growth of the table of open files would stall every new connection.
+    let highest = fcntl(std::io::stderr(), FcntlArg::F_DUPFD_CLOEXEC(most.min(32_000) as i32 - 1))?;
+    nix::unistd::close(highest)?;
+    let report = tokio::runtime::Runtime::new()?.block_on(tidewell_load::Cli::parse().run())?;
     print!("{report}");
     Ok(report
         .verdict()

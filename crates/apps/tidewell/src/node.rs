@@ -1,11 +1,12 @@
 //! `tidewell node ROLE`: one node, with explicit addresses.
 
 use anyhow::Result;
-use rustix::process::{getpriority_process, setpriority_process};
+use rustix::process::{Resource, getrlimit};
+use tidewell_executor::give_way;
 use tidewell_node::NodeArgs;
 
-/// A commit waits for a log node and never for a page server, so where they share cores the page server gives way.
-const PAGE_NICENESS: i32 = 5;
+/// A storm's worth of connections.
+const FILES_EXPECTED: u64 = 32_000;
 
 #[derive(clap::Subcommand)]
 pub enum Role {
@@ -30,7 +31,7 @@ pub struct Arguments<O: clap::Args> {
     #[command(flatten)]
     options: O,
     #[arg(skip)]
-    niceness: i32,
+    gives_way: bool,
 }
 
 pub fn run(role: Role) -> Result<()> {
@@ -40,25 +41,41 @@ pub fn run(role: Role) -> Result<()> {
         report(panic);
         std::process::abort()
     }));
+    if matches!(role, Role::Gateway(_) | Role::Page(_) | Role::Store(_)) {
+        widen_file_table()?;
+    }
     match role {
         Role::Gateway(arguments) => arguments.run(tidewell_gateway::run),
         Role::Compute(arguments) => arguments.run(tidewell_compute::run),
         Role::Log(arguments) => arguments.run(tidewell_log::run),
-        Role::Page(arguments) => Arguments { niceness: PAGE_NICENESS, ..arguments }
+        // A commit waits for a log node, and as a rule not for a page server.
+        Role::Page(arguments) => Arguments { gives_way: true, ..arguments }
             .run(async |node, options| tidewell_page::run(node, options, tidewell_engine::TREE_SHAPE).await),
         Role::Catalog(arguments) => arguments.run(tidewell_catalog::run),
         Role::Store(arguments) => arguments.run(tidewell_store::run),
     }
 }
 
+/// Linux doubles a process's table of open files as it fills. Once there are threads, each doubling stops all that
+/// open a connection for tens of milliseconds.
+fn widen_file_table() -> Result<()> {
+    let highest =
+        getrlimit(Resource::Nofile).current.map_or(FILES_EXPECTED, |limit| limit.min(FILES_EXPECTED) - 1);
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32)?;
+    Ok(())
+}
+
 impl<O: clap::Args> Arguments<O> {
     fn run(self, role: impl AsyncFnOnce(NodeArgs, O) -> Result<()>) -> Result<()> {
         let threads = self.node.thread_count()?;
-        let niceness = getpriority_process(None)? + self.niceness;
+        let gives_way = self.gives_way;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(threads.get())
-            // Linux keeps a priority for each thread, so the heartbeat's keeps the process's own.
-            .on_thread_start(move || _ = setpriority_process(None, niceness))
+            .on_thread_start(move || {
+                if gives_way {
+                    give_way();
+                }
+            })
             .enable_all()
             .build()?;
         let ended = runtime.block_on(role(self.node, self.options));

@@ -11,6 +11,7 @@
 mod desk;
 mod haste;
 mod pool;
+mod priority;
 mod queue;
 mod spin;
 
@@ -24,6 +25,7 @@ use tokio::runtime::Handle;
 use crate::desk::Manner;
 use crate::pool::Pool;
 pub use crate::pool::block_in_place;
+pub use crate::priority::give_way;
 pub use crate::spin::Spin;
 
 #[derive(Clone)]
@@ -43,7 +45,27 @@ impl Executor {
 
     /// Starts threads as they are needed, of which `threads` may run at once. See [`Spin`] for `spin_max`.
     pub fn start(threads: usize, spin_max: Duration) -> io::Result<Self> {
-        Pool::start(threads, spin_max).map(|pool| Self(Kind::Pool(pool)))
+        Pool::start(threads, spin_max, false).map(|pool| Self(Kind::Pool(pool)))
+    }
+
+    /// The same with threads that [`give_way`], and never spin.
+    pub fn start_giving_way(threads: usize) -> io::Result<Self> {
+        Pool::start(threads, Duration::ZERO, true).map(|pool| Self(Kind::Pool(pool)))
+    }
+
+    /// Whether the calling thread is one that this executor started.
+    pub fn is_current(&self) -> bool {
+        matches!((&self.0, Pool::current()), (Kind::Pool(own), Some(current)) if Arc::ptr_eq(own, &current))
+    }
+
+    /// Runs a task here, and waits for it from anywhere. Dropping the result doesn't stop the task.
+    pub fn run<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        task: F,
+    ) -> impl Future<Output = T> + use<T, F> {
+        let (done, outcome) = tokio::sync::oneshot::channel();
+        self.spawn(async move { _ = done.send(task.await) });
+        async { outcome.await.expect("a task runs to its end") }
     }
 
     /// The first task that a running one wakes goes next on the same thread, while what they share is in its cache.
@@ -127,6 +149,17 @@ mod tests {
             }
             client.write_u16(number).await.unwrap();
             assert_eq!(timeout(PATIENCE, client.read_u16()).await.unwrap().unwrap(), number);
+        }
+    }
+
+    #[tokio::test]
+    async fn only_the_executor_that_gives_way_is_nicer() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let both = [Executor::start(1, Duration::ZERO).unwrap(), Executor::start_giving_way(1).unwrap()];
+        for (at, expected) in [niceness(), 19.min(niceness() + 5)].into_iter().enumerate() {
+            let inside = both.clone();
+            let seen = both[at].run(async move { (niceness(), inside.map(|it| it.is_current())) }).await;
+            assert_eq!(seen, (expected, [at == 0, at == 1]));
         }
     }
 

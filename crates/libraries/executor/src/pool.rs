@@ -25,10 +25,10 @@ use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
-use crate::Spin;
 use crate::desk::{Desk, Held, Manner, Runnable, Watched};
 use crate::haste::Haste;
 use crate::queue::{HasTasks, Queue};
+use crate::{Spin, give_way};
 
 /// Several wake-ups long, so that calling for help costs a small part of the work.
 const ROUND: Duration = Duration::from_micros(700);
@@ -73,6 +73,7 @@ pub struct Pool {
     /// The process's own, which tasks find as the current one.
     runtime: Handle,
     awake_max: usize,
+    gives_way: bool,
     state: Mutex<State>,
     has_tasks: Arc<HasTasks>,
     watchdog: Condvar,
@@ -117,12 +118,13 @@ impl Line {
 type Locked<'a> = MutexGuard<'a, State>;
 
 impl Pool {
-    pub fn start(awake_max: usize, spin_max: Duration) -> io::Result<Arc<Self>> {
+    pub fn start(awake_max: usize, spin_max: Duration, gives_way: bool) -> io::Result<Arc<Self>> {
         let (queue, asleep, led_at) = (Queue::default(), Vec::new(), Instant::now());
         let pool = Arc::new(Self {
             reactor: Builder::new_current_thread().enable_io().build()?,
             runtime: Handle::current(),
             awake_max,
+            gives_way,
             has_tasks: queue.has_tasks(),
             state: Mutex::new(State {
                 queue,
@@ -145,6 +147,12 @@ impl Pool {
         let watched = pool.clone();
         thread::Builder::new().name("watchdog".into()).spawn(move || watched.watch())?;
         Ok(pool)
+    }
+
+    /// The pool that this thread belongs to.
+    #[inline(never)]
+    pub fn current() -> Option<Arc<Self>> {
+        POOL.with(|pool| pool.get().cloned())
     }
 
     pub fn adopt(&self, socket: TcpStream) -> io::Result<TcpStream> {
@@ -223,6 +231,9 @@ impl Pool {
         }
         let pool = self.clone();
         let work = move || {
+            if pool.gives_way {
+                give_way();
+            }
             let _context = pool.runtime.enter();
             POOL.with(|own| own.get_or_init(|| pool.clone()).work());
         };
@@ -462,7 +473,7 @@ fn wake_leader(mut state: Locked<'_>) {
 /// as on tokio's.
 pub fn block_in_place<T>(work: impl FnOnce() -> T) -> T {
     let running = RUNNING.replace(ptr::null());
-    let Some(pool) = POOL.with(|pool| pool.get().filter(|_| !running.is_null()).cloned()) else {
+    let Some(pool) = Pool::current().filter(|_| !running.is_null()) else {
         let has_others = |runtime: Handle| runtime.runtime_flavor() == RuntimeFlavor::MultiThread;
         return if Handle::try_current().is_ok_and(has_others) {
             tokio::task::block_in_place(work)

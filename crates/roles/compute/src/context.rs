@@ -4,9 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use anyhow::Context as _;
+use tidewell_core::NodeName;
 use tidewell_engine::Config;
+use tidewell_executor::Executor;
 use tidewell_layers::{Store, StoreOptions};
 use tidewell_log_client::LogClient;
+use tidewell_net::{Link, Network, Router};
 use tidewell_node::Node;
 use tidewell_node::metrics::{Counter, Gauge, Histogram};
 use tidewell_wire::baton::BatonKey;
@@ -26,6 +29,8 @@ pub struct Context {
     pub store: Store,
     pub surveys: Semaphore,
     pub cache: Cache,
+    /// The threads for requests that may wake their database, and their own links to page servers.
+    pub wakes: Network,
     pub engine: Arc<Config>,
     pub batons: BatonKey,
     pub parts: Parts,
@@ -41,10 +46,14 @@ impl Context {
             .with_context(|| format!("can't create {}", spill_dir.display()))?;
         let engine =
             Config { process_memory_bytes_max: options.sql_memory_mb << 20, ..Config::new(spill_dir) };
+        let wakes = Executor::start_giving_way(node.args.thread_count()?.get())?;
+        let wakes = Network::on(wakes, node.network.identity().clone());
+        wakes.route(Router::new());
         Ok(Arc::new(Self {
             log: LogClient::new(node.clone()),
             store: Store::new(node.store()?, StoreOptions::default()),
             surveys: Semaphore::new(SURVEYS_AT_ONCE),
+            wakes,
             cache: Cache::new(options.cache_mb << 20),
             engine: Arc::new(engine.with_threads(node.args.thread_count()?)),
             batons: BatonKey::new(node.credentials.secret.as_bytes()),
@@ -56,9 +65,18 @@ impl Context {
         }))
     }
 
-    /// Runs a task where requests run, so that handing work between them wakes no thread.
+    /// Runs a task where its caller runs, so that handing work between them wakes no thread.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.node.network.executor().spawn(task);
+        let network = if self.wakes.executor().is_current() { &self.wakes } else { &self.node.network };
+        network.executor().spawn(task);
+    }
+
+    /// The link to a page server that the caller's own threads read.
+    pub fn page_link(&self, server: &NodeName) -> Link {
+        match self.node.view().fleet.nodes.get(server).filter(|_| self.wakes.executor().is_current()) {
+            Some(server) => self.wakes.link(&server.info.address),
+            None => self.node.link(server),
+        }
     }
 }
 

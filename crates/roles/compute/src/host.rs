@@ -132,7 +132,11 @@ impl Host {
         vacant.insert(Slot::Starting(start.clone()));
         self.listed.fetch_add(1, Relaxed);
         self.waking.fetch_add(1, Relaxed);
-        self.context.spawn(self.clone().keep(key, start, Box::new(placement.clone())));
+        self.context.node.network.executor().spawn(self.clone().keep(
+            key,
+            start,
+            Box::new(placement.clone()),
+        ));
         Ok(())
     }
 

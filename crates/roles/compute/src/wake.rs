@@ -26,7 +26,7 @@ pub fn begin(context: &Context, placement: &Placement) -> Writer {
 }
 
 fn prepare(context: &Context, placement: &Placement) {
-    context.node.link(&placement.page_server).notify(&Prepare(placement.row.clone()));
+    context.page_link(&placement.page_server).notify(&Prepare(placement.row.clone()));
 }
 
 /// Tells the page server what a request seeks, if it is one that may wake its database.
@@ -37,7 +37,7 @@ pub fn send_clues<'a>(context: &Context, target: &Target, statements: impl Itera
         && !clues.is_empty()
     {
         let notice = Clues { database: target.database, head: head.clone(), clues };
-        context.node.link(&placement.page_server).notify(&notice);
+        context.page_link(&placement.page_server).notify(&notice);
     }
 }
 

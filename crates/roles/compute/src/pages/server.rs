@@ -61,7 +61,7 @@ where
     C: Call<Reply = Result<T, PageError>>,
 {
     let node = &claim.context.node;
-    let reply = node.link(server).call(request);
+    let reply = claim.context.page_link(server).call(request);
     let worry = async {
         loop {
             sleep(SUSPECT_AFTER).await;

@@ -42,6 +42,15 @@ pub fn line(sql: &Sql) -> Option<u64> {
 
 pub async fn sql(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
     gateway.executor().note_request(sql.target.database.0 as u64);
+    if sql.target.placement.is_none() {
+        return answer(host, sql, gateway).await;
+    }
+    // Opening a database takes as long as thirty commits, so it has threads of its own, and no commit queues behind it.
+    let wakes = host.context.wakes.executor().clone();
+    Box::pin(wakes.run(answer(host, sql, gateway))).await
+}
+
+async fn answer(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
     let reply = match sql.endpoint {
         Endpoint::Pipeline => pipeline::answer(&host, sql, gateway).await,
         Endpoint::Cursor => Box::pin(cursor::answer(&host, sql, gateway)).await,
