@@ -195,9 +195,9 @@ pub struct ReadPins(pub DatabaseId);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lookup(pub String);
 
-/// Like [`Lookup`], but not confirmed with the quorum, so a leader that has just been replaced may answer.
+/// Like [`Lookup`] for each name, but not confirmed with the quorum, so a leader that has just been replaced may answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Peek(pub String);
+pub struct Peek(pub Vec<String>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct List {
@@ -248,7 +248,7 @@ crate::calls! {
     0x0104: List => Answer<Vec<Row>>;
     0x0105: Route => Answer<Option<Placement>>;
     0x0106: Spread => Answer<Option<Placement>>;
-    0x0111: Peek => Answer<Option<Row>>;
+    0x0111: Peek => Answer<Vec<Option<Row>>>;
     0x0110: EvictEverywhere => Answer<()>;
     0x0002: RowsChanged => ();
 }

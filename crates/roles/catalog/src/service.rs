@@ -62,8 +62,9 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
                 route(leader, name, if replica { Want::Replica } else { Want::Primary }, gateway)
             })
             .call(|leader, Spread(name)| route(leader, name, Want::AnotherReplica, None))
-            .call(|leader, Peek(name)| async move {
-                Ok(leader.member.state.read(|table| read::lookup(table, &name)).map(|entry| entry.row))
+            .call(|leader, Peek(names)| async move {
+                let peek = |name: &String| leader.member.state.read(|table| read::lookup(table, name));
+                Ok(names.iter().map(|name| peek(name).map(|entry| entry.row)).collect())
             })
             .call(|leader, EvictEverywhere(database)| async move { leader.evict(database).await })
             .call(|leader, Heartbeat { info, vitals, known }| async move {

@@ -1,12 +1,14 @@
 //! Getting a request to the compute that holds its database, through wakes and fail-overs.
 //!
-//! `routes` remembers where databases are and merges lookups. `queue` bounds the wakes, as `pacing` says.
+//! `routes` remembers where databases are and merges lookups. `queue` bounds the wakes, as `pacing` says,
+//! and `peeks` finds out which requests are wakes.
 //! `peers` makes calls and notices a compute that has stopped answering. `deliver` joins them, and holds
 //! the rules for trying again.
 
 mod backoff;
 mod deliver;
 mod pacing;
+mod peeks;
 mod peers;
 mod queue;
 mod routes;

@@ -2,6 +2,8 @@
 //!
 //! A wake's own time says little, since it is mostly the store's. What an awake database would feel is measured
 //! directly instead: how much longer than at best a compute takes to answer a ping. While that is long, the limit falls.
+//!
+//! In a flood, when thousands of wakes are late whatever happens, less delay is allowed and the limit may fall further.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,23 +17,30 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::queue::WakeQueue;
 
-/// Enough for about 500 cold wakes a second, so that a machine that is busy with something else still wakes.
-const RUNNING_MIN: usize = 192;
+/// A sudden flood starts from here, and not from a limit that nothing has tested. It is enough for 1,000 wakes a second.
+const RESTING: usize = 384;
+const FLOOD_WAITING: usize = 2048;
 const PINGS_PER_ROUND: usize = 5;
 const PING_EVERY: Duration = Duration::from_millis(20);
 const PING_TIME_MAX: Duration = Duration::from_millis(100);
-/// For a round's median, so that one slow compute among many sets no limit.
-const CROWDED: Duration = Duration::from_millis(3);
+
+struct Rule {
+    /// For a round's median, so that one slow compute among many sets no limit.
+    delay_max: Duration,
+    running_min: usize,
+}
+
+/// Its least is about 500 cold wakes a second, so that a machine that is busy with something else still wakes.
+const USUAL: Rule = Rule { delay_max: Duration::from_millis(3), running_min: 192 };
+const IN_FLOOD: Rule = Rule { delay_max: Duration::from_millis(1), running_min: 96 };
 
 pub async fn pace(queue: Arc<WakeQueue>, node: Arc<Node>, running_max: usize) {
-    let running_min = RUNNING_MIN.min(running_max);
-    let resting = (4 * running_min).min(running_max);
-    let (mut limit, mut quickest) = (resting, PING_TIME_MAX);
+    let (mut limit, mut quickest) = (RESTING, PING_TIME_MAX);
     loop {
+        limit = limit.min(running_max);
         queue.set_limit(limit);
-        if queue.running() < running_min / 2 {
-            // A sudden flood starts from here, and not from a limit that nothing has tested.
-            limit = resting;
+        if queue.running() < USUAL.running_min / 2 && queue.waiting() == 0 {
+            limit = RESTING;
             sleep(PING_TIME_MAX).await;
             continue;
         }
@@ -43,8 +52,9 @@ pub async fn pace(queue: Arc<WakeQueue>, node: Arc<Node>, running_max: usize) {
         times.sort();
         // The network's own round trip. It creeps up, in case that changes.
         quickest = times[0].min(quickest + Duration::from_micros(5));
-        let crowded = times[PINGS_PER_ROUND / 2] - quickest > CROWDED;
-        limit = next_limit(limit, queue.running(), crowded).clamp(running_min, running_max);
+        let rule = if queue.waiting() >= FLOOD_WAITING { IN_FLOOD } else { USUAL };
+        let crowded = times[PINGS_PER_ROUND / 2] - quickest > rule.delay_max;
+        limit = next_limit(limit, queue.running(), crowded).max(rule.running_min);
     }
 }
 

@@ -2,11 +2,13 @@
 //!
 //! Each team has a line of its own, and the lines take turns. When the queue is full, the longest line loses its
 //! newest wake, so one team's storm costs that team. A wake whose client has gone leaves its line at once.
+//!
+//! Refused wakes are told to come back one after another, so that their return is no new flood.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -16,7 +18,10 @@ use crate::metrics::Metrics;
 
 /// An answer after a longer wait would come too late to be of use.
 const WAIT_MAX: Duration = Duration::from_secs(10);
-const RETRY_AFTER_MS: u32 = 3000;
+const RETRY_AFTER_MIN: Duration = Duration::from_secs(3);
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(12);
+/// Each refusal puts the next one's return off by this much. A small cluster finishes wakes about that far apart.
+const RETURN_GAP: Duration = Duration::from_millis(1);
 
 type Team = Option<String>;
 
@@ -35,6 +40,7 @@ struct State {
     /// No line is empty.
     lines: BTreeMap<Team, BTreeMap<u64, oneshot::Sender<()>>>,
     last_served: Team,
+    last_return: Option<Instant>,
 }
 
 /// Leave for one wake to go ahead.
@@ -54,6 +60,10 @@ impl WakeQueue {
 
     pub fn running(&self) -> usize {
         self.state.lock().running
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.state.lock().waiting
     }
 
     /// Wakes that are already under way go on, even beyond a lower limit.
@@ -83,7 +93,10 @@ impl WakeQueue {
         };
         match tokio::time::timeout(WAIT_MAX, &mut ticket.called).await {
             Ok(Ok(())) => Ok(Turn(self.clone())),
-            _ => Err(Failure::overloaded("too many databases are waking at once", RETRY_AFTER_MS)),
+            _ => {
+                let hint = self.state.lock().next_return(Instant::now());
+                Err(Failure::overloaded("too many databases are waking at once", hint.as_millis() as u32))
+            }
         }
     }
 
@@ -115,6 +128,13 @@ impl State {
             }
         }
         self.last_ticket
+    }
+
+    /// How long a refused wake should stay away.
+    fn next_return(&mut self, now: Instant) -> Duration {
+        let after_others = self.last_return.map_or(now, |last| last + RETURN_GAP);
+        let at = after_others.clamp(now + RETRY_AFTER_MIN, now + RETRY_AFTER_MAX);
+        *self.last_return.insert(at) - now
     }
 
     fn leave(&mut self, team: &Team, number: u64) -> Option<oneshot::Sender<()>> {
@@ -177,6 +197,15 @@ mod tests {
         let mut waiter: Waiter = Box::pin(queue.enter(Some(team.into())));
         assert!(waiter.as_mut().now_or_never().is_none());
         waiter
+    }
+
+    #[test]
+    fn hints_grow_with_the_refused_up_to_a_bound_and_fall_back() {
+        let (mut state, now) = (State::default(), Instant::now());
+        let hints: Vec<_> = (0..20_000).map(|_| state.next_return(now)).collect();
+        let expected = [RETRY_AFTER_MIN, RETRY_AFTER_MIN + 1000 * RETURN_GAP, RETRY_AFTER_MAX];
+        assert_eq!([hints[0], hints[1000], hints[19_999]], expected);
+        assert_eq!(state.next_return(now + RETRY_AFTER_MAX), RETRY_AFTER_MIN);
     }
 
     #[tokio::test]

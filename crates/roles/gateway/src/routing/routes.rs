@@ -13,11 +13,12 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tidewell_core::NodeName;
 use tidewell_node::Node;
-use tidewell_wire::catalog::{self, Lookup, Peek, Placement};
+use tidewell_wire::catalog::{self, Lookup, Placement};
 use tidewell_wire::row::Row;
 use tokio::sync::OnceCell;
 
 use super::Destination;
+use super::peeks::Peeks;
 use super::queue::{Turn, WakeQueue};
 use crate::Options;
 use crate::auth::Tenancy;
@@ -38,6 +39,7 @@ pub struct Routes {
     node: Arc<Node>,
     metrics: Arc<Metrics>,
     queue: Arc<WakeQueue>,
+    peeks: Peeks,
     primaries: Cache<String, Arc<Route>>,
     replicas: Cache<String, Arc<Route>>,
     flights: Mutex<HashMap<Key, Weak<Flight>>>,
@@ -68,6 +70,7 @@ impl Routes {
         tokio::spawn(super::pacing::pace(queue.clone(), node.clone(), options.wakes_max));
         Arc::new(Self {
             queue,
+            peeks: Peeks::start(node.clone()),
             primaries: Cache::new(PRIMARIES_CACHED_MAX),
             replicas: Cache::new(REPLICAS_CACHED_MAX),
             flights: Mutex::default(),
@@ -135,7 +138,7 @@ impl Routes {
         let mut turn = self.queue.try_enter();
         if turn.is_none() {
             // A database that is already awake must not wait behind a storm.
-            let guess = self.node.catalog.call(&Peek(to.name.to_owned())).await?;
+            let guess = self.peeks.row(to.name).await?;
             let row = match guess.filter(|row| to.grant.check(to.name, &row.into()).is_ok()) {
                 Some(row) => row,
                 None => self.row(to).await?,
