@@ -23,3 +23,18 @@ async fn a_rebuild_with_foreign_keys_on_deletes_no_child_row() {
     stream.script("CREATE TABLE new_p (id); DROP TABLE `p`;").await;
     assert_eq!(stream.ok("SELECT count(*) FROM child").await, "0");
 }
+
+#[tokio::test]
+async fn a_copy_that_another_stream_has_dropped_excuses_nothing() {
+    let db = TestDb::new(
+        "CREATE TABLE p (id INTEGER PRIMARY KEY); INSERT INTO p VALUES (1); CREATE TABLE __new_p (id);
+         CREATE TABLE child (p REFERENCES p ON DELETE CASCADE); INSERT INTO child VALUES (1)",
+    )
+    .await;
+    // The temporary table keeps this stream on a connection that has seen the copy.
+    let mut stream = db.stream();
+    stream.script("CREATE TEMP TABLE own (id); SELECT * FROM __new_p").await;
+    db.stream().ok("DROP TABLE __new_p").await;
+    stream.ok("DROP TABLE p").await;
+    assert_eq!(stream.ok("SELECT count(*) FROM child").await, "0");
+}
