@@ -26,6 +26,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 ## Pages and history
 
 - [Checkpoints, history and deletion](checkpoints-and-history.md)
+- [One probe for a failing store](store-outage.md)
 - [The compute's page cache: one image for each page, in a map for each database](compute-page-cache.md)
 - [An uncommitted position names nothing](uncommitted-positions-name-nothing.md)
 - [How far behind a replica may be](replica-leases.md)
@@ -45,6 +46,8 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Commands that are safe at any time](catalog-commands.md)
 - [The catalog's state: recent changes in memory, over redb](catalog-storage.md)
 - [Elections that are quick after a kill and still end on slow disks](catalog-elections.md)
+- [What a dead tenth of the fleet sets off](mass-failure.md)
+- [The leader is short of packets](leader-packets.md)
 - [Backing up the catalog](catalog-backup.md)
 - [One clock for the cluster](cluster-clock.md)
 - [Revoking a team, and sharing its quota](leases-and-reservations.md)

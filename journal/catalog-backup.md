@@ -13,3 +13,7 @@ anything that the lost catalog gave out.
 
 **Not recovered.** A segment opened after the backup may hold acknowledged commits. The log nodes could give them back, but they also hold segments
 that lost a race and were never in any row, and without the row the two look alike. The rebuild names the database and the position instead.
+
+**A wrong report on another store.** The rebuild had only been run on the stand-in. On SeaweedFS it said of every database that its head was gone, though all of them could be read. Its listing of `db/`
+began "after `db`", which the stand-in takes as the start, and to which SeaweedFS answers with nothing. It would also have adopted no newer head. The listing now names a key only when it resumes,
+which SeaweedFS does correctly, and a rebuild of 1,103 databases there had no findings.

@@ -34,5 +34,7 @@ Since it is cut every 4 MiB, it is all kept in memory, and the file is read only
 | creations a second | 24,823 | 14,405; later 18,681 |
 | a member on an empty disk is healthy after | 2.0 s | 0.8 s |
 
+A row that was read many times was unpacked each time, so half of the cache now holds [plain values](mass-failure.md).
+
 Creations pay for it: each lands in a block of its own, which is unpacked and packed again. The log's thread now takes about 13% of the CPU at one command
 at a time, and the rest of the profile is flat. Linux still counts 85 KB written for each such command, as it did before, so blaming that on the log in redb was a wrong guess.

@@ -40,6 +40,8 @@ Sizing uploads by their time has a trap: a store that is slow to answer looks li
 
 **A node whose disk something else has filled** used to stop every writer that it served, since the least allowance counts. Taking it out of the fleet would stop wakes in a cluster of three.
 Leaving whichever node is tightest would roll every writer over whenever uploads lag. So the node says that it is cramped, the writer ignores its allowance, and the old rule for a node that falls behind does the rest.
+New segments still went to it. The leader knows each node's fill, but computes choose log nodes, and the fleet's records are stored, so a flag there meant a new format. Instead a node that is cramped and half full says so before it answers `Open`,
+and the writer asks a spare at once. Being cramped alone isn't enough: a limit set a little above every disk's free space would make every wake ask nine nodes.
 
 **A bug.** Uploads were asked for only from databases holding at least the mean, since each upload costs the same requests. A stuck
 database raised the mean so far that its neighbour was never uploaded early, and was slowed to a stop. A test on real processes found

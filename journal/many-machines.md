@@ -48,13 +48,13 @@ The other suspect is the catalog's leader, whose machine peaked at 82% in the fi
 
 Three of 31 storage machines were cut off at the storm's peak. Wakes went on for the 1.7 s that it took to declare them dead, and then fell from 250 to under 10 a second by key, for 3 s.
 About 3,500 awake databases needed a new page server, and over a quarter of all needed a new segment. The catalog does those first, on purpose, and its leader had two cores.
-That reading rests on the timing; the queue was not measured. A tenth of 300 machines would touch the same share of databases, so a larger fleet won't cure it. Not tried:
-a small share of each batch kept for wakes, and one command for all of a dead page server's rows.
+That reading rests on the timing; the queue was not measured. A tenth of 300 machines would touch the same share of databases, so a larger fleet won't cure it.
+It was later [reproduced and fixed](mass-failure.md).
 
 ## Uploads that fail are retried for each database
 
 With every PUT failing, 20,000 awake databases made thousands of attempts a second, and at the store's return they all succeeded at once, beside the hot writers' backlog. Commits took
-up to a second for the next 10 s. Not tried: one back-off for a whole page server.
+up to a second for the next 10 s. A page server now has [one back-off](store-outage.md).
 
 ## 1,000 nodes on one machine
 
