@@ -177,8 +177,8 @@ The README and docs were read again for promises, and each was looked for in the
 
 | gap | what was added | shown to fail by |
 | --- | --- | --- |
-| Few databases reached the 4 MiB at which signposts begin, and none was read by a join of such tables | two families of about 30 MB, whose tables follow the model's cells through triggers | four kinds of spoilt row in plain SQLite, and a made-up history. No wrong node was built for it |
-| About 40 databases never filled a wake queue, or gave a dead node much to hand over | 200 more, wanted at once, and a queue of 48 on one gateway. A 12-minute run then had about 3,000 refusals | |
+| No cold database was read by a join through text keys, which is most of the scout's work | two families of about 30 MB, whose tables follow the model's cells through triggers | four kinds of spoilt row in plain SQLite, and a made-up history. No wrong node was built for it |
+| About 40 databases never filled a wake queue, or gave a dead node much to hand over | 200 more, wanted at once, and a queue of 48 on one gateway. A 12-minute run then refused 2,137 writes as `OVERLOADED`, where 30 minutes had refused 25 | |
 | A replica could be stale by any amount, so nothing was asked of it | `Freshness`, once replicas had a lease | ee53e23, before the lease, in each of three short runs |
 | Usage | `Usage` | a catalog that adds each report's whole total: 15 times in 30 s |
 | Lists and quotas | `Lists` | a catalog that allows one database too many: 18 times in 30 s |
