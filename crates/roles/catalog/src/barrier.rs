@@ -22,10 +22,11 @@ impl Barrier {
             let mut round = Vec::new();
             // A read joins only a round that starts after it arrived.
             while queue.recv_many(&mut round, WAITING_MAX).await > 0 {
-                let (began, gap) = (Instant::now(), gap(&node));
+                let began = Instant::now();
                 let confirmed = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
                 let answer = confirmed.map(drop).map_err(|_| not_leader(&raft));
                 round.drain(..).for_each(|read| drop(read.send(answer.clone())));
+                let gap = gap(&node, began.elapsed());
                 if began.elapsed() < gap {
                     sleep_until(began + gap).await;
                 }

@@ -16,11 +16,17 @@ const CROWD_LASTS: Duration = Duration::from_millis(50);
 const CROWD_GAP: Duration = Duration::from_millis(3);
 const GAP_FROM_NODES: usize = 100;
 const GAP_FOR_EACH_NODE: Duration = Duration::from_micros(15);
+const GAP_EXCHANGES: u32 = 3;
 const GAP_MAX: Duration = Duration::from_millis(8);
 
-/// The least time from one exchange with the other members to the next of its kind. Zero in a small fleet.
-pub fn gap(node: &Node) -> Duration {
-    GAP_MAX.min(GAP_FOR_EACH_NODE * node.fleet().nodes.len().saturating_sub(GAP_FROM_NODES) as u32)
+/// The least time from one exchange with the other members to the next of its kind, given how long the last took.
+/// Where they are quick they are cheap too, and it is short.
+pub fn gap(node: &Node, took: Duration) -> Duration {
+    GAP_MAX.min(GAP_FOR_EACH_NODE * nodes_beyond_few(node)).min(GAP_EXCHANGES * took)
+}
+
+pub fn nodes_beyond_few(node: &Node) -> u32 {
+    node.fleet().nodes.len().saturating_sub(GAP_FROM_NODES) as u32
 }
 
 #[derive(Default)]
@@ -28,6 +34,7 @@ pub struct Crowd {
     unanswered: Arc<()>,
     seen_at: Option<Instant>,
     last_entry_at: Option<Instant>,
+    pub last_entry_took: Duration,
 }
 
 impl Crowd {

@@ -164,7 +164,8 @@ impl Proposer {
 
     async fn propose_entries(self: Arc<Self>, raft: Raft, node: Arc<Node>) {
         loop {
-            let turn = self.crowd.lock().turn(Instant::now(), gap(&node));
+            let gap = gap(&node, self.crowd.lock().last_entry_took);
+            let turn = self.crowd.lock().turn(Instant::now(), gap);
             if let Some(turn) = turn {
                 sleep_until(turn.into()).await;
                 continue;
@@ -174,8 +175,10 @@ impl Proposer {
                 self.queued.notified().await;
                 continue;
             }
-            self.crowd.lock().entry_starts(Instant::now());
+            let began = Instant::now();
+            self.crowd.lock().entry_starts(began);
             let written = raft.client_write(Batch { now: Timestamp::now(), ops }).await;
+            self.crowd.lock().last_entry_took = began.elapsed();
             let mut results = written.map(|written| written.data).unwrap_or_default().into_iter();
             for reply in replies {
                 reply.send(results.next().ok_or_else(|| not_leader(&raft))).ok();
