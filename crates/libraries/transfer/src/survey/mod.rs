@@ -115,15 +115,18 @@ impl Walker {
         children.iter().map(|child| child.0).collect()
     }
 
-    /// A page and all below it.
+    /// A page and all below it, a level at a time. Large leaves are in no group, and each may take a request.
     async fn subtree(&self, top: u32) -> Result<Vec<(u32, Bytes)>, Error> {
-        let (mut pages, mut next) = (Vec::new(), vec![top]);
-        while let Some(number) =
-            next.pop().filter(|_| pages.len() * self.header.usable_bytes < SUBTREE_BYTES_MAX)
-        {
-            let bytes = self.read(number).await?;
-            next.extend(self.children(number, &bytes).into_iter().rev());
-            pages.push((number, bytes));
+        let (mut pages, mut level) = (Vec::new(), vec![top]);
+        while !level.is_empty() {
+            let reads = stream::iter(level)
+                .map(|number| async move { self.read(number).await.map(|it| (number, it)) });
+            let read: Vec<_> = reads.buffered(READS_IN_FLIGHT).try_collect().await?;
+            let room =
+                (SUBTREE_BYTES_MAX / self.header.usable_bytes).saturating_sub(pages.len() + read.len());
+            level =
+                read.iter().flat_map(|(number, bytes)| self.children(*number, bytes)).take(room).collect();
+            pages.extend(read);
         }
         Ok(pages)
     }
