@@ -4,6 +4,7 @@
 //! checked like a fetch, and any failure of the disk is only a miss.
 
 use std::fs;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -16,6 +17,8 @@ use crate::object::Extent;
 
 /// Blocks that arrive faster than the disk takes them are not kept.
 const WRITES_AT_ONCE: usize = 16;
+/// Each takes a thread, and the allocator keeps megabytes for every thread that a burst has started.
+const READS_AT_ONCE: usize = 16;
 const ALLOCATION_BYTES: u64 = 4096;
 
 /// Removes its file when dropped.
@@ -42,6 +45,7 @@ impl quick_cache::Weighter<Key, Arc<Kept>> for Weigh {
 pub struct DiskCache {
     folder: PathBuf,
     files: quick_cache::sync::Cache<Key, Arc<Kept>, Weigh>,
+    reads: Semaphore,
     writes: Arc<Semaphore>,
 }
 
@@ -52,7 +56,8 @@ impl DiskCache {
         fs::remove_dir_all(folder)?;
         fs::create_dir(folder)?;
         let files = quick_cache::sync::Cache::with_weighter((bytes >> 24) as usize + 1, bytes, Weigh);
-        Ok(Self { folder: folder.into(), files, writes: Arc::new(Semaphore::new(WRITES_AT_ONCE)) })
+        let (reads, writes) = (Semaphore::new(READS_AT_ONCE), Arc::new(Semaphore::new(WRITES_AT_ONCE)));
+        Ok(Self { folder: folder.into(), files, reads, writes })
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -61,7 +66,13 @@ impl DiskCache {
 
     pub(crate) async fn get(&self, database: DatabaseId, extent: Extent) -> Option<Bytes> {
         let kept = self.files.get(&extent.cache_key(database))?;
-        let read = move || extent.unseal(fs::read(&kept.path).ok()?.into()).ok();
+        let _turn = self.reads.acquire().await;
+        // Allocated here, so that what stays in the cache is spread over few threads' heaps.
+        let mut sealed = Vec::with_capacity(kept.bytes as usize);
+        let read = move || {
+            fs::File::open(&kept.path).ok()?.read_to_end(&mut sealed).ok()?;
+            extent.unseal(sealed.into()).ok()
+        };
         let piece = tokio::task::spawn_blocking(read).await.ok()?;
         if piece.is_none() {
             self.remove(extent.cache_key(database));

@@ -44,6 +44,13 @@ pub(crate) struct Habits {
     buckets: Mutex<(u32, u32)>,
 }
 
+impl Habits {
+    /// A database that has a new snapshot is no more waking than it was.
+    pub fn go_on_from(&self, earlier: &Self) {
+        self.fetches.store(earlier.fetches.load(Relaxed).min(FETCHES_BEFORE_DISK), Relaxed);
+    }
+}
+
 /// A snapshot with the means to read it.
 #[derive(Clone)]
 pub(crate) struct Reader {

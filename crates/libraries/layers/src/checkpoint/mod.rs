@@ -91,7 +91,9 @@ impl Checkpoint {
             images: this.base.snapshot.outline.images + images as u64,
         };
         let wake_set = wake_set::gather(&outline, |page| this.image(page)).await?;
-        Ok(Snapshot::assemble(&outline, &table, &wake_set))
+        let snapshot = Snapshot::assemble(&outline, &table, &wake_set);
+        snapshot.habits.go_on_from(&this.base.snapshot.habits);
+        Ok(snapshot)
     }
 
     /// A page's image after the changes.
