@@ -20,6 +20,7 @@ use tidewell_core::{
 
 use crate::block::word;
 use crate::cache::{Cached, Key};
+use crate::doorway::Place;
 use crate::ledger::Ledger;
 use crate::object::{Extent, ObjectId, in_object};
 use crate::reader::Reader;
@@ -119,9 +120,16 @@ impl Shelf {
         let snapshot = match snapshot {
             None => Arc::new(Snapshot::empty(self.page_size)),
             Some(extent) => {
-                let fetch =
-                    async { extent.fetch(&self.store, &extent.key(self.database), Snapshot::decode).await };
-                self.store.cache().get_or_load(extent.cache_key(self.database), fetch).await?
+                let mut place = None;
+                let fetch = async {
+                    place = Some(self.store.doorway().enter(extent.length.into()).await);
+                    extent.fetch(&self.store, &extent.key(self.database), Snapshot::decode).await
+                };
+                let snapshot = self.store.cache().get_or_load(extent.cache_key(self.database), fetch).await?;
+                if let Some(mut place) = place {
+                    place.keep_for(&snapshot);
+                }
+                snapshot
             }
         };
         Ok(Reader { store: self.store.clone(), database: self.database, snapshot })
@@ -197,11 +205,12 @@ impl Head {
         let other = || in_object(key)(FormatError::Magic("head that the catalog recorded"));
         let id = ObjectId::parse(database, key).ok_or_else(other)?;
         let fetch = async {
+            let place = store.doorway().enter(reference.object.length).await;
             let bytes = store.get_range(key, 0..reference.object.length).await?;
             if checksum(&bytes) != reference.object.checksum {
                 return Err(other());
             }
-            unpack(store, database, id, &bytes).map_err(in_object(key))
+            unpack(store, database, id, &bytes, place).map_err(in_object(key))
         };
         let root: Arc<Root> =
             store.cache().get_or_load(Key { database, object: id, offset: 0 }, fetch).await?;
@@ -320,7 +329,13 @@ impl Head {
 }
 
 /// Decodes a head's root, and caches the pieces that came with it.
-fn unpack(store: &Store, database: DatabaseId, id: ObjectId, bytes: &Bytes) -> Result<Root, FormatError> {
+fn unpack(
+    store: &Store,
+    database: DatabaseId,
+    id: ObjectId,
+    bytes: &Bytes,
+    mut place: Place,
+) -> Result<Root, FormatError> {
     const SHORT: FormatError = FormatError::Length(Root::NAME);
     let end = bytes.len().checked_sub(4).ok_or(SHORT)?;
     let start = end.checked_sub(word(bytes, end) as usize).ok_or(SHORT)?;
@@ -333,7 +348,9 @@ fn unpack(store: &Store, database: DatabaseId, id: ObjectId, bytes: &Bytes) -> R
         let sealed = bytes[..start].get(range.clone()).ok_or(SHORT)?;
         let key = extent.cache_key(database);
         if root.epoch.snapshot == Some(extent) {
-            store.cache().insert(key, Arc::new(Snapshot::decode(extent.unseal(bytes.slice(range))?)?));
+            let snapshot = Arc::new(Snapshot::decode(extent.unseal(bytes.slice(range))?)?);
+            place.keep_for(&snapshot);
+            store.cache().insert(key, snapshot);
         } else {
             // Copied, so that a small chunk doesn't keep the snapshot's bytes alive.
             store.cache().insert(key, Arc::new(StoredChunk(extent.unseal(Bytes::copy_from_slice(sealed))?)));

@@ -19,6 +19,7 @@ mod decoder_tests;
 mod directory;
 mod discover;
 mod disk;
+mod doorway;
 mod draft;
 mod entry;
 mod error;

@@ -20,6 +20,7 @@ use tidewell_core::DatabaseId;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::cache::Cache;
+use crate::doorway::Doorway;
 use crate::object::{marked, marker};
 use crate::{DiskCache, Error, Result};
 
@@ -78,6 +79,7 @@ struct Shared {
     foreground: Semaphore,
     background: Semaphore,
     work_mib: Semaphore,
+    doorway: Doorway,
     counters: StoreCounters,
 }
 
@@ -94,6 +96,7 @@ impl Store {
             foreground: Semaphore::new(FOREGROUND_REQUESTS),
             background: Semaphore::new(BACKGROUND_REQUESTS),
             work_mib: Semaphore::new((options.work_bytes >> 20) as usize),
+            doorway: Doorway::new(options.cache_bytes),
             counters: StoreCounters::default(),
             options,
         };
@@ -165,6 +168,10 @@ impl Store {
 
     pub(crate) fn cache(&self) -> &Cache {
         &self.cache
+    }
+
+    pub(crate) fn doorway(&self) -> &Doorway {
+        &self.shared.doorway
     }
 
     /// Waits for a share of the memory for large checkpoints.
