@@ -50,7 +50,9 @@ impl Branch {
     }
 
     pub fn children(&self) -> Arc<[u32]> {
-        (0..self.child_count()).map(|index| self.child(index).unwrap_or(0)).collect()
+        // In a very large file an overflow page can pass for a branch, with any count.
+        let count = self.child_count().min(self.image.len() / 2);
+        (0..count).map(|index| self.child(index).unwrap_or(0)).collect()
     }
 
     /// Whether the two share their bytes, which says that the page hasn't changed between them.
