@@ -14,6 +14,7 @@
 mod block;
 mod cache;
 mod checkpoint;
+mod congestion;
 #[cfg(test)]
 mod decoder_tests;
 mod directory;

@@ -1,7 +1,7 @@
 //! The object store, with retries, hedged reads, and a slow lane for background work.
 //!
-//! A read that someone waits for is sent twice at once, and the first answer wins. Background work is sent once,
-//! and only so much of it at a time. A permit covers one attempt, so a failing key never holds up other keys.
+//! A read that someone waits for is sent twice at once, and the first answer wins, unless this node is congested.
+//! Background work is sent once, and only so much of it at a time. A permit covers one attempt, so a failing key never holds up other keys.
 
 use std::future::Future;
 use std::ops::Range;
@@ -18,8 +18,10 @@ use object_store::path::Path;
 use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutPayload};
 use tidewell_core::DatabaseId;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
 
 use crate::cache::Cache;
+use crate::congestion::Congestion;
 use crate::doorway::Doorway;
 use crate::object::{marked, marker};
 use crate::{DiskCache, Error, Result};
@@ -81,6 +83,7 @@ struct Shared {
     work_mib: Semaphore,
     doorway: Doorway,
     counters: StoreCounters,
+    congestion: Congestion,
 }
 
 impl Store {
@@ -98,6 +101,7 @@ impl Store {
             work_mib: Semaphore::new((options.work_bytes >> 20) as usize),
             doorway: Doorway::new(options.cache_bytes),
             counters: StoreCounters::default(),
+            congestion: Congestion::default(),
             options,
         };
         Self {
@@ -222,7 +226,7 @@ impl Store {
 
     async fn begin_hedged(&self, key: &str, range: Option<Range<u64>>) -> Result<GetResult> {
         let copy = || Box::pin(self.clone().begin_read(key.into(), range.clone()));
-        if self.background || !self.shared.options.hedge {
+        if self.background || !self.shared.options.hedge || self.shared.congestion.is_heavy() {
             return copy().await;
         }
         let (Either::Left((first, second)) | Either::Right((first, second))) = select(copy(), copy()).await;
@@ -239,8 +243,13 @@ impl Store {
     async fn read(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes> {
         let mut breaks = 0;
         loop {
-            match self.begin_hedged(key, range.clone()).await?.bytes().await {
+            let (lateness, answer) = Congestion::lateness_during(self.begin_hedged(key, range.clone())).await;
+            let began = Instant::now();
+            match answer?.bytes().await {
                 Ok(bytes) => {
+                    if !self.background {
+                        self.shared.congestion.note(lateness, began.elapsed(), bytes.len());
+                    }
                     self.counters().bytes_read.fetch_add(bytes.len() as u64, Relaxed);
                     // A short answer can be a slice of the connection's buffer, which a cache must not keep alive.
                     return Ok(if bytes.len() < COPY_BELOW_BYTES {
