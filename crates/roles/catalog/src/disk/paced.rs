@@ -2,21 +2,30 @@
 //!
 //! A flush in a storm changes thousands of scattered pages. Synced at once, they would fill the disk's queue, and every
 //! sync of Raft's log, or of a log node on the same disk, would wait behind them. The folder's lock covers the file.
+//!
+//! Those extra syncs get only a share of the time. Slow flushes would grow, and the file with them.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
 const UNSYNCED_BYTES_MAX: usize = 256 << 10;
+/// They may take one part in this many, of a stretch that long.
+const TIME_PARTS: u32 = 8;
+const STRETCH: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct PacedFile {
     file: File,
     unsynced_bytes: AtomicUsize,
+    /// When the extra syncs so far will have been no more than their share.
+    repaid_at: Mutex<Instant>,
 }
 
 impl PacedFile {
@@ -26,7 +35,7 @@ impl PacedFile {
         if file.metadata()?.len() == 0 {
             return Err(io::Error::other(format!("{} is empty", path.display())));
         }
-        Ok(Self { file, unsynced_bytes: 0.into() })
+        Ok(Self { file, unsynced_bytes: 0.into(), repaid_at: Instant::now().into() })
     }
 }
 
@@ -50,8 +59,11 @@ impl StorageBackend for PacedFile {
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         self.file.write_all_at(data, offset)?;
-        if self.unsynced_bytes.fetch_add(data.len(), Relaxed) >= UNSYNCED_BYTES_MAX {
+        let (mut repaid_at, now) = (self.repaid_at.lock(), Instant::now());
+        let is_due = self.unsynced_bytes.fetch_add(data.len(), Relaxed) >= UNSYNCED_BYTES_MAX;
+        if is_due && *repaid_at < now + STRETCH {
             self.sync_data()?;
+            *repaid_at = now.max(*repaid_at) + now.elapsed() * TIME_PARTS;
         }
         Ok(())
     }
