@@ -26,6 +26,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 ## Pages and history
 
 - [Checkpoints, history and deletion](checkpoints-and-history.md)
+- [Loading through SQL, with indexes in place](loading.md)
 - [One probe for a failing store](store-outage.md)
 - [The compute's page cache: one image for each page, in a map for each database](compute-page-cache.md)
 - [An uncommitted position names nothing](uncommitted-positions-name-nothing.md)

@@ -76,7 +76,20 @@ a rewrite starts at 25%. The first guess was that it needed a higher rate, and 4
 
 Its updates had a p99 of 3.2 s from cold, for two reasons. Only 32 waiting writers could scout at once, which fetches 180 groups a second against 500 arrivals. And a checkpoint wrote thousands of
 small blocks at once, of which the disk cache took 16 and dropped the rest, so each group's next read went to the store while it held the write lock: 250 such reads a second in one run. Checkpoints now wait for the cache.
-With 32 scouts, the heavier benchmark's first minute had a p99 of 18.6 s; with 256, 440 ms. Later minutes still had a p99 of 1.7 s on a very busy machine, and that was not traced.
+With 32 scouts, the heavier benchmark's first minute had a p99 of 18.6 s; with 256, 440 ms. Later minutes still had a p99 of 1.7 s on a very busy machine.
+
+That was traced at a thirteenth of the size: 400 MiB, with every cache cut in proportion, and the nodes' counters read every 12 s. The page server makes about one store request a second until the ageing table nears the size of its disk cache.
+Then it makes 40 to 60 a second in some spells, probably because a checkpoint's new blocks lie there beside those that they replace. Each miss holds the write lock for a trip to the store, and 500 writers a second queue behind it.
+
+| later updates, run side by side | p50 | p99 |
+| --- | --- | --- |
+| a disk cache of 160 MiB, about the stored size | 3.3 ms | 471 ms |
+| 480 MiB | 3.0 ms | 100 ms |
+
+So a database that is updated at random needs a disk cache of well over its stored size. The rest of the 1.7 s is put down to the machine, on which such a queue drains slowly.
+
+Two faults turned up on the way. The first 96 fetches after *every* checkpoint counted as a wake's, and were not kept on disk; mending that made no difference that these runs could show.
+And a burst of reads from the disk cache started over 100 threads, whose heaps took the page server to 933 MiB with 60 MiB of cache. With 16 reads at once, into the caller's buffer, it peaked at 550 to 640.
 
 The lone writer's 2.9 PUTs a minute were mostly the catalog's: each report of usage set off a backup. Those now wait for the next other command, and the whole cluster makes 0.8.
 

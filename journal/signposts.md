@@ -42,6 +42,19 @@ two rounds, and about 16 ms, most of it the head and the group moving at 100 MB/
 
 Signposts don't help a join's inner lookups. Once the head is there, a signpost and then the row is no quicker than the index and then the row.
 
+## What they cost a writer
+
+A commit and a checkpoint do nothing for signposts, so they add no compaction. The whole cost is the survey, which here followed a load of 408 MiB of `shop` through SQL, with 1.1 million keys. Medians of three, just after f77b7be, on 12 cores of a busy machine:
+
+| | the load | the suspend, with its last checkpoint and the survey |
+| --- | --- | --- |
+| the compute's CPU | 37.9 s | 1.14 s, or 1 µs a key. On an idle machine, 0.5 s for 0.7 million |
+| MB uploaded | 2,898 | 86, of which the signposts are 7.5 by their size for each key |
+| GETs | 0 | 239 |
+| time | 32 s | 3.5 s |
+
+That is 3% of the compute's work and 0.3% of the bytes. The worst case is a database that is suspended each time it has grown by a sixteenth. By the same figures its surveys add half to the compute's work, and 4% to the bytes.
+
 ## What 50 GB showed
 
 Until then the only 50 GB database had one table and no index. These have the storm's schemas, with 400 wakes a second on two page servers, at beeb6e5.

@@ -42,6 +42,24 @@ But overflow pages are allocated beside their leaf. So a snapshot notes the stre
 **The wrong guess** was that a lowest branch page has hundreds of children. A `WITHOUT ROWID` table keeps whole rows in its branch pages, so it has about 15. The level above the groups then overflowed the wake set, which was filled in page order and so lost even higher pages.
 Cold scans of that table crawled too: 0.27 MB/s at 16 MiB. Now a group is the highest subtree under 2 MiB, and the wake set is filled from the top down. In the next storm, of 30,000 wakes, that schema took 351 / 643 ms beside 349 / 632 for shop.
 
+## What it costs a writer
+
+400 MiB of `shop` was loaded through SQL, a megabyte a commit, on a page server built to pass no shape and on the usual one, side by side on 12 cores. Medians of three such pairs, just after f77b7be:
+
+| | page order | tree order |
+| --- | --- | --- |
+| MB of log | 1,435 | 1,432 |
+| MB uploaded, and over the log | 2,809: 1.96 | 2,898: 2.02 |
+| of those, by checkpoints | 1,373 | 1,466 |
+| PUTs | 485 | 506 |
+| GETs by checkpoints | 0 | 0 |
+| the page server's CPU | 20.2 s | 23.4 s |
+| every role's CPU | 71.0 s | 74.6 s |
+| MB/s loaded | 13.5 | 13.2 |
+
+So compaction writes 7% more and the page server works 16% longer, which is 5% of the whole. The likely reasons are that a split moves unchanged leaves to another group, and that each checkpoint reads the changed branch pages and writes directory sheets.
+The bytes are within the spread between pairs; the page server's CPU was higher in all three.
+
 ## Smaller choices
 
 - **Each page is compressed alone.** A wake expands a dozen pages, not a group of 400, and a merge moves untouched pages without expanding them. Larger frames would compress better; that was not measured.

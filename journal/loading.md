@@ -1,0 +1,50 @@
+# Loading through SQL, with indexes in place
+
+## The problem
+
+A bulk load of one table ran at 124 MB/s, but 1 GiB of the storm's `shop` rows took over 290 s. So no storm had met a large database that was written through SQL.
+
+The load commits once for each megabyte: 2,200 rows, each with two random index keys. That changes about 5,000 leaves, or 20 MB of pages. Plain SQLite pays for those too. With a WAL and real syncs it loads 9 MB/s,
+and 20 MB/s in memory, so 124 was never the floor. But the page server's counters showed records of 15 MB for each megabyte, after LZ4, and there were two cliffs.
+
+| past | what happened | now |
+| --- | --- | --- |
+| 16 MiB of changed pages | The write buffer went to disk, which forgot the old images, so every page was logged whole | It stays in memory up to 128 MiB. A record of that load is 3.5 MB |
+| 48 MiB | The commit went through the store, and the compute emptied its cache of the database. The next one fetched every index page again | The test is 48 MiB of *differences*. A commit through the store leaves its pages in the cache, if they fit in half |
+
+The rollback journal also made three system calls a page once it was on disk. Its appends are now gathered.
+
+256 MiB of `shop`, three runs each on an idle machine: 10.2 to 12.0 MB/s before (ee53e23), 16.8 to 17.5 after (ff9c658), and 8.0 to 9.0 for plain SQLite. The first cliff comes only part of the way through so small a load.
+
+## What didn't help, and what was left
+
+- **Calling the scout after 64 short faults.** With a cache of half the indexes' size, the load ran at 11.5 MB/s without it and 11.4 with it. Probably a transaction's first fault, which waits for the page server to apply the last commit, calls the scout anyway. Removed.
+- **The tool's JSON** was a suspect. Its largest function was 0.5% of the compute's profile.
+- **Larger transactions** help both alike. At 16 MiB, in memory, Tidewell loaded 33 MB/s and plain SQLite 31. The storm keeps to 1 MiB, which leaves more differences above each group and is the harder case for a wake.
+- What remains on the compute is spread thin: copies 10%, LZ4 7%, differences 6%, and about 20% in the kernel, largely for fresh memory. A journal that holds references to cached pages, instead of copies, was thought about and not built.
+- A copy of a database takes a call for each pack. An import's are 1 GiB, but a checkpoint's are 8 MiB, so 50 GiB of `wiki` had 585.
+
+## What 50 GiB showed
+
+`wiki` has wide rows, so it loads at about 40 MB/s. The other schemas would have 80 to 140 million rows at that size, and indexes many times the compute's cache. They were not tried.
+
+**The page server peaked at 2,152 MiB**, over the goal of 2 GiB. Its checkpoints fell behind, so it held its whole budget of records beside a full cache. Now the cache gives up as much as the records take beyond half their budget.
+Checkpoints also expanded every new page again, on one thread, to see whether it was a branch page. They now look before compressing it.
+
+**A suspend answered 503** whenever a survey or a checkpoint outlasted the gateway's 20 s. Answering 200 early was the other choice, but a copy made next would have no signposts, and each of its copies would want a survey of its own.
+So the gateway asks the page server whether it is getting anywhere, and holds the call while it is.
+
+**The first storm collapsed**: p50 of 7 s at 400 wakes a second on 12 cores, with 32 requests and 16 MB for each. One wake alone took two rounds and 3 MB, so the layout was sound. The head is 2.6 MB, and 2 MB of that is the table, since overflow pages fill 100,000 buckets.
+Once wakes slowed, heads pushed each other and their groups out of the cache between two reads, and were fetched again.
+
+A large head now waits for room. I took the first collapse for a fixed limit, but the same binary later got through that storm with a p99 of 1.4 s, so the busy machine had set it off. To compare the two, the cache was cut to 192 MiB:
+
+| two page servers, once each | by key, p50 / p99 ms | requests, MB for each wake | finished a second |
+| --- | --- | --- | --- |
+| 200 wakes a second, no line | 1,059 / 2,867 | 31.4, 10.7 | 164 |
+| the same, with the line | 629 / 1,353 | 14.6, 3.5 | 179 |
+| 125 a second, no line | 341 / 634 | 14.0, 3.5 | 121 |
+| the same, with the line | 340 / 592 | 14.0, 3.4 | 117 |
+
+The line then had room for three quarters of the cache. With the default cache and 400 wakes a second that made p99 worse, 1,550 ms against 984, so it now has room for the whole.
+A smaller table of buckets would attack the cause, and needs a new format. It was not built.
