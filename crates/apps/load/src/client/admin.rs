@@ -32,13 +32,15 @@ impl Admin {
     /// Makes a call, again and again while the cluster is too busy for it.
     pub async fn call(&self, method: Method, path: &str, body: Option<Json>) -> Result<Json> {
         let start = Instant::now();
-        let mut maybe_done = false;
+        let (mut maybe_done, mut maybe_deleted) = (false, false);
         loop {
             let request = self.http.request(method.clone(), format!("{}/{path}", self.base));
             let request = body.iter().fold(request, |request, body| request.json(body));
             let response = request.bearer_auth(&self.token).timeout(PATIENCE).send().await?;
             let (status, text) = (response.status(), response.text().await?);
-            if status.is_success() || (status == StatusCode::CONFLICT && maybe_done) {
+            let was_done = status == StatusCode::CONFLICT && maybe_done
+                || status == StatusCode::NOT_FOUND && maybe_deleted;
+            if status.is_success() || was_done {
                 return Ok(serde_json::from_str(&text).unwrap_or_default());
             }
             let passing = status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS;
@@ -46,6 +48,7 @@ impl Admin {
                 bail!("{method} {path} gave {status}: {text}");
             }
             maybe_done |= status.is_server_error();
+            maybe_deleted |= method == Method::DELETE && text.contains("OUTCOME_UNKNOWN");
             tokio::time::sleep(Duration::from_millis(fastrand::u64(100..400))).await;
         }
     }
