@@ -227,6 +227,7 @@ impl Strain<'_> {
         let needed = moments.len() + self.options.wakes;
         ensure!(needed <= visits.len(), "this overload needs a population of {needed}, or a smaller cluster");
         let (flood, rest) = visits.split_at(moments.len());
+        self.writers.steady(self.bench, 1.0, length / 2, report.waits("before the overload, commit")).await?;
         let refusals = REFUSALS.load(Relaxed);
         let answered = self.wake("overload", flood, &moments).await?;
         let finished_in = |second| answered.iter().filter(|at| at.as_secs() == second).count() as f64;
