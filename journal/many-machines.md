@@ -1,13 +1,13 @@
 # Runs on many machines
 
-The figures are in [docs/performance.md](../docs/performance.md#many-machines). The target has 300 storage machines. No more than 111 machines were ever to be had at once, and
-no more than 91 for the final code, so the full count of databases, writers and wakes ran on a tenth of the target's storage.
+The figures are in [docs/performance.md](../docs/performance.md#many-machines). The target ran three times over: on 111 machines with tiny databases, on 60 with the full sizes,
+and on 351, of which 300 were for storage. Each found a limit that the one before could not.
 
 ## The first runs (438d3a2)
 
 111 machines of 2 cores, with databases of 64 MiB, since larger ones failed in set-up.
 
-| | then | now: the storm on 60 machines, with the full sizes |
+| | then | at 7644ba1: the storm on 60 machines, with the full sizes |
 | --- | --- | --- |
 | cold p99, by key / index / transaction, ms | 793 / 950 / 862 | 575 / 596 / 599 |
 | the writers' p99 | 20.7 | 31.5 |
@@ -55,6 +55,39 @@ It was later [reproduced and fixed](mass-failure.md).
 
 With every PUT failing, 20,000 awake databases made thousands of attempts a second, and at the store's return they all succeeded at once, beside the hot writers' backlog. Commits took
 up to a second for the next 10 s. A page server now has [one back-off](store-outage.md).
+
+## 300 storage machines
+
+The first storm at that size failed, in a way that neither 60 machines nor 1,000 nodes on one had shown: the catalog's leader had no CPU left. It was 85% busy before any load came.
+
+| cold p99 by key / index / transaction, and the longest wait, in ms | catalog on 2 cores | on 8 cores |
+| --- | --- | --- |
+| 9ee9daf | 4,477 / 4,620 / 4,665, and 47,710 | 590 / 615 / 617, and 998 |
+| 05b4352, with [fewer packets](leader-packets.md) | 627 / 675 / 659, and 947 | |
+| 9ee9daf, with the four faults | | 743 / 820 / 873, and 3,000 |
+| 05b4352, with the four faults | | 820 / 961 / 1,016, and 4,041 |
+
+Moving the members to larger machines showed that nothing else was wrong. The cure for small ones has a price: slower heartbeats added about a second to the longest wait after a fault, and
+a warm wake's median went from 21 to 27 ms. It was kept, since the other choice is a catalog that collapses at the size it was designed for. The few waits of over 40 s in the first run were never explained.
+
+The leader's machine had 832 threads, which I took for a leak of blocking tasks. They were the tunnel's.
+
+On 60 machines, cutting off a tenth had stopped every wake for 3 s, and the last database came back after 6.9 s. With [that fix](mass-failure.md), wakes kept their rate through the cut.
+
+## Hot writers need many gateways
+
+With 8 gateways of two cores, 200 hot writers got 276 of their 400 MB/s, and 320 got 219. Requests' bodies stalled for over 30 s on their way from the generators, and were refused as too slow. An outage of uploads
+with 60 hot writers ended the same way, once they began to catch up: light writers on those gateways waited up to 38 s.
+
+The guess was that the tunnel drops packets when hundreds of connections send at once, and that TCP then backs off. Losses were not counted. With a generator, a gateway and a compute together on each of 141 machines, no
+body stalled, even with the cores full, and 1,410 writers got 93% of their rate. That layout also has 18 times as many gateways, so it supports the guess without proving it.
+
+In the outage run on that layout, 26 of 20,141 deletes in the clean-up ended in 404. By reading, those were the load tool's own repeats of a delete whose outcome was unknown. It now forgives that case and no other.
+
+## The scaling curve, again
+
+The first curve, at 7644ba1, had wakes at 58% of linear, measured against one run of one small cluster. Seven runs on four such clusters gave 74 to 107 wakes a second, so one is no yardstick. The second curve
+differs in three more ways: a storm of 2 s in place of 10, so that the cluster is saturated from the start; a catalog of 8 cores for the largest size; and newer code. Which of them matters most was not separated.
 
 ## 1,000 nodes on one machine
 
