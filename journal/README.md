@@ -9,6 +9,8 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Signposts: a row through an index in two rounds](signposts.md)
 - [The scout and read-ahead](scout.md)
 - [Placing wakes, and refusing them](hot-spots.md)
+- [Where a commit waits during a storm](commits-beside-wakes.md)
+- [What a wake costs](wake-cost.md)
 - [Few peers for each node, however large the fleet](few-peers.md)
 
 ## Commits

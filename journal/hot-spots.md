@@ -66,4 +66,4 @@ one wake in a hundred decides it. With 2,400 wakes:
 The first three were wrong guesses about the cause, though they were kept. In its 10 ms of running, the server could answer a run of calls at once, and each counted as much
 as the 190 ms wait before them. So it looked quick at the start of every stall, and was the emptiest.
 
-**The last overload run was worse.** At 24fdd32, once, on another machine, the writers' p50 / p99 was 5.7 / 155 ms, and the worst second finished 277 wakes against a mean of 705. The cause was not sought.
+**The last overload run was worse.** At 24fdd32, once, on another machine, the writers' p50 / p99 was 5.7 / 155 ms, and the worst second finished 277 wakes against a mean of 705. [Tracing it](commits-beside-wakes.md) found the cause in the compute's queue.
