@@ -180,7 +180,7 @@ async fn the_scout_follows_overflow_chains_together() {
         (Stmt::new("DELETE FROM files"), 12, 130),
         (Stmt::new("DELETE FROM files WHERE id > 5"), 12, 130),
         (Stmt::new("DELETE FROM files WHERE kind = 1"), 8, 130),
-        (Stmt::new("SELECT sum(length(hex(body))) FROM files"), 14, 130),
+        (Stmt::new("SELECT count(substr(body, -1)) FROM files"), 14, 130),
     ];
     check_scouted(&files(120).await, cases).await;
 }
