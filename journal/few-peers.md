@@ -34,7 +34,22 @@ all the gateways. One run each. Other work landed between the two, so the times 
 
 The first two rows were still growing before, with the number of awake databases; now they are bounded. Twice that rate of wakes, with the catalog sharing all 14 cores, saturated
 them: the leader changed four times and wakes took 7 s, though every answer was right. A repeat at c45a62f, on cores that two fault runs were also using, was starved in the same way: wakes took 22 s, it was stopped unfinished, and the widening
-windows gave a compute up to 18 page servers. The leader's cost at rest rose along with its packets, from 8,000 to 13,800 a second for all members: each node now reads each member's clock once a second.
+windows gave a compute up to 18 page servers. The leader's cost at rest rose along with its packets, from 8,000 to 13,800 a second for all members: each node now reads each member's clock once a second. Those were [cut later](leader-packets.md).
+
+### Again, with room
+
+The figures in [docs/performance.md](../docs/performance.md#1000-nodes-on-one-machine) are from an idle machine's 32 cores, of which the run used about ten on average. Two more tries on 12 cores of a busy machine were starved, with wakes of 15 and 30 s and
+every answer right. A sixth of their CPU was the executor's watchdog, which ticks five times after each lone message. That matters only when hundreds of nearly idle processes share cores, and was left.
+
+The starved repeat's folder had grown from 151 MB to 4.9 GB. That is no fault. A log node allocates a whole file at its first record, 1/128 of its limit, and 300 files of 16 MiB are 4,800 MiB. The log folders held
+4,802 MiB in the storm, and 2 MiB a few seconds after the last upload.
+
+### Every gateway to every compute
+
+With clients spread over all gateways there were still 12,000 such connections. The total grows with the square of the fleet, but no machine pays the total: a gateway has at most one for each compute, and a compute one for each gateway.
+A gateway with about 300 of them grew by 9 MiB, its clients and routes included, and an idle one costs a keepalive every 15 s. What is lost is batching, which on 60 machines moved the writers' p99 from 31.5 ms to 40.3.
+Passing a request to the gateway beside its compute would bound the connections, at the price of a hop for every request, so it was left. A balancer that hashes on the name avoids them. The limit is the gateway's file descriptors, which
+must allow one for each compute besides its clients.
 
 ## The rest of what grew
 

@@ -13,7 +13,23 @@ through a tunnel, where a packet costs over 100 µs, and the leader had about 10
 | Raft entries and rounds of reads, back to back | several thousand | each at most 125 times a second |
 | timing nodes that seem slow, which is all of them once the leader is | up to 2,000 | 32 nodes a round |
 
-The cost is half a second more until a silent node is declared dead, and a few milliseconds for each command. A killed process is still noticed at once. The intervals and gaps of fleets under 100 nodes are unchanged.
+**Result**, on the same two-core catalog machines, with 299 storage machines and one run each:
+
+| | before | after (05b4352) |
+| --- | --- | --- |
+| the leader's machine at rest | 85% | 50 to 62% |
+| in the storm | 97% | 68 to 92% |
+| cold p99 by key / index / transaction, ms | 4,477 / 4,620 / 4,665 | 627 / 675 / 659 |
+| the slowest wake | 48 s | 0.93 s |
+| the writers' p99, ms | 40 | 32 |
+| a warm wake's p50, ms | 21 | 27 |
+| the longest wait through four faults, with an eight-core catalog | 3.0 s | 4.0 s |
+
+At rest it fell by far less than the packets should have, so something else is in that figure, and it wasn't found. Nor was the cause of the waits of over 40 s, which went with the overload.
+
+On one machine with 1,000 pretended nodes, the fixed gap took a lone client's route and wake from 1.3 ms to 9.2. So the gap is now also at most three times what the last exchange took, which gives 3.9 ms.
+
+The cost is half a second more until a silent node is declared dead, as much again until others hear of it, and a few milliseconds for each command. A killed process is still noticed at once. The intervals and gaps of fleets under 100 nodes are unchanged.
 
 **Not built.** Heartbeats without replies would save one packet in three, but a reply is how a node notices that the leader has gone. Followers could relay for the leader in batches. That moves the packets to machines
 of the same size, and a paused follower would then make half of the fleet look silent.
