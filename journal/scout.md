@@ -50,3 +50,30 @@ a page of some index lay among the eight, and the call waited for the directory 
 
 500 random updates a second on a cold 5 GB database piled up until requests were refused. A writer's faults began only once it held the write lock, so the database committed about once for each trip to the store,
 and its 2,800 groups took six minutes to arrive. Now a lock holder that is stuck on the store wakes the writers behind it, and up to 256 of them scout while they wait. At first it was 32, which fetch only 180 groups a second. A warm database never has a stuck holder, so it runs no scouts.
+
+## Writes of many rows, and overflow
+
+A fault run found a `DELETE` of 115 cold rows that held the write lock for 45 s. The scout had only ever been tried on writes of one row, and it stopped at a statement's first made-up page of nearly any kind:
+
+| it met | SQLite said | now |
+| --- | --- | --- |
+| an overflow page of zeros | the chain is too short | the page leads to another made-up one |
+| a made-up index leaf, without the entry to delete | the index is corrupt | the scout's connection steps with `writable_schema`, under which SQLite goes on. It first prepares each statement without |
+| an empty row, in an `UPDATE` | `NOT NULL` failed | the scout runs `UPDATE OR IGNORE` |
+| a subtree, where a balance wanted a sibling leaf | the tree is corrupt | a leaf's neighbour is made up as a leaf |
+
+Its 10 ms for a statement also grows with the wait, since each pass starts from the beginning. It doesn't give up while it still finds pages, but rests three quarters of the time.
+
+That was not enough for a long statement. Deleting 16,000 rows with scattered overflow still took 57 s, as long as reading them did. It needs only 480 buckets from the store, but 56,000 pages from the page server,
+and a replay can't stay ahead for that long. So read-ahead now takes the chains from the cells of the leaves that it has fetched, and follows them side by side.
+It begins after four jumps, and asks for at most four times the overflow pages that the statement reads. Chains that lie in order are still left to the cheaper read-ahead by number.
+
+On a cold database of 1.2 GB, on 12 cores of a busy machine. The first two are medians of three, and the last is one run:
+
+| statement | before | after |
+| --- | --- | --- |
+| delete 80 rows of 14 KB, found through an index | 11.6 s | 0.8 s |
+| delete about 80 small rows with two indexes | 17.9 s | 1.2 s |
+| delete all 16,000 rows of 14 KB | 65.5 s | 6.6 s |
+
+The scout's work on [joins](joins.md) has its own entry.

@@ -72,7 +72,7 @@ Until then the only 50 GB database had one table and no index. These have the st
   Decoding them once took p99 from 7.5 to 4.1 s, at 24 GB on a machine that was busy with other work.
 
 That join still fetches twice what it needs. A made-up row joins to nothing, so the scout never reaches `LIMIT 20`, and asks for all 40 rows that match.
-At 50 GB it still takes 1.7 s at the median with only eight joins a second, where five rounds should take 0.9, so bytes are not the whole cause. The rest was not found.
+At 50 GB it still takes 1.7 s at the median with only eight joins a second, where five rounds should take 0.9, so bytes seemed not to be the whole cause. [A trace](joins.md) later showed just five rounds.
 
 ## The result
 

@@ -1,0 +1,84 @@
+# A cold join
+
+## The problem
+
+A 20-row join with a text key took 3,394 / 4,977 ms (p50 / p99) at 50 GiB, against a limit of 1,500, and read 54 MB. At 1 to 3 GiB its p99 was 1,106 ms, and the aim is a second.
+We knew that the scout fetched all 40 matching rows for `LIMIT 20`. We believed that some second fault was adding rounds.
+
+## Counting rounds
+
+With the store's latency fixed at 100 ms, and a line printed for each fault, pass and request, one such join took 599 ms:
+
+| from, ms | round | requests | KB each |
+| --- | --- | --- | --- |
+| 4 | the head | 1 | 2,460 |
+| 133 | the owner's index | 1 | 300 |
+| 239 | the rows | 40 | 390 |
+| 345 | the index of the text key | 40 | 150 |
+| 449 | the related rows | about 25 | 840 |
+
+That is five rounds, and none is spare. **Wrong guesses:**
+
+- *The scout runs out of time, and the rest goes one page at a time.* It used 6 ms here, and under 100 of its 250 ms in every join of a storm.
+- *Upper pages that the wake set lacks add a round.* The join's three trees had theirs.
+
+What remained was bytes. On 12 cores, 8 joins a second took 968 / 1,379 ms, and 60 a second took 5,583 / 11,887. At that rate the peak is over 6 GB/s. Once page servers fell behind, a join read 73 MB instead of 51, and 92 on a starved machine.
+With the bytes nearly halved, up to a third of a page server's time still went to the kernel, which was clearing fresh memory for the emptied cache. Telling the allocator never to give memory back gave p99s of 1,283 and 1,513 ms against 1,799 and 1,561.
+That is within the noise, and would cost an idle server its whole cache, so it was left. An earlier run's 1,715 ms at 8 joins a second, on another machine, was never reproduced.
+
+## Stopping at the limit
+
+| option | verdict |
+| --- | --- |
+| Made-up rows that join, copied from a real leaf, so that SQLite reaches its own limit | A made-up index leaf would have to hold the key sought, which the VFS never sees. Not built |
+| Parse `LIMIT` from the text, and stop after so many misses | `ORDER BY` through a sorter needs every row, and would get them a few at a time. And twenty rows that wait for six groups count as six. Not built |
+| Read the limit from the bytecode, and count descents | Built |
+
+`EXPLAIN` shows whether the counter follows the output directly, and whether any test can drop a row. It is run once, and only for a query that misses four pages at once, so a point read pays nothing.
+To see each descent, the scout turns SQLite's page cache off for that query. Finding out that twenty rows were too few costs a whole chain of rounds, so a query with a test tries twice its limit, and each row that is known to be dropped adds four.
+
+## Small tables early
+
+Twenty lookups in a table of seven groups need nearly all of them, so they need not wait for the rows that name them. The bytecode lists the trees to come, and one is fetched whole if the lookups are likely to need half of it anyway.
+That takes a round out of the joins at 1 to 3 GiB.
+
+The first version changed nothing for the text key: 800 / 1,093 ms against 816 / 1,070. A leader that came with the wake set doesn't bring its group, so the scout asks for a leaf too, and it chose the first. One group still came late; the start of the file
+is in the wake set as well, and the middle leaf is now asked for. And the bound was as many groups as rows, which the table at 3 GiB just passed.
+
+## Smaller things
+
+- Two misses in neighbouring children of an index were taken for a scan, and ended the pass. Of twenty random lookups among 37 children, that is likelier than not. It now takes three in a row.
+- A pass waited 3 ms after each arrival, and each level takes two passes. Passes are now only kept 3 ms apart.
+- Decoded branches are kept from one pass to the next. Decoding and searching them had been a fifth of a compute's time.
+
+## Not built: part of a group
+
+A join at 50 GiB still reads 30 MB for 60 leaves. But a block's slots say where a page is, and its leader says which leaf is wanted, so reading just that leaf takes another round at each of three levels.
+Guessing the leaf's place from its rowid would need a new block format, with the leader first and a seal for each part. It would do nothing for indexes, and with 40 guesses in a join, one wrong guess in 4,000 would set the p99.
+
+Hedging stays too. A round of twenty waits for its slowest, so it gains more than a lone request does, and a large loser is cut off before its bytes.
+
+## Results
+
+p50 / p99 in ms. At 50 GiB, on idle machines of 32 cores, before (once) and at 464475e (`chat` is the median of three runs):
+
+| schema | before | after | MB after |
+| --- | --- | --- | --- |
+| `chat` | 3,394 / 4,977 | 985 / 1,244 | 30 |
+| `shop` | | 766 / 1,012 | 21 |
+| `sensors` | 707 / 1,022 | 710 / 990 | 17 |
+| `wiki` | 757 / 1,747 | 600 / 791 | 19 |
+
+For `chat` the store alone allows 870 / 1,128, so under a second needs a round fewer, and we know no way to that.
+
+At 1 and 3 GiB, in turn on 12 cores of a busy machine, the p99 of 200 joins went from 1,437, 1,057 and 1,479 ms to 1,144, 900 and 936. A join's requests went from 96 to 64, and its MB from 29 to 19.
+Point wakes didn't change: 2.71 ms of a compute's CPU before, 2.65 after, as medians of three.
+
+A fifth schema was written afterwards, with SQLite itself: 1.2 GB of visits, patients in a `WITHOUT ROWID` table, doctors and clinics. Each query ran on 40 cold copies, in one run, and gave the same rows with both builds.
+
+| query | before: p50 / max, MB | after |
+| --- | --- | --- |
+| a doctor's latest 20 of 80 visits, with their patients | 730 / 1,018, 35 | 734 / 927, 11 |
+| the same with a filter that drops a tenth | 788 / 940, 34 | 757 / 1,002, 27 |
+| 20 neighbouring visits, joined to three tables | 719 / 1,027, 8 | 635 / 949, 8 |
+| six patients' visits by `IN (SELECT ..)`, joined to two tables | 843 / 1,154, 11 | 801 / 984, 10 |
