@@ -7,6 +7,8 @@ use tidewell_node::NodeArgs;
 
 /// A storm's worth of connections.
 const FILES_EXPECTED: u64 = 32_000;
+/// The allocator keeps about 5 MB for each thread that has worked on a checkpoint, and a burst would start hundreds.
+const PAGE_BLOCKING_THREADS_MAX: usize = 12;
 
 #[derive(clap::Subcommand)]
 pub enum Role {
@@ -32,6 +34,8 @@ pub struct Arguments<O: clap::Args> {
     options: O,
     #[arg(skip)]
     gives_way: bool,
+    #[arg(skip = 512usize)]
+    blocking_threads_max: usize,
 }
 
 pub fn run(role: Role) -> Result<()> {
@@ -49,8 +53,11 @@ pub fn run(role: Role) -> Result<()> {
         Role::Compute(arguments) => arguments.run(tidewell_compute::run),
         Role::Log(arguments) => arguments.run(tidewell_log::run),
         // A commit waits for a log node, and as a rule not for a page server.
-        Role::Page(arguments) => Arguments { gives_way: true, ..arguments }
-            .run(async |node, options| tidewell_page::run(node, options, tidewell_engine::TREE_SHAPE).await),
+        Role::Page(arguments) => {
+            Arguments { gives_way: true, blocking_threads_max: PAGE_BLOCKING_THREADS_MAX, ..arguments }.run(
+                async |node, options| tidewell_page::run(node, options, tidewell_engine::TREE_SHAPE).await,
+            )
+        }
         Role::Catalog(arguments) => arguments.run(tidewell_catalog::run),
         Role::Store(arguments) => arguments.run(tidewell_store::run),
     }
@@ -71,6 +78,7 @@ impl<O: clap::Args> Arguments<O> {
         let gives_way = self.gives_way;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(threads.get())
+            .max_blocking_threads(self.blocking_threads_max)
             .on_thread_start(move || {
                 if gives_way {
                     give_way();
