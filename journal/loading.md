@@ -26,10 +26,21 @@ The rollback journal also made three system calls a page once it was on disk. It
 
 ## What 50 GiB showed
 
-`wiki` has wide rows, so it loads at about 40 MB/s. The other schemas would have 80 to 140 million rows at that size, and indexes many times the compute's cache. They were not tried.
+`wiki` has wide rows, so it loads at 45 to 75 MB/s. The other schemas would have 80 to 140 million rows at that size, and indexes many times the compute's cache. They were not tried.
+A load of `sensors`, whose table itself takes rows at random places, was stopped at 1.3 GiB for want of room. It had made 10 GB of log and uploaded 43 GB, and garbage outlives its use by 105 s while a database is awake.
 
 **The page server peaked at 2,152 MiB**, over the goal of 2 GiB. Its checkpoints fell behind, so it held its whole budget of records beside a full cache. Now the cache gives up as much as the records take beyond half their budget.
 Checkpoints also expanded every new page again, on one thread, to see whether it was a branch page. They now look before compressing it.
+
+**That was the wrong cause.** The next load kept up, with 930 MB in the cache and the records together, and still peaked at 2,239 MiB. The process had 123 threads, and the allocator keeps a heap for each. Ninety seconds of writes to a cold copy, side by side:
+
+| the page server | threads | peak MiB | commits |
+| --- | --- | --- | --- |
+| as it was | 268 | 2,884 | 1,621 |
+| with at most 8 threads for blocking work | 30 | 1,614 | 1,685 |
+| with the allocator purging at once, and no huge pages | 221 | 1,538 | 723 |
+
+It now has at most 12, and a third load peaked at 1,796 MiB.
 
 **A suspend answered 503** whenever a survey or a checkpoint outlasted the gateway's 20 s. Answering 200 early was the other choice, but a copy made next would have no signposts, and each of its copies would want a survey of its own.
 So the gateway asks the page server whether it is getting anywhere, and holds the call while it is.
