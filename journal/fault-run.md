@@ -202,7 +202,11 @@ them out by process session, so all 15 nodes together got as much as one compile
   fits a lock held for minutes, though the failed run's own fetches weren't measured.
 
 The check was left as it is, and the limit is now in promises.md. The later runs start each node with `setsid`, so that each gets a share of its own. That makes the
-failure rarer and doesn't mend it.
+failure rarer and doesn't mend it. Since da266b0 a scan, a delete's included, follows the overflow chains of its coming leaves side by side,
+which goes at the likely cause. No starved run was made with that, so its evidence is the engine's own test.
+
+Small caches still cost much. In one run's last stage, about 45 databases were read whole at once through page caches of 16 MB, and a few reads passed the client's
+45 s before their second try took 5 to 10 s.
 
 ### The runs
 
@@ -220,3 +224,9 @@ Release builds without LTO, with `--power-loss` unless noted. The first five had
 | 092c164, new checks from here on | 2423088885 | 2.5 | 32 MB, skewed | 142 (48) | 42,060 | held |
 | 092c164 | 4086838020 | 3 | 32 MB | 57 (18) | 31,281 | held |
 | 9ee9daf | 3201193548 | 12 | 32 MB | 303 (75) | 128,373 | held |
+| ff9c658 | 896094365 | 12 | 32 MB, skewed | 328 (80) | 144,275 | held |
+| c95a7f6 | 4069275646 | 12 | 16 MB | 514 (152) | 160,226 | held |
+| 05b4352 | 940311032 | 12 | 32 MB, skewed | 385 (102) | 127,921 | held |
+| 05b4352 | 2232773179 | 10 | 32 MB | 322 (82) | 144,254 | held |
+| f77b7be | 232144494 | 8 | 16 MB | 372 (107) | 138,805 | held |
+| 0d164d6 | 30196297 | 7 | 32 MB, skewed | 404 (107) | 156,642 | held |
