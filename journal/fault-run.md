@@ -230,3 +230,12 @@ Release builds without LTO, with `--power-loss` unless noted. The first five had
 | 05b4352 | 2232773179 | 10 | 32 MB | 322 (82) | 144,254 | held |
 | f77b7be | 232144494 | 8 | 16 MB | 372 (107) | 138,805 | held |
 | 0d164d6 | 30196297 | 7 | 32 MB, skewed | 404 (107) | 156,642 | held |
+| a786dce | 4234026092 | 13 of 30 | 32 MB, skewed | 404 (104) | 183,287 | cut short for a later commit, before the read from cold. Its record held |
+| a786dce | 1336330207 | 13 of 30 | 16 MB | 484 (129) | 168,750 | cut short likewise. Its record fails `Contents` and `Positions` in its last 1.1 s, over writes that were under way and so have no entry. Without that second it holds |
+| a786dce, 13 machines | 1348402730 | 8 | | 38 (15) | 122,431 | held, and its record was checked again |
+| f078e31, 13 machines | 4155940211 | 8 | | 37 (19) | 135,376 | held, and its record was checked again. An earlier start was ended by its script before any fault, and kept no record |
+| f078e31 | 4234026092 | 30 | 32 MB, skewed | 1,148 (323) | 514,909 | held |
+| f078e31 | 622285945 | 30 | 16 MB | 1,483 (408) | 485,205 | held |
+
+The last two ran side by side, and each replaced 8 catalog members. The new faults changed what a seed draws, so only the runs on ee53e23 without the new checks
+repeat seed 4234026092's earlier schedule.
