@@ -45,3 +45,8 @@ A warm wake that comes in such a crowd waits up to 4 ms longer.
 
 **Other wrong guesses.** Clearing huge pages was a quarter of the compute's profile, but without them the p99 was 8.1 ms, no better. Telling the allocator never to give memory back changed nothing either. Linux stalls new connections while it
 doubles a process's table of open files, so gateways and page servers now grow theirs at the start, but no trace showed that to have been a cause.
+
+## The result
+
+In three runs on the idle machine, the writers had 3.2 / 19 ms during the overload, against 1.1 / 2.1 just before it, and wakes finished at 89 to 98% of the capacity. In the full storm their p99 is 6.3 ms, against 2.3 before it and the baseline's 10.1.
+Neither is the "no change" that was the aim.

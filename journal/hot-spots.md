@@ -67,3 +67,9 @@ The first three were wrong guesses about the cause, though they were kept. In it
 as the 190 ms wait before them. So it looked quick at the start of every stall, and was the emptiest.
 
 **The last overload run was worse.** At 24fdd32, once, on another machine, the writers' p50 / p99 was 5.7 / 155 ms, and the worst second finished 277 wakes against a mean of 705. [Tracing it](commits-beside-wakes.md) found the cause in the compute's queue.
+
+## On a busy host, the slow server is still a hot spot
+
+At f078e31 the storm beside a stuttering page server had a p99 of 511 to 520 ms in three runs on an idle machine. On 12 cores of a busy one it had 4,188, 514, 513 and 3,860 ms, and ee53e23, run in turn with the last three, had 517, 4,485 and 525.
+So weighing the samples made that failure rarer and did not end it. The plain storm was slow there too, 1.4 to 3.3 s against 2.5 to 4.3 at ee53e23, and the busiest server reached 1.85 times the mean.
+Our guess is that when every server lags, the slow one no longer stands out. It was not traced.

@@ -42,3 +42,8 @@ The bytes fall by over 40%. The gain in rate is within the noise of that host, w
   It needs a new format, and 7 bytes more for every row, and compaction would make its entries stale.
 
 So a cold read still moves a head and one or two whole groups, and its time is the store's.
+
+## The result
+
+In the full storm a wake takes 10.9 ms and the baseline's 11.0, which is no gain: page servers fell from 5.3 to 4.9 ms and the catalog from 3.2 to 2.7, and computes rose from 2.1 to 2.6. At 1,500 wakes a second it was 7.3 and 8.3 ms in two runs, and the baseline's 8.1.
+The highest rate that holds one second did not rise. At a mean of 1,750 the peak needs 26 cores for the nodes alone, on a machine that also runs the store and the generator.
