@@ -96,3 +96,7 @@ The lone writer's 2.9 PUTs a minute were mostly the catalog's: each report of us
 ## Known and left
 
 A hot writer's bytes go to the store twice, as records and as pages. Chunks are stored as the records came, with only their own LZ4.
+
+A shorter `history_ms` can take effect late. The test `a_restore_that_outlives_its_pin_is_told_the_window` waits for that, and at f078e31 it timed out once in a full run, and in 9 of 640 runs side by side.
+The likely cause, by reading: `Configure` marks the head as due, and a `SwapHead` that was already on its way, timed under the old window, replaces that mark. History is then kept until the next upload or the old time.
+No stuck cluster was examined. Raising the generation in `Configure` would refuse that swap, but would also change what a stored Raft log replays to, so a fix needs a new command. The test is unchanged.

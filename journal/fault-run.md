@@ -203,7 +203,8 @@ them out by process session, so all 15 nodes together got as much as one compile
 
 The check was left as it is, and the limit is now in promises.md. The later runs start each node with `setsid`, so that each gets a share of its own. That makes the
 failure rarer and doesn't mend it. Since da266b0 a scan, a delete's included, follows the overflow chains of its coming leaves side by side,
-which goes at the likely cause. No starved run was made with that, so its evidence is the engine's own test.
+which goes at the likely cause, but is no cure for starvation. With the same seed, and the whole cluster and its clients on one core, ee53e23 failed `Progress` at 301 s and f078e31 at 199 s.
+In the latter the database went on committing, but single writes took up to 38 s, others in line got `SQLITE_BUSY`, and the probe was among those. Every other check held in both.
 
 Small caches still cost much. In one run's last stage, about 45 databases were read whole at once through page caches of 16 MB, and a few reads passed the client's
 45 s before their second try took 5 to 10 s.

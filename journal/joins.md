@@ -82,3 +82,9 @@ A fifth schema was written afterwards, with SQLite itself: 1.2 GB of visits, pat
 | the same with a filter that drops a tenth | 788 / 940, 34 | 757 / 1,002, 27 |
 | 20 neighbouring visits, joined to three tables | 719 / 1,027, 8 | 635 / 949, 8 |
 | six patients' visits by `IN (SELECT ..)`, joined to two tables | 843 / 1,154, 11 | 801 / 984, 10 |
+
+## One good set of runs was not enough
+
+At 464475e the 50 GiB `chat` join had a p99 of 1,244 ms, and 1,252 at worst. Taken again, in turn with f078e31 on a quiet machine, it had 1,545, 1,217 and 1,520, and f078e31 had 1,315, 1,701 and 1,821. The medians of the waits
+were all within 971 to 1,005. So the limit of 1.5 s is not held at 60 such joins a second. The ranges overlap, and whether the queue for large heads or the page server's 12 threads add to the tail is not known.
+Fewer bytes for each row would be the next thing to try.
