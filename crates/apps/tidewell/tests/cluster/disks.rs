@@ -154,6 +154,15 @@ macro_rules! for_each_role {
 
 for_each_role!(gateway compute log page catalog store);
 
+/// Returns once the log node has seen that its disk is full.
+async fn give_full_log_disk(cluster: &mut Cluster, name: &str) -> impl Drop + use<> {
+    let disk = give_own_disk(cluster, name).await;
+    fill_disk(cluster, name);
+    let knows = async || cluster.metric(name, "tidewell_log_fill_permille").await == Some(1000.0);
+    eventually("it has seen that", knows).await;
+    disk
+}
+
 #[tokio::test]
 async fn writers_leave_a_log_node_whose_disk_something_else_has_filled() {
     if !in_own_namespace().await {
@@ -161,10 +170,7 @@ async fn writers_leave_a_log_node_whose_disk_something_else_has_filled() {
     }
     let mut cluster = start(&["--log-nodes", "3", "--log-disk-limit-mb", "64"]).await;
     let full = &cluster.names("log")[0];
-    let _disk = give_own_disk(&mut cluster, full).await;
-    fill_disk(&cluster, full);
-    let knows = async || cluster.metric(full, "tidewell_log_fill_permille").await == Some(1000.0);
-    eventually("it has seen that", knows).await;
+    let _disk = give_full_log_disk(&mut cluster, full).await;
     let load = Load::start(&cluster).await;
     let refuses = async || cluster.metric(full, "tidewell_log_busy_appends").await > Some(0.0);
     eventually("it has no room, and the other two go on", refuses).await;
@@ -184,10 +190,7 @@ async fn new_segments_avoid_a_log_node_whose_disk_something_else_has_filled() {
     }
     let mut cluster = start(&["--log-nodes", "5", "--log-disk-limit-mb", "64"]).await;
     let full = &cluster.names("log")[0];
-    let _disk = give_own_disk(&mut cluster, full).await;
-    fill_disk(&cluster, full);
-    let knows = async || cluster.metric(full, "tidewell_log_fill_permille").await == Some(1000.0);
-    eventually("it has seen that", knows).await;
+    let _disk = give_full_log_disk(&mut cluster, full).await;
 
     // It would be in 24 of 40 segments. It may still stand in, when the others are slow to answer.
     let mut members = Vec::new();
