@@ -5,7 +5,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{PageNo, PageSize, Position};
 
@@ -101,28 +100,9 @@ impl View {
         }
     }
 
-    /// Every page once, checked, in batches and in no useful order. It goes past the cache.
-    pub fn scan(&self) -> BoxStream<'static, Result<Vec<(PageNo, Bytes)>>> {
-        let size = self.page_size();
-        self.scan_with(move |images| {
-            let expand =
-                |(page, entry): (PageNo, Entry)| Ok((page, entry.page(size).map_err(Error::in_page(page))?));
-            images.into_iter().map(expand).collect()
-        })
-    }
-
-    /// Copies every page to a spool, from which they can be read in order.
+    /// Copies every page to a spool, from which they can be read in order. It goes past the cache.
     pub async fn to_spool(&self, folder: impl AsRef<Path>) -> Result<Arc<Spool>> {
         let spool = Arc::new(Spool::new(folder, self.page_size(), None)?);
-        let target = spool.clone();
-        self.scan_with(move |images| target.write_entries(images.into_iter())).try_collect::<()>().await?;
-        Ok(spool)
-    }
-
-    fn scan_with<T: Send + 'static>(
-        &self,
-        take: impl Fn(BTreeMap<PageNo, Entry>) -> Result<T> + Clone + Send + Sync + 'static,
-    ) -> BoxStream<'static, Result<T>> {
         let (size, point, records) = (self.page_size(), self.point, self.records());
         let stored_pages = self.reader.snapshot.outline.page_count;
         let mut batches = vec![Batch::default()];
@@ -141,17 +121,19 @@ impl View {
         batches.extend(added.map(|added| Batch { stacks: Vec::new(), added: added.to_vec() }));
 
         let (store, database) = (self.reader.store.background(), self.reader.database);
-        let scan = move |batch: Batch| {
-            let (store, records, take) = (store.clone(), records.clone(), take.clone());
+        let target = spool.clone();
+        let copy = move |batch: Batch| {
+            let (store, records, spool) = (store.clone(), records.clone(), target.clone());
             async move {
                 let extents = batch.stacks.concat();
                 let blocks =
                     fetch_many(&store, extents, |extent| extent.key(database), Block::decode).await?;
-                blocking(move || take(batch.images(&blocks.into_iter().collect(), &records, point, size)?))
-                    .await
+                let images = move || batch.images(&blocks.into_iter().collect(), &records, point, size);
+                blocking(move || spool.write_entries(images()?.into_iter())).await
             }
         };
-        stream::iter(batches).map(scan).buffer_unordered(SCAN_BATCHES_IN_FLIGHT).boxed()
+        stream::iter(batches).map(copy).buffer_unordered(SCAN_BATCHES_IN_FLIGHT).try_collect::<()>().await?;
+        Ok(spool)
     }
 }
 

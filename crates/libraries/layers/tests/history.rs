@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use tidewell_core::*;
 use tidewell_layers::*;
@@ -76,11 +75,9 @@ impl Story {
 
     async fn assert_stored(&self, database: DatabaseId, head: &HeadRef, position: Position, fill: u8) {
         let head = Head::open(&self.store.with_own_cache(), database, head).await.unwrap();
-        let pages = head.view(position).await.unwrap().scan().try_concat().await.unwrap();
-        assert_eq!(
-            pages.into_iter().map(|(_, page)| page).collect::<Vec<_>>(),
-            vec![image(fill); PAGES as usize]
-        );
+        let spool = head.view(position).await.unwrap().to_spool(std::env::temp_dir()).await.unwrap();
+        let pages: Vec<_> = (1..=spool.page_count()).map(|page| spool.read(PageNo(page)).unwrap()).collect();
+        assert_eq!(pages, vec![Some(image(fill)); PAGES as usize]);
     }
 }
 

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use rand::prelude::*;
 use tidewell_core::*;
@@ -260,12 +259,9 @@ impl World {
     async fn check_all(&self, at: usize, position: Position) {
         let (head, states) = (self.head(at).await, &self.databases[at].states);
         let (time, pages) = &states[&position];
-        let mut scanned: Vec<_> = head.view(position).await.unwrap().scan().try_concat().await.unwrap();
-        scanned.sort();
-        assert!(
-            scanned.into_iter().eq((1..).map(PageNo).zip(pages.iter().cloned())),
-            "the scan at {position}"
-        );
+        let spool = head.view(position).await.unwrap().to_spool(std::env::temp_dir()).await.unwrap();
+        let scanned = (1..=spool.page_count()).map(|page| spool.read(PageNo(page)).unwrap());
+        assert!(scanned.eq(pages.iter().cloned().map(Some)), "the scan at {position}");
         if position >= head.reference().floor {
             let by_then = states.range(..=head.reference().position).rfind(|(_, state)| state.0 <= *time);
             assert_eq!(head.position_at(*time).await.unwrap(), *by_then.unwrap().0);

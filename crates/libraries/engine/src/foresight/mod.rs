@@ -15,3 +15,17 @@ pub use branch::read_varint;
 pub use clues::{KEY_COLUMNS_MAX, KeyPart, clue, clues};
 pub(crate) use read_ahead::ReadAhead;
 pub(crate) use scout::{Lookout, Plan, scout, scout_in_line};
+
+use bytes::Bytes;
+use tidewell_core::PageNo;
+
+use crate::Snapshot;
+
+/// The page with this number, if there is one. A number that was read from a page may be anything.
+fn existing(snapshot: &dyn Snapshot, page: u32) -> Option<PageNo> {
+    (1..=snapshot.page_count()).contains(&page).then_some(PageNo(page))
+}
+
+fn cached(snapshot: &dyn Snapshot, page: u32) -> Option<Bytes> {
+    snapshot.cached(existing(snapshot, page)?)
+}

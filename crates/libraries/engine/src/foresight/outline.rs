@@ -10,6 +10,7 @@ use tidewell_core::PageNo;
 use tidewell_hrana::{Stmt, Value};
 
 use super::branch::Branch;
+use super::existing;
 use super::pretend::MISSES_MAX;
 use crate::Snapshot;
 use crate::connection::Connection;
@@ -111,7 +112,7 @@ fn rows_to_try(program: &[Instruction], argument: impl Fn(i64) -> Option<i64>) -
 fn whole_tree(real: &dyn Snapshot, root: u32, width: usize) -> Vec<PageNo> {
     let mut wanted = Vec::new();
     let mut image = |page: u32| {
-        let page = Some(PageNo(page)).filter(|page| (1..=real.page_count()).contains(&page.0))?;
+        let page = existing(real, page)?;
         real.cached(page).or_else(|| {
             wanted.push(page);
             None
@@ -133,7 +134,7 @@ fn whole_tree(real: &dyn Snapshot, root: u32, width: usize) -> Vec<PageNo> {
             }
             break;
         }
-        level = branches.iter().flat_map(|it| (0..it.child_count()).filter_map(|at| it.child(at))).collect();
+        level = branches.iter().flat_map(|branch| branch.children().to_vec()).collect();
     }
     wanted
 }

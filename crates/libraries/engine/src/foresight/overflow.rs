@@ -13,6 +13,7 @@
 use tidewell_core::PageNo;
 
 use super::branch::{Branch, INDEX_LEAF, TABLE_LEAF, read_varint};
+use super::{cached, existing};
 use crate::Snapshot;
 
 const JUMPS_BEFORE_TRUST: usize = 4;
@@ -74,14 +75,10 @@ impl Overflow {
             {
                 (*page, *left) = (u32::from_be_bytes([image[0], image[1], image[2], image[3]]), *left - 1);
             }
-            *left > 0 && (1..=snapshot.page_count()).contains(page)
+            *left > 0 && existing(snapshot, *page).is_some()
         });
         self.following.iter().map(|(page, _)| *page)
     }
-}
-
-fn cached(snapshot: &dyn Snapshot, page: u32) -> Option<bytes::Bytes> {
-    (1..=snapshot.page_count()).contains(&page).then(|| snapshot.cached(PageNo(page)))?
 }
 
 /// The first page and the length of a cell's chain. The bytes are untrusted.

@@ -10,10 +10,10 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tidewell_core::PageNo;
 
 use super::branch::{Branch, TABLE_LEAF};
 use super::overflow::Overflow;
+use super::{cached, existing};
 use crate::Snapshot;
 
 const RECENT_BRANCHES_MAX: usize = 24;
@@ -192,8 +192,7 @@ impl ReadAhead {
 }
 
 fn cached_branch(snapshot: &dyn Snapshot, page: u32) -> Option<Branch> {
-    let exists = (1..=snapshot.page_count()).contains(&page);
-    Branch::new(page, &exists.then(|| snapshot.cached(PageNo(page)))??)
+    Branch::new(page, &cached(snapshot, page)?)
 }
 
 impl Place {
@@ -295,7 +294,7 @@ impl Chain {
 }
 
 fn prefetch(snapshot: &dyn Snapshot, pages: impl Iterator<Item = u32>) {
-    let pages: Vec<_> = pages.filter(|page| (1..=snapshot.page_count()).contains(page)).map(PageNo).collect();
+    let pages: Vec<_> = pages.filter_map(|page| existing(snapshot, page)).collect();
     if !pages.is_empty() {
         snapshot.prefetch(&pages);
     }
