@@ -93,10 +93,27 @@ And a burst of reads from the disk cache started over 100 threads, whose heaps t
 
 The lone writer's 2.9 PUTs a minute were mostly the catalog's: each report of usage set off a backup. Those now wait for the next other command, and the whole cluster makes 0.8.
 
+## Premises
+
+`a_restore_that_outlives_its_pin_is_told_the_window` timed out in 9 of 640 runs side by side, and in 16 of 400 on a busier machine. The first guess, by reading, was a swap that had been timed under the old window.
+That race was real, but three stuck clusters showed another: their heads had no due time at all, where the old window would have given a day. A visit reads the pins, and a pinned epoch has no time to expire.
+If the pin goes before the visit's swap, the swap replaces the mark that the pin's end left, and nobody comes again.
+
+The opposite race lost data. A head made under a short window raised the floor after a longer one had been acknowledged.
+
+| option | why not |
+| --- | --- |
+| Raise the generation in `Configure` and `Unpin` | It changes what a stored Raft log replays to, and each pin's end would restart an upload |
+| The page server compares after the swap | An idle row's swap releases it, so a crash there loses the mark. The floor has risen by then |
+| Refuse a swap unless the row's version is as read | Each report of usage would fail an upload, and pins aren't in the row |
+| A visit claims the mark first, and no swap clears one | A command more for each visit, and a pin that no head was recorded under leaves no mark |
+| **The swap names its premises: the window, the pinned positions and the pinned uploads** | A few bytes for each pinned position |
+
+The catalog compares them with what holds at the swap. It is a new command, and the old one remains for the logs that hold it.
+
 ## Known and left
 
 A hot writer's bytes go to the store twice, as records and as pages. Chunks are stored as the records came, with only their own LZ4.
 
-A shorter `history_ms` can take effect late. The test `a_restore_that_outlives_its_pin_is_told_the_window` waits for that, and at f078e31 it timed out once in a full run, and in 9 of 640 runs side by side.
-The likely cause, by reading: `Configure` marks the head as due, and a `SwapHead` that was already on its way, timed under the old window, replaces that mark. History is then kept until the next upload or the old time.
-No stuck cluster was examined. Raising the generation in `Configure` would refuse that swap, but would also change what a stored Raft log replays to, so a fix needs a new command. The test is unchanged.
+An abandoned large transaction marks the head as due, and a later upload of records replaces that mark. Its objects then wait for the next visit, which every head but a database's first brings about.
+So those from before the first head stay until the database is written again or deleted. A visit after every first head would cost each new database a listing.

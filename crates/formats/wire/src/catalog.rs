@@ -2,6 +2,8 @@
 //!
 //! Every command names what it expects to replace, so one whose reply was lost can be sent again unchanged.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
     DatabaseId, DiskId, Generation, HeadRef, NodeName, ObjectRef, PinId, Position, SegmentId, Term,
@@ -57,9 +59,8 @@ pub enum Command {
         owner: Owner,
     },
     Switch(Box<Switch>),
-    /// Needs `generation` to be the row's, `replaces` to be its head, and every pin on history to be at or
-    /// above the floor, or in `kept`. A row keeps its page server while its head is due.
-    SwapHead {
+    /// A `SwapHead` whose only premises are the positions in `kept`. Raft logs of 0.1.0 hold it, and no node sends it.
+    SwapHeadUnchecked {
         database: DatabaseId,
         generation: Generation,
         replaces: Option<ObjectRef>,
@@ -140,6 +141,46 @@ pub enum Command {
         name: String,
         epoch: u32,
     },
+    /// Needs `generation` to be the row's, `replaces` to be its head, and every pin on history to be at or
+    /// above the floor, or among the premises. A row keeps its page server while its head is due.
+    SwapHead {
+        database: DatabaseId,
+        generation: Generation,
+        replaces: Option<ObjectRef>,
+        head: HeadRef,
+        premises: Premises,
+    },
+}
+
+/// What a head's floor and due time were worked out from. Any of it may have changed by the time of the swap.
+///
+/// If more must be kept by then, a head that gives it up is refused. If less, the head is recorded as due at once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Premises {
+    pub history_ms: u64,
+    /// The pinned positions, in order.
+    pub positions: Vec<Position>,
+    /// The pins of large transactions' uploads, in order.
+    pub uploads: Vec<PinId>,
+}
+
+impl Premises {
+    pub fn new(settings: &Settings, pins: &[Pin]) -> Self {
+        let positions: BTreeSet<_> = pins.iter().filter_map(Pin::held).collect();
+        let uploads: BTreeSet<_> = pins.iter().filter(|pin| pin.held().is_none()).map(|pin| pin.id).collect();
+        Self {
+            history_ms: settings.history_ms,
+            positions: positions.into_iter().collect(),
+            uploads: uploads.into_iter().collect(),
+        }
+    }
+
+    /// Whether they keep anything that `present` doesn't.
+    pub fn keep_more_than(&self, present: &Self) -> bool {
+        self.history_ms > present.history_ms
+            || self.positions.iter().any(|position| present.positions.binary_search(position).is_err())
+            || self.uploads.iter().any(|pin| present.uploads.binary_search(pin).is_err())
+    }
 }
 
 /// Closes a database's open segment, opens another, or both. Takes effect only if the row's term is `term`.

@@ -73,6 +73,11 @@ impl Row {
     pub fn uploaded(&self) -> Position {
         self.head.as_ref().map_or(Position(0), |head| head.position)
     }
+
+    /// The oldest position in its history.
+    pub fn floor(&self) -> Position {
+        self.head.as_ref().map_or(Position(0), |head| head.floor)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

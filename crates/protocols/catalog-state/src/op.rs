@@ -164,7 +164,13 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::Switch(switch) => {
                 self.edit(switch.database, |machine, entry| machine.switch(entry, switch.term, switch.change))
             }
-            Command::SwapHead { database, generation, replaces, head, kept } => self
+            Command::SwapHead { database, generation, replaces, head, premises } => {
+                self.edit(database, |machine, entry| {
+                    let head = machine.recheck(entry, head, &premises)?;
+                    machine.swap_head(entry, generation, replaces, head, &premises.positions)
+                })
+            }
+            Command::SwapHeadUnchecked { database, generation, replaces, head, kept } => self
                 .edit(database, |machine, entry| machine.swap_head(entry, generation, replaces, head, &kept)),
             Command::AddReplica { database, version, replica, page_server } => self
                 .edit(database, |machine, entry| machine.add_replica(entry, version, replica, page_server)),

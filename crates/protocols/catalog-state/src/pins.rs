@@ -56,7 +56,7 @@ impl<T: TableMut> Machine<'_, T> {
     }
 
     fn require_in_history(&self, row: &Row, position: Position) -> Verdict {
-        let (floor, uploaded) = (row.head.as_ref().map_or(Position(0), |head| head.floor), row.uploaded());
+        let (floor, uploaded) = (row.floor(), row.uploaded());
         let already_held = || read::pins(self.table, row.id).iter().any(|pin| pin.held() == Some(position));
         if (floor..=uploaded).contains(&position) || already_held() {
             Ok(())

@@ -3,7 +3,7 @@
 use tidewell_core::{
     DatabaseId, Generation, HeadRef, NodeName, ObjectRef, Position, SegmentId, Term, Timestamp,
 };
-use tidewell_wire::catalog::{Change, Refusal};
+use tidewell_wire::catalog::{Change, Premises, Refusal};
 use tidewell_wire::row::{Owner, Process, Replica, Row, Segment, Settings, Usage};
 
 use crate::entry::Grave;
@@ -12,6 +12,8 @@ use crate::{Entry, TableMut, keys, ledger, read};
 
 /// How soon a head falls due again when its page server's clock is behind the leader's.
 const REVISIT_MS: u64 = 2000;
+/// This time is past on every clock, however far it is from ours.
+const AT_ONCE: Timestamp = Timestamp(0);
 
 impl<T: TableMut> Machine<'_, T> {
     pub fn create(&mut self, row: Row, branch_of: Option<(DatabaseId, Position)>) -> Verdict {
@@ -116,6 +118,18 @@ impl<T: TableMut> Machine<'_, T> {
         Ok(())
     }
 
+    /// Gives the head to record, now that the window or the pins may differ from those that it was made under.
+    pub fn recheck(&self, entry: &Entry, mut head: HeadRef, premises: &Premises) -> Result<HeadRef, Refusal> {
+        let row = &entry.row;
+        let pins = if entry.pinned { read::pins(self.table, row.id) } else { Vec::new() };
+        let present = Premises::new(&row.settings, &pins);
+        require(premises.history_ms >= present.history_ms || head.floor <= row.floor())?;
+        if premises.keep_more_than(&present) {
+            head.due = Some(AT_ONCE);
+        }
+        Ok(head)
+    }
+
     pub fn swap_head(
         &mut self,
         entry: &mut Entry,
@@ -125,7 +139,7 @@ impl<T: TableMut> Machine<'_, T> {
         kept: &[Position],
     ) -> Verdict {
         // Any time but zero was still to come by the page server's clock, so it has finished for now.
-        if head.due.is_some_and(|due| Timestamp(0) < due && due <= self.now) {
+        if head.due.is_some_and(|due| AT_ONCE < due && due <= self.now) {
             head.due = Some(Timestamp(self.now.0 + REVISIT_MS));
         }
         let row = &mut entry.row;
@@ -189,10 +203,11 @@ impl Entry {
         }
     }
 
-    /// Has a page server look at the head again. The time is past on every clock, however far it is from ours.
+    /// Has a page server look at the head again. A swap that is under way replaces this mark, and
+    /// [`Machine::recheck`] then sets it again.
     pub(crate) fn make_due(&mut self) {
         if let Some(head) = &mut self.row.head {
-            head.due = Some(Timestamp(0));
+            head.due = Some(AT_ONCE);
         }
     }
 

@@ -58,6 +58,7 @@ fn lane(op: &Op) -> Lane {
         },
         Command::RaiseTerm { .. } | Command::Drain { .. } | Command::Retire { .. } => Lane::TakeOvers,
         Command::SwapHead { .. }
+        | Command::SwapHeadUnchecked { .. }
         | Command::Reserve { .. }
         | Command::Pin(_)
         | Command::Unpin { .. }

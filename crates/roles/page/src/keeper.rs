@@ -17,7 +17,7 @@ use anyhow::{Context, bail};
 use futures::future::{Either, select};
 use tidewell_core::{Generation, NodeName, PageNo, Position, Signposts, Timestamp, TreeShape};
 use tidewell_layers::{Backlog, Depth, Head, Listing, Retention, Store, Timeline, Upload, delete_database};
-use tidewell_wire::catalog::{Answer, Applied, Command};
+use tidewell_wire::catalog::{Answer, Applied, Command, Premises};
 use tidewell_wire::row::{Pin, Row};
 
 use crate::schedule::{self, Chore, Demands, Standing};
@@ -163,16 +163,18 @@ impl<'a, S: Station> Keeper<'a, S> {
     }
 
     /// By the newest row, since a turn at the store can be long in coming.
-    fn retention(&self, pins: &[Pin]) -> Retention {
+    fn retention(&self, pins: &[Pin]) -> (Retention, Premises) {
         let row = self.station.row();
+        let premises = Premises::new(&row.settings, pins);
         let (awake, terms) = (row.owner.is_some() || !row.replicas.is_empty(), self.station.terms());
-        Retention {
+        let retention = Retention {
             now: self.station.now(),
-            history_ms: row.settings.history_ms.max(if awake { terms.awake_history_ms } else { 0 }),
+            history_ms: premises.history_ms.max(if awake { terms.awake_history_ms } else { 0 }),
             grace_ms: terms.grace_ms,
             hold: self.station.held().filter(|_| awake),
-            pins: Some(schedule::pinned_positions(pins)),
-        }
+            pins: Some(premises.positions.clone()),
+        };
+        (retention, premises)
     }
 
     fn plan<'b>(&'b self, depth: Depth, retention: &'b Retention, touched: &'b [PageNo]) -> Upload<'b> {
@@ -183,7 +185,7 @@ impl<'a, S: Station> Keeper<'a, S> {
 
     async fn checkpoint(&self) -> anyhow::Result<()> {
         let Self { station, timeline, .. } = *self;
-        let (turn, retention, touched) = (station.turn().await, &self.retention(&[]), &station.touched());
+        let (turn, retention, touched) = (station.turn().await, &self.retention(&[]).0, &station.touched());
         timeline.close_span();
         let mut making = pin!(station.beside(async move {
             let _turn = turn;
@@ -218,7 +220,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         let upload_age_ms = station.terms().upload_age_ms;
         let turn = station.turn().await;
         let (began, pins) = (station.now(), self.pins().await?);
-        let (retention, touched) = (self.retention(&pins), &station.touched());
+        let ((retention, premises), touched) = (self.retention(&pins), &station.touched());
         let upload = self.plan(depth, &retention, touched);
         // The recorded head's garbage goes meanwhile. If that fails, it stays listed.
         let (head, _) = tokio::join!(timeline.upload(upload), self.delete_garbage());
@@ -233,7 +235,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         if depth == Depth::Settle && head.wants_survey() {
             head.due_by(Timestamp(0));
         }
-        let (before, (answer, bytes)) = (timeline.backlog(), self.swap(row, head, &retention).await?);
+        let (before, (answer, bytes)) = (timeline.backlog(), self.swap(row, head, premises).await?);
 
         let backlog = timeline.backlog();
         let waiting = backlog.applied > backlog.uploaded || !backlog.settled;
@@ -260,9 +262,8 @@ impl<'a, S: Station> Keeper<'a, S> {
 
     /// Has a head recorded, and gives the row and the bytes of records that are now uploaded. The caller passes the
     /// row on last, since it may detach the database.
-    async fn swap(&self, row: &Row, head: Head, retention: &Retention) -> anyhow::Result<(Row, usize)> {
-        let command =
-            schedule::swap(row, head.reference().clone(), retention.pins.as_deref().unwrap_or_default());
+    async fn swap(&self, row: &Row, head: Head, premises: Premises) -> anyhow::Result<(Row, usize)> {
+        let command = schedule::swap(row, head.reference().clone(), premises);
         let Applied { verdict, row: answer } = until_answered(self.station, &command).await;
         let Some(answer) = answer else {
             self.station.learn(None);
@@ -299,11 +300,11 @@ impl<'a, S: Station> Keeper<'a, S> {
         head: &Head,
         survey: (Option<Signposts>, u64),
     ) -> anyhow::Result<()> {
-        let retention = self.retention(&self.pins().await?);
+        let (retention, premises) = self.retention(&self.pins().await?);
         let mut head = head.with_signposts(survey.0, survey.1, row.generation, &retention).await?;
         // The rest of the tidying is still to do.
         head.due_by(Timestamp(0));
-        self.station.learn(Some(self.swap(row, head, &retention).await?.0));
+        self.station.learn(Some(self.swap(row, head, premises).await?.0));
         Ok(())
     }
 
@@ -331,9 +332,9 @@ impl<'a, S: Station> Keeper<'a, S> {
         if !timeline.backlog().settled || row.head.is_none() {
             return Ok(());
         }
-        let retention = self.retention(&pins);
+        let (retention, premises) = self.retention(&pins);
         match timeline.retimed(&retention).await? {
-            Some(head) => station.learn(Some(self.swap(row, head, &retention).await?.0)),
+            Some(head) => station.learn(Some(self.swap(row, head, premises).await?.0)),
             None => self.upload(row, Depth::Settle).await?,
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewell_core::{Generation, HeadRef, NodeName, ObjectRef, PinId, Position, Timestamp};
 use tidewell_layers::{Backlog, CHUNKS_MAX, Depth};
-use tidewell_wire::catalog::Command;
+use tidewell_wire::catalog::{Command, Premises};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 
 /// A database's records get a checkpoint once they take about this much memory.
@@ -161,11 +161,6 @@ pub fn standing(row: &Row, node: &NodeName, generation: Generation, head: Option
     }
 }
 
-/// The positions whose history is pinned.
-pub fn pinned_positions(pins: &[Pin]) -> Vec<Position> {
-    pins.iter().filter_map(Pin::held).collect::<BTreeSet<_>>().into_iter().collect()
-}
-
 /// Whether a head at this position makes some large transaction's uploads strays.
 pub fn covers_an_upload(pins: &[Pin], head: Position) -> bool {
     pins.iter().any(|pin| matches!(pin.purpose, PinPurpose::Upload { position, .. } if position <= head))
@@ -175,12 +170,11 @@ pub fn pin_ids(pins: &[Pin]) -> Vec<PinId> {
     pins.iter().map(|pin| pin.id).collect()
 }
 
-/// Proposes `head` in place of the one in `row`, which must be the head that it was made from. `pinned` are the
-/// positions that it keeps. The command is sent until it is answered, and [`was_recorded`] reads the answer's row.
-pub fn swap(row: &Row, head: HeadRef, pinned: &[Position]) -> Command {
-    let kept = pinned.iter().copied().filter(|&position| position < head.floor).collect();
+/// Proposes `head` in place of the one in `row`, which must be the head that it was made from.
+/// The command is sent until it is answered, and [`was_recorded`] reads the answer's row.
+pub fn swap(row: &Row, head: HeadRef, premises: Premises) -> Command {
     let replaces = row.head.as_ref().map(|head| head.object.clone());
-    Command::SwapHead { database: row.id, generation: row.generation, replaces, head, kept }
+    Command::SwapHead { database: row.id, generation: row.generation, replaces, head, premises }
 }
 
 /// The row decides, not the verdict: a resent command is refused if its first copy took effect.

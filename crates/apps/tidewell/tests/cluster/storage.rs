@@ -5,11 +5,12 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use object_store::{ObjectStore, ObjectStoreExt};
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewell_testkit::{Api, Cluster, Database, eventually};
 
 use crate::start;
 
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const SHORT_GRACE: [&str; 2] = ["--node-option", "page=--grace-ms=300"];
 
 async fn create(api: &Api, name: &str, rows: u64) -> Database {
@@ -68,6 +69,36 @@ async fn an_idle_databases_history_expires_and_then_it_costs_nothing() {
         assert!(format!("{:?}", refusal.unwrap_err()).contains("history"));
         assert_cold(&api, "shop", 6, 4000).await;
     }
+}
+
+/// Changes a new database's window while its last upload is under way. Gives its oldest position just after.
+async fn change_window_during_an_upload(cluster: &Cluster, from_ms: u64, to_ms: u64) -> Value {
+    let (api, store) = (cluster.api(), cluster.store());
+    api.post("databases", json!({"name": "shop", "history_ms": from_ms})).await;
+    api.database("shop").run("CREATE TABLE t (pad); INSERT INTO t VALUES (randomblob(500000))").await;
+    store.set_faults(json!({"latency_ms": [3000, 3000]})).await;
+    let change = async {
+        eventually("the upload has begun", async || store.total("bytes_in").await > 400_000).await;
+        let changed = api.call("PATCH", "databases/shop", json!({"history_ms": to_ms})).await;
+        store.set_faults(json!({"latency_ms": [0, 0]})).await;
+        changed.unwrap()["oldest_position"].take()
+    };
+    tokio::join!(api.suspend("shop"), change).1
+}
+
+#[tokio::test]
+async fn a_window_that_is_shortened_during_an_upload_takes_effect() {
+    let cluster = start(&SHORT_GRACE).await;
+    change_window_during_an_upload(&cluster, DAY_MS, 0).await;
+    eventually("history expires", async || cluster.api().show("shop").await["oldest_position"] == 2).await;
+}
+
+#[tokio::test]
+async fn a_window_that_is_lengthened_during_an_upload_keeps_what_was_there() {
+    let cluster = start(&SHORT_GRACE).await;
+    let oldest = change_window_during_an_upload(&cluster, 0, DAY_MS).await;
+    assert_eq!(cluster.api().show("shop").await["oldest_position"], oldest);
+    cluster.api().post("databases/shop/restore", json!({"position": oldest})).await;
 }
 
 #[tokio::test]

@@ -12,8 +12,7 @@ use rand::seq::IteratorRandom;
 use tidewell_catalog_state::leader::{self, Chore, Liveness, Placer, Standing, Want};
 use tidewell_catalog_state::{Duty, Entry, MemoryTable, Op, apply, duties, read};
 use tidewell_core::{DatabaseId, NodeName, SegmentId};
-use tidewell_page::schedule::pinned_positions;
-use tidewell_wire::catalog::{Applied, Change, Command};
+use tidewell_wire::catalog::{Applied, Change, Command, Premises};
 use tidewell_wire::fleet::{Role, Vitals};
 use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog};
 use tidewell_wire::row::{Row, Settings};
@@ -83,7 +82,7 @@ impl CatalogHost {
     pub fn check_stored(&self, env: &Env, database: DatabaseId) {
         let row = &self.entries[&database].row;
         if let Some(head) = row.head.as_ref().filter(|_| !row.deleted) {
-            let mut positions = pinned_positions(&read::pins(&self.table, database));
+            let mut positions = Premises::new(&row.settings, &read::pins(&self.table, database)).positions;
             positions.extend([head.floor, head.position]);
             positions.dedup();
             check_cold(&env.store, &env.oracle, row, &positions);

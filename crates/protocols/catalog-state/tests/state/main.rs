@@ -2,6 +2,7 @@
 
 mod leader;
 mod pins;
+mod premises;
 mod repeats;
 mod rows;
 mod teams;
@@ -10,7 +11,7 @@ use tidewell_catalog_state::{MemoryTable, Op, apply, read};
 use tidewell_core::{
     DatabaseId, DiskId, Handle, HeadRef, Incarnation, ObjectRef, Position, SegmentId, Term, Timestamp,
 };
-use tidewell_wire::catalog::{Change, Command, Refusal, Switch};
+use tidewell_wire::catalog::{Change, Command, Premises, Refusal, Switch};
 use tidewell_wire::row::{Member, Owner, Process, Row, Segment, Usage};
 
 const DB: DatabaseId = DatabaseId(1);
@@ -118,7 +119,8 @@ impl Catalog {
     fn swap(&self, id: DatabaseId, head: HeadRef) -> Command {
         let row = self.row(id);
         let replaces = row.head.map(|head| head.object);
-        Command::SwapHead { database: id, generation: row.generation, replaces, head, kept: vec![] }
+        let premises = Premises::new(&row.settings, &[]);
+        Command::SwapHead { database: id, generation: row.generation, replaces, head, premises }
     }
 
     /// Wakes, commits up to `end`, suspends and uploads.

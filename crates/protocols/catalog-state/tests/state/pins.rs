@@ -3,11 +3,11 @@ use tidewell_wire::row::{Pin, PinPurpose};
 
 use crate::*;
 
-fn pin(id: u128, purpose: PinPurpose) -> Command {
+pub fn pin(id: u128, purpose: PinPurpose) -> Command {
     Command::Pin(Pin { id: PinId(id), database: DB, purpose })
 }
 
-fn read_at(position: u64, expires: u64) -> PinPurpose {
+pub fn read_at(position: u64, expires: u64) -> PinPurpose {
     PinPurpose::Read { position: Position(position), expires: Timestamp(expires) }
 }
 
@@ -37,8 +37,8 @@ fn a_kept_position_may_stay_below_the_floor() {
     let mut catalog = Catalog::at(9);
     catalog.ok(branch(DatabaseId(2), DB, 4));
     let mut swap = catalog.swap(DB, head(8, 9));
-    if let Command::SwapHead { kept, .. } = &mut swap {
-        kept.push(Position(4));
+    if let Command::SwapHead { premises, .. } = &mut swap {
+        premises.positions.push(Position(4));
     }
     catalog.ok(swap);
     catalog.ok(branch(DatabaseId(3), DB, 4));

@@ -11,7 +11,7 @@ use tidewell_core::{
 use tidewell_net::{Identity, Network, Router};
 use tidewell_node::Catalog;
 use tidewell_wire::Ping;
-use tidewell_wire::catalog::{Change, Command, Route, RowsChanged, Switch};
+use tidewell_wire::catalog::{Change, Command, Premises, Route, RowsChanged, Switch};
 use tidewell_wire::fleet::{FleetVersion, Heartbeat, ListNodes, NodeInfo, Role, Vitals, heartbeat_interval};
 use tidewell_wire::row::{Member, Owner, Process, Row, Segment, Usage};
 
@@ -157,7 +157,7 @@ impl Fleet {
                 generation,
                 replaces,
                 head: head(database, end),
-                kept: Vec::new(),
+                premises: Premises::new(&row.settings, &[]),
             })
             .await;
         assert_eq!((row.uploaded(), row.page_server), (end, None));

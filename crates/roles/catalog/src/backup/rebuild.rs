@@ -209,7 +209,7 @@ async fn newest_head(
     row: Row,
     keys: Vec<String>,
 ) -> anyhow::Result<Option<(DatabaseId, HeadRef)>> {
-    let floor = row.head.as_ref().map_or(Position(0), |head| head.floor);
+    let floor = row.floor();
     let mut newest: Option<HeadRef> = None;
     for key in keys {
         let head = Head::discover(&member.store.with_own_cache(), row.id, &key, floor).await?;
