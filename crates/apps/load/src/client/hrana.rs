@@ -25,6 +25,7 @@ pub struct Database {
     pub name: Arc<str>,
     path: Arc<str>,
     pool: Arc<Pool>,
+    patience: Duration,
 }
 
 enum Failure {
@@ -35,7 +36,16 @@ enum Failure {
 
 impl Database {
     pub fn primary(pool: &Arc<Pool>, name: &str) -> Self {
-        Self { name: name.into(), path: format!("/db/{name}/v2/pipeline").into(), pool: pool.clone() }
+        Self {
+            name: name.into(),
+            path: format!("/db/{name}/v2/pipeline").into(),
+            pool: pool.clone(),
+            patience: PATIENCE,
+        }
+    }
+
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
     }
 
     pub fn replica(&self) -> Self {
@@ -102,9 +112,9 @@ impl Database {
                 tokio::time::sleep(retry_hint(&reason).unwrap_or(PAUSE_WITHOUT_HINT)).await;
             }
         };
-        let result = tokio::time::timeout(PATIENCE, attempts).await;
+        let result = tokio::time::timeout(self.patience, attempts).await;
         result
-            .unwrap_or_else(|_| Err(anyhow!("no answer in {PATIENCE:?}. {reason}")))
+            .unwrap_or_else(|_| Err(anyhow!("no answer in {:?}. {reason}", self.patience)))
             .with_context(|| format!("database {}", self.name))
     }
 

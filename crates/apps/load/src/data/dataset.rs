@@ -72,8 +72,13 @@ impl Dataset {
         Field::Integer(row % self.owners() * OWNER_STRIDE % self.owners())
     }
 
+    /// The columns of the large table's primary key.
+    pub fn key_fields(&self, row: u64) -> impl Iterator<Item = Field> {
+        [self.owner(row), self.id(row)].into_iter().skip(usize::from(self.schema != Schema::Sensors))
+    }
+
     fn key(&self, row: u64) -> Vec<Value> {
-        values(&[self.owner(row), self.id(row)][usize::from(self.schema != Schema::Sensors)..])
+        self.key_fields(row).map(Value::from).collect()
     }
 
     fn body_bytes(&self, row: u64) -> u64 {

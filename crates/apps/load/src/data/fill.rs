@@ -2,12 +2,22 @@
 //!
 //! The three tables grow together, as they would in use, so their pages are interleaved.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::mpsc};
+use std::{
+    fs::File,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::{Arc, mpsc},
+};
 
 use anyhow::{Result, ensure};
 use rusqlite::types::Value as SqliteValue;
 
-use super::{dataset::Dataset, field::values, schema::Layout};
+use super::{
+    dataset::Dataset,
+    field::{Field, values},
+    schema::Layout,
+};
 use crate::{
     client::{Statement, Value, hrana::Database},
     pace::for_each,
@@ -27,16 +37,44 @@ impl From<Value> for SqliteValue {
     }
 }
 
-fn steps(dataset: &Dataset) -> u64 {
+/// Each step adds about a megabyte.
+pub fn steps(dataset: &Dataset) -> u64 {
     (dataset.size_mb << 20).div_ceil(STEP_BYTES)
 }
 
+/// How many of a table's rows are in before a step.
+fn rows_before(dataset: &Dataset, step: u64, rows: u64) -> u64 {
+    rows * step / steps(dataset)
+}
+
+/// The rows that go first into the related table and the large one. The rest follow by their numbers.
+#[derive(Default)]
+pub struct Order {
+    related: Vec<u32>,
+    large: Vec<u32>,
+}
+
+impl Order {
+    /// The rows of the steps before this one, by primary key, as a dump would have them.
+    pub fn by_key(dataset: &Dataset, step: u64) -> Self {
+        let numbers = |rows| -> Vec<u32> {
+            (0..rows_before(dataset, step, rows).try_into().expect("no database holds 2^32 rows")).collect()
+        };
+        let (mut related, mut large) = (numbers(dataset.related_rows()), numbers(dataset.rows()));
+        related.sort_by_cached_key(|&number| dataset.related_fields(number.into())[0].order());
+        large.sort_by_cached_key(|&row| dataset.key_fields(row.into()).next().map(Field::order));
+        Self { related, large }
+    }
+}
+
 /// The inserts that add one step's share of each table. Repeating them changes nothing.
-fn inserts(dataset: &Dataset, step: u64) -> Vec<Statement> {
+fn inserts(dataset: &Dataset, order: &Order, step: u64) -> Vec<Statement> {
     let Layout { table, related, owner, lookup, .. } = dataset.schema.layout();
     let mut statements = Vec::new();
-    let mut add = |target: &str, count: u64, row: &dyn Fn(u64) -> Vec<Value>| {
-        let numbers: Vec<_> = (count * step / steps(dataset)..count * (step + 1) / steps(dataset)).collect();
+    let mut add = |target: &str, count: u64, first: &[u32], row: &dyn Fn(u64) -> Vec<Value>| {
+        let places = rows_before(dataset, step, count)..rows_before(dataset, step + 1, count);
+        let numbers: Vec<_> =
+            places.map(|place| first.get(place as usize).map_or(place, |&number| number.into())).collect();
         for chunk in numbers.chunks(ROWS_PER_INSERT) {
             let args: Vec<_> = chunk.iter().flat_map(|&number| row(number)).collect();
             let tuple = format!("({})", vec!["?"; args.len() / chunk.len()].join(","));
@@ -44,11 +82,10 @@ fn inserts(dataset: &Dataset, step: u64) -> Vec<Statement> {
             statements.push(Statement::new(format!("INSERT OR IGNORE INTO {target} VALUES {tuples}"), args));
         }
     };
-    add(related, dataset.related_rows(), &|number| values(&dataset.related_fields(number)));
-    add(&format!("{table} (id, {owner}, {lookup}, related_id, created, body)"), dataset.rows(), &|row| {
-        values(&dataset.fields(row))
-    });
-    add("history", dataset.history_rows(), &|number| values(&dataset.history_fields(number)));
+    add(related, dataset.related_rows(), &order.related, &|number| values(&dataset.related_fields(number)));
+    let large = format!("{table} (id, {owner}, {lookup}, related_id, created, body)");
+    add(&large, dataset.rows(), &order.large, &|row| values(&dataset.fields(row)));
+    add("history", dataset.history_rows(), &[], &|number| values(&dataset.history_fields(number)));
     statements
 }
 
@@ -68,7 +105,9 @@ pub fn write_file(dataset: &Dataset, path: &Path, transaction_mb: Option<u64>) -
     connection.execute_batch(&dataset.schema.statements().join(";"))?;
     std::thread::scope(|scope| {
         let (made, ready) = mpsc::sync_channel(8);
-        scope.spawn(move || (0..steps(dataset)).try_for_each(|step| made.send(inserts(dataset, step))));
+        scope.spawn(move || {
+            (0..steps(dataset)).try_for_each(|step| made.send(inserts(dataset, &Order::default(), step)))
+        });
         for (statements, steps_done) in ready.into_iter().zip(1u64..) {
             for Statement { sql, args } in statements {
                 let args = rusqlite::params_from_iter(args.into_iter().map(SqliteValue::from));
@@ -90,11 +129,24 @@ pub fn write_file(dataset: &Dataset, path: &Path, transaction_mb: Option<u64>) -
 pub async fn load(dataset: Dataset, database: &Database, transaction_mb: u64) -> Result<()> {
     let schema: Vec<_> = dataset.schema.statements().into_iter().map(|sql| Statement::new(sql, [])).collect();
     database.transact(&schema).await?;
+    insert(dataset, database, Order::default(), 0..steps(&dataset), transaction_mb).await
+}
+
+/// Adds the rows of some steps, in transactions of so many megabytes.
+pub async fn insert(
+    dataset: Dataset,
+    database: &Database,
+    order: Order,
+    steps: Range<u64>,
+    transaction_mb: u64,
+) -> Result<()> {
+    let order = Arc::new(order);
     // A few at once, so that making, sending and committing overlap.
-    for_each((0..steps(&dataset)).step_by(transaction_mb as usize), 4, async |first| {
-        let (database, own) = (database.clone(), first..(first + transaction_mb).min(steps(&dataset)));
+    for_each(steps.clone().step_by(transaction_mb as usize), 4, async |first| {
+        let (database, order, own) =
+            (database.clone(), order.clone(), first..(first + transaction_mb).min(steps.end));
         tokio::spawn(async move {
-            let statements: Vec<_> = own.flat_map(|step| inserts(&dataset, step)).collect();
+            let statements: Vec<_> = own.flat_map(|step| inserts(&dataset, &order, step)).collect();
             database.transact(&statements).await.map(drop)
         })
         .await?

@@ -7,7 +7,6 @@ use anyhow::Result;
 use super::{Bench, positive};
 use crate::{
     Report,
-    cluster::usage,
     data::{dataset::Dataset, fill, schema::Schema},
 };
 
@@ -64,32 +63,16 @@ pub async fn run(options: &Options, bench: impl AsyncFn() -> Result<Bench>, repo
         admin.create(name, serde_json::json!({})).await?;
         let start = Instant::now();
         let load = fill::load(dataset, &database, options.transaction_mb.unwrap_or(1));
-        report_costs(&bench, "the load", load).await?;
+        bench.report_costs("the load", load).await?;
         report_speed(report, admin.number(&format!("databases/{name}"), "size_bytes").await?, start);
         let path = format!("databases/{name}/usage");
         report.figure("generated", "MB of log", admin.number(&path, "bytes_written").await? / 1e6);
-        report_costs(&bench, "the suspend", admin.suspend(name, true)).await?;
-        bench.by_role(usage::peak_memory_bytes)?.scaled(1e-6).report(report, "peak memory MB");
+        bench.report_costs("the suspend", admin.suspend(name, true)).await?;
+        bench.report_peak_memory()?;
         for _ in 0..10 {
             dataset.read_by_index(&database, fastrand::u64(..dataset.rows())).await?;
         }
     }
-    Ok(())
-}
-
-async fn report_costs(bench: &Bench, step: &str, work: impl Future<Output = Result<()>>) -> Result<()> {
-    let (store, report) = (&bench.cluster.store, &bench.report);
-    let stats =
-        async || Ok::<_, anyhow::Error>(if store.is_known() { Some(store.stats().await?) } else { None });
-    let (before, cpu_s, start) = (stats().await?, bench.cpu_s()?, Instant::now());
-    work.await?;
-    report.figure(step, "seconds", start.elapsed().as_secs_f64());
-    if let Some(used) = stats().await?.zip(before).map(|(after, before)| after.since(before)) {
-        report.figure(step, "MB uploaded", used.bytes_in / 1e6);
-        report.figure(step, "PUTs", used.put);
-        report.figure(step, "GETs", used.get);
-    }
-    bench.cpu_s()?.since(&cpu_s).report(report, &format!("CPU seconds of {step}"));
     Ok(())
 }
 

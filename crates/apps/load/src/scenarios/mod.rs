@@ -1,5 +1,6 @@
 //! One module for each command, and what they share.
 
+mod bulk;
 pub mod calls;
 pub mod churn;
 mod crowd;
@@ -131,6 +132,27 @@ impl Bench {
 
     fn cpu_s(&self) -> Result<ByRole> {
         self.by_role(usage::cpu_s)
+    }
+
+    async fn report_costs(&self, step: &str, work: impl Future<Output = Result<()>>) -> Result<()> {
+        let (store, report) = (&self.cluster.store, &self.report);
+        let stats =
+            async || Ok::<_, anyhow::Error>(if store.is_known() { Some(store.stats().await?) } else { None });
+        let (before, cpu_s, start) = (stats().await?, self.cpu_s()?, Instant::now());
+        work.await?;
+        report.figure(step, "seconds", start.elapsed().as_secs_f64());
+        if let Some(used) = stats().await?.zip(before).map(|(after, before)| after.since(before)) {
+            report.figure(step, "MB uploaded", used.bytes_in / 1e6);
+            report.figure(step, "PUTs", used.put);
+            report.figure(step, "GETs", used.get);
+        }
+        self.cpu_s()?.since(&cpu_s).report(report, &format!("CPU seconds of {step}"));
+        Ok(())
+    }
+
+    fn report_peak_memory(&self) -> Result<()> {
+        self.by_role(usage::peak_memory_bytes)?.scaled(1e-6).report(&self.report, "peak memory MB");
+        Ok(())
     }
 }
 

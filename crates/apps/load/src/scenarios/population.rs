@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use serde_json::json;
 
-use super::{Bench, SET_UP_WIDTH, positive};
+use super::{Bench, SET_UP_WIDTH, bulk, positive};
 use crate::{
     data::{dataset::Dataset, fill, schema::Schema, stream::Streamed},
     pace::{for_each, mix},
@@ -58,6 +58,9 @@ pub struct Population {
     /// Write the templates through SQL instead of importing files, so that no file is needed
     #[arg(long)]
     through_sql: bool,
+    /// Do that as a bulk load: rows in key order, then CREATE INDEX, then ordinary commits for the last 16 MiB
+    #[arg(long, requires = "through_sql")]
+    bulk: bool,
     /// Make the templates' pages directly and stream them in, which is far quicker than SQLite and needs no file
     #[arg(long, conflicts_with_all = ["through_sql", "files"])]
     streamed: bool,
@@ -88,6 +91,7 @@ impl Population {
 
     fn label(&self, dataset: &Dataset) -> String {
         let source = match (self.through_sql, self.streamed) {
+            (true, _) if self.bulk => "bulk",
             (true, _) => "sql",
             (_, true) => "made",
             _ => "file",
@@ -130,6 +134,10 @@ impl Population {
         })
         .await?;
 
+        if self.through_sql {
+            bench.report_peak_memory()?;
+        }
+
         let existing = admin.names("storm-").await?;
         let members = bench.plan.shard.members(self.count).map(|number| self.member(number));
         let missing: Vec<_> = members.filter(|(name, _)| !existing.contains(name)).collect();
@@ -153,16 +161,26 @@ impl Population {
         if !self.through_sql {
             return import(bench, dataset, &self.template(&dataset), self.files.clone()).await;
         }
-        let draft = super::fresh_name("draft");
-        // The history of a load into random indexes is many times the database.
-        bench.cluster.admin.create(&draft, json!({ "history_ms": 0 })).await?;
-        fill::load(dataset, &bench.cluster.database(&draft), 1).await?;
+        // A later run carries on with the draft of one that was interrupted.
+        let (admin, draft) = (&bench.cluster.admin, format!("draft-{}", self.label(&dataset)));
+        if !admin.names(&draft).await?.contains(&draft) {
+            // The history of a load into random indexes is many times the database.
+            admin.create(&draft, json!({ "history_ms": 0 })).await?;
+        }
+        let database = bench.cluster.database(&draft);
+        match self.bulk {
+            true => bulk::load(bench, dataset, &database).await?,
+            false => fill::load(dataset, &database, 1).await?,
+        }
+        let bytes = admin.number(&format!("databases/{draft}"), "size_bytes").await?;
+        bench.report.figure("MiB written", &dataset.name(), bytes / f64::from(1 << 20));
         self.publish(bench, &draft, &dataset).await
     }
 
     /// A template gets its name only when it is whole, so an interrupted set-up misleads no later run.
     async fn publish(&self, bench: &Bench, draft: &str, dataset: &Dataset) -> Result<()> {
         let admin = &bench.cluster.admin;
+        bench.say(format!("suspending {draft}"));
         admin.suspend(draft, true).await?;
         admin.copy(&self.template(dataset), draft).await?;
         admin.delete(draft).await
