@@ -35,6 +35,7 @@ const BUCKETS_AHEAD_MAX: u32 = 48;
 /// What a snapshot's reads have been, since it was loaded.
 #[derive(Default)]
 pub(crate) struct Habits {
+    /// The newest first, each with its children in ascending order.
     recent_leaders: Mutex<VecDeque<(GroupKey, Vec<PageNo>)>>,
     fetches: AtomicU32,
     stretches: AtomicU32,
@@ -105,7 +106,10 @@ impl Reader {
     fn guess(&self, page: PageNo) -> Option<GroupKey> {
         self.group_led_by(page).or_else(|| {
             let leaders = self.snapshot.habits.recent_leaders.lock();
-            leaders.iter().find(|(_, children)| children.contains(&page)).map(|&(group, _)| group)
+            leaders
+                .iter()
+                .find(|(_, children)| children.binary_search(&page).is_ok())
+                .map(|&(group, _)| group)
         })
     }
 
@@ -122,10 +126,11 @@ impl Reader {
 
     /// Notes a page that is being served. If it has children in its group, one of them is likely to be read next.
     pub fn remember(&self, page: PageNo, image: &[u8]) {
-        if let Some(children) = self.snapshot.outline.shape.and_then(|shape| shape.children(page, image))
+        if let Some(mut children) = self.snapshot.outline.shape.and_then(|shape| shape.children(page, image))
             && self.snapshot.outline.crown.upper.binary_search(&page).is_err()
             && let Some(group) = self.guess(page)
         {
+            children.sort_unstable();
             let mut leaders = self.snapshot.habits.recent_leaders.lock();
             leaders.retain(|(_, others)| *others != children);
             leaders.truncate(LEADERS_REMEMBERED - 1);
