@@ -29,7 +29,8 @@ async fn load(mock: &Mock, arguments: &str) -> Result<String, String> {
 async fn a_storm_answers_every_request_reuses_its_set_up_and_restores_the_store() {
     let mock = Mock::start(Flaw::Flaky).await;
     let faults = mock.faults.lock().clone();
-    for arguments in [STORM.to_owned(), STORM.to_owned(), format!("{STORM} --through-sql")] {
+    let bulk = format!("{} --through-sql --bulk", STORM.replace("--sizes-mb 1", "--sizes-mb 2"));
+    for arguments in [STORM.to_owned(), STORM.to_owned(), format!("{STORM} --through-sql"), bulk] {
         let figures = load(&mock, &arguments).await.unwrap();
         for line in [
             "cold key: n 8 ",
