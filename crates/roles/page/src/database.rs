@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::keeper::{self, Keeper};
+use crate::lessons::Lessons;
 use crate::memory::Share;
 use crate::reads::page_error;
 use crate::schedule::Demands;
@@ -24,8 +25,6 @@ use crate::{ingest, keeper::RETRY_PAUSE};
 
 /// How many of a wake's first pages are offered to the wake set.
 const TOUCHED_MAX: usize = 64;
-/// A wake that only reads would otherwise upload nothing, so just one in this many teaches the wake set.
-const WAKES_A_LESSON: u64 = 8;
 /// Long enough for a wake's first requests.
 const LESSON_MS: u64 = 2000;
 /// A read of an old position holds it for at least this long, and at most twice as long.
@@ -234,9 +233,12 @@ impl Database {
         self.share.unuploaded_bytes() + if demands.memory_pressure { self.share.held_bytes() } else { 0 }
     }
 
-    pub fn touch(&self, pages: impl IntoIterator<Item = PageNo>) {
+    pub fn touch(&self, pages: impl IntoIterator<Item = PageNo>, lessons: &Lessons) {
         let Notes { touched, demands, .. } = &mut *self.notes.lock();
-        if touched.is_empty() && self.row().term.0 % WAKES_A_LESSON == WAKES_A_LESSON / 2 {
+        if touched.is_empty()
+            && let row = self.row()
+            && lessons.admit(row.term, row.head.as_ref().map_or(0, |head| head.object.length))
+        {
             demands.learn_at = Some(Timestamp(Timestamp::now().0 + LESSON_MS));
             self.keeper_has_news.notify_one();
         }

@@ -8,6 +8,7 @@ mod database;
 mod history;
 mod ingest;
 pub mod keeper;
+mod lessons;
 mod memory;
 mod metrics;
 mod reads;

@@ -76,7 +76,7 @@ pub async fn read_pages(server: Arc<Server>, request: ReadPages) -> Result<Pages
     let began = Instant::now();
     let work = async {
         let database = server.find(request.database).await?;
-        database.touch(request.pages.iter().map(|&(page, _)| page));
+        database.touch(request.pages.iter().map(|&(page, _)| page), &server.lessons);
         let (server, database) = (&server, &*database);
         let read = |(page, position): (PageNo, Position)| async move {
             let positions = position..=request.unchanged_until.max(position);

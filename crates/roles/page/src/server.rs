@@ -19,6 +19,7 @@ use tidewell_wire::row::Row;
 use tokio::sync::Semaphore;
 
 use crate::database::Database;
+use crate::lessons::Lessons;
 use crate::memory::Memory;
 use crate::metrics::Metrics;
 use crate::turns::Turns;
@@ -36,6 +37,7 @@ pub struct Server {
     pub shape: TreeShape,
     pub log: LogClient,
     pub store: Store,
+    pub lessons: Lessons,
     pub memory: Memory,
     pub metrics: Metrics,
     pub turns: Turns,
@@ -59,6 +61,7 @@ impl Server {
         Ok(Arc::new(Self {
             log: LogClient::new(node.clone()),
             store: Store::new(node.store()?, limits).with_disk_cache(disk),
+            lessons: Lessons::default(),
             memory: Memory::new(ingest_bytes as usize),
             metrics: Metrics::new(&node.metrics),
             turns: Turns::new(),
