@@ -16,4 +16,8 @@ its team on the gateway, until it has been sent.
 **Turns or bytes.** A budget in bytes would suit the calls on history better than a count, but a timestamp's epoch, and so its size, is known only once it has been read. A count
 would have slowed the making of thousands of copies, so the admin's calls take no turn.
 
-**Still uncounted.** Answers of up to 256 KiB on a WebSocket, one for each of its 1,024 streams.
+**A socket's answers.** An answer's first part was free, which bounds an HTTP connection but not a WebSocket: 1,024 streams could each hold
+a part of up to 1 MiB. Charging every part to the budget would let two greedy teams fail everyone's modest answers. So each connection has 2 MiB of its own, and only the rest
+draws on the budget. Parts under 4 KiB stay free, since losing a write's answer turns it into `OUTCOME_UNKNOWN`.
+
+**Still bounded only by the limit on connections.** One part of an answer on each HTTP connection, and on each socket about 8 MiB of requests and 6 MiB of answers.

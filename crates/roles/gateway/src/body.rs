@@ -20,6 +20,10 @@ pub const SMALL_BYTES: usize = 64 << 10;
 const BUDGET_BYTES: usize = 512 << 20;
 /// What one team's clients may hold of that.
 const SHARE_BYTES: usize = BUDGET_BYTES / 2;
+/// What the answers on one connection may hold before they draw on the budget. It has room for any two parts.
+const ALLOWANCE_BYTES: usize = 2 << 20;
+/// A part up to this size is covered by the limit on streams, so a write's answer is never lost for want of room.
+const SLIGHT_BYTES: usize = 4 << 10;
 /// Teams are hashed to shares, so that none needs a record here.
 const SHARES: usize = 4096;
 /// Each stretch of this many bytes must arrive within the stall time, so a trickle can't hold the budget.
@@ -41,6 +45,16 @@ pub struct Bodies {
 /// The share that a request draws on. The default is for one that names no database.
 #[derive(Clone, Copy, Default)]
 pub struct Payer(usize);
+
+/// One connection's own room for translated answers. A socket's streams and cursors share it.
+#[derive(Clone)]
+pub struct Allowance(Arc<Semaphore>);
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self(Semaphore::new(ALLOWANCE_BYTES).into())
+    }
+}
 
 /// Bytes taken from a share and from the budget, until it is dropped.
 #[derive(Default)]
@@ -128,6 +142,15 @@ impl Bodies {
             })
         };
         Ok(Charge(vec![take(&self.shares[payer.0], "team")?, take(&self.budget, "gateway")?]))
+    }
+
+    /// Pays for a part of an answer: from its connection's allowance while that lasts, and then from the budget.
+    pub fn charge_answer(&self, allowance: &Allowance, payer: Payer, bytes: usize) -> Result<Charge> {
+        if bytes <= SLIGHT_BYTES {
+            return Ok(Charge::default());
+        }
+        let own = allowance.0.clone().try_acquire_many_owned(bytes as u32);
+        own.map(|permit| Charge(vec![permit])).or_else(|_| self.charge(payer, bytes))
     }
 
     pub fn pace(&self) -> Pace {

@@ -18,7 +18,7 @@ use super::forward::{Answer, Query};
 use super::translate::Translator;
 use super::{socket, stranded};
 use crate::auth::{Grant, bearer};
-use crate::body::{Lingering, SQL_BYTES_MAX, Unread};
+use crate::body::{Allowance, Lingering, SQL_BYTES_MAX, Unread};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::server::Place;
@@ -76,7 +76,8 @@ async fn post(
         return relay(gateway, address, endpoint, grant, body, min_position).await.map(pass_through);
     }
     let (grant, body) = (grant?, body.map_err(|unread| unread.failure)?);
-    let translator = Translator { gateway, to: address.destination(&grant)?, min_position };
+    let allowance = &Allowance::default();
+    let translator = Translator { gateway, to: address.destination(&grant)?, min_position, allowance };
     Box::pin(translate(translator, address.endpoint, &body)).await
 }
 

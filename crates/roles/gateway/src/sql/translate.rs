@@ -1,7 +1,7 @@
 //! The variants that computes don't speak, as JSON pipelines and cursors: version 1 and protobuf.
 //!
 //! An answer is parsed here, so a pipeline's must fit in memory. A cursor's is translated as it streams, a row at a
-//! time. What is large of either is added to the caller's `charge`, which must last until the client has taken it.
+//! time. Each part of either is added to the caller's `charge`, which must last until the client has taken it.
 
 use std::sync::Arc;
 
@@ -20,7 +20,7 @@ use tidewell_wire::compute::Endpoint;
 use super::forward::{Answer, Query};
 use super::http::{JSON, respond, streamed};
 use super::stranded;
-use crate::body::{Charge, Payer, chew};
+use crate::body::{Allowance, Charge, Payer, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::Destination;
@@ -30,22 +30,26 @@ const PROTOBUF: &str = "application/x-protobuf";
 /// message between nodes.
 const JSON_BYTES_MAX: usize = 128 << 20;
 const FETCH_BYTES: usize = 256 << 10;
-/// A cursor that holds more than this of an unfinished line draws on the budget.
-const LINE_BYTES_FREE: usize = 256 << 10;
+/// A longer line than this doesn't share its buffer with those after it.
+const LONG_LINE_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy)]
 pub struct Translator<'a> {
     pub gateway: &'a Arc<Gateway>,
     pub to: Destination<'a>,
     pub min_position: Option<Position>,
+    pub allowance: &'a Allowance,
 }
 
 /// A cursor's lines, which the compute's parts may split anywhere.
 pub struct Cursor {
     gateway: Arc<Gateway>,
     payer: Payer,
+    allowance: Allowance,
     answer: Answer,
     unread: BytesMut,
+    /// For the latest part.
+    held: Charge,
     /// How much of `unread` is known to hold no line end.
     searched: usize,
 }
@@ -62,7 +66,7 @@ fn parse_answer<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
 
 impl Translator<'_> {
     async fn forward(self, endpoint: Endpoint, request: &impl Serialize) -> Result<Answer> {
-        let Self { gateway, to, min_position } = self;
+        let Self { gateway, to, min_position, .. } = self;
         let body = to_json(request);
         if body.len() > JSON_BYTES_MAX {
             let why = format_args!("the request is too large: as JSON it is over {JSON_BYTES_MAX} bytes");
@@ -78,18 +82,22 @@ impl Translator<'_> {
         charge: &mut Charge,
     ) -> Result<(Position, PipelineResponse)> {
         let mut answer = self.forward(Endpoint::Pipeline, request).await?;
+        let (bodies, mut bytes) = (&self.gateway.bodies, 0);
+        let mut pay = |part: &[u8]| {
+            bytes += part.len();
+            let more = bodies.charge_answer(self.allowance, bodies.payer(self.to), part.len());
+            let too_large =
+                || Failure::outcome_unknown("the answer is too large to hold: read it with a cursor");
+            more.ok().filter(|_| bytes <= JSON_BYTES_MAX).map(|more| charge.merge(more)).ok_or_else(too_large)
+        };
         if let Some(whole) = answer.take_whole() {
+            pay(&whole)?;
             return Ok((answer.position, parse_answer(&whole)?));
         }
         let mut json = Vec::new();
-        let payer = self.gateway.bodies.payer(self.to);
         while let Some(part) = answer.next_part().await? {
+            pay(&part)?;
             json.extend_from_slice(&part);
-            let more =
-                self.gateway.bodies.charge(payer, part.len()).ok().filter(|_| json.len() <= JSON_BYTES_MAX);
-            let too_large =
-                || Failure::outcome_unknown("the answer is too large to hold: read it with a cursor");
-            charge.merge(more.ok_or_else(too_large)?);
         }
         Ok((answer.position, parse_answer(&json)?))
     }
@@ -97,7 +105,15 @@ impl Translator<'_> {
     pub async fn cursor(self, request: &CursorRequest) -> Result<(CursorResponse, Cursor)> {
         let answer = self.forward(Endpoint::Cursor, request).await?;
         let (gateway, payer) = (self.gateway.clone(), self.gateway.bodies.payer(self.to));
-        let mut cursor = Cursor { gateway, payer, answer, unread: BytesMut::new(), searched: 0 };
+        let mut cursor = Cursor {
+            gateway,
+            payer,
+            allowance: self.allowance.clone(),
+            answer,
+            unread: BytesMut::new(),
+            held: Charge::default(),
+            searched: 0,
+        };
         let start = cursor.line(true, &mut Charge::default()).await?.unwrap_or_default();
         Ok((parse_answer(&start)?, cursor))
     }
@@ -188,7 +204,7 @@ impl Cursor {
             if let Some(end) = self.unread[self.searched..].iter().position(|byte| *byte == b'\n') {
                 let length = std::mem::take(&mut self.searched) + end + 1;
                 let line = self.unread.split_to(length);
-                if length > LINE_BYTES_FREE {
+                if length > LONG_LINE_BYTES {
                     // Or what follows it would keep its buffer alive.
                     self.unread = self.unread[..].into();
                 }
@@ -200,10 +216,10 @@ impl Cursor {
             }
             match self.answer.next_part().await? {
                 Some(part) => {
-                    if self.unread.len() > LINE_BYTES_FREE {
-                        let too_large = |_| Failure::outcome_unknown("a row is too large to hold just now");
-                        charge.merge(self.gateway.bodies.charge(self.payer, part.len()).map_err(too_large)?);
-                    }
+                    let more = self.gateway.bodies.charge_answer(&self.allowance, self.payer, part.len());
+                    let too_large = |_| Failure::outcome_unknown("the rows are too large to hold just now");
+                    // What was left of the part before is the start of the line that the caller is about to get.
+                    charge.merge(std::mem::replace(&mut self.held, more.map_err(too_large)?));
                     self.unread.extend_from_slice(&part);
                 }
                 None if self.unread.is_empty() => return Ok(None),

@@ -105,6 +105,24 @@ const after = await ready();
 assert.equal((await after.run("INSERT INTO t SELECT 2 + count(*) FROM t RETURNING n")).response.result.rows[0][0].value, "2");
 after.close();
 
+// Unread parts of any size count against the gateway's budget, of which one database may have 256 MiB.
+const hoarder = await ready();
+const batch = { steps: [{ stmt: { sql: "SELECT CAST(zeroblob(100000) AS TEXT)" } }] };
+async function hoard(id) {
+  await hoarder.ask("open_stream", { stream_id: id });
+  return (await hoarder.ask("open_cursor", { stream_id: id, cursor_id: id, batch })).error;
+}
+let [held, refusal] = [0];
+while (!(refusal = await hoard(++held))) assert(held < 1000, "600 MB of answers are held");
+assert(held > 400 && /too large to hold/.test(refusal.message), `${held}: ${refusal.message}`);
+assert.match((await hoarder.run(batch.steps[0].stmt.sql)).error.message, /too large to hold/);
+assert.equal((await hoarder.run("INSERT INTO t VALUES (3)")).type, "response_ok");
+const neighbour = await ready();
+assert.equal((await neighbour.run(batch.steps[0].stmt.sql)).type, "response_ok", "each socket has some room of its own");
+await hoarder.ask("close_cursor", { cursor_id: 1 });
+assert.equal((await hoarder.run(batch.steps[0].stmt.sql)).type, "response_ok");
+for (const socket of [hoarder, neighbour]) socket.close();
+
 const lost = await ready(TOKEN, ["hrana2"], "/db/absent/");
 assert.equal((await lost.run("SELECT 1")).error.code, "NOT_FOUND");
 lost.close();

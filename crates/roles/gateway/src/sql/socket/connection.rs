@@ -19,7 +19,7 @@ use crate::body::{Payer, SMALL_BYTES};
 const STREAMS_MAX: usize = 1024;
 /// Requests in flight hold at most this much, and reading stops until some are answered. The rest of a
 /// large one is charged to the gateway's budget, so that one alone can't stop the socket.
-const ALLOWANCE_BYTES: usize = 8 << 20;
+const IN_FLIGHT_BYTES: usize = 8 << 20;
 /// What the smallest request counts for, which bounds their number too.
 const SHARE_BYTES_MIN: usize = 4096;
 const MESSAGES_PER_TURN: u64 = 16;
@@ -50,7 +50,7 @@ pub struct Connection {
     cursors: HashMap<i32, i32>,
     stored: StoredSql,
     /// Bounds the streams' queues.
-    allowance: Arc<Semaphore>,
+    in_flight: Arc<Semaphore>,
 }
 
 enum Sorted {
@@ -67,7 +67,7 @@ impl Connection {
             streams,
             cursors,
             stored,
-            allowance: Arc::new(Semaphore::new(ALLOWANCE_BYTES)),
+            in_flight: Arc::new(Semaphore::new(IN_FLIGHT_BYTES)),
         }
     }
 
@@ -121,7 +121,7 @@ impl Connection {
 
     /// Resolves when closing the socket would fail no request and end no transaction.
     async fn quiet(&self) {
-        while !self.streams.is_empty() || self.allowance.available_permits() < ALLOWANCE_BYTES {
+        while !self.streams.is_empty() || self.in_flight.available_permits() < IN_FLIGHT_BYTES {
             sleep(Duration::from_millis(10)).await;
         }
     }
@@ -169,7 +169,7 @@ impl Connection {
                     }
                 };
                 let allowed = self
-                    .allowance
+                    .in_flight
                     .clone()
                     .acquire_many_owned(bytes.clamp(SHARE_BYTES_MIN, SMALL_BYTES) as u32);
                 let share = (allowed.await.ok(), charge);

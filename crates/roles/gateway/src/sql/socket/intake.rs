@@ -32,6 +32,7 @@ impl Intake {
     pub async fn next(&mut self, bodies: &Bodies, payer: Option<Payer>) -> Result<Option<Message>, Closing> {
         let mut covered = self.place.received_bytes.load(Relaxed) + SMALL_BYTES;
         let mut charges = Vec::new();
+        let too_large = || Closing::new(close_code::SIZE, "hello is too large");
         loop {
             let progress = poll_fn(|task| match self.source.poll_next_unpin(task) {
                 Poll::Ready(message) => Poll::Ready(Progress::Whole(message)),
@@ -49,10 +50,13 @@ impl Intake {
             match progress {
                 Progress::Whole(None | Some(Ok(Message::Close(_)))) => return Ok(None),
                 Progress::Whole(Some(message)) => {
-                    return message.map(Some).map_err(|error| Closing::new(close_code::PROTOCOL, error));
+                    let message = message.map_err(|error| Closing::new(close_code::PROTOCOL, error))?;
+                    // A sender that keeps the socket full gets a whole message read without a pause.
+                    let is_allowed = payer.is_some() || message.clone().into_data().len() <= SMALL_BYTES;
+                    return is_allowed.then_some(Some(message)).ok_or_else(too_large);
                 }
                 Progress::Grown(bytes) => {
-                    let payer = payer.ok_or_else(|| Closing::new(close_code::SIZE, "hello is too large"))?;
+                    let payer = payer.ok_or_else(too_large)?;
                     covered += bytes + PACE_BYTES;
                     let charge = bodies.charge(payer, bytes + PACE_BYTES);
                     charges.push(charge.map_err(|failure| Closing::new(close_code::AGAIN, failure.message))?);

@@ -25,7 +25,7 @@ use self::connection::{Closing, Connection};
 use self::intake::Intake;
 use super::address::Address;
 use super::http::min_position;
-use crate::body::{Charge, SQL_BYTES_MAX, chew};
+use crate::body::{Allowance, Charge, SQL_BYTES_MAX, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::server::Place;
@@ -41,11 +41,12 @@ struct Socket {
     address: Address,
     min_position: Option<Position>,
     protobuf: bool,
+    allowance: Allowance,
     /// Has room for a few, so a client that doesn't read stops its own streams.
     outbox: mpsc::Sender<Outgoing>,
 }
 
-/// What a request holds of its socket's allowance and of the gateway's budget, until its response is written.
+/// What a request holds of its socket's room and of the gateway's budget, until its response is written.
 type Share = (Option<OwnedSemaphorePermit>, Charge);
 type Outgoing = (Message, Share);
 
@@ -60,8 +61,15 @@ pub async fn upgrade(
     let protobuf = upgrade.selected_protocol().is_some_and(|chosen| chosen == SUBPROTOCOLS[0]);
     let (outbox, outgoing) = mpsc::channel(8);
     let min_position = min_position(&head.headers)?;
-    let socket =
-        Arc::new(Socket { gateway: gateway.clone(), place, address, min_position, protobuf, outbox });
+    let socket = Arc::new(Socket {
+        gateway: gateway.clone(),
+        place,
+        address,
+        min_position,
+        protobuf,
+        allowance: Allowance::default(),
+        outbox,
+    });
     let (executor, running) = (gateway.node.network.executor().clone(), gateway.tasks.token());
     Ok(upgrade.max_message_size(SQL_BYTES_MAX).max_frame_size(SQL_BYTES_MAX).on_upgrade(
         async move |connection| {
@@ -111,7 +119,10 @@ impl Socket {
         let message = if self.protobuf {
             Message::binary(protobuf::encode_server_message(message))
         } else {
-            Message::text(String::from_utf8(to_json(&message)).expect("JSON is UTF-8"))
+            let json = to_json(&message);
+            // Or it would be held twice while the client doesn't read.
+            drop(message);
+            Message::text(String::from_utf8(json).expect("JSON is UTF-8"))
         };
         self.outbox.send((message, share)).await.ok();
     }

@@ -68,7 +68,7 @@ impl Stream {
         self.close().await;
     }
 
-    /// A large answer is added to `charge`.
+    /// The answer is added to `charge`.
     async fn work(
         &mut self,
         token: &str,
@@ -172,5 +172,10 @@ impl Stream {
 
 fn translator<'a>(socket: &'a Socket, grant: &'a Grant) -> Result<Translator<'a>> {
     let to = socket.address.destination(grant)?;
-    Ok(Translator { gateway: &socket.gateway, to, min_position: socket.min_position })
+    Ok(Translator {
+        gateway: &socket.gateway,
+        to,
+        min_position: socket.min_position,
+        allowance: &socket.allowance,
+    })
 }
