@@ -27,7 +27,7 @@ function teamPage(signal, name) {
   const [path, outcome] = [`teams/${encodeURIComponent(name)}`, note()];
   const issue = button("button", "Create token", outcome, async () => secret(await call("POST", `${path}/tokens`)));
   const revoke = button("button.danger", "Revoke all", outcome, async () => {
-    if (!confirm(`Revoke every token of team ${name}?`)) return;
+    if (!confirm(`Revoke every token of team ${name} and of its databases? Applications that use one will stop working.`)) return;
     await call("DELETE", `${path}/tokens`);
     return "Every token made so far is revoked.";
   });

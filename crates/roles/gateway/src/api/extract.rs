@@ -18,7 +18,7 @@ use crate::routing::Destination;
 
 const BODY_BYTES_MAX: usize = 64 << 10;
 const PAGE_LENGTH: u32 = 100;
-const PAGE_LENGTH_MAX: u32 = 1000;
+pub const PAGE_LENGTH_MAX: u32 = 1000;
 
 /// The admin, or a team.
 pub struct Caller(pub Grant);

@@ -3,18 +3,22 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tidewell_core::Timestamp;
 use tidewell_hrana::code;
-use tidewell_wire::catalog::{Command, Refusal};
-use utoipa::ToSchema;
+use tidewell_wire::catalog::{Command, List, Refusal};
+use tidewell_wire::row::Row;
+use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Admin, Database, Input, Name, rfc3339};
+use super::extract::{Admin, Database, Input, Name, PAGE_LENGTH_MAX, Query, rfc3339};
 use crate::auth::{Grant, TEAM_LEASE};
 use crate::failure::{Failure, Result};
+use crate::gateway::Gateway;
 
 const LIFE_S_MAX: u64 = 100 * 366 * 24 * 60 * 60;
+const REVOCATIONS_AT_ONCE: usize = 256;
 
 #[derive(PartialEq, Eq, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -31,6 +35,13 @@ pub struct TokenRequest {
     expires_in_s: Option<u64>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct TeamRevocation {
+    /// Leave the tokens of its databases valid, as when a token that hasn't leaked is replaced.
+    keep_database_tokens: Option<bool>,
+}
+
 #[derive(Serialize, ToSchema)]
 pub struct Token {
     token: String,
@@ -43,12 +54,14 @@ pub struct Token {
     request_body = TokenRequest, responses((status = 200, body = Token)))]
 pub async fn issue(
     State(gateway): Shared,
-    Database { row, .. }: Database,
+    Database { grant, row }: Database,
     Input(TokenRequest { access, expires_in_s }): Input<TokenRequest>,
 ) -> Result<Json<Token>> {
     if expires_in_s.is_some_and(|seconds| !(1..=LIFE_S_MAX).contains(&seconds)) {
         return Err(Failure::bad_request(format_args!("expires_in_s must be from 1 to {LIFE_S_MAX}")));
     }
+    // The row was then read before any revocation of the team's tokens, which will therefore cover this one.
+    gateway.authority.confirm(&grant).await?;
     let expires = expires_in_s.map(|seconds| Timestamp(Timestamp::now().0 + seconds * 1000));
     let token = gateway.authority.issue(&Grant::for_database(&row, access == Access::ReadOnly, expires));
     Ok(Json(Token { token, expires_at: expires.map(rfc3339) }))
@@ -60,19 +73,7 @@ pub async fn issue(
 #[utoipa::path(delete, path = "/api/v1/databases/{name}/tokens", params(("name" = String, Path)),
     responses((status = 204)))]
 pub async fn revoke(State(gateway): Shared, Database { row, .. }: Database) -> Result<StatusCode> {
-    let applied =
-        gateway.propose(&Command::RevokeTokens { database: row.id, epoch: row.token_epoch }).await?;
-    let Some(after) = applied.row.filter(|after| after.token_epoch > row.token_epoch) else {
-        return Err(applied.verdict.err().unwrap_or(Refusal::Superseded).into());
-    };
-    gateway.routes.forget_database(&row.name);
-    gateway.announce(&row, Some(after.clone())).await;
-    // A replica that wasn't reached goes by its lease. A primary has none, since commits must not need the catalog.
-    gateway.tell_primary(after).await.map_err(|_| {
-        let message =
-            "the revocation is recorded, but the database's compute may not have heard; repeat the call";
-        Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message)
-    })?;
+    gateway.revoke_tokens(row).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -84,15 +85,69 @@ pub async fn issue_for_team(State(gateway): Shared, _: Admin, Name(name): Name) 
     Ok(Json(Token { token: gateway.authority.issue(&Grant::for_team(&team)), expires_at: None }))
 }
 
-/// Revoke all of a team's tokens
+/// Revoke all of a team's tokens, and those of its databases
 ///
-/// It returns after four seconds, when no gateway accepts them any longer. The tokens of the team's databases stay valid.
-#[utoipa::path(delete, path = "/api/v1/teams/{name}/tokens", params(("name" = String, Path)),
+/// A team's token can make tokens for its databases, so a leak would outlive the first alone. The call takes four seconds
+/// or more, and returns when no gateway accepts any of them.
+#[utoipa::path(delete, path = "/api/v1/teams/{name}/tokens", params(("name" = String, Path), TeamRevocation),
     responses((status = 204)))]
-pub async fn revoke_for_team(State(gateway): Shared, _: Admin, Name(name): Name) -> Result<StatusCode> {
+pub async fn revoke_for_team(
+    State(gateway): Shared,
+    _: Admin,
+    Name(name): Name,
+    Query(TeamRevocation { keep_database_tokens }): Query<TeamRevocation>,
+) -> Result<StatusCode> {
     let epoch = gateway.team(&Grant::Admin, &name).await?.token_epoch;
-    gateway.command(&Command::RevokeTeamTokens { name, epoch }).await?;
+    gateway.command(&Command::RevokeTeamTokens { name: name.clone(), epoch }).await?;
     // The margin is for clocks that run at different rates.
-    tokio::time::sleep(TEAM_LEASE.mul_f32(1.02)).await;
+    let leases_end = tokio::time::sleep(TEAM_LEASE.mul_f32(1.02));
+    if keep_database_tokens != Some(true) {
+        gateway.revoke_tokens_of_all(&name).await.map_err(|failure| {
+            unfinished(format!(
+                "some of the team's databases may still take their tokens ({})",
+                failure.message
+            ))
+        })?;
+    }
+    leases_end.await;
     Ok(StatusCode::NO_CONTENT)
+}
+
+fn unfinished(why: impl std::fmt::Display) -> Failure {
+    let message = format!("the revocation is recorded, but {why}; repeat the call");
+    Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message)
+}
+
+impl Gateway {
+    async fn revoke_tokens(&self, row: Row) -> Result<()> {
+        let applied =
+            self.propose(&Command::RevokeTokens { database: row.id, epoch: row.token_epoch }).await?;
+        let Some(after) = applied.row.filter(|after| after.token_epoch > row.token_epoch) else {
+            return Err(applied.verdict.err().unwrap_or(Refusal::Superseded).into());
+        };
+        self.routes.forget_database(&row.name);
+        self.announce(&row, Some(after.clone())).await;
+        // A replica that wasn't reached goes by its lease. A primary has none, since commits must not need the catalog.
+        self.tell_primary(after).await.map_err(|_| unfinished("the database's compute may not have heard"))
+    }
+
+    /// One database that fails doesn't spare the others.
+    async fn revoke_tokens_of_all(&self, team: &str) -> Result<()> {
+        let mut list =
+            List { team: Some(team.into()), prefix: String::new(), after: None, limit: PAGE_LENGTH_MAX };
+        let mut outcome = Ok(());
+        loop {
+            let rows = self.node.catalog.call(&list).await?;
+            let Some(last) = rows.last() else { return outcome };
+            list.after = Some(last.name.clone());
+            let revocations = futures::stream::iter(rows).map(|row| self.revoke_tokens(row));
+            let mut revocations = revocations.buffer_unordered(REVOCATIONS_AT_ONCE);
+            while let Some(revoked) = revocations.next().await {
+                // One that has been deleted meanwhile opens to no token.
+                if !revoked.as_ref().is_err_and(|failure| failure.status == StatusCode::NOT_FOUND) {
+                    outcome = outcome.and(revoked);
+                }
+            }
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! Tokens, teams, quotas, and the ways to name a database.
 
+use futures::StreamExt;
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, Failure, eventually};
 
@@ -274,6 +275,31 @@ async fn a_revoked_team_token_makes_no_tokens_on_any_gateway() {
     for answer in futures::future::join_all((0..16).map(|_| issue())).await {
         refused(answer, 401, "AUTH_JWT_INVALID");
     }
+}
+
+#[tokio::test]
+async fn revoking_a_team_revokes_the_tokens_of_all_its_databases() {
+    let cluster = start(&["--gateways", "2"]).await;
+    let admin = cluster.api();
+    let team = with_new_token(&second_gateway(&cluster), "teams", json!({"name": "red"})).await;
+    // More than the catalog lists at once.
+    let names = futures::stream::iter(0..1001).map(|number| format!("shop-{number:04}"));
+    names.for_each_concurrent(32, async |name| _ = team.create(&name).await).await;
+    admin.create("bank").await;
+    let open = async |api: &Api, name: &str| {
+        let path = format!("databases/{name}/tokens");
+        with_new_token(api, &path, json!({"access": "read_write"})).await.database(name)
+    };
+    let (awake, idle) = (open(&team, "shop-0000").await, open(&team, "shop-1000").await);
+    let unrelated = open(&admin, "bank").await;
+    awake.run("CREATE TABLE t (n)").await;
+
+    admin.call("DELETE", "teams/red/tokens", NONE).await.unwrap();
+    for database in [awake, idle] {
+        refused(database.script("SELECT 1").await, 401, "AUTH_JWT_INVALID");
+    }
+    unrelated.run("SELECT 1").await;
+    assert_eq!(open(&admin, "shop-0000").await.value("SELECT count(*) FROM t").await, 0);
 }
 
 #[tokio::test]
