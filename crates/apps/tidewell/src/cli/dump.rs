@@ -29,10 +29,12 @@ pub fn load(text: impl Read, database: &mut Connection) -> Result<()> {
     }))?;
     let mut script = Script::new(text);
     while let Some((line, piece)) = script.next()? {
-        let Piece::Sql(sql) = piece else {
-            anyhow::bail!("line {line} is a command of the sqlite3 shell, not SQL");
-        };
-        run(database, &sql).with_context(|| format!("line {line}"))?;
+        match piece {
+            Piece::Sql(sql) => run(database, &sql).with_context(|| format!("line {line}"))?,
+            // sqlite3's `.recover` starts with this, and it holds here already.
+            Piece::Command(command) if command == ".dbconfig defensive off" => {}
+            Piece::Command(_) => anyhow::bail!("line {line} is a command of the sqlite3 shell, not SQL"),
+        }
     }
     ensure!(database.is_autocommit(), "it ends inside a transaction, so it was probably cut short");
     database.execute_batch("PRAGMA writable_schema = RESET")?;

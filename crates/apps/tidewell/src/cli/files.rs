@@ -19,14 +19,19 @@ use super::{Client, dump};
 
 const STANDARD_STREAM: &str = "-";
 const SNIFF_BYTES: u64 = 512;
+/// The byte of the header that says whether a file is in WAL mode, and its value if so.
+const WRITE_VERSION_AT: usize = 18;
+const WAL_VERSION: u8 = 2;
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub async fn import(client: &Client, name: &str, path: &Path) -> Result<Value> {
     // Say so before a long upload, not after.
     ensure!(client.get(&["databases", name]).await.is_err(), "a database named {name} already exists");
     let unreadable = || format!("can't read {}", path.display());
-    let mut file = File::open(if path == STANDARD_STREAM { "/dev/stdin".as_ref() } else { path })
-        .with_context(unreadable)?;
+    let source = if path == STANDARD_STREAM { "/dev/stdin".as_ref() } else { path };
+    let mut file = File::open(source).with_context(unreadable)?;
+    // A link, or standard input that is a file, leads to the folder that has the side files.
+    let real = source.canonicalize().ok().filter(|real| real.is_file());
     let mut start = Vec::new();
     (&file).take(SNIFF_BYTES).read_to_end(&mut start).with_context(unreadable)?;
 
@@ -38,10 +43,13 @@ pub async fn import(client: &Client, name: &str, path: &Path) -> Result<Value> {
             stage(|database| dump::load(text, database))
                 .with_context(|| format!("can't load {}", path.display()))?,
         )
-    } else if is_database && path.canonicalize().is_ok_and(|real| !side_files(&real).is_empty()) {
+    } else if let Some(real) = real.as_ref().filter(|real| is_database && !side_files(real).is_empty()) {
         start.clear();
-        Some(stage(|database| snapshot(path, database)).with_context(unreadable)?)
+        Some(stage(|database| snapshot(real, database)).with_context(unreadable)?)
     } else {
+        if is_database && real.is_none() && start.get(WRITE_VERSION_AT) == Some(&WAL_VERSION) {
+            eprintln!("note: this file is in WAL mode, and a pipe leaves out any commits that are still in its -wal file");
+        }
         None
     };
     if let Some(staged) = &staged {
@@ -84,7 +92,7 @@ fn stage(build: impl FnOnce(&mut Connection) -> Result<()>) -> Result<NamedTempF
 
 /// Copies a database under SQLite's locks, so it is consistent even while an application writes to it.
 fn snapshot(path: &Path, copy: &mut Connection) -> Result<()> {
-    let source = Connection::open_with_flags(std::path::absolute(path)?, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    let source = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     let copied = Backup::new(&source, copy).and_then(|backup| backup.step(-1));
     let hint = "it has a -wal or -journal file that must be applied; opening it once with sqlite3 does that";
     ensure!(copied.context(hint)? == StepResult::Done, "another program keeps it locked");
@@ -118,11 +126,11 @@ pub async fn export(client: &Client, name: &str, path: &Path, force: bool) -> Re
         return Ok(Report::new(Value::Null, ""));
     }
     let shown = path.display();
-    ensure!(force || !path.exists(), "{shown} exists: give --force to replace it");
     ensure!(
         path.is_file() || !path.exists(),
-        "{shown} is not a plain file: give - to write to standard output"
+        "{shown} is not a plain file: give a file's name, or - for standard output"
     );
+    ensure!(force || !path.exists(), "{shown} exists: give --force to replace it");
     if let Some(side) = side_files(path).pop() {
         anyhow::bail!(
             "SQLite would apply {} to the new file and damage it: move it away first",

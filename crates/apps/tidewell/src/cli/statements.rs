@@ -4,9 +4,9 @@
 //! `; END ;` closes. Each byte is looked at once, so a statement of any length is cheap.
 
 use std::collections::VecDeque;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, anyhow};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 
 #[derive(Debug, PartialEq)]
@@ -131,13 +131,22 @@ impl<R: Read> Script<R> {
         while self.splitter.ready.is_empty() {
             line.clear();
             let number = self.splitter.lines + 1;
-            if self.text.read_line(&mut line).with_context(|| format!("line {number}"))? == 0 {
+            if self.text.read_line(&mut line).map_err(|error| unreadable(number, error))? == 0 {
                 self.splitter.finish();
                 break;
             }
             self.splitter.feed(&line);
         }
         Ok(self.splitter.ready.pop_front())
+    }
+}
+
+fn unreadable(line: usize, error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        io::ErrorKind::InvalidData => {
+            anyhow!("line {line} is not UTF-8: save the file as UTF-8, or convert it with iconv")
+        }
+        _ => anyhow!(error).context(format!("line {line}")),
     }
 }
 

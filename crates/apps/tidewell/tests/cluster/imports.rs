@@ -86,6 +86,10 @@ async fn a_wal_file_is_picked_up_and_left_as_it_was() {
     let before = copies();
     for name in ["live", "copied"] {
         succeeds(cluster.command(&["db", "import", name]).arg(at(&format!("{name}.db")))).await;
+    }
+    let input = fs::File::open(at("copied.db")).unwrap();
+    succeeds(cluster.command(&["db", "import", "redirected", "-"]).stdin(input)).await;
+    for name in ["live", "copied", "redirected"] {
         assert!(cluster.api().database(name).rows(READS[0]).await == expected, "{name}");
     }
     assert!(copies() == before);
@@ -108,8 +112,13 @@ COMMIT;
     let (api, file) = (cluster.api(), cluster.dir().join("dump.sql"));
     let windows = format!("\u{feff}{}", DUMP.replace('\n', "\r\n"));
     let utf16: Vec<u8> = windows.encode_utf16().flat_map(u16::to_le_bytes).collect();
-    for (name, bytes) in [("plain", DUMP.as_bytes()), ("windows", windows.as_bytes()), ("powershell", &utf16)]
-    {
+    let recovered = format!(".dbconfig defensive off\n{DUMP}");
+    for (name, bytes) in [
+        ("plain", DUMP.as_bytes()),
+        ("windows", windows.as_bytes()),
+        ("powershell", &utf16),
+        ("recovered", recovered.as_bytes()),
+    ] {
         fs::write(&file, bytes).unwrap();
         succeeds(cluster.command(&["db", "import", name, "-"]).stdin(fs::File::open(&file).unwrap())).await;
         api.database(name).run("INSERT INTO parent VALUES (2)").await;
@@ -133,7 +142,7 @@ COMMIT;
             DUMP.replace("INTO parent VALUES(1)", "INTO nobody VALUES(1)").into_bytes(),
             "line 6: no such table: nobody",
         ),
-        (DUMP.chars().map(|latin1| latin1 as u8).collect(), "line 4: stream did not contain valid UTF-8"),
+        (DUMP.chars().map(|latin1| latin1 as u8).collect(), "line 4 is not UTF-8"),
         (format!("CREATE TABLE t (a); VACUUM INTO '{}'", outside.display()).into_bytes(), "authoriz"),
         (format!("ATTACH '{}' || '' AS o; CREATE TABLE o.t (a)", outside.display()).into_bytes(), "authoriz"),
     ] {
@@ -142,6 +151,18 @@ COMMIT;
     }
     assert!(!outside.exists());
     fails(&mut cluster.command(&["db", "show", "bad"]), "bad").await;
+}
+
+/// SQLite itself writes such rows, here too, so refusing them would refuse some exports.
+#[tokio::test]
+async fn rows_that_break_a_constraint_are_kept_and_can_be_found() {
+    let cluster = start(&[]).await;
+    let script = "CREATE TABLE t (a CHECK (a > 0), b); PRAGMA ignore_check_constraints = 1; INSERT INTO t VALUES (0, NULL);
+        PRAGMA writable_schema = 1; UPDATE sqlite_schema SET sql = replace(sql, 'b)', 'b NOT NULL)')";
+    let database = cluster.api().import("loose", sqlite_file(script)).await.unwrap();
+    assert_eq!(database.rows("SELECT * FROM t").await, json!([[0, null]]));
+    let findings = json!([["NULL value in t.b"], ["CHECK constraint failed in t"]]);
+    assert_eq!(database.rows("PRAGMA quick_check").await, findings);
 }
 
 #[tokio::test]
