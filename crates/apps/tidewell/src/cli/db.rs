@@ -1,8 +1,9 @@
 //! `tidewell db`: the management calls on databases.
 
+use std::io::IsTerminal;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -90,8 +91,13 @@ pub enum Command {
     RevokeTokens { name: String },
     /// Show what a database has used so far. `tidewell usage` has it by the hour
     Usage { name: String },
-    /// Delete a database for good
-    Delete { name: String },
+    /// Delete a database for good, with its history
+    Delete {
+        name: String,
+        /// Don't ask first. It asks only on a terminal
+        #[arg(long, short)]
+        yes: bool,
+    },
 }
 
 #[derive(clap::Args, serde::Serialize)]
@@ -170,11 +176,22 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             Report::new(answer, format!("Revoked the tokens of {name}"))
         }
         Command::Usage { name } => Report::fields(client.get(&["databases", &name, "usage"]).await?),
-        Command::Delete { name } => {
+        Command::Delete { name, yes } => {
+            if !yes && std::io::stdin().is_terminal() {
+                client.get(&["databases", &name]).await?;
+                confirm_deletion(&name)?;
+            }
             let answer = client.json(client.api(Method::DELETE, &["databases", &name])?).await?;
             Report::new(answer, format!("Deleted {name}"))
         }
     })
+}
+
+fn confirm_deletion(name: &str) -> Result<()> {
+    eprint!("Delete {name} and its history? This can't be undone. [y/N] ");
+    let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+    ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "{name} was not deleted");
+    Ok(())
 }
 
 fn located(client: &Client, name: &str, verb: &str, mut answer: Value) -> Result<Report> {

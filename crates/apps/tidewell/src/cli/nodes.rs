@@ -1,6 +1,6 @@
 //! `tidewell nodes`: the management calls on nodes.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use reqwest::Method;
 use serde_json::json;
 
@@ -16,7 +16,12 @@ pub enum Command {
     /// Let a drained node take work again
     Undrain { name: String },
     /// Declare a node's disk lost for good
-    Retire { name: String },
+    Retire {
+        name: String,
+        /// Do it even to a healthy log node
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 pub async fn run(command: Command, client: &Client) -> Result<Report> {
@@ -29,10 +34,27 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             (Method::POST, name, "drain", "takes no new work, and is handing over what it has")
         }
         Command::Undrain { name } => (Method::DELETE, name, "drain", "takes work again"),
-        Command::Retire { name } => (Method::POST, name, "retire", "has had its disk retired"),
+        Command::Retire { name, force } => {
+            if !force {
+                refuse_healthy_log_node(client, &name).await?;
+            }
+            (Method::POST, name, "retire", "has had its disk retired")
+        }
     };
     Ok(Report::new(
         client.call(method, &["nodes", &name, action], json!({})).await?,
         format!("{name} {outcome}"),
     ))
+}
+
+/// A slip of one digit, when one node is dead already, would give up two of some commits' three copies.
+async fn refuse_healthy_log_node(client: &Client, name: &str) -> Result<()> {
+    let list = client.get(&["nodes"]).await?;
+    let mut nodes = list["nodes"].as_array().into_iter().flatten();
+    ensure!(
+        !nodes.any(|node| node["name"] == name && node["role"] == "log" && node["healthy"] == true),
+        "{name} is healthy, and retiring its disk can't be undone. If it has just died, try again in 5 s; \
+         to remove it, drain and stop it; or give --force"
+    );
+    Ok(())
 }

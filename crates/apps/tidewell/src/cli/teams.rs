@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Map, from_value, json};
 
 use super::Client;
 use super::db::token;
@@ -20,7 +20,7 @@ pub enum Command {
     List,
     /// Show a team's quota and totals
     Show { name: String },
-    /// Replace a team's quota. A limit that is left out is lifted
+    /// Change a team's quota. A limit that is left out stays as it is
     Quota {
         name: String,
         #[command(flatten)]
@@ -28,23 +28,40 @@ pub enum Command {
     },
     /// Make another token for a team
     Token { name: String },
-    /// Revoke every token made for a team so far
-    RevokeTokens { name: String },
+    /// Revoke every token made so far for a team, and for its databases
+    RevokeTokens {
+        name: String,
+        /// Leave its databases' tokens valid. After a leak, some of those may be the thief's
+        #[arg(long)]
+        keep_database_tokens: bool,
+    },
     /// Show the quota and totals of the token's own team, or the cluster's totals
     Mine,
 }
 
 #[derive(clap::Args, serde::Serialize)]
 pub struct Limits {
-    /// The most databases that it may have
-    #[arg(long, value_name = "N")]
-    databases: Option<u64>,
-    /// The most bytes that they may store
-    #[arg(long, value_name = "BYTES")]
-    stored_bytes: Option<u64>,
-    /// The most that may be awake at once
-    #[arg(long, value_name = "N")]
-    awake: Option<u64>,
+    /// The most databases that it may have, or `none`
+    #[arg(long, value_name = "N", value_parser = limit)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    databases: Option<Limit>,
+    /// The most bytes that they may store, or `none`
+    #[arg(long, value_name = "BYTES", value_parser = limit)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stored_bytes: Option<Limit>,
+    /// The most that may be awake at once, or `none`
+    #[arg(long, value_name = "N", value_parser = limit)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    awake: Option<Limit>,
+}
+
+/// Holds nothing for no limit.
+#[derive(Clone, serde::Serialize)]
+struct Limit(Option<u64>);
+
+fn limit(text: &str) -> Result<Limit, &'static str> {
+    let most = (text != "none").then(|| text.parse()).transpose();
+    most.map(Limit).map_err(|_| "give a whole number, or `none`")
 }
 
 pub async fn run(command: Command, client: &Client) -> Result<Report> {
@@ -58,12 +75,17 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         }
         Command::Show { name } => Report::fields(client.get(&["teams", &name]).await?),
         Command::Quota { name, quota } => {
-            Report::fields(client.call(Method::PUT, &["teams", &name, "quota"], json!(quota)).await?)
+            let mut limits: Map<_, _> = from_value(client.get(&["teams", &name]).await?["quota"].take())?;
+            limits.append(&mut from_value(json!(quota))?);
+            Report::fields(client.call(Method::PUT, &["teams", &name, "quota"], limits.into()).await?)
         }
         Command::Token { name } => token(client.post(&["teams", &name, "tokens"], json!({})).await?),
-        Command::RevokeTokens { name } => {
-            let answer = client.json(client.api(Method::DELETE, &["teams", &name, "tokens"])?).await?;
-            Report::new(answer, format!("Revoked the tokens of {name}"))
+        Command::RevokeTokens { name, keep_database_tokens } => {
+            let request = client.api(Method::DELETE, &["teams", &name, "tokens"])?;
+            let answer =
+                client.json(request.query(&[("keep_database_tokens", keep_database_tokens)])).await?;
+            let more = if keep_database_tokens { "" } else { " and of its databases" };
+            Report::new(answer, format!("Revoked the tokens of {name}{more}"))
         }
         Command::Mine => Report::fields(client.get(&["account"]).await?),
     })

@@ -98,9 +98,26 @@ async fn a_database_is_managed_from_creation_to_deletion() {
 }
 
 #[tokio::test]
+async fn a_deletion_asks_first_on_a_terminal() {
+    let cluster = start(&[]).await;
+    cluster.api().create("shop").await;
+    let terminal = nix::pty::openpty(None, None).unwrap();
+    let typing = |answer: &str| {
+        nix::unistd::write(&terminal.master, answer.as_bytes()).unwrap();
+        let mut command = cluster.command(&["db", "delete", "shop"]);
+        command.stdin(terminal.slave.try_clone().unwrap());
+        command
+    };
+    fails(&mut typing("\n"), "shop was not deleted").await;
+    assert_eq!(succeeds(&mut typing("y\n")).await, "Deleted shop\n");
+    cluster.api().create("shop").await;
+    assert_eq!(succeeds(typing("no\n").arg("--yes")).await, "Deleted shop\n");
+}
+
+#[tokio::test]
 async fn teams_and_nodes_are_managed() {
     let cluster = start(&[]).await;
-    let token = words(&cluster, "teams create red --databases 1").await;
+    let token = words(&cluster, "teams create red --databases 1 --awake 7 --stored-bytes 9000000").await;
     let as_red = |arguments: &[&str]| {
         let mut command = cluster.command(arguments);
         command.env("TIDEWELL_TOKEN", &token);
@@ -108,13 +125,19 @@ async fn teams_and_nodes_are_managed() {
     };
     succeeds(&mut as_red(&["db", "create", "one"])).await;
     fails(&mut as_red(&["db", "create", "two"]), "quota").await;
-    words(&cluster, "teams quota red --databases 2").await;
+    let team = as_json(&cluster, "teams quota red --databases 2 --stored-bytes none").await;
+    assert_eq!(team["quota"], json!({"databases": 2, "awake": 7, "stored_bytes": null}));
     succeeds(&mut as_red(&["db", "create", "two"])).await;
     assert_eq!(as_json(&cluster, "teams show red").await["totals"]["databases"], 2);
     assert!(words(&cluster, "teams list").await.contains("red   2"));
     assert!(words(&cluster, "usage --team red").await.starts_with("HOUR"));
     assert!(succeeds(&mut as_red(&["teams", "mine"])).await.contains("red"));
+    let one = cluster.api().with_token(words(&cluster, "db token one").await.trim()).database("one");
+    words(&cluster, "teams revoke-tokens red --keep-database-tokens").await;
+    one.run("SELECT 1").await;
     words(&cluster, "teams revoke-tokens red").await;
+    assert_eq!(one.script("SELECT 1").await.unwrap_err().status, 401);
+    words(&cluster, "db suspend one").await;
     fails(&mut as_red(&["db", "list"]), "token").await;
     succeeds(as_red(&["db", "list"]).env("TIDEWELL_TOKEN", words(&cluster, "teams token red").await)).await;
 
@@ -122,6 +145,8 @@ async fn teams_and_nodes_are_managed() {
     cluster.api().database("one").run("SELECT 1").await;
     assert_eq!(cluster.api().show("one").await["compute"], "compute-2");
     words(&cluster, "nodes undrain compute-1").await;
+    tidewell_testkit::eventually("it is healthy", async || cluster.api().healthy(Some("log-4")).await).await;
+    fails(&mut cluster.command(&["nodes", "retire", "log-4"]), "is healthy").await;
     cluster.kill("log-4").await;
     tidewell_testkit::eventually("its death shows", async || !cluster.api().healthy(Some("log-4")).await)
         .await;
@@ -157,6 +182,8 @@ name,n\n日本,1.5\n\"a,\"\"\u{1b}\",\n";
     fails(&mut script("BEGIN;\nDELETE FROM t;\nSELECT nothing_here;\nCOMMIT;"), "line 3").await;
     fails(&mut script("BEGIN; DELETE FROM t;"), "rolled back").await;
     fails(&mut cluster.command(&["sql", "shop", "--jsno"]), "no option").await;
+    fails(cluster.command(&["sql", "shop", "script.sql"]).current_dir(cluster.dir()), "< script.sql").await;
+    fails(&mut script(".dump"), "db export").await;
     fails(&mut script(".unknown"), ".help").await;
     fails(&mut cluster.command(&["sql", "absent", "SELECT 1"]), "absent").await;
     assert_eq!(shop.value("SELECT count(*) FROM t").await, 2);

@@ -4,6 +4,7 @@ mod rows;
 mod stream;
 
 use std::io::{IsTerminal, Read};
+use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
@@ -61,6 +62,9 @@ pub async fn run(options: Options) -> Result<()> {
     // Without its name, `tidewell sql "SELECT 1"` would wait for a script, or find none and succeed.
     if options.name.trim().contains(char::is_whitespace) {
         bail!("the database's name comes first, as in: tidewell sql NAME {:?}", options.name);
+    }
+    if let Some(file) = options.sql.as_ref().filter(|sql| sql.ends_with(".sql") && Path::new(sql).is_file()) {
+        bail!("a script comes on standard input, as in: tidewell sql {} < {file}", options.name);
     }
     let stream = Stream::new(options.target.connect()?, &options.name, options.replica);
     let mode = [(options.json, Mode::Json), (options.csv, Mode::Csv)].into_iter().find(|choice| choice.0);
@@ -177,6 +181,9 @@ impl Shell {
             }
             (".timer", "on" | "off") => self.timer = argument == "on",
             (".quit" | ".exit" | ".q", _) => self.done = true,
+            (".dump" | ".backup", _) => {
+                bail!("`tidewell db export` saves a database, as a file that sqlite3 can dump")
+            }
             _ => bail!("there is no command `{}`: .help lists them", [word, argument].join(" ").trim_end()),
         }
         Ok(())
