@@ -41,6 +41,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 
 - [A stream lives in its baton](batons.md)
 - [The gateway forwards bytes, and translates everything else into them](gateway-forwarding.md)
+- [Dropping a table in the middle of a rebuild](table-rebuilds.md)
 - [Sharing a gateway's connections out](connection-shares.md)
 - [What one request can make a node hold](what-one-request-can-hold.md)
 - [Holding and resending requests at the gateway](gateway-retries.md)
