@@ -101,6 +101,11 @@ impl Api {
         self.get(&format!("databases/{name}")).await
     }
 
+    /// The compute that holds its primary.
+    pub async fn compute_of(&self, name: &str) -> String {
+        self.show(name).await["compute"].as_str().expect("it is awake").into()
+    }
+
     pub async fn delete(&self, name: &str) {
         self.call("DELETE", &format!("databases/{name}"), Value::Null).await.unwrap();
     }

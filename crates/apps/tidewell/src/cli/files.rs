@@ -48,7 +48,9 @@ pub async fn import(client: &Client, name: &str, path: &Path) -> Result<Value> {
         Some(stage(|database| snapshot(real, database)).with_context(unreadable)?)
     } else {
         if is_database && real.is_none() && start.get(WRITE_VERSION_AT) == Some(&WAL_VERSION) {
-            eprintln!("note: this file is in WAL mode, and a pipe leaves out any commits that are still in its -wal file");
+            eprintln!(
+                "note: this file is in WAL mode, and a pipe leaves out any commits that are still in its -wal file"
+            );
         }
         None
     };

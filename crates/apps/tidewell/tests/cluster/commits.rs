@@ -6,10 +6,6 @@ use serde_json::json;
 use tidewell_testkit::{Api, eventually};
 use tokio::time::timeout;
 
-async fn compute_of(api: &Api, name: &str) -> String {
-    api.show(name).await["compute"].as_str().unwrap().to_owned()
-}
-
 #[tokio::test]
 async fn nothing_is_answered_while_the_log_has_no_quorum() {
     let cluster = crate::start(&["--log-nodes", "3"]).await;
@@ -61,7 +57,7 @@ async fn a_zombie_acknowledges_nothing_and_serves_no_stale_read() {
         open.rows("BEGIN").await;
         open.rows("INSERT INTO t VALUES ('zombie')").await;
         // The second gateway sleeps through the take-over too, so that it still sends requests to the zombie.
-        let zombie = compute_of(&api, "shop").await;
+        let zombie = api.compute_of("shop").await;
         cluster.pause(&zombie);
         cluster.pause("gateway-2");
         // A read is sent again after the take-over. A write that reached the zombie would stay unknown.
@@ -89,7 +85,7 @@ async fn cached_pages_outlive_a_suspend_only_while_they_are_current() {
     let api = cluster.api();
     let shop = api.create("shop").await;
     shop.run("CREATE TABLE t (n); INSERT INTO t VALUES (1)").await;
-    let (first, fetched) = (compute_of(&api, "shop").await, "tidewell_compute_fetched_pages");
+    let (first, fetched) = (api.compute_of("shop").await, "tidewell_compute_fetched_pages");
     let second = cluster.names("compute").into_iter().find(|name| *name != first).unwrap();
     let move_off = async |from: &str, to: &str| {
         api.call("DELETE", &format!("nodes/{to}/drain"), json!(null)).await.unwrap();
@@ -169,7 +165,7 @@ async fn a_transaction_larger_than_the_log_goes_through_the_store() {
     assert_eq!(reader.rows("SELECT count(*) FROM t").await, json!([[0]]));
     assert_eq!(shop.replica(Some(3)).value("SELECT count(*) FROM t").await, 33_000);
     assert_eq!(shop.run("DELETE FROM t WHERE n > 2000; VACUUM; INSERT INTO t VALUES (0, 0)").await, 6);
-    cluster.kill(&compute_of(&api, "shop").await).await;
+    cluster.kill(&api.compute_of("shop").await).await;
     assert_eq!(shop.value("SELECT count(*) FROM t").await, 4_001);
 
     cluster.store().set_faults(json!({"put_error_rate": 1})).await;

@@ -33,7 +33,7 @@ async fn a_replica_shows_a_prefix_while_the_primary_writes_sleeps_and_dies() {
             match round {
                 100 => api.suspend("shop").await,
                 200 => {
-                    cluster.kill(api.show("shop").await["compute"].as_str().unwrap()).await;
+                    cluster.kill(&api.compute_of("shop").await).await;
                     checked_position(&shop).await;
                 }
                 _ => {}
@@ -63,9 +63,8 @@ async fn a_replica_starts_with_every_acknowledged_commit() {
         api.suspend("shop").await;
     }
     // Its primary dies before it can tell anyone of its last commit.
-    let compute = async || api.show("shop").await["compute"].as_str().unwrap().to_owned();
     shop.run(COMMIT).await;
-    let (primary, position) = (compute().await, shop.run(COMMIT).await);
+    let (primary, position) = (api.compute_of("shop").await, shop.run(COMMIT).await);
     cluster.kill(&primary).await;
     assert_eq!(checked_position(&shop.replica(None)).await, position);
 }

@@ -60,7 +60,7 @@ async fn an_idle_stream_keeps_its_state_and_an_open_transaction_stays_failed() {
         open.rows("BEGIN").await;
         open.rows("INSERT INTO t VALUES (1)").await;
         if by_crash {
-            cluster.kill(api.show("shop").await["compute"].as_str().unwrap()).await;
+            cluster.kill(&api.compute_of("shop").await).await;
         } else {
             api.suspend("shop").await;
         }

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, Database, Stream, eventually};
 
-use super::{compute_of, execute, refused, second_gateway, until_metric};
+use super::{execute, refused, second_gateway, until_metric};
 use crate::start;
 
 const OVERDUE: &str = "tidewell_gateway_calls_overdue";
@@ -30,7 +30,7 @@ async fn an_unanswered_read_is_resent_and_an_unanswered_write_is_unknown() {
     shop.run("CREATE TABLE t (v); INSERT INTO t VALUES ('before')").await;
     let (mut piped, mut cursor, quiet) =
         (in_transaction(&shop).await, in_transaction(&shop).await, in_transaction(&shop).await);
-    let zombie = compute_of(&api, "shop").await;
+    let zombie = api.compute_of("shop").await;
 
     // No commit or read can finish while the log nodes sleep, so all four are surely in the compute's hands.
     let logs = cluster.names("log");

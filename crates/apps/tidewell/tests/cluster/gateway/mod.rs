@@ -6,10 +6,13 @@ mod connections;
 mod fail_over;
 mod history;
 mod operations;
+mod quotas;
+mod usage;
 mod wakes;
 
 use std::fmt::Debug;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, Cluster, Failure, eventually};
@@ -52,8 +55,15 @@ async fn with_new_token(api: &Api, path: &str, body: Value) -> Api {
     api.with_token(api.post(path, body).await["token"].as_str().unwrap())
 }
 
-async fn compute_of(api: &Api, name: &str) -> String {
-    api.show(name).await["compute"].as_str().unwrap().into()
+/// Starts `work` while every member of the catalog is paused.
+async fn with_catalog_silent<T>(cluster: &Cluster, silence: Duration, work: impl Future<Output = T>) -> T {
+    let members = cluster.names("catalog");
+    members.iter().for_each(|member| cluster.pause(member));
+    let resume = async {
+        tokio::time::sleep(silence).await;
+        members.iter().for_each(|member| cluster.resume(member));
+    };
+    tokio::join!(work, resume).0
 }
 
 async fn until_metric(cluster: &Cluster, name: &str, value: f64) {

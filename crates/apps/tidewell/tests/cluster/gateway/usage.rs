@@ -1,0 +1,74 @@
+//! What a database and its team are billed for.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tidewell_testkit::{Api, eventually};
+
+use super::with_new_token;
+use crate::start;
+
+#[tokio::test]
+async fn usage_is_what_the_client_did_in_totals_hours_and_csv() {
+    let cluster = start(&[]).await;
+    let admin = cluster.api();
+    admin.create("other").await.run("CREATE TABLE t (n)").await;
+    admin.suspend("other").await;
+    let team = with_new_token(&admin, "teams", json!({"name": "red"})).await;
+    let shop = team.create("shop").await;
+    let mut busy = Duration::ZERO;
+    for _ in 0..3 {
+        let started = std::time::Instant::now();
+        shop.run("CREATE TABLE IF NOT EXISTS t (b); INSERT INTO t VALUES (randomblob(100000))").await;
+        busy += started.elapsed();
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        team.suspend("shop").await;
+    }
+
+    let totals = team.get("databases/shop/usage").await;
+    let total = |field: &str| totals[field].as_u64().unwrap();
+    assert_eq!((total("wakes"), total("commits")), (3, 4));
+    assert!((1..=busy.as_millis() as u64 + 100).contains(&total("active_ms")), "{totals} in {busy:?}");
+    assert!(
+        (300_000..400_000).contains(&total("bytes_written")) && total("stored_bytes") > 300_000,
+        "{totals}"
+    );
+    for (api, query, commits) in
+        [(&team, "", 4), (&admin, "team=red", 4), (&admin, "database=other", 1), (&admin, "", 5)]
+    {
+        let hours = api.get(&format!("usage?{query}")).await["hours"].take();
+        let hours = hours.as_array().unwrap().iter();
+        assert_eq!(hours.map(|hour| hour["commits"].as_u64().unwrap()).sum::<u64>(), commits, "{query}");
+    }
+    let csv = Api::send(team.request("GET", "/api/v1/usage?format=csv")).await.unwrap().text().await.unwrap();
+    let rows: Vec<Vec<&str>> = csv.lines().map(|line| line.split(',').collect()).collect();
+    assert_eq!(rows[0], ["hour", "active_ms", "cpu_ms", "wakes", "commits", "bytes_written", "stored_bytes"]);
+    assert_eq!(
+        rows[1..].iter().map(|row| row[5].parse::<u64>().unwrap()).sum::<u64>(),
+        total("bytes_written")
+    );
+    let past = team.get("usage?from=2020-01-01T00:00:00+01:00&to=2020-01-02T00:00:00Z").await;
+    assert_eq!(past, json!({"hours": []}));
+}
+
+#[tokio::test]
+async fn usage_counts_once_however_often_it_is_read_and_outlives_a_deletion() {
+    let cluster = start(&[]).await;
+    let team = with_new_token(&cluster.api(), "teams", json!({"name": "red"})).await;
+    team.post("databases", json!({"name": "shop", "idle_timeout_ms": 600_000})).await;
+    let shop = team.database("shop");
+    let billed = async || {
+        let hours = team.get("usage").await["hours"].take();
+        hours.as_array().unwrap().iter().map(|hour| hour["commits"].as_u64().unwrap()).sum::<u64>()
+    };
+    shop.run("CREATE TABLE t (n)").await;
+    for commits in 2..5 {
+        shop.run("INSERT INTO t VALUES (1)").await;
+        let is_counted = async || team.get("databases/shop/usage").await["commits"] == commits;
+        eventually("an awake database's totals are current", is_counted).await;
+        assert_eq!(billed().await, commits);
+    }
+    shop.run("INSERT INTO t VALUES (1)").await;
+    team.delete("shop").await;
+    assert_eq!(billed().await, 5);
+}
