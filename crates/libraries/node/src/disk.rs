@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::Context;
@@ -44,7 +45,8 @@ pub fn create_atomically(path: &Path, fill: impl FnOnce(&Path) -> io::Result<()>
 
 /// Takes the folder for this process, for as long as the returned file is open.
 pub fn claim(folder: &Path) -> anyhow::Result<(DiskId, File)> {
-    fs::create_dir_all(folder)?;
+    // It will hold tenants' data.
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     let lock = File::open(folder)?;
     lock.try_lock().context("another node is using it")?;
     let path = folder.join("disk");

@@ -24,6 +24,7 @@ async fn secrets_stay_in_files_that_only_their_owner_reads() {
         serde_json::from_slice(&fs::read(cluster.dir().join("credentials.json")).unwrap()).unwrap();
     let mut public = fs::read_to_string(cluster.dir().join("logs/up.log")).unwrap();
     for node in cluster.nodes() {
+        assert_eq!(fs::metadata(&node.data_dir).unwrap().permissions().mode() & 0o777, 0o700);
         public += &fs::read_to_string(format!("/proc/{}/cmdline", node.pid)).unwrap();
         public += &fs::read_to_string(cluster.dir().join(format!("logs/{}.log", node.name))).unwrap();
         let metrics = reqwest::get(&node.metrics_url).await.unwrap().text().await.unwrap();
