@@ -14,7 +14,8 @@ stops working after 4 s without a catalog. A database's token doesn't.
 
 That revocation first left the databases' tokens valid, with the advice to revoke both. But a thief can make a token for each of a team's databases, and nobody will make 400,000 calls.
 Putting the team's epoch in the tokens that it makes would revoke just those, and would tie them to the same lease, so that an application stopped whenever the catalog did.
-Instead the call goes through the team's databases and revokes each one's, 256 at a time. A token is made only if its maker is still valid after the row was read, so none slips between the two steps.
+Instead the call goes through the team's databases and revokes each one's, 256 at a time: 34 s for 100,000 idle ones, in one run of a debug build on a busy machine.
+A token is made only if its maker is still valid after the row was read, so none slips between the two steps.
 
 ## Stored bytes
 

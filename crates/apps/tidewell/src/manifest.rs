@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tidewell_node::StoreArgs;
 
 pub const DEFAULT_DIR: &str = "tidewell-data";
 
@@ -41,6 +42,17 @@ impl Manifest {
         );
         let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
         read().with_context(|| format!("can't read {}", path.display()))
+    }
+
+    /// The store as the page servers reach it.
+    pub fn store(&self) -> Option<StoreArgs> {
+        let command = &self.nodes.iter().find(|node| node.role == "page")?.command;
+        let value = |option| command.iter().skip_while(|word| *word != option).nth(1).cloned();
+        Some(StoreArgs {
+            store_url: value("--store-url")?.split(',').map(Into::into).collect(),
+            store_bucket: value("--store-bucket")?,
+            store_region: value("--store-region")?,
+        })
     }
 
     pub fn save(&self, dir: &Path) -> anyhow::Result<()> {

@@ -39,7 +39,7 @@ struct Shown {
 pub async fn run(Options { name, json, mut credentials, mut store, target }: Options) -> Result<()> {
     if let Some(dir) = target.local_dir()? {
         if store.store_url.is_empty() {
-            store.store_url.push(Manifest::load(&dir)?.store_url);
+            store = Manifest::load(&dir)?.store().context("cluster.json names no store")?;
         }
         credentials.get_or_insert(credentials_path(&dir));
     }

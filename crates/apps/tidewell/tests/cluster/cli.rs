@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use tidewell_testkit::Cluster;
 
-use crate::{fails, start, succeeds};
+use crate::{fails, sqlite_file, start, succeeds};
 
 async fn words(cluster: &Cluster, command: &str) -> String {
     succeeds(&mut cluster.command(&command.split(' ').collect::<Vec<_>>())).await
@@ -95,6 +95,13 @@ async fn a_database_is_managed_from_creation_to_deletion() {
     for name in ["twin", "shop/usage", "shop?x", ".."] {
         fails(&mut cluster.command(&["db", "show", name]), "error: ").await;
     }
+}
+
+#[tokio::test]
+async fn a_check_looks_in_the_local_clusters_own_bucket() {
+    let cluster = start(&["--store-bucket", "mine"]).await;
+    cluster.api().import("shop", sqlite_file("CREATE TABLE t (n)")).await.unwrap();
+    assert!(words(&cluster, "check shop").await.contains("is sound"));
 }
 
 #[tokio::test]
