@@ -123,9 +123,12 @@ pub struct NodeReport {
     pub changed: u64,
 }
 
+/// In a small fleet.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
 /// Heartbeats are rarer in a fleet of over 200 nodes, since each costs the catalog's leader three packets.
 pub fn heartbeat_interval(nodes: usize) -> Duration {
-    Duration::from_micros(1250 * nodes as u64).clamp(Duration::from_millis(250), Duration::from_millis(750))
+    Duration::from_micros(1250 * nodes as u64).clamp(HEARTBEAT_INTERVAL, Duration::from_millis(750))
 }
 
 /// Roll-overs that can wait are spread over this long, so that those which a dead node causes leave the catalog

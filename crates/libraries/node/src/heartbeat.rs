@@ -6,15 +6,11 @@
 //! at the same moment, over paths that the network may have forgotten, just as it starts to count their silence.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewell_net::{Network, Router};
-use tidewell_wire::fleet::{Heartbeat, ReadBucket, Role};
+use tidewell_wire::fleet::{HEARTBEAT_INTERVAL, Heartbeat, ReadBucket, Role};
 
 use crate::{Catalog, Node};
-
-/// In a small fleet.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn start(node: Arc<Node>) -> std::io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

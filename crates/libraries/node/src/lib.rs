@@ -20,6 +20,5 @@ pub use args::{NodeArgs, StoreArgs};
 pub use catalog::Catalog;
 pub use credentials::Credentials;
 pub use disk::{create_atomically, write_atomically};
-pub use heartbeat::HEARTBEAT_INTERVAL;
 pub use late_uploads::Uploading;
 pub use node::Node;

@@ -13,7 +13,9 @@ use tidewell_core::{Incarnation, NodeName, Timestamp};
 use tidewell_executor::Executor;
 use tidewell_net::{Identity, Network, Router};
 use tidewell_wire::Ping;
-use tidewell_wire::fleet::{Fleet, NodeInfo, ReadClock, Role, Suspect, Vitals, heartbeat_interval};
+use tidewell_wire::fleet::{
+    Fleet, HEARTBEAT_INTERVAL, NodeInfo, ReadClock, Role, Suspect, Vitals, heartbeat_interval,
+};
 use tidewell_wire::row::Process;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, watch};
@@ -21,7 +23,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::metrics::Metrics;
 use crate::view::Stamp;
-use crate::{Catalog, Credentials, HEARTBEAT_INTERVAL, NodeArgs, disk, heartbeat};
+use crate::{Catalog, Credentials, NodeArgs, disk, heartbeat};
 
 /// Deep enough for a storm of clients that all connect at once.
 const BACKLOG: u32 = 8192;

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewell_log_state::Stats;
-use tidewell_node::HEARTBEAT_INTERVAL;
-use tidewell_wire::fleet::Vitals;
+use tidewell_wire::fleet::{HEARTBEAT_INTERVAL, Vitals};
 
 use crate::server::Server;
 

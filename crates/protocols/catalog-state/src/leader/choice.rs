@@ -94,6 +94,7 @@ impl Reason {
 #[derive(Clone, Copy)]
 struct Candidate<'a> {
     peer: &'a Peer,
+    in_doubt: bool,
     held: f64,
     recent: f64,
     heat: f64,
@@ -101,10 +102,10 @@ struct Candidate<'a> {
 }
 
 impl<'a> Candidate<'a> {
-    fn new(peer: &'a Peer, loads: &Loads) -> Self {
+    fn new(fleet: &Liveness, peer: &'a Peer, loads: &Loads) -> Self {
         let load = loads.get(&peer.state.info.name).copied().unwrap_or_default();
         let (held, heat) = ((load.held + load.in_flight) as f64, load.recent + peer.vitals.waking as f64);
-        Self { peer, held, recent: load.recent, heat, lag_s: load.lag_s }
+        Self { peer, in_doubt: fleet.doubts(peer), held, recent: load.recent, heat, lag_s: load.lag_s }
     }
 
     fn name(&self) -> &'a NodeName {
@@ -114,12 +115,7 @@ impl<'a> Candidate<'a> {
     /// A worse kind of node is used only if there is no better one.
     fn drawbacks(&self, avoid: &[NodeName]) -> [bool; 4] {
         let Peer { state, vitals, .. } = self.peer;
-        [
-            !state.takes_work(),
-            self.peer.in_doubt(),
-            avoid.contains(self.name()),
-            vitals.pressure >= PRESSURE_HIGH,
-        ]
+        [!state.takes_work(), self.in_doubt, avoid.contains(self.name()), vitals.pressure >= PRESSURE_HIGH]
     }
 
     fn emptiness(&self) -> (u64, u64) {
@@ -139,7 +135,7 @@ pub struct Survey {
 
 impl Survey {
     pub fn take(fleet: &Liveness, loads: &Loads, role: Role) -> Self {
-        let mut all: Vec<_> = fleet.workers(role).map(|peer| Candidate::new(peer, loads)).collect();
+        let mut all: Vec<_> = fleet.workers(role).map(|peer| Candidate::new(fleet, peer, loads)).collect();
         let best = all.iter().map(|one| one.drawbacks(&[])).min();
         all.retain(|one| Some(one.drawbacks(&[])) == best);
         let lags = || all.iter().map(|one| one.lag_s);
@@ -178,7 +174,7 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
         [survey.recent, survey.heat].map(|total| (survey.limit(total) + SLACK).max(limits.harmless_heat));
     let hot = |one: &Candidate| one.recent > recent_max || one.heat > heat_max;
     let fit = |name: &NodeName, slow_margin_s| {
-        let one = Candidate::new(fleet.peer(name)?, loads);
+        let one = Candidate::new(fleet, fleet.peer(name)?, loads);
         let sound = one.drawbacks(wish.avoid) == [false; 4] && !survey.is_slow(one.lag_s, slow_margin_s);
         (sound && one.held <= held_max && !hot(&one)).then_some(one)
     };
@@ -219,5 +215,8 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
             one.emptiness(),
         )
     };
-    alive.map(|peer| Candidate::new(peer, loads)).min_by_key(rank).map(|one| chosen(one, Reason::Further))
+    alive
+        .map(|peer| Candidate::new(fleet, peer, loads))
+        .min_by_key(rank)
+        .map(|one| chosen(one, Reason::Further))
 }

@@ -89,7 +89,7 @@ fn sound_holders<'a>(segment: &'a Segment, fleet: &Liveness) -> BTreeSet<&'a Nod
 pub fn still_commits(row: &Row, fleet: &Liveness) -> bool {
     let works = |member: &&Member| {
         fleet.standing(&member.node, Some(member.incarnation)) != Standing::Gone
-            && fleet.peer(&member.node).is_some_and(|peer| !peer.in_doubt())
+            && fleet.peer(&member.node).is_some_and(|peer| !fleet.doubts(peer))
     };
     row.owner.as_ref().is_some_and(|owner| !owner.taking_over)
         && row.open_segment().is_some_and(|open| open.members.iter().filter(works).count() >= 2)

@@ -35,8 +35,6 @@ pub struct Peer {
     /// This leader has heard from it or given up on it. Until then `state` is the last leader's view.
     pub judged: bool,
     silence: Duration,
-    /// How much of that is beyond the time between its heartbeats.
-    late: Duration,
     /// The process before this one, whose last heartbeats may still be on their way.
     previous: Option<Incarnation>,
     /// Its record's key in `published`.
@@ -44,8 +42,9 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub fn in_doubt(&self) -> bool {
-        self.late >= DOUBT_AFTER
+    /// How much of its silence is beyond the time between heartbeats.
+    fn late(&self, interval: Duration) -> Duration {
+        self.silence.saturating_sub(interval)
     }
 }
 
@@ -99,7 +98,6 @@ impl Liveness {
             vitals,
             judged: false,
             silence,
-            late: Duration::ZERO,
             previous: None,
             changed: 0,
         })
@@ -119,6 +117,10 @@ impl Liveness {
 
     pub fn peers(&self) -> impl Iterator<Item = &Peer> {
         self.peers.values()
+    }
+
+    pub fn doubts(&self, peer: &Peer) -> bool {
+        peer.late(self.heartbeat_interval()) >= DOUBT_AFTER
     }
 
     /// The nodes of a role that take work.
@@ -143,10 +145,11 @@ impl Liveness {
                 retired_disks: Vec::new(),
             });
         }
-        let peer = self.peers.get_mut(&name).expect("it was just added");
-        if peer.previous == Some(info.incarnation) && !peer.in_doubt() {
+        if self.peer(&name).is_some_and(|peer| peer.previous == Some(info.incarnation) && !self.doubts(peer))
+        {
             return false;
         }
+        let peer = self.peers.get_mut(&name).expect("it was just added");
         let restarted = peer.state.info.incarnation != info.incarnation;
         let changed = restarted || peer.state.alive != vitals.ready;
         if restarted {
@@ -154,8 +157,7 @@ impl Liveness {
             peer.state.draining = false;
             peer.state.info = info;
         }
-        (peer.state.alive, peer.vitals) = (vitals.ready, vitals);
-        (peer.silence, peer.late) = Default::default();
+        (peer.state.alive, peer.vitals, peer.silence) = (vitals.ready, vitals, Duration::ZERO);
         let first = !std::mem::replace(&mut peer.judged, true);
         if changed {
             self.rings = Default::default();
@@ -187,7 +189,7 @@ impl Liveness {
             Probe::Refused => self.give_up(name),
             Probe::Answered(other) if other != expected && peer.judged => self.give_up(name),
             Probe::Answered(_) if !peer.judged && self.age < FINDING_TIME_MAX => {
-                (peer.silence, peer.late) = Default::default();
+                peer.silence = Duration::ZERO;
                 false
             }
             Probe::Answered(_) | Probe::Silent => false,
@@ -212,9 +214,9 @@ impl Liveness {
         let (mut tick, interval) = (Tick::default(), self.heartbeat_interval());
         for (name, peer) in &mut self.peers {
             peer.silence += elapsed;
-            peer.late = peer.silence.saturating_sub(interval);
-            if (peer.state.alive || !peer.judged) && peer.in_doubt() {
-                let list = if peer.late >= DEAD_AFTER { &mut tick.dead } else { &mut tick.to_probe };
+            let late = peer.late(interval);
+            if (peer.state.alive || !peer.judged) && late >= DOUBT_AFTER {
+                let list = if late >= DEAD_AFTER { &mut tick.dead } else { &mut tick.to_probe };
                 list.push(name.clone());
             }
         }

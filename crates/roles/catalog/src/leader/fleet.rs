@@ -41,6 +41,20 @@ fn can_be_dialed(info: &NodeInfo) -> bool {
     !matches!(info.role, Role::Gateway | Role::Store)
 }
 
+/// Each has a task of its own.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Scan {
+    /// At leisure, since no client waits for them and a review holds the desk, which every wake needs.
+    LogNodes,
+    OtherNodes,
+}
+
+impl Scan {
+    fn of(role: Role) -> Self {
+        if role == Role::Log { Self::LogNodes } else { Self::OtherNodes }
+    }
+}
+
 impl Leader {
     pub fn heartbeat(self: &Arc<Self>, info: NodeInfo, vitals: Vitals, known: FleetVersion) -> FleetUpdate {
         let desk = &mut *self.desk.lock();
@@ -246,18 +260,17 @@ impl Leader {
         due.iter().for_each(|entry| drop(self.review(desk, entry)));
     }
 
-    /// Reviews each changed node's rows, and sends them to it again. Dead nodes go first. One task does the log
-    /// nodes, at leisure, since no client waits for them and a review holds the desk, which every wake needs.
-    pub(super) async fn scan_nodes(self: Arc<Self>, log_nodes: bool) {
+    /// Reviews each changed node's rows, and sends them to it again. Dead nodes go first.
+    pub(super) async fn scan_nodes(self: Arc<Self>, scan: Scan) {
         let mut wanted = self.scan_wanted.subscribe();
         loop {
             let next = {
                 let desk = &mut *self.desk.lock();
                 let states = desk.to_scan.iter().filter_map(|name| Some(&desk.fleet.peer(name)?.state));
-                let ours = states.filter(|state| (state.info.role == Role::Log) == log_nodes);
+                let ours = states.filter(|state| Scan::of(state.info.role) == scan);
                 let next = ours.min_by_key(|state| state.alive).cloned();
                 let name = next.as_ref().and_then(|state| desk.to_scan.take(&state.info.name));
-                if log_nodes {
+                if scan == Scan::LogNodes {
                     desk.scanning = name;
                 }
                 next
@@ -269,7 +282,7 @@ impl Leader {
             let (mut after, mut began) = (None, Instant::now());
             while let Some(last) = self.review_some(&info, after) {
                 tokio::task::yield_now().await;
-                if log_nodes {
+                if scan == Scan::LogNodes {
                     sleep(LOG_SCAN_REST * began.elapsed()).await;
                 }
                 (after, began) = (Some(last), Instant::now());

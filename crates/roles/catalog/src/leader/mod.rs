@@ -134,8 +134,8 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
     member.metrics.leading.set(1);
     tracing::info!(term, "leading the catalog");
     leader.spawn(leader.clone().tick());
-    leader.spawn(leader.clone().scan_nodes(true));
-    leader.spawn(leader.clone().scan_nodes(false));
+    leader.spawn(leader.clone().scan_nodes(fleet::Scan::LogNodes));
+    leader.spawn(leader.clone().scan_nodes(fleet::Scan::OtherNodes));
     leader.spawn(leader.clone().tend_fleet());
     backup::keep(member).await
 }

@@ -30,12 +30,20 @@ pub struct Outbox {
     timing: bool,
 }
 
+/// All of a row but its version and its usage, which every awake database reports each minute.
+#[rustfmt::skip]
+fn acted_on(row: &Row) -> impl PartialEq {
+    let Row {
+        version: _, usage: _, id, name, team, settings, page_size, token_epoch, deleted,
+        term, owner, position, page_count, segments, page_server, generation, head, replicas,
+    } = row;
+    let life = (term, owner, position, page_count, segments, page_server, generation, head, replicas);
+    (life, id, name, team, settings, page_size, token_epoch, deleted)
+}
+
 impl Leader {
     pub(super) fn announce(self: &Arc<Self>, desk: &mut Desk, before: Option<&Row>, after: &Row) {
-        // No node acts on usage, and every awake database reports some each minute.
-        let same =
-            |before: &Row| Row { version: after.version, usage: after.usage, ..before.clone() } == *after;
-        if before.is_some_and(same) {
+        if before.is_some_and(|before| acted_on(before) == acted_on(after)) {
             return;
         }
         // An owner has the answer to its own wake or suspend, so in a large fleet these go later, many to a call.
