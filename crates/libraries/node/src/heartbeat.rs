@@ -8,9 +8,9 @@
 use std::sync::Arc;
 
 use tidewell_net::{Network, Router};
-use tidewell_wire::fleet::{HEARTBEAT_INTERVAL, Heartbeat, ReadBucket, Role};
+use tidewell_wire::fleet::{HEARTBEAT_INTERVAL, Heartbeat};
 
-use crate::{Catalog, Node};
+use crate::{Node, bucket};
 
 pub fn start(node: Arc<Node>) -> std::io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -18,30 +18,12 @@ pub fn start(node: Arc<Node>) -> std::io::Result<()> {
     Ok(())
 }
 
-/// Ends a node that names another bucket than the leader does, as one without `--store-bucket` may, before it is given
-/// work. Its uploads would go where no other node looks, and the log would then let go of them.
-async fn check_bucket(node: &Node, catalog: &Catalog) {
-    let cluster = loop {
-        match catalog.call(&ReadBucket).await {
-            Ok(bucket) => break bucket,
-            Err(_) => tokio::time::sleep(HEARTBEAT_INTERVAL / 10).await,
-        }
-    };
-    let own = &node.args.store.store_bucket;
-    if *own != cluster {
-        tracing::error!("this node's --store-bucket is {own}, but the catalog's leader has {cluster}");
-        std::process::exit(2);
-    }
-}
-
 async fn beat(node: &Arc<Node>) {
     let network = Network::new(node.network.identity().clone());
     network.route(Router::new());
     tokio::spawn(crate::clock::keep(network.clone(), node.clone()));
     let catalog = node.catalog.on(network, 2 * HEARTBEAT_INTERVAL);
-    if !matches!(node.info.role, Role::Log | Role::Store) {
-        check_bucket(node, &catalog).await;
-    }
+    bucket::check_with_leader(node, &catalog).await;
     loop {
         let next = tokio::time::sleep(node.heartbeat_interval());
         let heartbeat =

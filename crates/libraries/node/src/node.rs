@@ -23,7 +23,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::metrics::Metrics;
 use crate::view::Stamp;
-use crate::{Catalog, Credentials, NodeArgs, disk, heartbeat};
+use crate::{Catalog, Credentials, NodeArgs, bucket, disk, heartbeat};
 
 /// Deep enough for a storm of clients that all connect at once.
 const BACKLOG: u32 = 8192;
@@ -54,8 +54,9 @@ impl Node {
         logs.log_internal_errors(false).with_writer(std::io::stderr).try_init().ok();
 
         let credentials = Credentials::load(&args.credentials)?;
-        let (disk, folder_lock) = disk::claim(&args.data_dir)
-            .with_context(|| format!("can't use the data folder {}", args.data_dir.display()))?;
+        let unusable = || format!("can't use the data folder {}", args.data_dir.display());
+        bucket::check_with_folder(&args).with_context(unusable)?;
+        let (disk, folder_lock) = disk::claim(&args.data_dir).with_context(unusable)?;
         anyhow::ensure!(
             args.advertise.is_some() || !args.listen.ip().is_unspecified(),
             "a node that listens on {} needs --advertise",

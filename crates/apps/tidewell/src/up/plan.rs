@@ -27,9 +27,6 @@ pub fn plan(options: &Options, dir: &Path, ports: &mut Ports, admin_token: Strin
         dir.display(),
         if stand_ins == 0 { "without" } else { "with" }
     );
-    if stand_ins == 0 {
-        keep_to_one_bucket(dir, &options.s3.store_bucket)?;
-    }
     let counts = [
         (Role::Store, stand_ins),
         (Role::Catalog, catalog_nodes),
@@ -91,22 +88,6 @@ pub fn plan(options: &Options, dir: &Path, ports: &mut Ports, admin_token: Strin
         });
     }
     Ok(Manifest { url: gateways[0].clone(), gateways, admin_token, store_url, nodes: entries })
-}
-
-/// Without this, a run that leaves out `--store-bucket` would upload to the default bucket.
-fn keep_to_one_bucket(dir: &Path, bucket: &str) -> Result<()> {
-    let path = dir.join("bucket");
-    if !path.try_exists()? {
-        tidewell_node::write_atomically(&path, bucket.as_bytes())?;
-    }
-    let first = std::fs::read_to_string(&path)?;
-    ensure!(
-        first.trim() == bucket,
-        "the cluster was made with --store-bucket {}. If its objects have moved, remove {}",
-        first.trim(),
-        path.display()
-    );
-    Ok(())
 }
 
 fn role_flags(role: Role, options: &Options) -> Vec<(&'static str, String)> {
