@@ -69,6 +69,10 @@ The model test passed with that rule removed, and with epochs cut at the checkpo
 | a multipart upload that nobody finishes | an empty marker with its id, written before the first part | no multipart uploads: a copy of 50 GB would take thousands of calls. The S3 client can't list them |
 | a restore's pin, which lasted until the next suspend | the page server drops it, since the record names it | the catalog's doing so: the pin is made before its position is known |
 
+One is left: a node that is frozen past the last listing, sends its upload, and is killed before it looks at the row. Nobody alive then knows of the object.
+A note on its own disk before each upload would cost a sync, and goes with the disk. Listing `db/` whenever a silent node comes back misses one that never does. Keeping tombstones until every such node
+is back lets one dead machine hold them all. What leaks is the requests that were in flight, so it stays.
+
 ## Ageing
 
 The first ageing benchmark added one to a counter in random rows. That can never make a group fall due, at any rate: differences to the same bytes collapse, to about 7% of a page's image, and

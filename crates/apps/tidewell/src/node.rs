@@ -92,3 +92,22 @@ impl<O: clap::Args> Arguments<O> {
         ended
     }
 }
+
+/// The executor's threads use it until the process ends.
+#[test]
+fn the_runtime_outlasts_the_role() {
+    use clap::Parser;
+
+    let line = "tidewell node compute --name c --listen 127.0.0.1:0 --data-dir d --credentials c --threads 1";
+    let crate::Command::Node(role) = crate::Command::parse_from(line.split(' ')) else { unreachable!() };
+    let Role::Compute(arguments) = *role else { unreachable!() };
+    let mut runtime = None;
+    let role = async |_, _| {
+        runtime = Some(tokio::runtime::Handle::current());
+        Ok(())
+    };
+    arguments.run(role).unwrap();
+    let timer =
+        runtime.unwrap().spawn(async { tokio::time::sleep(std::time::Duration::from_millis(1)).await });
+    futures::executor::block_on(timer).expect("its timers still work");
+}

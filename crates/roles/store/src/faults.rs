@@ -24,6 +24,8 @@ pub struct Faults {
     pub put_bytes_per_s: Option<u64>,
     pub get_bytes_per_s: Option<u64>,
     pub request_bytes_per_s: Option<u64>,
+    /// A listing that starts after a key without its prefix is empty.
+    pub lists_as_seaweedfs: bool,
 }
 
 impl Default for Faults {
@@ -36,6 +38,7 @@ impl Default for Faults {
             put_bytes_per_s: None,
             get_bytes_per_s: None,
             request_bytes_per_s: Some(100_000_000),
+            lists_as_seaweedfs: false,
         }
     }
 }

@@ -316,7 +316,9 @@ impl<'a> Call<'a> {
         let shown = |key: &str| escape(&key[bucket.len() + 1..]).into_owned();
 
         let (mut contents, mut folders, mut count) = (String::new(), String::new(), 0);
-        let (mut truncated, mut resume) = (false, true);
+        let astray = request.parameter("start-after").is_some() && !after.starts_with(&prefix);
+        let (mut truncated, mut resume) =
+            (false, !(astray && self.store.injector.current().lists_as_seaweedfs));
         // A scan stops at each common prefix, and the next starts beyond all its keys.
         while std::mem::take(&mut resume) {
             self.store.objects.scan(&prefix, &after.clone(), |key, object| {

@@ -165,7 +165,17 @@ async fn a_drained_leader_hands_over() {
 
 #[tokio::test]
 async fn a_lost_catalog_is_rebuilt_and_says_what_it_lacks() {
+    lose_and_rebuild_the_catalog(json!({})).await;
+}
+
+#[tokio::test]
+async fn a_lost_catalog_is_rebuilt_from_a_store_that_lists_as_seaweedfs_does() {
+    lose_and_rebuild_the_catalog(json!({"lists_as_seaweedfs": true})).await;
+}
+
+async fn lose_and_rebuild_the_catalog(store_faults: Value) {
     let mut cluster = start(&["--idle-timeout-ms", "600000"]).await;
+    cluster.store().set_faults(store_faults).await;
     let api = cluster.api();
     for name in ["awake", "idle", "uploaded-later", "woken-later"] {
         api.create(name).await.run("CREATE TABLE t(x); INSERT INTO t VALUES (1)").await;
