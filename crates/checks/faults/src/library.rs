@@ -1,4 +1,4 @@
-//! The tables that make a database large: about 35 MB, read by joins through every kind of index.
+//! The tables that make a database large: about 30 MB, read by joins through every kind of index.
 //!
 //! Each cell has a reader, who has loans of books, each with a note. Triggers replace all of those whenever the cell
 //! changes, with rows that follow from its key and value alone. So the model of the cells also says what any join must

@@ -95,8 +95,31 @@ pub enum What {
         how: String,
         failure: Option<Failure>,
     },
+    /// A commit that adds bytes which don't compress to one of a team's databases. The life is the team's.
+    Grow {
+        bytes: u64,
+        failure: Option<Failure>,
+    },
+    /// What all of that team's databases hold of those bytes in the end, if each could be read.
+    Holdings {
+        quota_bytes: u64,
+        held_bytes: Option<u64>,
+    },
+    /// The history window was set, at the creation or later.
+    Window {
+        history_ms: u64,
+        failure: Option<Failure>,
+    },
+    /// A point that was still the present at `since` was said to be outside the window.
+    Expired {
+        since: Micros,
+    },
     /// A node of this role had a full disk for the length of the event.
     FullDisk {
+        role: String,
+    },
+    /// A loss of power left a file of a node of this role with any of its unsynced sectors.
+    Torn {
         role: String,
     },
     /// A fault, for whoever reads the record.
@@ -112,6 +135,8 @@ impl What {
     pub const SEPARATELY: &str = "separately";
     /// The `how` of the first request that any replica of the life was sent.
     pub const FIRST: &str = "first";
+    /// Begins the `how` of a request whose token has expired.
+    pub const EXPIRED: &str = "expired";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

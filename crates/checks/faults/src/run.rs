@@ -20,6 +20,9 @@ pub async fn in_lab(dir: &Path, lab: &lab::Options, load: &workload::Options) ->
     let workload = Workload::start(lab.session.clone(), load).with_surges(load);
     let recovered = Nemesis::new(&lab, &workload).run(load.seed, load.seconds).await;
     workload.stop().await;
+    if recovered && lab.options.rebuild_catalog {
+        lab.rebuild_catalog(&workload.databases()).await;
+    }
     read_from_cold(&lab, &if recovered { workload.databases() } else { Vec::new() }).await;
     // Deleting destroys the evidence of any other failure.
     if verdict(&lab)?.passed() {

@@ -27,6 +27,8 @@ fn lab_options() -> lab::Options {
         tidewell: env!("CARGO_BIN_EXE_tidewell").into(),
         log_disk_limit_mb: 32,
         power_loss: false,
+        torn_writes: false,
+        rebuild_catalog: false,
         faketime: None,
         first_episode: 0,
         node_option: Vec::new(),

@@ -30,7 +30,15 @@ pub fn check(events: &[Event], report: &mut Report) {
         let (kind, failure) = match &event.what {
             What::Create { from: None, .. } => ("create", None),
             What::Create { .. } => ("branch or copy", None),
+            What::Write { how, result, .. } if how.ends_with("Protobuf") => {
+                ("write in protobuf", result.as_ref().err())
+            }
+            What::Write { how, result, .. } if how.ends_with("Pipeline in Version1") => {
+                ("write in version 1", result.as_ref().err())
+            }
             What::Write { result, .. } => ("write", result.as_ref().err()),
+            What::Grow { failure, .. } => ("write under a quota", failure.as_ref()),
+            What::Window { failure, .. } => ("history window", failure.as_ref()),
             What::Read { how, failure, .. } if ["export", "slow cursor", "join"].contains(&&**how) => {
                 (&**how, failure.as_ref())
             }
@@ -72,7 +80,11 @@ pub fn check(events: &[Event], report: &mut Report) {
                 }
                 ("forbidden request", failure.as_ref())
             }
-            What::Note(_) | What::FullDisk { .. } => continue,
+            What::Note(_) | What::FullDisk { .. } | What::Holdings { .. } | What::Expired { .. } => continue,
+            What::Torn { role } => {
+                *report.counts.entry(format!("torn files, of the role {role}")).or_default() += 1;
+                continue;
+            }
             What::Broken { promise, .. } => {
                 report.breach(*promise, event, "seen during the run".into());
                 continue;
@@ -84,6 +96,7 @@ pub fn check(events: &[Event], report: &mut Report) {
             Some(failure) if delete_sent < event.end && says_gone(failure) => "gone",
             Some(failure) if is_before_setup(event, failure, &creations) => "before its first commit",
             Some(failure) if is_turned_away(event, failure) => "turned away",
+            Some(failure) if is_expired_token(event, failure) => "expired",
             Some(failure) if met_full_disk(event, failure, &full_disks) => "SQLITE_FULL, on a full disk",
             Some(failure) => {
                 if let Err(why) = documented(event, failure) {
@@ -115,6 +128,11 @@ fn is_turned_away(event: &Event, failure: &Failure) -> bool {
     matches!(event.what, What::Trespass { .. }) && codes.contains(&&*failure.code)
 }
 
+fn is_expired_token(event: &Event, failure: &Failure) -> bool {
+    matches!(&event.what, What::Trespass { how, .. } if how.starts_with(What::EXPIRED))
+        && failure.code == "AUTH_JWT_EXPIRED"
+}
+
 /// What spills may fail while a compute's disk is full.
 fn met_full_disk(event: &Event, failure: &Failure, full_disks: &[&Event]) -> bool {
     failure.code == "SQLITE_FULL"
@@ -144,6 +162,7 @@ fn documented(event: &Event, failure: &Failure) -> Result<(), &'static str> {
             Err("an open transaction got an HTTP error")
         }
         ("OUTCOME_UNKNOWN", 200 | 500) | ("TRANSACTION_ABORTED", 200) => Ok(()),
+        ("SQLITE_FULL", 200) if matches!(event.what, What::Grow { .. }) => Ok(()),
         ("SQLITE_BUSY", 200) if deferred => Ok(()),
         ("SQLITE_BUSY", _) if event.end - event.start < WRITERS_WAIT => Err("a writer didn't wait its turn"),
         ("SQLITE_BUSY", 200) => Ok(()),

@@ -7,10 +7,12 @@
 mod answers;
 mod contents;
 mod order;
+mod quotas;
 mod status;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod windows;
 
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
@@ -50,9 +52,13 @@ pub enum Promise {
     Status,
     /// A list has the databases that exist, and a team's has only its own, within its quota.
     Lists,
+    /// A team's databases don't grow past its quota, and hold exactly the commits that it allowed.
+    Quota,
+    /// A point stays within reach for as long as the history window says, whenever that changes.
+    Window,
     /// Usage never goes back, and counts no commit twice.
     Usage,
-    /// A replica, a read-only token or another database's doesn't write, and a revoked token does nothing.
+    /// A replica, a read-only token or another database's doesn't write, and a revoked or expired token does nothing.
     Access,
     /// Every error is a documented one, in its documented form.
     Errors,

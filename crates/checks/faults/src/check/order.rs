@@ -44,6 +44,8 @@ pub fn check(events: &[Event], writes: &Writes, report: &mut Report) {
     for (life, timeline) in &timelines {
         check_steps(*life, timeline, &by_life[life], writes, report);
         super::status::check(timeline, &by_life[life], report);
+        super::quotas::check(&by_life[life], report);
+        super::windows::check(&by_life[life], report);
     }
 }
 

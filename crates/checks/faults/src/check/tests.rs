@@ -362,3 +362,54 @@ fn only_a_computes_full_disk_excuses_sqlite_full_and_only_while_it_lasts() {
     history.add(0, full("compute")).fail(12, 200, "SQLITE_FULL").concurrently();
     history.read(4, THREE).breaks(Promise::Refusal);
 }
+
+#[test]
+fn a_token_is_refused_as_expired_after_its_time_and_only_then() {
+    let expired = || Some(error(401, "AUTH_JWT_EXPIRED"));
+    let trespass = |how: &str, failure| What::Trespass { how: how.into(), failure };
+    History::new().add(0, trespass(What::EXPIRED, expired())).holds();
+    History::new().add(0, trespass(What::EXPIRED, None)).breaks(Promise::Access);
+    History::new().add(0, trespass("read_only", expired())).breaks(Promise::Errors);
+    History::new().add(0, What::Call { call: String::new(), failure: expired() }).breaks(Promise::Errors);
+}
+
+#[test]
+fn a_team_holds_what_its_quota_allowed_and_no_more() {
+    let team = |second: Option<Failure>, quota_bytes, held_bytes| {
+        let mut history = History::new();
+        history.add(7, What::Grow { bytes: 100_000, failure: None });
+        history.add(7, What::Grow { bytes: 200_000, failure: second });
+        history.add(7, What::Holdings { quota_bytes, held_bytes });
+        history
+    };
+    let (full, doubt) = (|| Some(error(200, "SQLITE_FULL")), || Some(error(500, "OUTCOME_UNKNOWN")));
+    team(full(), 250_000, Some(100_000)).holds();
+    team(doubt(), 250_000, None).holds();
+    team(doubt(), 300_000, Some(300_000)).holds();
+    team(None, 250_000, None).breaks(Promise::Quota);
+    team(doubt(), 250_000, Some(300_000)).breaks(Promise::Quota);
+    team(full(), 300_000, Some(300_000)).breaks(Promise::Quota);
+    team(None, 300_000, Some(100_000)).breaks(Promise::Quota);
+}
+
+#[test]
+fn a_point_expires_only_while_a_short_enough_window_can_be_in_force() {
+    let window = |history_ms, failure| What::Window { history_ms, failure };
+    // The window grows from 10 ms at 0.3 s to a minute at 0.4 s.
+    let grown = || {
+        let mut history = History::new();
+        history.add(1, window(10, None)).add(1, window(60_000, None));
+        history
+    };
+    let (before, after) = (|| What::Expired { since: 390_000 }, || What::Expired { since: 405_000 });
+    grown().add(1, before()).holds();
+    grown().add(1, after()).breaks(Promise::Window);
+    grown().add(1, window(10, None)).add(1, after()).holds();
+    grown().add(1, window(5000, None)).add(1, after()).breaks(Promise::Window);
+    grown().add(1, window(5000, None)).add(1, after()).much_later().holds();
+    grown().add(1, after()).add(1, window(10, None)).breaks(Promise::Window);
+    grown().add(1, window(10, Some(error(503, "UNAVAILABLE")))).add(1, after()).breaks(Promise::Window);
+    let mut history = grown();
+    history.add(1, window(10, Some(error(500, "OUTCOME_UNKNOWN")))).add(1, window(60_000, None));
+    history.add(1, What::Expired { since: 650_000 }).holds();
+}

@@ -1,5 +1,6 @@
 //! A client of the outer interface that never retries and never panics: each call gives what came back.
 
+mod protobuf;
 mod stream;
 
 use std::time::Duration;
@@ -34,8 +35,18 @@ impl Statement {
     }
 }
 
+/// How SQL is put on the wire.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Dialect {
+    Json,
+    Protobuf,
+    /// For each pipeline that is a whole stream. The rest is JSON.
+    Version1,
+}
+
 #[derive(Clone)]
 pub struct Client {
+    pub dialect: Dialect,
     gateways: Vec<String>,
     token: String,
     http: reqwest::Client,
@@ -45,7 +56,7 @@ impl Client {
     /// Each request goes to any one of `gateways`.
     pub fn new(gateways: Vec<String>, token: String) -> Self {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(TIMEOUT).build().unwrap();
-        Self { gateways, token, http }
+        Self { dialect: Dialect::Json, gateways, token, http }
     }
 
     /// A client of one gateway only.

@@ -9,7 +9,7 @@ use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
-use super::{Client, Statement, TIMEOUT, failure, malformed, parse, position, send};
+use super::{Client, Dialect, Statement, TIMEOUT, failure, malformed, parse, position, protobuf, send};
 use crate::record::{Failure, Source};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -136,7 +136,11 @@ impl Stream {
             [only] => execute(only),
             _ => json!({"type": "batch", "batch": batch}),
         };
+        let whole = chained && last && self.baton.is_null();
         match self.transport {
+            Transport::Pipeline if whole && self.client.dialect == Dialect::Version1 => {
+                self.version_1(request).await
+            }
             Transport::Pipeline if chained => self.pipeline(vec![request], last).await,
             Transport::Pipeline => self.pipeline(statements.iter().map(execute).collect(), last).await,
             Transport::Cursor => Ok((self.cursor(batch, statements.len(), async {}).await?, None)),
@@ -157,11 +161,36 @@ impl Stream {
     }
 
     async fn post(&self, endpoint: &str, body: Value) -> Result<reqwest::Response, Failure> {
-        let mut request = self.client.request("POST", &format!("{}v3/{endpoint}", self.path)).json(&body);
+        match self.is_protobuf() {
+            true => self.post_bytes(&format!("v3-protobuf/{endpoint}"), protobuf::request(&body)).await,
+            false => self.post_bytes(&format!("v3/{endpoint}"), body.to_string().into()).await,
+        }
+    }
+
+    fn is_protobuf(&self) -> bool {
+        self.client.dialect == Dialect::Protobuf
+    }
+
+    async fn post_bytes(&self, endpoint: &str, body: Vec<u8>) -> Result<reqwest::Response, Failure> {
+        let mut request = self.client.request("POST", &format!("{}{endpoint}", self.path)).body(body);
         if let Source::Replica { min_position: Some(position) } = self.source {
             request = request.header("Tidewell-Min-Position", position);
         }
         send(request).await
+    }
+
+    async fn version_1(&self, request: Value) -> Result<(Vec<Step>, Option<u64>), Failure> {
+        let endpoint = if request["type"] == "batch" { "v1/batch" } else { "v1/execute" };
+        let response = self.post_bytes(endpoint, request.to_string().into()).await.map_err(|failure| {
+            // What a pipeline gives as a statement's error has status 400 here.
+            let of_statement = failure.code.starts_with("SQL") || failure.code == "TRANSACTION_ABORTED";
+            Failure {
+                status: if of_statement && failure.status == 400 { 200 } else { failure.status },
+                ..failure
+            }
+        })?;
+        let header = position(&response)?;
+        Ok((steps(&json!({"response": parse(&response.bytes().await?)?}))?, Some(header)))
     }
 
     async fn pipeline(
@@ -173,7 +202,8 @@ impl Stream {
         requests.extend(last.then(|| json!({"type": "close"})));
         let response = self.post("pipeline", json!({"baton": self.baton, "requests": requests})).await?;
         let header = position(&response)?;
-        let mut body = parse(&response.bytes().await?)?;
+        let body = response.bytes().await?;
+        let mut body = if self.is_protobuf() { protobuf::pipeline_answer(&body) } else { parse(&body) }?;
         self.baton = body["baton"].take();
         let results: Result<Vec<_>, _> = (0..count).map(|index| steps(&body["results"][index])).collect();
         Ok((results?.concat(), Some(header)))
@@ -187,13 +217,15 @@ impl Stream {
     ) -> Result<Vec<Step>, Failure> {
         let response = self.post("cursor", json!({"baton": self.baton, "batch": batch})).await?;
         stall.await;
-        let body = response.text().await?;
-        let mut lines = body.lines().map(|line| parse(line.as_bytes()));
-        self.baton = lines.next().ok_or_else(|| malformed("an empty cursor"))??["baton"].take();
+        let lines = match self.is_protobuf() {
+            true => protobuf::cursor_answer(&response.bytes().await?),
+            false => response.text().await?.lines().map(|line| parse(line.as_bytes())).collect(),
+        };
+        let mut lines = lines?.into_iter();
+        self.baton = lines.next().ok_or_else(|| malformed("an empty cursor"))?["baton"].take();
         let mut steps = vec![None; count];
         let (mut open, mut value) = (None, String::new());
         for entry in lines {
-            let entry = entry?;
             let index = entry["step"].as_u64().map(|step| step as usize).filter(|step| *step < count);
             match (entry["type"].as_str().unwrap_or_default(), open, index) {
                 ("step_begin", None, Some(_)) => (open, value) = (index, String::new()),
@@ -233,7 +265,8 @@ impl Stream {
     async fn connect(&mut self, streams: usize) -> Result<(), Failure> {
         let mut upgrade =
             self.client.url(&self.path).replacen("http", "ws", 1).into_client_request().unwrap();
-        upgrade.headers_mut().insert("Sec-WebSocket-Protocol", "hrana3".parse().unwrap());
+        let protocol = if self.is_protobuf() { "hrana3-protobuf" } else { "hrana3" };
+        upgrade.headers_mut().insert("Sec-WebSocket-Protocol", protocol.parse().unwrap());
         let connected = tokio_tungstenite::connect_async_with_config(upgrade, None, true).await;
         self.socket = Some(connected.map_err(|error| Failure::local(Failure::NOT_SENT, error))?.0);
         self.transmit(json!({"type": "hello", "jwt": self.client.token})).await?;
@@ -245,14 +278,20 @@ impl Stream {
     }
 
     async fn transmit(&mut self, message: Value) -> Result<(), Failure> {
-        let sent = self.socket.as_mut().unwrap().send(Message::text(message.to_string())).await;
+        let message = match self.is_protobuf() {
+            true => Message::binary(protobuf::client_message(&message)),
+            false => Message::text(message.to_string()),
+        };
+        let sent = self.socket.as_mut().unwrap().send(message).await;
         sent.map_err(|error| Failure::local(Failure::NO_ANSWER, error))
     }
 
     async fn receive(&mut self) -> Result<Value, Failure> {
         while let Some(message) = self.socket.as_mut().unwrap().next().await {
-            if let Message::Text(text) = message.map_err(|error| Failure::local(Failure::NO_ANSWER, error))? {
-                return parse(text.as_bytes());
+            match message.map_err(|error| Failure::local(Failure::NO_ANSWER, error))? {
+                Message::Text(text) => return parse(text.as_bytes()),
+                Message::Binary(bytes) => return protobuf::server_message(&bytes),
+                _ => {}
             }
         }
         Err(Failure::local(Failure::NO_ANSWER, "the socket closed"))

@@ -5,12 +5,16 @@ use std::fs::{self, File, Metadata};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use fastrand::Rng;
 
 use super::{Lab, NodeId, Volume};
 use crate::record::What;
 use crate::sleep_ms;
+
+/// Long enough for a busy node to have written, and to wait for its sync.
+const HOLD_SYNCS: Duration = Duration::from_millis(60);
 
 impl Lab {
     /// Kills the node and empties its disk.
@@ -93,12 +97,26 @@ impl Lab {
 
     /// Kills the nodes at one instant, and drops what those with a volume hadn't synced.
     pub fn cut_power(&self, nodes: &[NodeId]) {
+        if self.options.torn_writes {
+            for volume in nodes.iter().flat_map(|id| &self.nodes[*id].volume) {
+                volume.hold_syncs().expect("a volume can be frozen");
+            }
+            std::thread::sleep(HOLD_SYNCS);
+        }
         nodes.iter().for_each(|id| self.pause(*id));
         std::thread::scope(|scope| {
             for &id in nodes.iter().collect::<BTreeSet<_>>() {
                 scope.spawn(move || match &self.nodes[id].volume {
                     Some(volume) => {
-                        volume.lose_power(|| self.kill(id)).expect("a volume can be mounted again")
+                        let node = &self.nodes[id];
+                        let torn = volume.lose_power(|| self.kill(id), &node.dir);
+                        for _ in 0..torn.expect("a volume can be mounted again") {
+                            self.session.record.add(
+                                self.session.record.now(),
+                                0,
+                                What::Torn { role: node.role.into() },
+                            );
+                        }
                     }
                     None => self.kill(id),
                 });
@@ -109,12 +127,12 @@ impl Lab {
     /// Stops every node for good, so that the lab's folder can be removed.
     pub fn close(&self) {
         self.stop();
-        self.nodes.iter().flat_map(|node| &node.volume).for_each(|volume| _ = volume.unmount());
+        self.nodes.iter().flat_map(|node| &node.volume).for_each(|volume| volume.close());
     }
 }
 
 /// Every file and folder under `dir`. Any may vanish meanwhile.
-fn entries(dir: &Path) -> Vec<(PathBuf, Metadata)> {
+pub(super) fn entries(dir: &Path) -> Vec<(PathBuf, Metadata)> {
     let mut found = Vec::new();
     for path in fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path()) {
         let Ok(metadata) = path.symlink_metadata() else { continue };

@@ -12,6 +12,8 @@
 mod disk;
 mod leftovers;
 mod network;
+mod rebuild;
+mod tear;
 mod volume;
 
 use std::collections::BTreeMap;
@@ -66,6 +68,12 @@ pub struct Options {
     /// disk image for each
     #[arg(long)]
     pub power_loss: bool,
+    /// Have losses of power tear the writes that log nodes and catalog members have under way
+    #[arg(long, requires = "power_loss")]
+    pub torn_writes: bool,
+    /// When the load ends, empty every catalog disk, rebuild from the backup, and read everything
+    #[arg(long)]
+    pub rebuild_catalog: bool,
     /// Start each process with its clock up to 5 minutes off, using this libfaketimeMT.so
     #[arg(long, value_name = "FILE")]
     pub faketime: Option<PathBuf>,
@@ -140,6 +148,8 @@ pub struct Lab {
     store_secret_key: String,
     /// Wrong clocks are all to be as far ahead as any has been.
     clocks_ahead: AtomicBool,
+    /// The first catalog member is to start with `--rebuild`.
+    rebuilding: AtomicBool,
 }
 
 impl Lab {
@@ -160,8 +170,9 @@ impl Lab {
         for (role, number) in ROLES.into_iter().flat_map(|(role, count)| (1..=count).map(move |n| (role, n)))
         {
             let (name, ip) = (format!("{role}-{number}"), [127, block[0], block[1], nodes.len() as u8 + 1]);
-            let volume =
-                options.power_loss.then(|| Volume::create(dir.join(format!("{name}.volume")))).transpose()?;
+            let tears = options.torn_writes && ["log", "catalog"].contains(&role);
+            let volume = || Volume::create(dir.join(format!("{name}.volume")), tears);
+            let volume = options.power_loss.then(volume).transpose()?;
             let dir = volume.as_ref().map_or(dir, |volume| &volume.root).join(&name);
             nodes.push(Node {
                 dir,
@@ -186,6 +197,7 @@ impl Lab {
             http: reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PATIENCE / 20).build()?,
             store_secret_key,
             clocks_ahead: false.into(),
+            rebuilding: false.into(),
         });
         for (id, node) in lab.nodes.iter().enumerate() {
             let listener = TcpListener::bind(node.address(STORE_PROXY_PORT)).await.context("can't listen")?;
@@ -260,6 +272,9 @@ impl Lab {
             options.filter(|(whose, _)| [node.role, &node.name].contains(whose)).map(|(_, option)| option);
         let last_of_each: BTreeMap<_, _> = options.map(|option| (option.split('=').next(), option)).collect();
         command.args(last_of_each.values());
+        if node.name == "catalog-1" && self.rebuilding.load(Relaxed) {
+            command.arg("--rebuild");
+        }
         if let Some(library) = &self.options.faketime {
             command.env("LD_PRELOAD", library).env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
             let least = if self.clocks_ahead.load(Relaxed) { SKEW_S_MAX } else { -SKEW_S_MAX };

@@ -2,6 +2,9 @@
 //!
 //! What a process has written but not synced is in the mounted file system's cache, and not yet in the image. A copy
 //! of the image is therefore what a disk would hold after a loss of power.
+//!
+//! A sync soon ends, so such a copy seldom meets a write under way. A volume that is to tear writes keeps its image on
+//! a second volume. While that one is frozen, writes go to the cache and syncs wait.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -9,6 +12,8 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+
+use super::tear::Written;
 
 /// The image is sparse.
 const SIZE_BYTES: u64 = 4 << 30;
@@ -19,13 +24,19 @@ const FILLER: &str = "filler";
 pub struct Volume {
     image: PathBuf,
     pub root: PathBuf,
+    /// Holds the image, if writes are to be torn.
+    backing: Option<Box<Volume>>,
     /// Locked while it changes: a node that ends meanwhile is thawed from another thread.
     stalled: Mutex<bool>,
 }
 
 impl Volume {
-    pub fn create(root: PathBuf) -> Result<Self> {
-        let volume = Self { image: root.with_extension("image"), root, stalled: false.into() };
+    pub fn create(root: PathBuf, tears: bool) -> Result<Self> {
+        let backing =
+            tears.then(|| Self::create(root.with_extension("backing"), false).map(Box::new)).transpose()?;
+        let image =
+            backing.as_ref().map_or(root.with_extension("image"), |backing| backing.root.join("image"));
+        let volume = Self { image, root, backing, stalled: false.into() };
         fs::create_dir(&volume.root)?;
         File::create_new(&volume.image)?.set_len(SIZE_BYTES)?;
         run("mkfs.ext4", &["-q", "-J", "size=16", "-E", "lazy_journal_init"], &[&volume.image])?;
@@ -46,7 +57,13 @@ impl Volume {
         *self.stalled.lock()
     }
 
+    /// Makes every sync wait, until the loss of power that must follow.
+    pub fn hold_syncs(&self) -> Result<()> {
+        self.backing.as_ref().filter(|_| !self.is_stalled()).map_or(Ok(()), |backing| backing.stall())
+    }
+
     pub fn end_stall(&self) -> Result<()> {
+        self.backing.iter().try_for_each(|backing| backing.end_stall())?;
         self.set_stalled(false)
     }
 
@@ -78,22 +95,33 @@ impl Volume {
         run("sync", &["--file-system"], &[&self.root])
     }
 
-    /// Drops what wasn't synced. `kill` must end the process that uses the volume.
-    pub fn lose_power(&self, kill: impl Fn()) -> Result<()> {
+    /// Drops what wasn't synced, or if syncs were held, tears it in `dir`. `kill` must end the process that uses the
+    /// volume. Gives the count of torn files.
+    pub fn lose_power(&self, kill: impl Fn(), dir: &Path) -> Result<usize> {
+        let held = self.backing.as_ref().is_some_and(|backing| backing.is_stalled());
         // Killing ends a stall, and the writes that were waiting must not reach the copy.
-        if !self.is_stalled() {
+        if !self.is_stalled() && !held {
             kill();
         }
-        let copy = self.image.with_extension("copy");
+        let copy = self.root.with_extension("copy");
         run("cp", &["--sparse=always"], &[&self.image, &copy])?;
         kill();
+        self.end_stall()?;
+        let written = if held { Written::under(dir) } else { Vec::new() };
         self.unmount()?;
-        fs::rename(copy, &self.image)?;
-        self.mount()
+        run("mv", &[], &[&copy, &self.image])?;
+        self.mount()?;
+        // A file whose name wasn't synced is gone, and a full disk takes no more.
+        Ok(written.iter().filter(|file| file.tear(&mut fastrand::Rng::new()).unwrap_or(false)).count())
+    }
+
+    pub fn close(&self) {
+        let _ = self.unmount();
+        self.backing.iter().for_each(|backing| backing.close());
     }
 
     /// Lazily, since the lab may be measuring the folder.
-    pub fn unmount(&self) -> Result<()> {
+    fn unmount(&self) -> Result<()> {
         self.end_stall()?;
         run("umount", &["--lazy"], &[&self.root])
     }

@@ -38,7 +38,8 @@ impl<'a> Nemesis<'a> {
         let episodes = Plan::new(seed, seconds, options.power_loss).enumerate().skip(options.first_episode);
         for (number, steps) in episodes.take_while(|_| Instant::now() < end) {
             self.note(format!("episode {number}"));
-            for step in steps.into_iter().chain([Step::Heal]) {
+            let tearing = options.torn_writes.then(|| plan::tearing(number)).into_iter().flatten();
+            for step in steps.into_iter().chain(tearing).chain([Step::Heal]) {
                 self.take(step, end).await;
             }
             self.end_drains().await;

@@ -76,6 +76,12 @@ pub enum Harm {
     },
 }
 
+/// An ending for an episode: a whole role loses power in full swing, since other losses seldom find a write under way.
+pub fn tearing(episode: usize) -> [Step; 3] {
+    let victims = Victims::Nodes(nodes_of(&[["log", "catalog"][episode % 2]]));
+    [Step::Heal, Step::Wait { ms: 2000 }, Step::Harm(victims, Harm::CutPower)]
+}
+
 /// An endless list of episodes. The cluster is to be healed after each.
 pub struct Plan {
     rng: Rng,

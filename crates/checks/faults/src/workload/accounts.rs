@@ -7,10 +7,18 @@ use super::{Database, Session};
 use crate::client::{Client, Statement, Stream, Transport, malformed};
 use crate::model::{self, Change};
 use crate::record::Source::{self, Primary};
-use crate::record::{Failure, What};
+use crate::record::{Failure, Micros, What};
 use crate::{REPLICA_LAG_MS, sleep_ms};
 
 const QUOTA: usize = 3;
+const TOKEN_LIFE_MS: u64 = 1000;
+const CLOCK_MARGIN_MS: u64 = 100;
+
+/// Of the first six, half are on sockets and a third on replicas.
+fn nth_stream(client: &Client, name: &str, number: usize) -> Stream {
+    let source = if number % 3 == 2 { Source::Replica { min_position: None } } else { Primary };
+    Stream::new(client, name, source, if number < 3 { Transport::Socket } else { Transport::Pipeline })
+}
 
 impl Client {
     /// The names that begin with `prefix`, in pages of `page` names.
@@ -82,18 +90,8 @@ impl Session {
     async fn outlive(&self, name: &str, path: &str, body: Value, replica_lag_ms: u64) -> Option<()> {
         let issued = self.client.call("POST", path, body).await.ok()?;
         let client = self.client.with_token(issued["token"].as_str()?);
-        let open = |number: usize| {
-            let source = if number % 3 == 2 { Source::Replica { min_position: None } } else { Primary };
-            Stream::new(
-                &client,
-                name,
-                source,
-                if number < 3 { Transport::Socket } else { Transport::Pipeline },
-            )
-        };
-        let select = async |stream: &mut Stream| {
-            (self.record.now(), stream.run(&[Statement::new("SELECT 1")], false).await.err())
-        };
+        let open = |number| nth_stream(&client, name, number);
+        let select = async |stream: &mut Stream| self.try_token(stream, "SELECT 1").await;
         let mut streams: Vec<_> = (0..6).map(open).collect();
         let mut used = join_all(streams.iter_mut().map(select)).await.into_iter();
         streams.retain(|_| used.next().is_some_and(|(_, failure)| failure.is_none()));
@@ -108,6 +106,42 @@ impl Session {
         };
         join_all(streams.iter_mut().map(try_again)).await;
         Some(())
+    }
+
+    /// Uses a token that lasts for a moment, and tries it again after that: on new streams, on old ones, and in an open
+    /// transaction. The clocks must agree.
+    pub(super) async fn outlast(&self, name: &str) -> Option<()> {
+        let _ = self.client.call("POST", "databases", json!({"name": name, "idle_timeout_ms": 60_000})).await;
+        let (asked, path) = (self.record.now(), format!("databases/{name}/tokens"));
+        let body = json!({"access": "read_write", "expires_in_s": TOKEN_LIFE_MS / 1000});
+        let issued = self.client.call("POST", &path, body).await.ok()?;
+        let client = self.client.with_token(issued["token"].as_str()?);
+        let open = |number| nth_stream(&client, name, number);
+        let try_early = async |(number, stream): (usize, &mut Stream)| {
+            let (start, failure) =
+                self.try_token(stream, if number % 2 == 0 { "BEGIN" } else { "SELECT 1" }).await;
+            let works = failure.is_none();
+            if self.record.now() < asked + (TOKEN_LIFE_MS - CLOCK_MARGIN_MS) * 1000 {
+                self.record.add(start, 0, What::Call { call: "a token in its time".into(), failure });
+            }
+            works
+        };
+        let mut streams: Vec<_> = (0..6).map(open).collect();
+        let early = join_all(streams.iter_mut().enumerate().map(try_early));
+        let mut works = tokio::join!(early, sleep_ms(TOKEN_LIFE_MS + CLOCK_MARGIN_MS)).0.into_iter();
+        streams.retain(|_| works.next() == Some(true));
+        streams.extend((2..8).map(open));
+        let try_late = async |stream: &mut Stream| {
+            let how = format!("{}, on {:?}", What::EXPIRED, stream.source);
+            let (start, failure) = self.try_token(stream, "SELECT 1").await;
+            self.record.add(start, 0, What::Trespass { how, failure });
+        };
+        join_all(streams.iter_mut().map(try_late)).await;
+        Some(())
+    }
+
+    async fn try_token(&self, stream: &mut Stream, sql: &str) -> (Micros, Option<Failure>) {
+        (self.record.now(), stream.run(&[Statement::new(sql)], false).await.err())
     }
 
     /// Tries a write with a token that `issuer` gave: a read-only one if that is the same database.

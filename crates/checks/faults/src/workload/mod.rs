@@ -7,8 +7,10 @@ mod accounts;
 mod fleet;
 mod operator;
 mod probes;
+mod quotas;
 mod session;
 mod surges;
+mod windows;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -25,13 +27,16 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::check::Promise;
-use crate::client::Transport;
+use crate::client::{Dialect, Transport};
 use crate::model::{self, Change, KEYS, PAD_BYTES_MAX};
 use crate::record::{Source, Target};
 use crate::{PATIENCE, library, patiently, sleep_ms};
 
 const IN_FLIGHT_MAX: usize = 24;
 const FAMILY_SIZE_MAX: usize = 3;
+/// Each with its share of the rate.
+const DIALECTS: [(Dialect, f64); 3] =
+    [(Dialect::Json, 1.0), (Dialect::Protobuf, 0.1), (Dialect::Version1, 0.04)];
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "workload")]
@@ -48,7 +53,7 @@ pub struct Options {
     /// Small databases that are all wanted at once, every few seconds
     #[arg(long, default_value_t = 200)]
     pub herd: u64,
-    /// Transactions a second, in all
+    /// Transactions a second in JSON. Protobuf and version 1 add a seventh
     #[arg(long, default_value_t = 400.0)]
     pub rate: f64,
     /// The databases' history window. A short one makes garbage collection race with everything else
@@ -103,8 +108,11 @@ impl Workload {
             let kind = if rank % 4 == 1 { Kind::Lasting } else { Kind::Passing };
             tasks.spawn(manage(operator, family.clone(), prefix, kind, rng.fork(), stop.clone()));
             let rate = options.rate / shares / rank as f64;
-            let traffic = traffic(session.clone(), family.clone(), rate, rng.fork(), tasks.clone());
-            tasks.spawn(stop.clone().run_until_cancelled_owned(traffic));
+            for (dialect, share) in DIALECTS {
+                let session = session.speaking(dialect);
+                let traffic = traffic(session, family.clone(), rate * share, rng.fork(), tasks.clone());
+                tasks.spawn(stop.clone().run_until_cancelled_owned(traffic));
+            }
             families.push(family);
         }
         Self { session, families, resting: Vec::new(), herd: Arc::default(), stop, tasks }
@@ -123,9 +131,12 @@ impl Workload {
     pub async fn require_progress(&self) -> bool {
         let commit = async |database: Arc<Database>| {
             let deleted = || !self.databases().iter().any(|live| live.life == database.life);
-            let done = patiently(|| async {
-                (deleted() || self.session.touch(&database).await.is_ok()).then_some(())
-            });
+            // In a task of its own, so that a write which outlasts the patience is still recorded.
+            let touch = || {
+                let (session, database) = (self.session.clone(), database.clone());
+                self.tasks.spawn(async move { session.touch(&database).await.is_ok() })
+            };
+            let done = patiently(|| async { (deleted() || touch().await.unwrap()).then_some(()) });
             self.session.require(&database, "a commit", done.await)
         };
         let databases = [surges::live(&self.families), self.herd.lock().live.clone()].concat();

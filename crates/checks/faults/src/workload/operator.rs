@@ -42,13 +42,22 @@ pub struct Operator {
     pub history_ms: u64,
     /// Whether the nodes' clocks agree with the clients'.
     pub clocks_agree: bool,
+    /// Its databases' windows change, and are never shorter than `history_ms`.
+    pub(super) windows_change: bool,
     /// Names with a call that may still be on its way.
     pub doubtful: Vec<String>,
 }
 
 impl Operator {
     pub fn new(session: Session, idle_timeout_ms: u64, history_ms: u64) -> Self {
-        Self { session, idle_timeout_ms, history_ms, clocks_agree: true, doubtful: Vec::new() }
+        Self {
+            session,
+            idle_timeout_ms,
+            history_ms,
+            clocks_agree: true,
+            windows_change: false,
+            doubtful: Vec::new(),
+        }
     }
 
     /// Gives `None` if the point has left the history window, or after an answer that breaks a promise.
@@ -80,7 +89,7 @@ impl Operator {
             if failure.status == 409 && unanswered && !failure.message.contains("window") {
                 break;
             }
-            let failure = self.explain(failure, point);
+            let failure = self.explain(failure, source.zip(point));
             unanswered |= failure.may_have_committed();
             if !self.try_again(name, life, "create", &mut sent, failure).await {
                 return None;
@@ -118,6 +127,9 @@ impl Operator {
             }
         };
         database.heard(seen.position, record.now());
+        if self.windows_change {
+            record.add(start, life, What::Window { history_ms: history, failure: None });
+        }
         let from = source.map(|source| (source.life, point.map_or(Target::Now, |point| point.target)));
         record.add(start, life, What::Create { name: name.into(), from, seen });
         Some(Arc::new(database))
@@ -153,7 +165,7 @@ impl Operator {
         let Session { client, record, .. } = self.session.clone();
         let (start, path) = (record.now(), format!("databases/{}/restore", database.name));
         let failure = client.call("POST", &path, self.fields(point.target)).await.err();
-        let failure = failure.map(|failure| self.explain(failure, Some(point)));
+        let failure = failure.map(|failure| self.explain(failure, Some((database, point))));
         self.note_doubt(&database.name, failure.as_ref());
         let done = failure.is_none();
         record.add(start, database.life, What::Restore { target: point.target, failure });
@@ -178,13 +190,17 @@ impl Operator {
     }
 
     /// An error that names the history window is in order only if the point may really have left it.
-    fn explain(&self, failure: Failure, point: Option<Point>) -> Failure {
-        let age_ms = |point: Point| (self.session.record.now() - point.since) / 1000;
-        let old = point.is_some_and(|point| !self.clocks_agree || age_ms(point) >= self.history_ms);
-        match old && (400..500).contains(&failure.status) && failure.message.contains("window") {
-            true => Failure { code: Failure::TOO_OLD.into(), ..failure },
-            false => failure,
+    fn explain(&self, failure: Failure, point: Option<(&Database, Point)>) -> Failure {
+        let record = &self.session.record;
+        let Some((database, Point { since, .. })) = point else { return failure };
+        let old = !self.clocks_agree || (record.now() - since) / 1000 >= self.history_ms;
+        if !(old && (400..500).contains(&failure.status) && failure.message.contains("window")) {
+            return failure;
         }
+        if self.windows_change && self.clocks_agree {
+            record.add(record.now(), database.life, What::Expired { since });
+        }
+        Failure { code: Failure::TOO_OLD.into(), ..failure }
     }
 
     fn note_doubt(&mut self, name: &str, failure: Option<&Failure>) -> bool {

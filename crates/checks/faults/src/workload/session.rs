@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::check::Promise;
-use crate::client::{Answer, Client, Statement, Stream, Transport, malformed};
+use crate::client::{Answer, Client, Dialect, Statement, Stream, Transport, malformed};
 use crate::model::{self, ANOTHER_LIFE, Change, KEYS};
 use crate::record::{Ack, Failure, Life, Link, Micros, Recorder, Seen, Source, What};
 use crate::{library, sleep_ms};
@@ -105,6 +105,16 @@ impl Session {
         Self { client: self.client.through(gateway), ..self.clone() }
     }
 
+    pub(super) fn speaking(&self, dialect: Dialect) -> Self {
+        let mut session = self.clone();
+        session.client.dialect = dialect;
+        session
+    }
+
+    fn label(&self, transport: Transport) -> String {
+        format!("{transport:?} in {:?}", self.client.dialect)
+    }
+
     pub(super) fn new_id(&self) -> u64 {
         self.ids.fetch_add(1, Relaxed)
     }
@@ -172,7 +182,7 @@ impl Session {
             Ok(Ack { seen: view.transpose()?, ..Ack::new(decode(&values[0])?, header) })
         });
         let position = result.as_ref().map(|ack| ack.link.position).map_err(Failure::clone);
-        let how = format!("{style:?} {transport:?}");
+        let how = format!("{style:?} {}", self.label(transport));
         self.record.add(start, database.life, What::Write { op, how, changes, commit_sent, result });
         position.inspect(|position| database.heard(*position, start))
     }
@@ -185,7 +195,14 @@ impl Session {
             writes.iter().flat_map(|(op, changes)| model::write(database.life, *op, changes)).collect();
         let stream = Stream::new(&self.client, &database.name, Source::Primary, transport);
         for ((op, changes), value) in writes.into_iter().zip(stream.run_each(&statements).await) {
-            let _ = self.record_write(database, start, op, &format!("Each {transport:?}"), changes, value);
+            let _ = self.record_write(
+                database,
+                start,
+                op,
+                &format!("Each {}", self.label(transport)),
+                changes,
+                value,
+            );
         }
     }
 
@@ -241,7 +258,7 @@ impl Session {
     ) -> Result<u64, Failure> {
         let start = self.record.now();
         let seen = self.view(database, source, model::view(keys, database.known(), false), transport).await;
-        self.record_read(database, start, format!("{transport:?}"), source, vec![seen])
+        self.record_read(database, start, self.label(transport), source, vec![seen])
     }
 
     /// Reads every page, and has SQLite check them.
@@ -290,7 +307,8 @@ impl Session {
                 answer.and_then(|answer| self.seen(database, answer.values.last().unwrap(), answer.header)),
             );
         }
-        let how = if snapshot { format!("snapshot {transport:?}") } else { What::SEPARATELY.into() };
+        let how =
+            if snapshot { format!("snapshot {}", self.label(transport)) } else { What::SEPARATELY.into() };
         let position = self.record_read(database, start, how, source, views);
         stream.close().await;
         position

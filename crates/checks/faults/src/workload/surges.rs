@@ -80,6 +80,20 @@ impl Workload {
             let team = team.clone();
             async move { _ = session.press_quota(&team).await }
         });
+        for _ in 0..2 {
+            self.repeat(every(), 0..3000, rng.fork(), |session, _, rng| async move {
+                _ = session.fill_quota(rng).await
+            });
+        }
+        // Wrong clocks move the cluster's by minutes, whenever a catalog member restarts.
+        if !options.skewed_clocks {
+            let name = format!("e{:x}", fastrand::u32(..));
+            self.repeat(every(), 0..1000, rng.fork(), move |session, _, _| {
+                let name = name.clone();
+                async move { _ = session.outlast(&name).await }
+            });
+        }
+        self.add_changing_windows(options, rng.fork());
         self.add_fleet(options, rng);
         self
     }
