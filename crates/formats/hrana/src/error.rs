@@ -18,6 +18,16 @@ pub struct Error {
 }
 
 impl Error {
+    pub const MESSAGE_BYTES_MAX: usize = 4096;
+
+    /// A message may quote a client's value, and escapes can make that six times as long as the whole request.
+    pub fn shortened(message: impl fmt::Display) -> String {
+        let mut message = message.to_string();
+        message.truncate(message.floor_char_boundary(Self::MESSAGE_BYTES_MAX));
+        message.shrink_to_fit();
+        message
+    }
+
     pub fn new(code: &str, message: impl Into<String>) -> Self {
         Self { message: message.into(), code: code.to_owned(), extended_code: None }
     }

@@ -21,7 +21,7 @@ pub fn unavailable(reason: impl Display) -> ComputeError {
 }
 
 pub fn invalid(status: u16, code: &str, message: impl Display) -> ComputeError {
-    ComputeError::Invalid { status, code: code.to_owned(), message: message.to_string() }
+    ComputeError::Invalid { status, code: code.to_owned(), message: Error::shortened(message) }
 }
 
 pub fn for_statement(failure: ComputeError) -> Error {

@@ -36,7 +36,12 @@ pub struct ErrorBody {
 
 impl Failure {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
-        Self { status, code: code.into(), message: message.to_string(), retry_after_ms: None }
+        Self {
+            status,
+            code: code.into(),
+            message: tidewell_hrana::Error::shortened(message),
+            retry_after_ms: None,
+        }
     }
 
     /// One that a compute has worded, with its retry hint if it ends in one.

@@ -49,6 +49,21 @@ async fn a_request_that_swells_as_json_is_refused() {
 }
 
 #[tokio::test]
+async fn a_refusal_quotes_only_the_start_of_a_bad_value() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await;
+    // JSON takes one byte for this character, and a quotation six.
+    let argument = json!({"type": "integer", "value": "\x7f".repeat(CONTROL_CHARACTERS)});
+    let stmt = json!({"sql": "SELECT ?", "args": [argument]});
+    let pipeline = json!({"requests": [{"type": "execute", "stmt": stmt}]});
+    for (path, body) in [("/db/shop/v3/pipeline", pipeline), ("/db/shop/v1/execute", json!({"stmt": stmt}))] {
+        let refusal = Api::send(api.request("POST", path).body(body.to_string())).await.expect_err(path);
+        assert_eq!((refusal.status, refusal.message.len()), (400, 4096), "{path}");
+    }
+}
+
+#[tokio::test]
 async fn unread_answers_count_against_their_databases_memory() {
     let cluster = start(&["--node-option", "compute=--sql-memory-mb=64"]).await;
     let api = cluster.api();

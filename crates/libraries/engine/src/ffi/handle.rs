@@ -12,8 +12,6 @@ use crate::hooks::Hooks;
 
 /// Virtual machine instructions between two looks at the clock.
 const PROGRESS_INTERVAL: c_int = 200;
-/// `RAISE` can make a message as long as any value.
-const MESSAGE_BYTES_MAX: usize = 4096;
 const SQL_BYTES_MAX: c_int = 64 << 20;
 /// A match takes the product of this and the text's length, and can't be interrupted.
 const LIKE_PATTERN_BYTES_MAX: c_int = 2_000;
@@ -152,7 +150,8 @@ impl Handle {
         };
         Err(SqliteError {
             extended_code: code,
-            message: lossy(&message[..message.len().min(MESSAGE_BYTES_MAX)]),
+            // `RAISE` can make a message as long as any value.
+            message: lossy(&message[..message.len().min(Error::MESSAGE_BYTES_MAX)]),
             has_offset: offset >= 0,
         })
     }
