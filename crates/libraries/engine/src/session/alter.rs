@@ -36,7 +36,7 @@ pub(super) fn alter_column(connection: &mut Connection, statement: &str) -> Resu
 
 fn change(connection: &Connection, alter: &AlterColumn<'_>, checks_keys: bool) -> Result<(), Error> {
     let refuse = |why: String| Error::new(code::SQLITE_UNKNOWN, why);
-    let (table, column) = (quoted(&alter.table), quoted(&alter.column));
+    let table = quoted(&alter.table);
     let name = [Value::from(alter.table.as_str())];
     // A write comes first, so that the lock is waited for before anything is read.
     edit_schema(connection, "UPDATE main.sqlite_schema SET sql = sql WHERE 0", &[])?;
@@ -69,15 +69,14 @@ fn change(connection: &Connection, alter: &AlterColumn<'_>, checks_keys: bool) -
         }
     };
     let orphans = count_orphans()?;
+    // A generated column can't be set, but setting any other computes it again.
+    let settable = "SELECT name FROM pragma_table_xinfo(?, 'main') WHERE hidden = 0
+        ORDER BY name = ? COLLATE NOCASE DESC LIMIT 1";
+    let column = only_value(connection.run_own(settable, &[name[0].clone(), alter.column.as_str().into()])?);
+    let column = quoted(column.as_text().unwrap_or_default());
     let rewrite = format!("UPDATE OR ABORT main.{table} SET {column} = {column}");
-    let is_stored =
-        "SELECT 1 FROM pragma_table_xinfo(?, 'main') WHERE name = ? COLLATE NOCASE AND hidden = 0";
-    let rewrites =
-        !connection.run_own(is_stored, &[name[0].clone(), alter.column.as_str().into()])?.is_empty();
-    if rewrites {
-        // Rows older than an ADD COLUMN hold no value for it, and would take on the new default.
-        connection.run_own(&rewrite, &[])?;
-    }
+    // Rows older than an ADD COLUMN hold no value for it, and would take on the new default.
+    connection.run_own(&rewrite, &[])?;
 
     // Setting the version makes this connection, like all the others, read the schema again.
     let version =
@@ -107,10 +106,8 @@ fn change(connection: &Connection, alter: &AlterColumn<'_>, checks_keys: bool) -
     // A new collation orders the indexes differently, and a new affinity converts the values.
     let reindex = format!("REINDEX main.{table}");
     connection.run_own(&reindex, &[])?;
-    if rewrites {
-        connection.run_own(&rewrite, &[])?;
-        connection.run_own(&reindex, &[])?;
-    }
+    connection.run_own(&rewrite, &[])?;
+    connection.run_own(&reindex, &[])?;
     let verdict = connection.run_own("SELECT * FROM pragma_integrity_check(?, 'main') LIMIT 1", &name)?;
     let misfit = |why: &str| Error::new(code::SQLITE_CONSTRAINT, why);
     match only_value(verdict).as_text().unwrap_or_default() {

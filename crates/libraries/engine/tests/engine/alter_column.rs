@@ -43,6 +43,21 @@ async fn rows_and_indexes_follow_the_new_definition() {
 }
 
 #[tokio::test]
+async fn stored_values_follow_a_generated_columns_new_expression() {
+    let db = TestDb::new(
+        "CREATE TABLE g (s AS (n * 2) STORED, n INTEGER PRIMARY KEY, v AS (n + 1), w AS (v * 10) STORED);
+        CREATE INDEX by_s ON g (s); CREATE INDEX by_v ON g (v, w); INSERT INTO g VALUES (5)",
+    )
+    .await;
+    let mut stream = db.stream();
+    stream.ok("ALTER TABLE g ALTER COLUMN s TO s TEXT AS (n * 3) STORED").await;
+    assert_eq!(stream.ok("SELECT typeof(s), n FROM g WHERE s = '15'").await, "text|5");
+    stream.ok("ALTER TABLE g ALTER COLUMN v TO v AS (n + 2)").await;
+    assert_eq!(stream.ok("SELECT * FROM g").await, "15|5|7|70");
+    assert_eq!(stream.ok("PRAGMA integrity_check").await, "ok");
+}
+
+#[tokio::test]
 async fn a_change_that_does_not_fit_changes_nothing() {
     let db = TestDb::new(SCHEMA).await;
     let position = db.position();
