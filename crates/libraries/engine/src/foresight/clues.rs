@@ -68,7 +68,7 @@ fn argument(value: &Value) -> Option<KeyPart<'_>> {
 fn sought(stmt: &Stmt) -> Option<Vec<KeyPart<'_>>> {
     let all: Vec<_> = tokens(stmt.sql.as_deref().filter(|sql| sql.len() <= SQL_BYTES_MAX)?).collect();
     let conditions = all.iter().position(|token| token.is("where"))?;
-    let (mut sought, mut highest) = (Vec::new(), 0);
+    let (mut sought, mut highest) = (Vec::new(), 0_usize);
     for (at, token) in all.iter().enumerate() {
         let suffix = all.get(at + 1).filter(|next| next.start == token.end()).map(|next| next.text);
         let by_name = |name: Option<&str>| {
@@ -78,7 +78,8 @@ fn sought(stmt: &Stmt) -> Option<Vec<KeyPart<'_>>> {
         };
         let value = match token.text {
             "?" => {
-                let number = suffix.and_then(|digits| digits.parse().ok()).unwrap_or(highest + 1);
+                let number =
+                    suffix.and_then(|digits| digits.parse().ok()).unwrap_or(highest.saturating_add(1));
                 highest = number.max(highest);
                 stmt.args.get(usize::wrapping_sub(number, 1)).and_then(argument)
             }
@@ -125,6 +126,7 @@ mod tests {
             (Stmt::new("SELECT 1 FROM t WHERE a = $1").with_args(args()), vec![Text(b"x")]),
             (Stmt::new("select 1 from t where a == 'y' and b = 5"), vec![Text(b"y"), Integer(5)]),
             (Stmt { named_args, ..Stmt::new("SELECT 1 FROM t WHERE a = :mail") }, vec![Text(b"x")]),
+            (Stmt::new(format!("SELECT 1 FROM t WHERE a = ?{} OR b = ?", usize::MAX)), vec![]),
             (Stmt::new("SELECT 1 FROM t WHERE a = ?0 OR b = '"), vec![]),
         ] {
             assert_eq!(sought(&stmt), Some(expected), "{stmt:?}");
