@@ -243,6 +243,12 @@ impl Connection {
             };
             state.pragmas.clone_from(&self.settings);
         }
+        self.record_temp_objects(state);
+        Ok(())
+    }
+
+    /// Notes whether there are temporary objects that a rollback would leave, which shows only between transactions.
+    pub fn record_temp_objects(&self, state: &mut SessionState) {
         if self.hooks().policy.touched_temp.get() && self.handle().is_autocommit() {
             // The question itself is no transaction of the user's, and must not show in the report.
             let report = self.file().report;
@@ -251,7 +257,6 @@ impl Connection {
             self.file().report = report;
             state.has_temp_objects = !objects.is_ok_and(|objects| objects.is_empty());
         }
-        Ok(())
     }
 
     /// Rolls back any transaction, without waiting. False if the connection is unusable afterwards.

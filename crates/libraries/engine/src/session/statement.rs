@@ -37,7 +37,10 @@ impl Request<'_> {
         if let Some(reason) = &self.stream.aborted {
             let error = aborted_error(reason);
             let kind = Kind::of(only_statement(text)?);
-            self.stream.aborted.take_if(|_| matches!(kind, Kind::Rollback | Kind::Commit));
+            if matches!(kind, Kind::Rollback | Kind::Commit) {
+                self.stream.aborted = None;
+                self.stream.state.pragmas.remove("defer_foreign_keys");
+            }
             return if kind == Kind::Rollback { Ok(StmtResult::default()) } else { Err(error) };
         }
         let started = Instant::now();
@@ -82,6 +85,12 @@ impl Request<'_> {
         }
         self.stream.is_readonly_transaction &= !is_autocommit;
         self.stream.is_readonly_transaction |= kind == Kind::BeginReadOnly && result.is_ok();
+        // The end of the request is too late for this if it has begun another transaction by then.
+        if matches!(kind, Kind::Other | Kind::Commit | Kind::Savepoint)
+            && let Some(connection) = &self.stream.connection
+        {
+            connection.record_temp_objects(&mut self.stream.state);
+        }
         match result {
             Ok(result) => {
                 Ok(StmtResult { query_duration_ms: started.elapsed().as_secs_f64() * 1e3, ..result })

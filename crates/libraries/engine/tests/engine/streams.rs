@@ -55,6 +55,34 @@ async fn temporary_objects_are_private_and_their_loss_is_an_error() {
 }
 
 #[tokio::test]
+async fn temporary_objects_count_though_their_request_ends_in_a_transaction() {
+    let db = TestDb::new("CREATE TABLE t (n); INSERT INTO t VALUES (1)").await;
+    for script in [
+        "CREATE TEMP TABLE t (n); BEGIN",
+        "BEGIN; CREATE TEMP TABLE t (n); COMMIT; BEGIN",
+        "SAVEPOINT a; CREATE TEMP TABLE t (n); RELEASE a; SAVEPOINT b",
+    ] {
+        let mut stream = db.stream();
+        stream.script(script).await;
+        let mut revived = db.database.session(from_baton(stream.state()));
+        _ = revived.run(Stmt::new("ROLLBACK")).await;
+        assert_eq!(revived.fails("DELETE FROM t").await, code::STREAM_EXPIRED, "{script}");
+        stream.abort("it was idle");
+        stream.script("ROLLBACK; DELETE FROM t").await;
+        assert_eq!(db.stream().ok("SELECT count(*) FROM t").await, "1", "{script}");
+    }
+}
+
+#[tokio::test]
+async fn an_aborted_transaction_defers_no_foreign_key_of_the_next() {
+    let mut stream = TestDb::new("CREATE TABLE t (n)").await.stream();
+    stream.script("BEGIN; PRAGMA defer_foreign_keys = ON").await;
+    stream.abort("it was idle");
+    stream.script("ROLLBACK; BEGIN").await;
+    assert_eq!(stream.ok("PRAGMA defer_foreign_keys").await, "0");
+}
+
+#[tokio::test]
 async fn an_aborted_transaction_fails_until_the_client_ends_it() {
     let db = TestDb::new("CREATE TABLE t (n UNIQUE)").await;
     let mut stream = db.stream();
