@@ -11,6 +11,13 @@ since, and how far it reaches is itself a command.
 adopts the newest whole head of each database, which is safe since a head holds only committed records. Rows leap 2²⁴ terms and generations, past
 anything that the lost catalog gave out.
 
+**Two more things that the last second can hold.** Each left a database unreadable, and each now has a test.
+
+- A large transaction's pin. The commit was in the open segment, but the page server swept its uploads as strays before it had applied the record. The rebuild now pins every upload that it lists for
+  an awake row. Holding the sweep back until the take-over ends wouldn't do: the new segment repeats the old one's tail, so the row's position doesn't say how far the commits go.
+- A head at the same position as the backup's, from settling, a survey or expiry. Only heads at later positions were adopted, though the backup's might have been deleted. Now one at the same
+  position is adopted if the row's is gone. Otherwise the row's is preferred, since the catalog may have refused the other.
+
 **Not recovered.** A segment opened after the backup may hold acknowledged commits. The log nodes could give them back, but they also hold segments
 that lost a race and were never in any row, and without the row the two look alike. The rebuild names the database and the position instead.
 

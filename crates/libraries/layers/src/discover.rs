@@ -1,18 +1,30 @@
 //! Finds heads in the store with no catalog row to name them, for rebuilding a lost catalog.
 
-use tidewell_core::{DatabaseId, Format, Generation, HeadRef, ObjectRef, Position, Timestamp, checksum};
+use tidewell_core::{
+    DatabaseId, Format, Generation, HeadRef, ObjectRef, PinId, Position, Timestamp, checksum,
+};
 
 use crate::head::Root;
-use crate::object::ObjectId;
+use crate::object::{ObjectId, upload_pin};
 use crate::{Error, Head, Point, Result, Store};
 
 /// The prefix of every database's objects.
 pub const ROOT: &str = "db/";
 
+fn database_of(key: &str) -> Option<DatabaseId> {
+    key.strip_prefix(ROOT)?.split_once('/')?.0.parse().ok()
+}
+
 /// The database that a head or a pack belongs to, and the generation that wrote it.
 pub fn written_by(key: &str) -> Option<(DatabaseId, Generation)> {
-    let database = key.strip_prefix(ROOT)?.split_once('/')?.0.parse().ok()?;
+    let database = database_of(key)?;
     Some((database, ObjectId::parse(database, key)?.generation))
+}
+
+/// The database and the pin that a large transaction's object belongs to.
+pub fn uploaded_under(key: &str) -> Option<(DatabaseId, PinId)> {
+    let database = database_of(key)?;
+    Some((database, upload_pin(database, key)?))
 }
 
 /// The root that starts at `at`, and where the part that a reference covers ends.

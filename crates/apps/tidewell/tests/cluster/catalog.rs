@@ -6,15 +6,19 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
+use futures::TryStreamExt;
+use object_store::path::Path as Key;
+use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, Cluster, eventually};
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
 use crate::{fails, start, succeeds};
 
 /// Several election timeouts. Only ever used to see that something does *not* happen.
 const A_WHILE: Duration = Duration::from_secs(4);
+const BACKUP: &str = "catalog/backup";
 
 /// The leader, and then its followers.
 async fn members(cluster: &Cluster) -> [String; 3] {
@@ -183,13 +187,7 @@ async fn lose_and_rebuild_the_catalog(store_faults: Value) {
             api.suspend(name).await;
         }
     }
-    // What the store holds of the catalog now is all that the rebuild will get.
-    let (bucket, leader) = (cluster.store().bucket(), cluster.catalog_leader().await);
-    eventually("the backup is whole", async || {
-        cluster.metric(&leader, "tidewell_catalog_backup_behind").await == Some(0.0)
-    })
-    .await;
-    let backup = backup_keys(&bucket).await;
+    let backup = whole_backup(&cluster).await;
     for name in ["awake", "uploaded-later", "woken-later"] {
         api.database(name).run("INSERT INTO t VALUES (2)").await;
     }
@@ -197,19 +195,7 @@ async fn lose_and_rebuild_the_catalog(store_faults: Value) {
     api.create("created-later").await.run("CREATE TABLE t(x)").await;
     api.suspend("created-later").await;
 
-    let catalogs = cluster.names("catalog");
-    for name in &catalogs {
-        cluster.wipe(name).await;
-    }
-    for late in backup_keys(&bucket).await.iter().filter(|key| !backup.contains(key)) {
-        object_store::ObjectStoreExt::delete(&bucket, late).await.unwrap();
-    }
-    for name in cluster.names("compute").iter().chain(&catalogs[1..]) {
-        cluster.restart(name).await;
-    }
-    fails(&mut command_of(&cluster, &catalogs[0], &[]), "--rebuild").await;
-    let _first =
-        command_of(&cluster, &catalogs[0], &[]).arg("--rebuild").stderr(Stdio::null()).spawn().unwrap();
+    let _first = rebuild_from(&mut cluster, &backup).await;
     api.wait_until_healthy().await;
 
     assert_eq!(names(&api).await, ["awake", "idle", "uploaded-later", "woken-later"]);
@@ -226,7 +212,7 @@ async fn lose_and_rebuild_the_catalog(store_faults: Value) {
     }
     let read =
         |name: &String| fs::read_to_string(cluster.node(name).data_dir.join("rebuild-report.txt")).ok();
-    let report = catalogs.iter().find_map(read).unwrap();
+    let report = cluster.names("catalog").iter().find_map(read).unwrap();
     for finding in
         ["Findings: 2", "created after the backup", "woken-later has lost commits up to position 3"]
     {
@@ -234,12 +220,94 @@ async fn lose_and_rebuild_the_catalog(store_faults: Value) {
     }
 }
 
-async fn backup_keys(bucket: &impl object_store::ObjectStore) -> Vec<object_store::path::Path> {
-    let listing = bucket.list(Some(&"catalog/backup".into()));
-    futures::TryStreamExt::try_collect::<Vec<_>>(listing)
-        .await
-        .unwrap()
-        .into_iter()
-        .map(|object| object.location)
-        .collect()
+#[tokio::test]
+async fn a_rebuild_finds_the_head_that_replaced_a_deleted_one_at_the_same_position() {
+    let mut cluster = start(&["--idle-timeout-ms", "600000", "--node-option", "page=--grace-ms=300"]).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    api.post("databases", json!({"name": "shop", "history_ms": 1000})).await;
+    // Each export has a head uploaded. The second isn't settled, so the suspend replaces it.
+    for sql in ["CREATE TABLE t(x)", "INSERT INTO t VALUES (1)"] {
+        api.database("shop").run(sql).await;
+        api.export("shop").await.unwrap();
+    }
+    let head = api.show("shop").await["head"]["object"]["key"].as_str().unwrap().into();
+    let backup = whole_backup(&cluster).await;
+    api.evict("shop").await;
+    eventually("the old head is deleted", async || {
+        matches!(bucket.head(&head).await, Err(object_store::Error::NotFound { .. }))
+    })
+    .await;
+
+    let _first = rebuild_from(&mut cluster, &backup).await;
+    api.wait_until_healthy().await;
+    assert_eq!(api.database("shop").rows("SELECT x FROM t").await, json!([[1]]));
+}
+
+#[tokio::test]
+async fn a_rebuild_keeps_a_large_transaction_whose_pin_the_backup_lacks() {
+    // With so small a log, the insert is a large transaction.
+    let mut cluster = start(&["--idle-timeout-ms", "600000", "--log-disk-limit-mb", "16"]).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t(x)").await;
+    let backup = whole_backup(&cluster).await;
+    // The rebuild finds this head, and has its page server delete strays at once.
+    api.export("shop").await.unwrap();
+    let id = api.show("shop").await["id"].as_str().unwrap().to_owned();
+    let (page_servers, log_nodes) = (cluster.names("page"), cluster.names("log"));
+    for name in &page_servers {
+        cluster.kill(name).await;
+    }
+    shop.run("INSERT INTO t VALUES (randomblob(4000000))").await;
+    let uploads = format!("db/{id}/large");
+    assert!(!keys(&bucket, &uploads).await.is_empty());
+    let stray = format!("db/{id}/0-0000000000000001").into();
+    bucket.put(&stray, "stray".into()).await.unwrap();
+
+    // The page server doesn't learn of the transaction until it has swept.
+    log_nodes.iter().for_each(|name| cluster.pause(name));
+    let _first = rebuild_from(&mut cluster, &backup).await;
+    for name in &page_servers {
+        cluster.restart(name).await;
+    }
+    eventually("the stray is deleted", async || {
+        matches!(bucket.head(&stray).await, Err(object_store::Error::NotFound { .. }))
+    })
+    .await;
+    log_nodes.iter().for_each(|name| cluster.resume(name));
+    api.wait_until_healthy().await;
+    assert_eq!(shop.value("SELECT length(x) FROM t").await, 4_000_000);
+    api.evict("shop").await;
+    assert_eq!(shop.value("PRAGMA integrity_check").await, "ok");
+    eventually("its uploads are deleted", async || keys(&bucket, &uploads).await.is_empty()).await;
+}
+
+/// The keys of a backup that holds every change so far.
+async fn whole_backup(cluster: &Cluster) -> Vec<Key> {
+    let leader = cluster.catalog_leader().await;
+    eventually("the backup is whole", async || {
+        cluster.metric(&leader, "tidewell_catalog_backup_behind").await == Some(0.0)
+    })
+    .await;
+    keys(&cluster.store().bucket(), BACKUP).await
+}
+
+/// Loses every member's disk and all later backups, and starts a rebuild. Gives the member that does it.
+async fn rebuild_from(cluster: &mut Cluster, backup: &[Key]) -> Child {
+    let (bucket, catalogs) = (cluster.store().bucket(), cluster.names("catalog"));
+    for name in &catalogs {
+        cluster.wipe(name).await;
+    }
+    for late in keys(&bucket, BACKUP).await.iter().filter(|key| !backup.contains(key)) {
+        bucket.delete(late).await.unwrap();
+    }
+    for name in cluster.names("compute").iter().chain(&catalogs[1..]) {
+        cluster.restart(name).await;
+    }
+    fails(&mut command_of(cluster, &catalogs[0], &[]), "--rebuild").await;
+    command_of(cluster, &catalogs[0], &[]).arg("--rebuild").stderr(Stdio::null()).spawn().unwrap()
+}
+
+async fn keys(bucket: &impl ObjectStore, folder: &str) -> Vec<Key> {
+    bucket.list(Some(&folder.into())).map_ok(|object| object.location).try_collect().await.unwrap()
 }

@@ -13,11 +13,12 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore};
 use tidewell_catalog_state::backup::{drop_intentions, ids, revive, unfound};
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
-use tidewell_core::{DatabaseId, Format, HeadRef, Position, Timestamp};
-use tidewell_layers::{Head, ROOT, written_by};
+use tidewell_core::{DatabaseId, Format, HeadRef, PinId, Position, Timestamp};
+use tidewell_layers::{Head, ROOT, uploaded_under, written_by};
+use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::log::ListHeld;
-use tidewell_wire::row::Row;
+use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tidewell_wire::{Call, Ping};
 use tokio::time::{sleep, timeout};
 
@@ -52,9 +53,10 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
         }
     }
     drop_intentions(&mut table, now);
-    let mut newer_heads = compare_with_store(member, &table, &mut report).await?;
+    let Found { mut newer_heads, uploads } = compare_with_store(member, &table, &mut report).await?;
     let ids = ids(&table);
     ids.iter().for_each(|id| revive(&mut table, now, *id, newer_heads.remove(id)));
+    uploads.into_iter().for_each(|(database, pin)| keep_upload(&mut table, now, database, pin));
     let log_nodes = nodes
         .iter()
         .filter(|node| node.info.role == Role::Log && !node.retired_disks.contains(&node.info.disk));
@@ -140,13 +142,20 @@ async fn ask<C: Call>(member: &Member, node: &NodeInfo, request: C) -> Option<C:
     timeout(CALL_TIME, reply).await.ok()?.ok()
 }
 
-/// Lists every object once, and gives the heads that are newer than the rows'.
+/// What the store holds that the backup may not know of.
+struct Found {
+    newer_heads: BTreeMap<DatabaseId, HeadRef>,
+    /// Large transactions' uploads.
+    uploads: BTreeSet<(DatabaseId, PinId)>,
+}
+
+/// Lists every object once.
 async fn compare_with_store(
     member: &Member,
     table: &MemoryTable,
     report: &mut Vec<String>,
-) -> anyhow::Result<BTreeMap<DatabaseId, HeadRef>> {
-    let client = member.node.store()?;
+) -> anyhow::Result<Found> {
+    let (client, mut uploads) = (member.node.store()?, BTreeSet::new());
     let (mut unknown, mut headed, mut later) =
         (BTreeSet::new(), BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     // SeaweedFS lists nothing if it is told to start after a key that lacks the prefix.
@@ -162,6 +171,7 @@ async fn compare_with_store(
             continue;
         };
         let offset = &*last.insert(location);
+        uploads.extend(uploaded_under(offset.as_ref()));
         let Some((id, generation)) = written_by(offset.as_ref()) else { continue };
         match read::row(table, id) {
             None => drop(unknown.insert(id)),
@@ -180,7 +190,11 @@ async fn compare_with_store(
     let searches = later.into_iter().filter_map(|(id, mut objects)| {
         objects.retain(|(written, _)| headed.get(&id).is_none_or(|head| written >= head));
         let keys = objects.into_iter().map(|(_, key)| key).collect();
-        Some(newest_head(member, read::row(table, id).filter(|row| !row.deleted)?, keys))
+        let row = read::row(table, id).filter(|row| !row.deleted)?;
+        // Settling, a survey and the expiry of history each replace a head at its own position.
+        let is_gone = row.head.is_some() && !headed.contains_key(&id);
+        let at_least = if is_gone { row.uploaded() } else { row.uploaded().next() };
+        Some(newest_head(member, row, at_least, keys))
     });
     let found: Vec<_> =
         stream::iter(searches.collect::<Vec<_>>()).buffer_unordered(REQUESTS_IN_FLIGHT).try_collect().await?;
@@ -200,13 +214,24 @@ async fn compare_with_store(
             ));
         }
     }
-    Ok(newer)
+    Ok(Found { newer_heads: newer, uploads })
+}
+
+/// Pins an upload that an open segment may name, in case its own pin is lost. The position of its commit is unknown,
+/// so it gets a restore's pin, which lasts until the database is idle.
+fn keep_upload(table: &mut MemoryTable, now: Timestamp, database: DatabaseId, id: PinId) {
+    if let Some(row) = read::row(table, database) {
+        let purpose = PinPurpose::Restore { position: row.uploaded(), term: row.term };
+        // This is refused if the pin is there, or the row has no open segment.
+        apply(table, now, Command::Pin(Pin { id, database, purpose }).into());
+    }
 }
 
 /// A head holds only committed records, so any that is whole will do, whether or not it was recorded.
 async fn newest_head(
     member: &Member,
     row: Row,
+    at_least: Position,
     keys: Vec<String>,
 ) -> anyhow::Result<Option<(DatabaseId, HeadRef)>> {
     let floor = row.floor();
@@ -214,8 +239,7 @@ async fn newest_head(
     for key in keys {
         let head = Head::discover(&member.store.with_own_cache(), row.id, &key, floor).await?;
         let rank = |head: &HeadRef| (head.position, written_by(&head.object.key));
-        newest =
-            head.filter(|head| head.position > row.uploaded()).into_iter().chain(newest).max_by_key(rank);
+        newest = head.filter(|head| head.position >= at_least).into_iter().chain(newest).max_by_key(rank);
     }
     Ok(newest.map(|head| (row.id, head)))
 }
