@@ -9,6 +9,9 @@ use tidewell_node::NodeArgs;
 const FILES_EXPECTED: u64 = 32_000;
 /// The allocator keeps about 5 MB for each thread that has worked on a checkpoint, and a burst would start hundreds.
 const PAGE_BLOCKING_THREADS_MAX: usize = 12;
+/// A storm turns a page server's cache over every second, and memory costs far more to get back from the kernel than to
+/// fill. So the allocator waits this long to return what is freed, and four times as long for whole stretches.
+const PAGE_PURGE_DELAY_MS: std::ffi::c_long = 10_000;
 
 #[derive(clap::Subcommand)]
 pub enum Role {
@@ -54,6 +57,7 @@ pub fn run(role: Role) -> Result<()> {
         Role::Log(arguments) => arguments.run(tidewell_log::run),
         // A commit waits for a log node, and as a rule not for a page server.
         Role::Page(arguments) => {
+            mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PAGE_PURGE_DELAY_MS);
             Arguments { gives_way: true, blocking_threads_max: PAGE_BLOCKING_THREADS_MAX, ..arguments }.run(
                 async |node, options| tidewell_page::run(node, options, tidewell_engine::TREE_SHAPE).await,
             )
