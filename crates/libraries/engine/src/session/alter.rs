@@ -74,9 +74,19 @@ fn change(connection: &Connection, alter: &AlterColumn<'_>, checks_keys: bool) -
         ORDER BY name = ? COLLATE NOCASE DESC LIMIT 1";
     let column = only_value(connection.run_own(settable, &[name[0].clone(), alter.column.as_str().into()])?);
     let column = quoted(column.as_text().unwrap_or_default());
-    let rewrite = format!("UPDATE OR ABORT main.{table} SET {column} = {column}");
+    let rewrite = |value: &str| {
+        connection.run_own(&format!("UPDATE OR ABORT main.{table} SET {column} = {value}"), &[])
+    };
     // Rows older than an ADD COLUMN hold no value for it, and would take on the new default.
-    connection.run_own(&rewrite, &[])?;
+    rewrite(&column)?;
+    // A REAL column stores 5.0 as 5, and only its definition says otherwise.
+    let is_integer = format!("typeof({column}) = 'integer'");
+    let integer =
+        connection.run_own(&format!("SELECT 1 FROM main.{table} WHERE {is_integer} LIMIT 1"), &[])?;
+    let old_value = match integer.is_empty() {
+        true => format!("CASE WHEN {is_integer} THEN CAST({column} AS REAL) ELSE {column} END"),
+        false => column.clone(),
+    };
 
     // Setting the version makes this connection, like all the others, read the schema again.
     let version =
@@ -106,7 +116,7 @@ fn change(connection: &Connection, alter: &AlterColumn<'_>, checks_keys: bool) -
     // A new collation orders the indexes differently, and a new affinity converts the values.
     let reindex = format!("REINDEX main.{table}");
     connection.run_own(&reindex, &[])?;
-    connection.run_own(&rewrite, &[])?;
+    rewrite(&old_value)?;
     connection.run_own(&reindex, &[])?;
     let verdict = connection.run_own("SELECT * FROM pragma_integrity_check(?, 'main') LIMIT 1", &name)?;
     let misfit = |why: &str| Error::new(code::SQLITE_CONSTRAINT, why);

@@ -58,6 +58,23 @@ async fn stored_values_follow_a_generated_columns_new_expression() {
 }
 
 #[tokio::test]
+async fn values_are_converted_as_a_copy_into_a_new_table_converts_them() {
+    let types = ["REAL", "TEXT", "INTEGER", "NUMERIC", "BLOB"];
+    for (old, new) in types.into_iter().flat_map(|old| types.map(|new| (old, new))) {
+        let db = TestDb::new(&format!(
+            "CREATE TABLE t (c {old}); CREATE INDEX by_c ON t (c); CREATE TABLE copy (c {new});
+            INSERT INTO t VALUES (5.0), (-7), (2.5), (1e15), ('3.0'), ('x'), (x'01'), (NULL);
+            INSERT INTO copy SELECT +c FROM t ORDER BY rowid"
+        ))
+        .await;
+        let mut stream = db.stream();
+        stream.ok(&format!("ALTER TABLE t ALTER COLUMN c TO c {new}")).await;
+        let copied = stream.ok("SELECT quote(c) FROM copy ORDER BY rowid").await;
+        assert_eq!(stream.ok("SELECT quote(c) FROM t ORDER BY rowid").await, copied, "{old} to {new}");
+    }
+}
+
+#[tokio::test]
 async fn a_change_that_does_not_fit_changes_nothing() {
     let db = TestDb::new(SCHEMA).await;
     let position = db.position();
