@@ -15,7 +15,8 @@ use tidewell_core::checksum;
 const HEADER_BYTES: usize = 20;
 /// The largest payload of one frame. It bounds how long a small message waits behind a large one.
 pub const PIECE_BYTES: usize = 128 << 10;
-pub const MESSAGE_BYTES_MAX: usize = 160 << 20;
+/// Room for the largest answer that the engine gives, and what goes with it.
+pub const MESSAGE_BYTES_MAX: usize = 192 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -24,6 +25,8 @@ pub enum Kind {
     Reply,
     /// Answers a call for which the receiver has no handler.
     Unserved,
+    /// Answers a call that has run, but whose reply there was no room for.
+    Withheld,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,7 +80,7 @@ impl Decoder {
             if frame.get_u32_le() != checksum(&frame) {
                 return Err(invalid("a frame fails its checksum"));
             }
-            let kinds = [Kind::Notice, Kind::Call, Kind::Reply, Kind::Unserved];
+            let kinds = [Kind::Notice, Kind::Call, Kind::Reply, Kind::Unserved, Kind::Withheld];
             let kind =
                 *kinds.get(usize::from(frame.get_u8())).ok_or_else(|| invalid("unknown frame kind"))?;
             let piece = [Piece::Whole, Piece::More, Piece::Last].get(usize::from(frame.get_u8())).copied();

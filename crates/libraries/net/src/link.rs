@@ -121,7 +121,7 @@ impl Link {
         }
     }
 
-    /// Queues a notice, from any thread. Gives false if the link is already broken.
+    /// Queues a notice, from any thread. Gives false if the link is already broken, or the notice is too large.
     pub fn notify<N: Notice>(&self, notice: &N) -> bool {
         self.send(Header { kind: Kind::Notice, method: N::METHOD, call: 0 }, Some(notice.flow()), notice)
     }
@@ -163,6 +163,11 @@ impl Link {
         if state.closed.is_some() {
             return false;
         }
+        if !state.outbox.has_room(header.kind, payload.len()) {
+            drop(state);
+            self.refuse(header, payload.len());
+            return false;
+        }
         state.outbox.push(header, flow, &mut payload);
         let overfull = state.outbox.is_overfull();
         let scheduled = std::mem::replace(&mut state.scheduled, true);
@@ -176,6 +181,16 @@ impl Link {
             self.0.flusher.schedule(self.clone());
         }
         !overfull
+    }
+
+    /// Fails one call, and spares the others on the link.
+    fn refuse(&self, header: Header, bytes: usize) {
+        tracing::warn!(?header, bytes, peer = ?self.peer(), "a link has no room for a message");
+        match header.kind {
+            Kind::Call => self.answer(header.call, Err(CallError::NotSent)),
+            Kind::Reply => drop(self.send(Header { kind: Kind::Withheld, ..header }, None, &())),
+            Kind::Notice | Kind::Unserved | Kind::Withheld => {}
+        }
     }
 
     /// Writes one batch on the caller's thread, and leaves the rest to the link's task.
@@ -260,6 +275,7 @@ impl Link {
         let outcome = match header.kind {
             Kind::Reply => Ok(payload),
             Kind::Unserved => Err(CallError::NotSent),
+            Kind::Withheld => Err(CallError::Lost),
             Kind::Notice | Kind::Call => {
                 if let Some(handler) = router.handlers.get(&header.method) {
                     return handler(self, header.call, &payload);
@@ -270,11 +286,15 @@ impl Link {
                 return Ok(());
             }
         };
-        let caller = self.0.state.lock().calls.remove(&header.call);
+        self.answer(header.call, outcome);
+        Ok(())
+    }
+
+    fn answer(&self, call: u64, outcome: Result<Bytes, CallError>) {
+        let caller = self.0.state.lock().calls.remove(&call);
         if let Some(caller) = caller {
             caller.send(outcome).ok();
         }
-        Ok(())
     }
 
     pub(crate) fn close(&self, cause: &io::Error) {

@@ -4,10 +4,12 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
 
-use crate::frame::{self, Header, PIECE_BYTES, Piece};
+use crate::frame::{self, Header, Kind, MESSAGE_BYTES_MAX, PIECE_BYTES, Piece};
 
+/// A large call or reply is refused rather than pass this, which leaves the rest of the queue for others.
+const SLOW_BYTES_MAX: usize = 512 << 20;
 /// A peer that leaves this much unread is stuck, and its connection is closed.
-const QUEUED_BYTES_MAX: usize = 512 << 20;
+const QUEUED_BYTES_MAX: usize = 768 << 20;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -25,6 +27,12 @@ struct Slow {
 }
 
 impl Outbox {
+    /// A notice is never refused for the queue's sake, since nobody would try it again while the link is up.
+    pub fn has_room(&self, kind: Kind, bytes: usize) -> bool {
+        let may_wait = kind == Kind::Notice || self.slow_bytes + bytes <= SLOW_BYTES_MAX;
+        bytes <= PIECE_BYTES || (bytes <= MESSAGE_BYTES_MAX && may_wait)
+    }
+
     pub fn push(&mut self, header: Header, flow: Option<u64>, payload: &mut Vec<u8>) {
         if payload.len() > PIECE_BYTES || (flow.is_some() && self.slow.iter().any(|slow| slow.flow == flow)) {
             self.slow_bytes += payload.len();

@@ -79,3 +79,36 @@ async fn a_call_that_cannot_have_run_says_so() {
     let address = unlistened.local_addr().unwrap().to_string();
     assert_eq!(member.link(&address).call(&Ping).await, Err(CallError::Refused));
 }
+
+#[derive(Serialize, Deserialize)]
+struct Zeros(usize);
+
+impl Call for Zeros {
+    const METHOD: u16 = 0xff02;
+    type Reply = Bytes;
+}
+
+#[tokio::test]
+async fn a_message_that_is_too_large_fails_alone() {
+    const TOO_MANY: usize = 193 << 20;
+    let address = server(echo().call(|Zeros(bytes)| async move { vec![0; bytes].into() })).await;
+    let link = network("secret", Router::new()).link(&address);
+    let large = Bytes::from(vec![0; TOO_MANY]);
+
+    assert_eq!(link.call(&Echo(large.clone())).await.err(), Some(CallError::NotSent));
+    assert_eq!(link.call(&Zeros(TOO_MANY)).await.err(), Some(CallError::Lost));
+    assert!(!link.notify(&Numbered(1, 0, large)));
+    assert_eq!(link.call(&Zeros(1 << 20)).await.unwrap().len(), 1 << 20);
+}
+
+#[tokio::test]
+async fn a_burst_of_large_calls_fails_only_those_that_find_no_room() {
+    let link = network("secret", Router::new()).link(&server(echo()).await);
+    let (small, large) = (Bytes::from("small"), Echo(vec![0; 120 << 20].into()));
+    let before = link.call(&Echo(small.clone()));
+    let mut burst: Vec<_> = (0..5).map(|_| link.call(&large)).collect();
+    let after = link.call(&Echo(small.clone()));
+
+    assert_eq!((before.await, after.await), (Ok(small.clone()), Ok(small)));
+    assert_eq!(burst.pop().unwrap().await.err(), Some(CallError::NotSent));
+}
