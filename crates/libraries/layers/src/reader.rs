@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, PageNo, PageSize};
+use tokio::sync::Semaphore;
 
 use crate::block::Block;
 use crate::directory::Sheet;
@@ -31,6 +32,8 @@ const STRETCH_REQUESTS_MAX: usize = 3;
 /// A scan of rows that overflow reads one bucket after another. One long row spans a few, and is no scan.
 const BUCKET_STEPS_BEFORE_TRUST: u32 = 2;
 const BUCKETS_AHEAD_MAX: u32 = 48;
+/// Of one snapshot's blocks. A batch of inserts into a large index asks for thousands of groups at once.
+const FETCHING_BYTES_MAX: u32 = 96 << 20;
 
 /// What a snapshot's reads have been, since it was loaded.
 #[derive(Default)]
@@ -38,11 +41,21 @@ pub(crate) struct Habits {
     /// The newest first, each with its children in ascending order.
     recent_leaders: Mutex<VecDeque<(GroupKey, Vec<PageNo>)>>,
     fetches: AtomicU32,
+    room: Room,
     stretches: AtomicU32,
     /// Held while a stretch is on its way.
     stretching: tokio::sync::Mutex<()>,
     /// The last bucket read, and how many ascending steps led to it.
     buckets: Mutex<(u32, u32)>,
+}
+
+/// The bytes that may yet be on their way from the store.
+struct Room(Semaphore);
+
+impl Default for Room {
+    fn default() -> Self {
+        Self(Semaphore::new(FETCHING_BYTES_MAX as usize))
+    }
 }
 
 impl Habits {
@@ -156,6 +169,7 @@ impl Reader {
             {
                 return Block::decode(piece).map_err(in_object(&key));
             }
+            let _room = self.snapshot.habits.room.0.acquire_many(extent.length.min(FETCHING_BYTES_MAX)).await;
             let sealed = self.store.get_range(&key, extent.range()).await?;
             let block = extent.unseal(sealed.clone()).and_then(Block::decode).map_err(in_object(&key))?;
             if self.snapshot.habits.fetches.fetch_add(1, Relaxed) >= FETCHES_BEFORE_DISK {

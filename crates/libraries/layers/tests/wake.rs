@@ -2,9 +2,13 @@
 
 mod shop;
 
-use shop::{ID, SHAPE, Shop};
-use tidewell_core::{DatabaseId, PageNo, Position};
-use tidewell_layers::{Depth, Error, Head};
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::join_all;
+use rand::prelude::*;
+use shop::{ID, SHAPE, Shop, TICK};
+use tidewell_core::{DatabaseId, PageNo, PageSize, Position};
+use tidewell_layers::{Depth, Error, Head, Import, Spool};
 
 const TABLE: u32 = 2;
 const INDEX: u32 = 3;
@@ -92,4 +96,31 @@ async fn a_changed_swapped_cut_or_missing_object_is_refused_by_name() {
         read_all().await.unwrap();
     }
     assert!(Head::open(&shop.store, DatabaseId(2), shop.head.as_ref().unwrap()).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_all_over_a_database_have_only_so_many_bytes_on_their_way() {
+    let (mut shop, folder) = (Shop::new(4096, None, true), tempfile::tempdir().unwrap());
+    let mut file = vec![0; 128 << 20];
+    shop.rng.fill_bytes(&mut file);
+    let spool = Spool::new(folder.path(), PageSize::DEFAULT, None).unwrap();
+    spool.write(PageNo(1), &file).unwrap();
+    let import = Import::begin(&shop.store, ID, spool.into(), Vec::new()).await.unwrap();
+    let store = shop.store.with_own_cache();
+    let head = Head::open(&store, ID, &import.finish(None).await.unwrap()).await.unwrap();
+    let view = head.view(Position(0)).await.unwrap();
+
+    let bytes_read = || store.counters().bytes_read.load(Relaxed);
+    let before = bytes_read();
+    let first_round = async {
+        tokio::time::sleep(TICK * 3 / 2).await;
+        bytes_read() - before
+    };
+    let read = async |page: u32| {
+        let image = view.read(PageNo(page)).await.unwrap();
+        assert!(Some(&image[..]) == file.chunks(4096).nth(page as usize - 1));
+    };
+    let one_in_each_bucket = join_all((100..view.page_count()).step_by(128).rev().map(read));
+    let (first_round, _) = tokio::join!(first_round, one_in_each_bucket);
+    assert!((90 << 20..=96 << 20).contains(&first_round), "{first_round}");
 }

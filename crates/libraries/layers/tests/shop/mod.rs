@@ -21,7 +21,7 @@ pub const SHAPE: TreeShape = TreeShape {
     pointers_offset: 12,
 };
 pub const ID: DatabaseId = DatabaseId(1);
-const TICK: Duration = Duration::from_secs(1);
+pub const TICK: Duration = Duration::from_secs(1);
 
 pub struct Shop {
     pub store: Store,
