@@ -107,8 +107,8 @@ pub enum Command {
         claim: u64,
         usage: Usage,
     },
-    /// Sets aside room in the team's quota for the owner in `term` to grow the database to `page_count`.
-    Reserve {
+    /// A `Reserve` that may also lower what is set aside. Raft logs of 0.1.0 hold it, and no node sends it.
+    ReserveExactly {
         database: DatabaseId,
         term: Term,
         page_count: u32,
@@ -149,6 +149,13 @@ pub enum Command {
         replaces: Option<ObjectRef>,
         head: HeadRef,
         premises: Premises,
+    },
+    /// Sets aside room in the team's quota for the owner in `term` to grow the database to `page_count`. It never
+    /// lowers what is set aside, so that a late copy can't give away room that a later one was granted.
+    Reserve {
+        database: DatabaseId,
+        term: Term,
+        page_count: u32,
     },
 }
 

@@ -4,12 +4,12 @@
 //! nothing is counted twice and nothing ever adds up all the rows. An hour in which nothing changes has no record.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, Timestamp};
+use tidewell_core::{Format, Term, Timestamp};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::row::{Row, Usage};
 use tidewell_wire::team::{HourlyUsage, Quota, ReadUsage, Scope, Team, Totals};
 
-use crate::op::Verdict;
+use crate::op::{Verdict, require};
 use crate::table::{collect, decode, load};
 use crate::{Entry, Table, TableMut, keys, read};
 
@@ -106,7 +106,8 @@ fn uploaded_page_count(entry: &Entry) -> u32 {
     entry.row.head.as_ref().map_or(0, |head| head.page_count)
 }
 
-pub(crate) fn reserve(table: &impl Table, entry: &mut Entry, page_count: u32) -> Verdict {
+pub(crate) fn reserve(table: &impl Table, entry: &mut Entry, term: Term, page_count: u32) -> Verdict {
+    require(entry.row.term == term && entry.row.owner.is_some())?;
     let held = reserved_bytes(entry);
     entry.reserved_page_count = page_count;
     match entry.row.team.as_ref().and_then(|name| read::team(table, name)) {

@@ -182,9 +182,14 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 self.edit(database, |_, entry| entry.meter(claim, usage))
             }
             Command::Reserve { database, term, page_count } => self.edit(database, |machine, entry| {
-                require(entry.row.term == term && entry.row.owner.is_some())?;
-                ledger::reserve(machine.table, entry, page_count)
+                let granted = entry.reserved_page_count;
+                ledger::reserve(machine.table, entry, term, page_count)?;
+                entry.reserved_page_count = page_count.max(granted);
+                Ok(())
             }),
+            Command::ReserveExactly { database, term, page_count } => {
+                self.edit(database, |machine, entry| ledger::reserve(machine.table, entry, term, page_count))
+            }
             Command::Pin(pin) => self.edit(pin.database, |machine, entry| machine.pin(entry, pin)),
             Command::Unpin { database, pin } => self.edit(database, |machine, entry| {
                 machine.unpin(entry, pin);

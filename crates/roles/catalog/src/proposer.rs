@@ -60,6 +60,7 @@ fn lane(op: &Op) -> Lane {
         Command::SwapHead { .. }
         | Command::SwapHeadUnchecked { .. }
         | Command::Reserve { .. }
+        | Command::ReserveExactly { .. }
         | Command::Pin(_)
         | Command::Unpin { .. }
         | Command::Intend { .. }

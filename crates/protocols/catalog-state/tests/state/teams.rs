@@ -42,6 +42,20 @@ fn quotas_bind_one_team_and_free_up() {
 }
 
 #[test]
+fn a_late_reservation_gives_no_room_away() {
+    let mut catalog = with_team(Quota { stored_bytes: Some(100 * 4096), ..Quota::default() });
+    let reserve = |id, page_count| Command::Reserve { database: DatabaseId(id), term: Term(1), page_count };
+    for id in [1, 2] {
+        catalog.ok(create_in_team(id));
+        catalog.ok(catalog.wake(DatabaseId(id)));
+    }
+    [10, 90, 10].into_iter().for_each(|page_count| catalog.ok(reserve(1, page_count)));
+    assert!(matches!(catalog.run(reserve(2, 50)), Err(Refusal::Quota(_))));
+    catalog.ok(catalog.suspend(DB, 0, commits(0)));
+    catalog.ok(reserve(2, 50));
+}
+
+#[test]
 fn usage_counts_once_in_the_hour_of_its_report() {
     let mut catalog = with_team(Quota::default());
     catalog.ok(create_in_team(1));
