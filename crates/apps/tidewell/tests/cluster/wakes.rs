@@ -29,9 +29,18 @@ async fn assert_signposted(cluster: &Cluster, name: &str) {
     ] {
         api.evict(name).await;
         let before = gets(cluster).await;
-        database.rows(&format!("SELECT n FROM small WHERE {mention}")).await;
-        // The head, a bucket for each clue, and the row's group.
-        let expected = before + if mention.contains("AND") { 5 } else { 3 };
+        let clues = if mention.contains("AND") { 2 } else { 1 };
+        // Clues that arrive after the head are of no use, and this store can be quicker than a new connection.
+        cluster.store().set_faults(json!({"get_bytes_per_s": 0})).await;
+        let release = async {
+            eventually("buckets are fetched beside the head", async || gets(cluster).await > before + clues)
+                .await;
+            cluster.store().set_faults(json!({"get_bytes_per_s": null})).await;
+        };
+        let wake = format!("SELECT n FROM small WHERE {mention}");
+        tokio::join!(database.rows(&wake), release);
+        // The head, a bucket for each clue, and the groups that they lead to.
+        let expected = before + 1 + 2 * clues;
         eventually("the group is fetched", async || gets(cluster).await >= expected).await;
         let fetched = gets(cluster).await;
         assert_eq!(database.value(&format!("SELECT length(pad) FROM {read}")).await, 400);
@@ -46,6 +55,11 @@ async fn signposts_lead_to_rows_however_the_database_was_made() {
     api.import("imported", sqlite_file(CONTENT)).await.unwrap();
     api.create("written").await.run(&format!("BEGIN; {CONTENT} COMMIT")).await;
     api.suspend("written").await;
+    // A fourth wake teaches the wake set what it read, with a request that could be counted as another wake's.
+    for _wake in 2..=4 {
+        api.database("written").rows("SELECT n FROM small").await;
+        api.suspend("written").await;
+    }
     api.post("databases", json!({"name": "copy", "from": {"database": "written", "copy": true}})).await;
     api.post("databases", json!({"name": "branch", "from": {"database": "imported"}})).await;
     for name in ["imported", "written", "copy", "branch"] {
