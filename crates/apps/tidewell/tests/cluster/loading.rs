@@ -49,7 +49,11 @@ async fn a_suspend_waits_for_a_survey_that_outlasts_the_hold_time() {
     let cluster = start(&["--node-option", "gateway=--hold-ms=4000"]).await;
     let api = cluster.api();
     let shop = api.create("shop").await;
-    shop.run(&format!("CREATE TABLE t (id INTEGER PRIMARY KEY, k UNIQUE, n, pad); {}", insert(30_000))).await;
+    shop.run("CREATE TABLE t (id INTEGER PRIMARY KEY, k UNIQUE, n, pad)").await;
+    // Through the log. A large transaction would be read back from the store, and surveyed before the suspend.
+    for _ in 0..10 {
+        shop.run(&insert(3000)).await;
+    }
     // Only the survey reads the index, which takes 400 KB.
     cluster.store().set_faults(json!({"get_bytes_per_s": 60_000})).await;
     let began = std::time::Instant::now();
