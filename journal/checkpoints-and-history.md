@@ -113,7 +113,7 @@ The opposite race lost data. A head made under a short window raised the floor a
 | A visit claims the mark first, and no swap clears one | A command more for each visit, and a pin that no head was recorded under leaves no mark |
 | **The swap names its premises: the window, the pinned positions and the pinned uploads** | A few bytes for each pinned position |
 
-The catalog compares them with what holds at the swap. It is a new command, and the old one remains for the logs that hold it.
+The catalog compares them with what holds at the swap. It is a new command, and the old one remains for the logs that hold it. The test, unchanged, then passed 1,300 runs of 1,300, 16 at a time.
 
 ## Known and left
 
