@@ -240,3 +240,55 @@ Release builds without LTO, with `--power-loss` unless noted. The first five had
 
 The last two ran side by side, and each replaced 8 catalog members. The new faults changed what a seed draws, so only the runs on ee53e23 without the new checks
 repeat seed 4234026092's earlier schedule.
+
+## A third reading of the promises
+
+| gap | what was added | reached, in a 90-second run unless noted |
+| --- | --- | --- |
+| Protobuf and version 1, which the gateway parses and writes again | the same mix of requests on top of the JSON load, so every check covers them | 1,470 and 418 commits, and `OUTCOME_UNKNOWN`, refusals and aborts in both |
+| The quota of stored bytes | `Quota` | 110 refusals. Over several runs the fullest of 163 teams held 97% of its quota |
+| The expiry of tokens | more for `Access` and `Errors` | 416 requests turned away |
+| A window that changes | `Window` | 49 changes |
+| Torn writes | `--torn-writes` | about 50 torn files each of log nodes and catalog members, in 10 minutes |
+| A rebuild, from a backup that many leaders have written | `--rebuild-catalog` | about 250 databases |
+
+Each new check has a test on made-up histories with one thing wrong. None was tried on a node with a mistake put in, and none has found a breach.
+
+**Tearing needs a sync that waits.** A killed process finishes its sync first, and on a frozen volume its write never starts, so neither leaves anything to
+tear. The image now lies on a second volume, and that one is frozen. Tearing at half of the schedule's own losses of power then gave one torn file in
+23 losses, and 17 in 49. So every loss tears, and each episode ends with one on a healed cluster.
+
+**Two faults of the run's own.**
+
+- The rebuild first came after the read from cold, and the log nodes never turned healthy. That stage empties every log disk, and eight databases that only
+  serve the tests of tokens were still awake. The rebuild now comes first, which also leaves it commits to find in the log.
+- A probe for progress was dropped unrecorded when its 120 s ran out. In one run a write that nobody had recorded showed, with a number
+  from the moment when the last probe began. Probes are now recorded whenever they end.
+
+### The runs
+
+The machine's load was 170 to 340 on 18 cores. Release builds without LTO started each node with `setsid`. The debug runs are the test itself, with one share of the CPU for the whole cluster.
+A *short* run is the test's size: 50 s, 8 families, a herd of 24, 150 transactions a second, and no losses of power.
+
+| nodes as at | seed | minutes | options | faults (losses of power) | acknowledged commits | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8135f6d, without the new checks | 211627895 | 10 | | 380 (93) | 153,429 | held |
+| 8135f6d | 2417864531 | 1.5 | | 107 | 24,297 | held |
+| 8135f6d, through `load` | | 0.5 | skewed | 1 kill | over 8,500 | held |
+| 8135f6d | 3504211655 | 2 | torn, rebuild | 55 (23) | 26,658 | **failed**: `Progress`, from the rebuild's first place |
+| 3278680 | 2744945451 | 3.3 | torn, rebuild | 158 (49) | 34,108 | held |
+| 3278680 | 2240845598 | 10 | torn, 16 MB, rebuild (not reached) | 204 (69) | 116,069 | **failed**: `Progress` (a slow line, below), and `Contents` and `Positions` from the unrecorded probe |
+| 3278680, debug | 2118190344 | short | | | over 7,000 | **failed**: `Progress` (a held lock, below) |
+| 3278680, debug | 12 seeds | short | | | | held |
+| 3278680 | 4 seeds | short | | 185 | 37,453 | held |
+| ca41051 | 363992584 | short | | 54 | 10,608 | **failed**: `Progress` (an old snapshot, below) |
+| ca41051 | 24 seeds | short | | 1,139 | 251,073 | held |
+| 1f416ad | 4 seeds, and one in debug | short | | 173, in the four | 48,743 | held |
+| 1f416ad | 2519265210 | 10 | torn, rebuild, skewed | 200 (67) | 123,457 | held |
+
+None of the three failures of `Progress` that were the nodes' own gave a wrong answer. Their causes weren't measured in those runs.
+
+- **A held lock.** After a flood, one database made no commit from 64 s to past 100 s, and acknowledged none until 177 s. Its writers got `SQLITE_BUSY`, as in the starved run.
+- **A slow line.** One database committed about once a second for two minutes, with its line 30 s long. The probe got `SQLITE_BUSY` three times.
+- **An old snapshot.** A flood rewrote a database under a long read. With all other load ended, each of that read's statements took about 17 s for under 1 MB, so the
+  load didn't stop in 120 s. The read then woke the database after its eviction, and the run emptied its log disks, which failed the read from cold too.
