@@ -179,7 +179,10 @@ async fn a_refusal_names_its_cause() {
     long_value[last] = b'z';
     let misordered = "CREATE TABLE t (a); CREATE INDEX i ON t (a); INSERT INTO t VALUES ('a'), ('B');
         PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = 'CREATE INDEX i ON t (a COLLATE NOCASE)' WHERE name = 'i'";
+    let index_as_table = "CREATE TABLE t (a UNIQUE);
+        PRAGMA writable_schema = ON; UPDATE sqlite_schema SET type = 'table' WHERE type = 'index'";
     for (file, cause) in [
+        (build("", index_as_table), "names sqlite_autoindex_t_1 twice"),
         (redefined("INDEX i ON t (a DESC)"), "keys out of order"),
         (redefined("UNIQUE INDEX i ON t (a)"), "repeats a key"),
         (redefined("INDEX i ON t (b)"), "index i disagrees with its table"),
@@ -212,6 +215,31 @@ async fn a_refusal_names_its_cause() {
     ] {
         let error = round_trip(&file, u64::MAX).await.unwrap_err();
         assert!(matches!(&error, Error::Invalid(message) if message.contains(cause)), "{cause}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn a_muddled_schema_is_refused_whenever_sqlite_finds_it() {
+    const SCHEMA: &str = "CREATE TABLE t (a UNIQUE, b); CREATE INDEX i ON t (b); CREATE INDEX e ON t (-b);
+        CREATE TABLE w (a PRIMARY KEY, b UNIQUE) WITHOUT ROWID; CREATE TABLE p (a); CREATE VIEW v AS SELECT 1;
+        CREATE TABLE x (a PRIMARY KEY) WITHOUT ROWID; INSERT INTO x VALUES (6);
+        INSERT INTO t VALUES (1, 2); INSERT INTO w VALUES (3, 4); INSERT INTO p VALUES (5); PRAGMA writable_schema = ON";
+    let dir = tempfile::tempdir().unwrap();
+    let columns = ["type", "name", "tbl_name", "rootpage", "sql", "type, name, tbl_name, sql", "name, sql"];
+    for (row, other) in (1..=9).flat_map(|row| (0..=9).map(move |other| (row, other))) {
+        let value = |columns| format!("(SELECT {columns} FROM sqlite_schema WHERE rowid = {other})");
+        let swap = format!(
+            "UPDATE sqlite_schema SET rootpage = (SELECT sum(rootpage) FROM sqlite_schema WHERE rowid IN ({row}, {other}))
+            - rootpage WHERE rowid IN ({row}, {other})"
+        );
+        let copies =
+            columns.map(|it| format!("UPDATE sqlite_schema SET ({it}) = {} WHERE rowid = {row}", value(it)));
+        for change in copies.into_iter().chain([swap]) {
+            match round_trip(&build(SCHEMA, &change), u64::MAX).await {
+                Err(error) => assert!(matches!(error, Error::Invalid(_)), "{change}: {error}"),
+                Ok(file) => assert_eq!(integrity_check(&file, dir.path()), Ok("ok".into()), "{change}"),
+            }
+        }
     }
 }
 

@@ -49,6 +49,10 @@ enum Source {
 }
 
 impl Rules {
+    pub fn is_by_rowid(&self) -> bool {
+        self.order.is_empty()
+    }
+
     pub fn reads_values(&self) -> bool {
         !self.order.is_empty() || !self.digests.is_empty()
     }
@@ -164,12 +168,12 @@ struct KeyField {
     is_declared: bool,
 }
 
-/// The rules of every tree, by its name. `blank` has the schema loaded.
+/// The rules of every tree, with its name. `blank` has the schema loaded.
 pub fn rules(
     blank: &Connection,
     schema: &[SchemaRow],
     header: &Header,
-) -> rusqlite::Result<HashMap<String, Rules>> {
+) -> rusqlite::Result<Vec<(String, Rules)>> {
     let fields_of = |name: &str| {
         ask(blank, "index_xinfo", name, |row| {
             let collation = match &*row.get::<_, String>("coll")?.to_ascii_uppercase() {
@@ -184,7 +188,7 @@ pub fn rules(
         })
     };
     let definitions: HashMap<_, _> = schema.iter().map(|row| (&row.name, &*row.sql)).collect();
-    let mut all = HashMap::new();
+    let mut all = Vec::new();
     for SchemaRow { name: table, .. } in schema.iter().filter(|row| row.kind == "table" && row.root != 0) {
         let columns = ask(blank, "table_xinfo", table, |row| {
             let has_default = row.get_ref("dflt_value")? != rusqlite::types::ValueRef::Null;
@@ -242,9 +246,9 @@ pub fn rules(
             });
             let definition = definitions.get(index).copied().unwrap_or_default();
             of_table.indexes.push((index.clone(), entries_query(table, definition, named)));
-            all.insert(index.clone(), of_index);
+            all.push((index.clone(), of_index));
         }
-        all.insert(table.clone(), of_table);
+        all.push((table.clone(), of_table));
     }
     Ok(all)
 }

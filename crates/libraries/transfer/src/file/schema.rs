@@ -53,7 +53,14 @@ fn decode(bytes: &[u8], encoding: u32) -> String {
 
 /// Gives the rules of each tree. Refuses a schema that SQLite can't load, since no statement would work on it.
 pub fn load(rows: &[SchemaRow], header: &Header) -> Result<HashMap<String, Rules>, Error> {
-    with_schema(rows, |blank| rules(blank, rows, header))
+    let mut all = HashMap::new();
+    for (name, rules) in with_schema(rows, |blank| rules(blank, rows, header))? {
+        // SQLite overlooks some such rows, such as one that calls a constraint's index a table.
+        if all.insert(name.clone(), rules).is_some() {
+            return Err(damaged(format!("its schema names {name:.100} twice")));
+        }
+    }
+    Ok(all)
 }
 
 /// Loads a schema for `ask` to look into.

@@ -98,8 +98,8 @@ pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<(Verified, Vec<Doubt
     schema.sort_by_key(|row| row.root);
 
     let count = |row: &SchemaRow| {
-        let place = Place { by_rowid: (row.kind == "index").then_some(false), ..Place::default() };
         let rules = rules.get(&row.name).ok_or_else(|| damaged("its schema names a tree wrongly"))?;
+        let place = Place { by_rowid: Some(rules.is_by_rowid()), ..Place::default() };
         Ok(walk.tree(row.root, rules, place)?.entries)
     };
     let entries: Vec<u64> = schema.par_iter().map(count).collect::<Result<_, Error>>()?;
