@@ -121,3 +121,7 @@ A hot writer's bytes go to the store twice, as records and as pages. Chunks are 
 
 An abandoned large transaction marks the head as due, and a later upload of records replaces that mark. Its objects then wait for the next visit, which every head but a database's first brings about.
 So those from before the first head stay until the database is written again or deleted. A visit after every first head would cost each new database a listing.
+
+**A branch whose pin had lapsed.** A gateway's pin lapses if it is frozen, or its clock is far behind. `Create` then checked only that the position was still in the history, which it can be under
+a newer checkpoint, after the packs that the branch names have become garbage. Pinning again would only have narrowed the gap. Now the command that announces a branch makes its pins and answers with
+the head to use, and the pins go only with the tombstone, after which `Create` is refused. A copy needs no such care, since it fails on a pack that is gone, and a restore is resolved under a pin of its own.

@@ -157,6 +157,14 @@ pub enum Command {
         term: Term,
         page_count: u32,
     },
+    /// An `Intend` that also makes a branch's pins, and answers with the parent's row. The pins go only with the
+    /// tombstone, so a branch that is made from that row's head is either whole or refused.
+    IntendBranch {
+        database: DatabaseId,
+        lasts_ms: u64,
+        parent: DatabaseId,
+        position: Position,
+    },
 }
 
 /// What a head's floor and due time were worked out from. Any of it may have changed by the time of the swap.

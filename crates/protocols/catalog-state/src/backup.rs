@@ -46,7 +46,9 @@ pub fn ids(table: &impl Table) -> Vec<DatabaseId> {
 pub fn drop_intentions(table: &mut impl TableMut, now: Timestamp) {
     for id in ids(table) {
         if let Some(entry) = crate::read::entry(table, id).filter(|entry| entry.is_intended()) {
-            Machine::new(table, now).save(Some(entry), None);
+            let mut machine = Machine::new(table, now);
+            machine.unpin_ancestors(id);
+            machine.save(Some(entry), None);
         }
     }
 }

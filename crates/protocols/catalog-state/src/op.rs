@@ -150,6 +150,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 Ok(())
             }),
             Command::Intend { database, lasts_ms } => self.intend(database, lasts_ms),
+            Command::IntendBranch { database, lasts_ms, parent, position } => {
+                self.intend(database, lasts_ms)?;
+                self.pin_ancestors(database, parent, position)
+            }
             Command::Purge { database, generation, again_ms } => self.purge(database, generation, again_ms),
             Command::Configure { database, version, settings } => {
                 self.edit(database, |_, entry| entry.configure(version, settings))

@@ -64,6 +64,7 @@ fn lane(op: &Op) -> Lane {
         | Command::Pin(_)
         | Command::Unpin { .. }
         | Command::Intend { .. }
+        | Command::IntendBranch { .. }
         | Command::Purge { .. } => Lane::Heads,
         Command::RemoveReplica { .. }
         | Command::Delete { .. }

@@ -92,3 +92,29 @@ fn an_upload_stays_pinned_while_a_take_over_could_commit_it() {
         assert!(read::pins(&catalog.table, DB).is_empty());
     }
 }
+
+#[test]
+fn a_branch_in_the_making_is_pinned_for_as_long_as_it_can_be_created() {
+    let (mut catalog, child) = (Catalog::at(9), DatabaseId(2));
+    catalog.ok(pin(1, read_at(4, 50)));
+    let intend = Command::IntendBranch { database: child, lasts_ms: 50, parent: DB, position: Position(4) };
+    let answer = apply(&mut catalog.table, catalog.now, intend.clone().into()).applied;
+    assert_eq!((answer.verdict, answer.row), (Ok(()), Some(catalog.row(DB))));
+
+    catalog.now = Timestamp(1000);
+    catalog.ok(Op::ExpirePins { database: DB });
+    assert_eq!(catalog.run(catalog.swap(DB, head(5, 9))), Err(Refusal::Pinned { position: Position(4) }));
+    catalog.clone().ok(branch(child, DB, 4));
+
+    let mut rebuilt = catalog.table.clone();
+    tidewell_catalog_state::backup::drop_intentions(&mut rebuilt, catalog.now);
+    assert_eq!(read::pins(&rebuilt, DB), []);
+
+    let generation = catalog.row(child).generation;
+    catalog.ok(Op::Assign { database: child, generation, page_server: "page-1".into() });
+    catalog.ok(catalog.purge(child));
+    for late in [intend, branch(child, DB, 4)] {
+        assert_eq!(catalog.run(late), Err(Refusal::Superseded));
+    }
+    assert_eq!(read::pins(&catalog.table, DB), []);
+}

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
-use tidewell_core::{DatabaseId, HeadRef, Position};
+use tidewell_core::{DatabaseId, Generation, HeadRef, Position};
 use tidewell_hrana::code;
 use tidewell_layers::Head;
 use tidewell_node::Uploading;
@@ -74,6 +74,14 @@ pub fn with_head(row: Row, head: HeadRef) -> Row {
     Row { position: head.position, page_count: head.page_count, head: Some(head), ..row }
 }
 
+/// A database whose objects are being written.
+pub(super) struct Intention {
+    /// For a branch: the head that its pins were made on.
+    parent_head: Option<HeadRef>,
+    _renewals: AbortOnDropHandle<()>,
+    _uploading: Uploading,
+}
+
 impl Gateway {
     pub(super) async fn new_row(
         &self,
@@ -108,7 +116,10 @@ impl Gateway {
         let (parent, position) = (&pinned.row, pinned.position);
         let row = Row { page_size: parent.page_size, ..row };
         let Some(head) = &parent.head else { return self.record(row, None).await };
-        let _intended = self.intend(row.id).await?;
+        let branch_of = (!copy).then_some((parent.id, position));
+        let intended = self.intend(row.id, branch_of).await?;
+        // The caller's pin may have lapsed by now, and its head's packs be garbage.
+        let head = intended.parent_head.as_ref().unwrap_or(head);
         let make = async {
             let branch = Branch { database: parent.id, head: head.clone(), position, child: row.id };
             if !copy && let Some(made) = self.ask_page_server(parent, &branch).await {
@@ -118,21 +129,36 @@ impl Gateway {
             if copy { head.copy_to(position, row.id).await } else { head.branch(position, row.id).await }
         };
         let head = make.await.inspect_err(|_| self.abandon_objects(row.id))?;
-        self.record(with_head(row, head), (!copy).then_some((parent.id, position))).await
+        self.record(with_head(row, head), branch_of).await
     }
 
     /// Has the catalog see to the deletion of an id's objects, unless it gets a row. Dropping the result starts the wait.
-    pub(super) async fn intend(&self, database: DatabaseId) -> Result<(AbortOnDropHandle<()>, Uploading)> {
+    pub(super) async fn intend(
+        &self,
+        database: DatabaseId,
+        branch_of: Option<(DatabaseId, Position)>,
+    ) -> Result<Intention> {
         let (catalog, lasts_ms) = (self.node.catalog.clone(), self.options.abandon_ms);
         let command = Command::Intend { database, lasts_ms };
-        catalog.call(&command).await?.verdict?;
+        let first = branch_of.map(|(parent, position)| Command::IntendBranch {
+            database,
+            lasts_ms,
+            parent,
+            position,
+        });
+        let applied = catalog.call(first.as_ref().unwrap_or(&command)).await?;
+        applied.verdict?;
         let renewals = tokio::spawn(async move {
             loop {
                 tokio::time::sleep(Duration::from_millis(lasts_ms / 10)).await;
                 catalog.call(&command).await.ok();
             }
         });
-        Ok((AbortOnDropHandle::new(renewals), self.node.catalog.uploading(database)))
+        Ok(Intention {
+            parent_head: applied.row.and_then(|row| row.head),
+            _renewals: AbortOnDropHandle::new(renewals),
+            _uploading: self.node.catalog.uploading(database),
+        })
     }
 
     /// Adds the row. If the catalog certainly hasn't, its objects are deleted.
@@ -155,10 +181,15 @@ impl Gateway {
     }
 
     fn abandon_objects(&self, database: DatabaseId) {
-        let store = self.transfers.store();
+        let (store, catalog) = (self.transfers.store(), self.node.catalog.clone());
+        // This frees a branch's pins now, and leaves the tombstone its visit.
+        let purge = Command::Purge { database, generation: Generation(0), again_ms: self.options.abandon_ms };
         self.tasks.spawn(async move {
-            if let Err(error) = tidewell_layers::delete_database(&store, database).await {
-                tracing::warn!(%database, %error, "the objects of a database that was never created remain");
+            match tidewell_layers::delete_database(&store, database).await {
+                Ok(_) => drop(catalog.call(&purge).await),
+                Err(error) => {
+                    tracing::warn!(%database, %error, "the objects of a database that was never created remain");
+                }
             }
         });
     }

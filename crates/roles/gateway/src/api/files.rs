@@ -127,7 +127,7 @@ impl Gateway {
             Ok(chunk.map(|chunk| (chunk, (body, pace))))
         });
         let (store, spool_dir) = (self.transfers.store(), &self.transfers.spool_dir);
-        let _intended = self.intend(row.id).await?;
+        let _intended = self.intend(row.id, None).await?;
         let imported = transfer::import(&store, row.id, chunks, FILE_BYTES_MAX, spool_dir).await?;
         self.record(with_head(Row { page_size: imported.page_size, ..row }, imported.head), None).await
     }
