@@ -18,6 +18,14 @@ anything that the lost catalog gave out.
 - A head at the same position as the backup's, from settling, a survey or expiry. Only heads at later positions were adopted, though the backup's might have been deleted. Now one at the same
   position is adopted if the row's is gone. Otherwise the row's is preferred, since the catalog may have refused the other.
 
+**Pins and the last second.**
+
+- A restore's pin can be lost while its record is in the log. Its target then expired before the record was applied, and the database couldn't be read. Finding the targets would mean reading
+  the whole log, so the rebuild holds all of an awake row's history until the log's end is uploaded.
+- A head that the catalog refused is in the store too. Adopting one that didn't know of a branch would have deleted the branch's packs. The rebuild passes over it, which is safe because a branch's
+  pin outlasts its objects: such a head was never recorded, and nothing was trimmed for it. A restore's pin or a longer window proves less, since either may have ended in the lost second, and passing over
+  a recorded head loses commits. So a head that was refused for one of those can still be adopted, if no later one was uploaded.
+
 **Not recovered.** A segment opened after the backup may hold acknowledged commits. The log nodes could give them back, but they also hold segments
 that lost a race and were never in any row, and without the row the two look alike. The rebuild names the database and the position instead.
 

@@ -75,4 +75,30 @@ impl Head {
             found => found,
         }
     }
+
+    /// Whether `later` gives up a pack that a branch made from `earlier`, at one of these positions, would use.
+    ///
+    /// If `earlier` is gone, then its successor was recorded, and every head since has known of its branches.
+    pub async fn is_undercut(
+        store: &Store,
+        database: DatabaseId,
+        [earlier, later]: [&HeadRef; 2],
+        branches: &[Position],
+    ) -> Result<bool> {
+        let check = async {
+            let earlier = Self::open(store, database, earlier).await?;
+            let ledger = Self::open(store, database, later).await?.whole_ledger().await?;
+            for &position in branches {
+                let reader = earlier.shelf.reader(earlier.epoch_at(position).await?.snapshot).await?;
+                if reader.snapshot.own_packs().any(|pack| !ledger.needs(pack.id)) {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        match check.await {
+            Err(Error::Missing(_) | Error::Damaged { .. } | Error::OutsideHistory { .. }) => Ok(false),
+            found => found,
+        }
+    }
 }

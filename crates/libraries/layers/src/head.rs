@@ -271,6 +271,14 @@ impl Head {
         store.cache().get_or_load(extent.cache_key(*database), fetch).await
     }
 
+    /// Its ledger, with every volume unbound.
+    pub(crate) async fn whole_ledger(&self) -> Result<Ledger> {
+        let mut ledger = Ledger::clone(&*self.ledger().await?);
+        let volumes = ledger.volumes().len();
+        self.shelf.unbind(&mut ledger, volumes).await?;
+        Ok(ledger)
+    }
+
     /// The latest epoch whose start passes a test which earlier starts all pass.
     async fn last_epoch(&self, test: impl Fn(&Point) -> bool) -> Result<Option<Epoch>> {
         if test(&self.root.epoch.start) {

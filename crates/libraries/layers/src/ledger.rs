@@ -193,10 +193,15 @@ impl Ledger {
         Some(signposts::object(&own))
     }
 
+    /// Volumes must be unbound.
+    pub fn needs(&self, object: ObjectId) -> bool {
+        assert!(self.volumes.is_empty());
+        self.objects.contains_key(&object)
+    }
+
     /// Whether the object is needed, or is garbage whose time is the ledger's to say. Volumes must be unbound.
     pub fn knows(&self, object: ObjectId) -> bool {
-        assert!(self.volumes.is_empty());
-        self.objects.contains_key(&object) || self.garbage.iter().any(|garbage| garbage.object == object)
+        self.needs(object) || self.garbage.iter().any(|garbage| garbage.object == object)
     }
 
     pub fn needed_bytes(&self) -> u64 {

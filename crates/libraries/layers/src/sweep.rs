@@ -2,7 +2,6 @@
 
 use tidewell_core::{DatabaseId, Generation, PinId};
 
-use crate::ledger::Ledger;
 use crate::object::{ObjectId, marked, prefix, upload_pin};
 use crate::{Head, Result, Store};
 
@@ -35,12 +34,7 @@ impl Listing {
     /// have been read after the listing, so that they cover every upload in it that can still commit.
     pub async fn sweep(self, head: Option<&Head>, generation: Generation, pins: &[PinId]) -> Result<usize> {
         let known = match head {
-            Some(head) => {
-                let mut ledger = Ledger::clone(&*head.ledger().await?);
-                let volumes = ledger.volumes().len();
-                head.shelf.unbind(&mut ledger, volumes).await?;
-                Some((head.root.id, ledger))
-            }
+            Some(head) => Some((head.root.id, head.whole_ledger().await?)),
             None => None,
         };
         let unknown = |id| known.as_ref().is_none_or(|(head, ledger)| id != *head && !ledger.knows(id));

@@ -167,11 +167,12 @@ impl<'a, S: Station> Keeper<'a, S> {
         let row = self.station.row();
         let premises = Premises::new(&row.settings, pins);
         let (awake, terms) = (row.owner.is_some() || !row.replicas.is_empty(), self.station.terms());
+        let holds_all = pins.iter().any(|pin| pin.id == Pin::ALL_HISTORY);
         let retention = Retention {
             now: self.station.now(),
             history_ms: premises.history_ms.max(if awake { terms.awake_history_ms } else { 0 }),
             grace_ms: terms.grace_ms,
-            hold: self.station.held().filter(|_| awake),
+            hold: if holds_all { Some(row.floor()) } else { self.station.held().filter(|_| awake) },
             pins: Some(premises.positions.clone()),
         };
         (retention, premises)

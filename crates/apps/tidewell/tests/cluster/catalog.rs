@@ -4,12 +4,15 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::path::Path as Key;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::{Value, json};
+use tidewell_core::{Body, Generation, Position, Record, Term, Timestamp};
+use tidewell_layers::{Depth, Head, Retention, Store, StoreOptions, Timeline, Upload, written_by};
 use tidewell_testkit::{Api, Cluster, eventually};
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
@@ -280,6 +283,88 @@ async fn a_rebuild_keeps_a_large_transaction_whose_pin_the_backup_lacks() {
     api.evict("shop").await;
     assert_eq!(shop.value("PRAGMA integrity_check").await, "ok");
     eventually("its uploads are deleted", async || keys(&bucket, &uploads).await.is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_rebuild_keeps_the_target_of_a_restore_whose_pin_the_backup_lacks() {
+    let mut cluster = start(&["--idle-timeout-ms", "600000"]).await;
+    let (api, store) = (cluster.api(), cluster.store());
+    let shop = api.create("shop").await;
+    let target = shop.run("CREATE TABLE t AS SELECT 1 AS x, randomblob(500000)").await;
+    shop.run("UPDATE t SET x = 2").await;
+    api.suspend("shop").await;
+    assert_eq!(shop.value("SELECT x FROM t").await, 2);
+    store.set_faults(json!({"put_error_rate": 1.0, "put_error_keys": "db/"})).await;
+    api.call("PATCH", "databases/shop", json!({"history_ms": 0})).await.unwrap();
+    let backup = whole_backup(&cluster).await;
+    api.post("databases/shop/restore", json!({"position": target})).await;
+    let (page_servers, log_nodes) = (cluster.names("page"), cluster.names("log"));
+    for name in &page_servers {
+        cluster.kill(name).await;
+    }
+    store.set_faults(json!({"put_error_rate": 0.0})).await;
+    let heads = keys(&store.bucket(), "db").await;
+    // The shortest history that an awake database has.
+    tokio::time::sleep(Duration::from_secs(75)).await;
+
+    // The page server doesn't learn of the restore until it has made a head.
+    log_nodes.iter().for_each(|name| cluster.pause(name));
+    let _first = rebuild_from(&mut cluster, &backup).await;
+    for name in &page_servers {
+        cluster.restart(name).await;
+    }
+    eventually("a head is uploaded", async || {
+        keys(&store.bucket(), "db").await.iter().any(|key| !heads.contains(key))
+    })
+    .await;
+    log_nodes.iter().for_each(|name| cluster.resume(name));
+    api.wait_until_healthy().await;
+    assert_eq!(shop.value("SELECT x FROM t").await, 1);
+    api.evict("shop").await;
+    eventually("history expires", async || api.show("shop").await["oldest_position"] == target + 2).await;
+}
+
+#[tokio::test]
+async fn a_rebuild_passes_over_a_head_that_gives_up_a_branchs_packs() {
+    let mut cluster = start(&["--node-option", "page=--grace-ms=300"]).await;
+    let api = cluster.api();
+    api.create("shop").await.run("CREATE TABLE t AS SELECT randomblob(8000000) AS x").await;
+    api.suspend("shop").await;
+    api.post("databases", json!({"name": "branch", "from": {"database": "shop"}})).await;
+    api.database("shop").run("UPDATE t SET x = randomblob(8000000)").await;
+    api.suspend("shop").await;
+    let backup = whole_backup(&cluster).await;
+    let key = api.show("shop").await["head"]["object"]["key"].take();
+    let refused = upload_a_head_that_knows_no_pins(&cluster, key.as_str().unwrap()).await;
+
+    let _first = rebuild_from(&mut cluster, &backup).await;
+    api.wait_until_healthy().await;
+    assert_ne!(api.show("shop").await["head"]["object"]["key"], refused);
+    api.evict("branch").await;
+    assert_eq!(api.database("branch").value("PRAGMA integrity_check").await, "ok");
+}
+
+/// Does what a page server with no history to keep would, had it read the pins before there were any. Gives the key.
+async fn upload_a_head_that_knows_no_pins(cluster: &Cluster, after: &str) -> String {
+    let store = Store::new(Arc::new(cluster.store().bucket()), StoreOptions::default());
+    let (database, _) = written_by(after).unwrap();
+    let head = Head::discover(&store, database, after, Position(0)).await.unwrap().unwrap();
+    let page_size = Head::open(&store, database, &head).await.unwrap().page_size();
+    let timeline = Timeline::open(&store, database, page_size, Some(&head)).await.unwrap();
+    let (now, position, page_count) = (Timestamp::now(), head.position.next(), head.page_count);
+    let record =
+        Record { database, term: Term(2), position, timestamp: now, page_count, body: Body::Pages(vec![]) };
+    timeline.apply(&record.encode()).await.unwrap();
+    let upload = Upload {
+        depth: Depth::Log,
+        log_bytes_max: usize::MAX,
+        generation: Generation(1000),
+        retention: &Retention { now, history_ms: 0, grace_ms: 0, hold: None, pins: Some(vec![]) },
+        shape: None,
+        touched: &[],
+        scratch: cluster.dir(),
+    };
+    timeline.upload(upload).await.unwrap().reference().object.key.clone()
 }
 
 /// The keys of a backup that holds every change so far.

@@ -60,7 +60,9 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
     let log_nodes = nodes
         .iter()
         .filter(|node| node.info.role == Role::Log && !node.retired_disks.contains(&node.info.disk));
-    compare_with_log(member, &table, log_nodes.map(|node| &node.info).collect(), &mut report).await;
+    let ends =
+        compare_with_log(member, &table, log_nodes.map(|node| &node.info).collect(), &mut report).await;
+    ids.iter().for_each(|id| keep_history(&mut table, now, *id, ends.as_ref()));
 
     report.insert(0, format!(
         "Rebuilt {} databases from a backup whose last change is from {}. Any later change to teams, settings, \
@@ -155,7 +157,7 @@ async fn compare_with_store(
     table: &MemoryTable,
     report: &mut Vec<String>,
 ) -> anyhow::Result<Found> {
-    let (client, mut uploads) = (member.node.store()?, BTreeSet::new());
+    let (client, mut uploads, mut stored) = (member.node.store()?, BTreeSet::new(), BTreeSet::new());
     let (mut unknown, mut headed, mut later) =
         (BTreeSet::new(), BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     // SeaweedFS lists nothing if it is told to start after a key that lacks the prefix.
@@ -173,6 +175,7 @@ async fn compare_with_store(
         let offset = &*last.insert(location);
         uploads.extend(uploaded_under(offset.as_ref()));
         let Some((id, generation)) = written_by(offset.as_ref()) else { continue };
+        stored.insert(id);
         match read::row(table, id) {
             None => drop(unknown.insert(id)),
             Some(row) if row.head.as_ref().is_some_and(|head| head.object.key == offset.as_ref()) => {
@@ -189,12 +192,21 @@ async fn compare_with_store(
     }
     let searches = later.into_iter().filter_map(|(id, mut objects)| {
         objects.retain(|(written, _)| headed.get(&id).is_none_or(|head| written >= head));
+        // Of two heads at one position, the first in this order wins: the other may have been refused.
+        objects.sort_by(|a, b| b.cmp(a));
         let keys = objects.into_iter().map(|(_, key)| key).collect();
         let row = read::row(table, id).filter(|row| !row.deleted)?;
         // Settling, a survey and the expiry of history each replace a head at its own position.
         let is_gone = row.head.is_some() && !headed.contains_key(&id);
         let at_least = if is_gone { row.uploaded() } else { row.uploaded().next() };
-        Some(newest_head(member, row, at_least, keys))
+        // A branch's pin goes only after its objects have, and no deleted branch's matters.
+        let is_there =
+            |child| stored.contains(&child) && read::row(table, child).is_some_and(|row| !row.deleted);
+        let branches = read::pins(table, id).into_iter().filter_map(|pin| match pin.purpose {
+            PinPurpose::Branch { position, child } if is_there(child) => Some(position),
+            _ => None,
+        });
+        Some(newest_head(member, row, at_least, keys, branches.collect()))
     });
     let found: Vec<_> =
         stream::iter(searches.collect::<Vec<_>>()).buffer_unordered(REQUESTS_IN_FLIGHT).try_collect().await?;
@@ -227,32 +239,57 @@ fn keep_upload(table: &mut MemoryTable, now: Timestamp, database: DatabaseId, id
     }
 }
 
-/// A head holds only committed records, so any that is whole will do, whether or not it was recorded.
+/// Holds an awake database's history until its log is uploaded, since that may have a restore whose pin is lost.
+/// If the log's `ends` are unknown, that is until it is idle.
+fn keep_history(table: &mut MemoryTable, now: Timestamp, database: DatabaseId, ends: Option<&Ends>) {
+    let Some(row) = read::row(table, database).filter(|row| row.owner.is_some()) else { return };
+    let position = ends.map_or(Position(u64::MAX), |ends| ends.get(&database).copied().unwrap_or_default());
+    if position > row.uploaded() {
+        let (id, purpose) = (Pin::ALL_HISTORY, PinPurpose::Upload { position, term: row.term });
+        // An earlier rebuild may have left one.
+        apply(table, now, Command::Unpin { database, pin: id }.into());
+        apply(table, now, Command::Pin(Pin { id, database, purpose }).into());
+    }
+}
+
+/// A head holds only committed records, so any that is whole will do, whether or not it was recorded. The exception
+/// is one that gives up the packs of `branches`. The catalog can't have recorded that, so the log has its records.
 async fn newest_head(
     member: &Member,
     row: Row,
     at_least: Position,
     keys: Vec<String>,
+    branches: Vec<Position>,
 ) -> anyhow::Result<Option<(DatabaseId, HeadRef)>> {
     let floor = row.floor();
     let mut newest: Option<HeadRef> = None;
     for key in keys {
-        let head = Head::discover(&member.store.with_own_cache(), row.id, &key, floor).await?;
+        let store = &member.store.with_own_cache();
+        let head = Head::discover(store, row.id, &key, floor).await?;
+        if let (Some(earlier), Some(later), false) = (&row.head, &head, branches.is_empty())
+            && Head::is_undercut(store, row.id, [earlier, later], &branches).await?
+        {
+            continue;
+        }
         let rank = |head: &HeadRef| (head.position, written_by(&head.object.key));
         newest = head.filter(|head| head.position >= at_least).into_iter().chain(newest).max_by_key(rank);
     }
     Ok(newest.map(|head| (row.id, head)))
 }
 
-/// Reports the records of segments that were opened after the backup.
+/// The last position that any log node holds of each database.
+type Ends = BTreeMap<DatabaseId, Position>;
+
+/// Reports the records of segments that were opened after the backup. Gives the ends, if every node answered.
 async fn compare_with_log(
     member: &Member,
     table: &MemoryTable,
     nodes: Vec<&NodeInfo>,
     report: &mut Vec<String>,
-) {
+) -> Option<Ends> {
     let answers = futures::future::join_all(nodes.iter().map(|node| ask(member, node, ListHeld))).await;
-    let mut lost = BTreeMap::new();
+    let (mut lost, mut ends, all_answered) =
+        (BTreeMap::new(), Ends::new(), answers.iter().all(Option::is_some));
     for (node, answer) in nodes.iter().zip(answers) {
         if answer.is_none() {
             report.push(format!(
@@ -261,6 +298,7 @@ async fn compare_with_log(
             ));
         }
         for (id, segment, last) in answer.unwrap_or_default() {
+            ends.entry(id).and_modify(|end| *end = last.max(*end)).or_insert(last);
             let row = read::row(table, id);
             let accounted = |row: &Row| {
                 row.deleted
@@ -278,4 +316,5 @@ async fn compare_with_log(
             "Database {name} has lost commits up to position {last}, in a segment that the backup lacks."
         ));
     }
+    all_answered.then_some(ends)
 }
