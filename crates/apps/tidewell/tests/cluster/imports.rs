@@ -2,7 +2,9 @@
 
 use std::fs;
 
+use futures::TryStreamExt;
 use futures::future::join_all;
+use object_store::ObjectStore;
 use rusqlite::Connection;
 use serde_json::json;
 
@@ -170,13 +172,19 @@ async fn a_refused_or_broken_off_import_leaves_nothing_behind() {
     let cluster = start(&[]).await;
     let (api, store) = (cluster.api(), cluster.store());
     let file = sqlite_file(CONTENT);
-    let objects = store.total("objects").await;
+    // The catalog's backup is written meanwhile.
+    let objects = async || {
+        let mut objects: Vec<_> = store.bucket().list(None).try_collect().await.unwrap();
+        objects.retain(|object| !object.location.as_ref().starts_with("catalog/backup/"));
+        objects
+    };
+    let before = objects().await;
     let damaged = [&file[..40_960], &[0; 40_960], &file[81_920..]].concat();
     assert!(api.import("notes", damaged).await.unwrap_err().message.contains("damaged"));
     let broken =
         futures::stream::iter([Ok(file[..100_000].to_vec()), Err(std::io::Error::other("unplugged"))]);
     api.import("notes", reqwest::Body::wrap_stream(broken)).await.unwrap_err();
-    assert_eq!(store.total("objects").await, objects);
+    assert_eq!(objects().await, before);
     assert_eq!(api.get("databases").await["databases"], json!([]));
     api.import("notes", file).await.unwrap();
 }
