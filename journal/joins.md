@@ -24,7 +24,7 @@ That is five rounds, and none is spare. **Wrong guesses:**
 
 What remained was bytes. On 12 cores, 8 joins a second took 968 / 1,379 ms, and 60 a second took 5,583 / 11,887. At that rate the peak is over 6 GB/s. Once page servers fell behind, a join read 73 MB instead of 51, and 92 on a starved machine.
 With the bytes nearly halved, up to a third of a page server's time still went to the kernel, which was clearing fresh memory for the emptied cache. Telling the allocator never to give memory back gave p99s of 1,283 and 1,513 ms against 1,799 and 1,561.
-That is within the noise, and would cost an idle server its whole cache, so it was left. An earlier run's 1,715 ms at 8 joins a second, on another machine, was never reproduced.
+That is within the noise, and would cost an idle server its whole cache, so it was left [until later](#what-made-the-tail). An earlier run's 1,715 ms at 8 joins a second, on another machine, was never reproduced.
 
 ## Stopping at the limit
 
@@ -86,5 +86,48 @@ A fifth schema was written afterwards, with SQLite itself: 1.2 GB of visits, pat
 ## One good set of runs was not enough
 
 At 464475e the 50 GiB `chat` join had a p99 of 1,244 ms, and 1,252 at worst. Taken again, in turn with f078e31 on a quiet machine, it had 1,545, 1,217 and 1,520, and f078e31 had 1,315, 1,701 and 1,821. The medians of the waits
-were all within 971 to 1,005. So the limit of 1.5 s is not held at 60 such joins a second. The ranges overlap, and whether the queue for large heads or the page server's 12 threads add to the tail is not known.
-Fewer bytes for each row would be the next thing to try.
+were all within 971 to 1,005. So the limit of 1.5 s was not held at 60 such joins a second.
+
+## What made the tail
+
+**Wrong guess.** We took it for bytes. A join costs about 95 ms of CPU: 42 on the page server, 35 on the compute and 16 in the stand-in store. Receiving, copying and checking its 30 MB are 11 ms of that,
+and expanding pages is under 1. The rest of the page server's share is spread over 126 requests and 60 new connections, and most of the compute's is the scout's passes. Even the peak needs only 12 cores.
+
+So we logged every read of the store, on 8 to 12 cores of a busy virtual machine, where one build's CPU varied by a third from run to run. In the bad runs some reads stalled for 100 to 600 ms,
+the page server took that for congestion, and up to a seventh of the reads went unhedged. Two things lay behind it.
+
+**Lessons came all at once.** Every eighth wake of a database uploads a head, so that its wake set learns. Each run wakes nearly every database, so their counts move in step: a new folder has no lessons, and its next runs have hundreds.
+A fleet that wakes on the hour would do the same. At 50 GiB a lesson rebuilds and uploads 2.5 MB, after fetching much of it again. A server now allows them 4 MiB a second, and drops the rest.
+On 12 cores, with the wakes that are due forced either way:
+
+| wakes due for a lesson | runs | join's p99, ms | by key, p50 ms | page server's CPU for a wake, ms | MB for a join |
+| --- | --- | --- | --- | --- | --- |
+| none | 1 | 1,434 | 507 | 6.6 | 30.4 |
+| all, with no allowance | 2 | 1,758, 2,363 | 2,761, 3,830 | 19, 22 | 35.6 |
+| all, with the allowance | 4 | 1,258, 1,500, 1,708, 2,312 | 390 to 835 | 6.2 to 7.7 | about 30 |
+
+Staggering the count by database was not built: an eighth of every storm's wakes would then give lessons, with no bound.
+
+**Memory went back to the kernel and came again.** The allocator returned what had been free for 4 s. On this kind of virtual machine the host takes such memory too, and getting it back cost about 3 ns a byte, in stalls of up to 50 ms that hold up
+a thread's other tasks. We had tried never returning it, and called the gain noise. A page server now returns it after 40 s. With the allowance in both:
+
+| memory is returned after | page faults for a join | page server's kernel time for a join, ms | join's p99 on 12 cores, ms | with 150 joins on 8 cores |
+| --- | --- | --- | --- | --- |
+| 4 s | 87 to 112 | 22 to 28 | the four runs above | 1,288, 2,220, 3,396 |
+| 40 s | 9 to 11 | 20 to 25 | 1,263, 1,285, 1,303, 1,478, 1,506 | 1,228, 1,258, 1,272 |
+
+The 12-core runs set that for every role, and three of the five followed half the storm. On 8 cores it was the page server alone, as it is now, and the last two pairs followed a storm that had overloaded it.
+Its peak memory was 1.3 GB either way, short of overload. A server's first storm still pays for the memory of its cache, about 3 s of CPU.
+
+At 1 GiB a wake took 10.0, 7.4 and 8.4 ms of CPU before both changes, and 10.0, 7.6 and 6.4 after. A cold scan read 130 and 115 MB/s before, and 131 and 144 after.
+
+| also tried, as temporary patches | result | verdict |
+| --- | --- | --- |
+| 256 KB for each connection's buffer, instead of 64 | 54 ms of the page server for a join, against 50, once | no gain |
+| The scout's passes up to 9 ms apart while many pages are on their way | 32 ms of the compute, against 37, once | it delays each of about ten steps, to save CPU that wasn't short |
+| Reno instead of the machine's BBR on the stand-in's sockets, since over loopback the reader pays for pacing | the page server's kernel time over its own: 0.73 to 0.82, against 0.86 to 0.97, in three pairs | 4% of a join, and only with the stand-in, which was left as it was |
+
+Smaller groups and a new block format were not built, since bytes are an eighth of the cost.
+
+**Not fixed.** On 8 contended cores, 400 wakes a second of 50 GiB databases are too many. Wakes then outlast the 1.5 s for which a large head keeps its room, and more are let in while the first still hold their snapshots.
+A wake read up to 8 MB instead of 3.3, and a page server reached 3.9 GB, or 3.0 with memory returned after 4 s. Keeping the room for 10 s held it to 1.8 GB in two runs, which were too noisy to say what that costs.
