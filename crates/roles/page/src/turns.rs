@@ -1,4 +1,5 @@
-//! Turns at the store, for all of a server's uploads and deletions. The weightiest waiter goes first.
+//! Turns at the store, for all of a server's uploads and deletions. The weightiest waiter goes first, but some turns
+//! go by age alone, since a deletion weighs nothing and would otherwise wait for as long as the server is busy.
 //!
 //! A failed chore may be one database's trouble or the store's. So it sets off a *probe*, a PUT that belongs to no
 //! database. While probes fail nobody gets a turn, and an outage costs a few requests a second however many databases
@@ -6,7 +7,7 @@
 //! once, on cores and a network that commits also need.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,6 +18,8 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
 const TURNS_MAX: usize = 512;
+/// One turn in this many goes to whoever has waited longest.
+const TURNS_A_SENIOR: u64 = 8;
 /// After an outage there are this many, and one more at each step.
 const TURNS_AFTER_OUTAGE: usize = 16;
 const RAMP_STEP: Duration = Duration::from_millis(125);
@@ -37,7 +40,10 @@ struct State {
     limit: usize,
     taken: usize,
     arrivals: u64,
-    waiting: BTreeMap<Place, oneshot::Sender<()>>,
+    calls: u64,
+    waiting: BTreeSet<Place>,
+    /// The same waiters, by arrival.
+    callers: BTreeMap<u64, (Place, oneshot::Sender<()>)>,
     /// Why the last probe failed.
     outage: Option<String>,
 }
@@ -59,7 +65,7 @@ impl Turns {
         let place = self.update(|state| {
             state.arrivals += 1;
             let place = (Reverse(weight), state.arrivals);
-            state.waiting.insert(place, call);
+            state.enter(place, call);
             place
         });
         Turn { turns: self, place, called }
@@ -69,7 +75,7 @@ impl Turns {
         let mut state = self.state.lock();
         let result = change(&mut state);
         while state.taken < state.limit
-            && let Some((_, call)) = state.waiting.pop_first()
+            && let Some(call) = state.next()
         {
             state.taken += 1;
             call.send(()).ok();
@@ -121,6 +127,22 @@ impl Turns {
 }
 
 impl State {
+    fn enter(&mut self, place: Place, call: oneshot::Sender<()>) {
+        self.waiting.insert(place);
+        self.callers.insert(place.1, (place, call));
+    }
+
+    fn leave(&mut self, place: Place) -> Option<oneshot::Sender<()>> {
+        self.waiting.remove(&place);
+        self.callers.remove(&place.1).map(|(_, call)| call)
+    }
+
+    fn next(&mut self) -> Option<oneshot::Sender<()>> {
+        let (weightiest, (senior, _)) = (self.waiting.first()?, self.callers.values().next()?);
+        self.calls += 1;
+        self.leave(if self.calls.is_multiple_of(TURNS_A_SENIOR) { *senior } else { *weightiest })
+    }
+
     /// Gives whether the outage is new.
     fn close(&mut self, cause: String) -> bool {
         self.limit = 0;
@@ -147,9 +169,9 @@ impl Turn<'_> {
 
     pub fn reweigh(&mut self, weight: usize) {
         self.turns.update(|state| {
-            if let Some(call) = state.waiting.remove(&self.place) {
+            if let Some(call) = state.leave(self.place) {
                 self.place.0 = Reverse(weight);
-                state.waiting.insert(self.place, call);
+                state.enter(self.place, call);
             }
         });
     }
@@ -157,12 +179,14 @@ impl Turn<'_> {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        self.turns.update(|state| state.taken -= usize::from(state.waiting.remove(&self.place).is_none()));
+        self.turns.update(|state| state.taken -= usize::from(state.leave(self.place).is_none()));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use futures::FutureExt;
 
     use super::*;
@@ -178,12 +202,25 @@ mod tests {
 
         turns.update(State::reopen);
         let called: Vec<_> = (0..99).filter(|&at| line[at].called().now_or_never().is_some()).collect();
-        assert_eq!(called, [0].into_iter().chain(84..99).collect::<Vec<_>>());
+        assert_eq!(called, (0..3).chain(86..99).collect::<Vec<_>>());
         drop(line.pop());
-        assert!(line[83].called().now_or_never().is_some() && line[82].called().now_or_never().is_none());
+        assert!(line[85].called().now_or_never().is_some() && line[84].called().now_or_never().is_none());
         turns.update(State::widen);
-        assert!(line[82].called().now_or_never().is_some());
+        assert!(line[84].called().now_or_never().is_some());
         drop(line);
         assert_eq!(turns.update(|state| (state.taken, state.waiting.len())), (0, 0));
+    }
+
+    #[test]
+    fn a_chore_that_weighs_nothing_gets_a_turn_however_many_weightier_ones_keep_coming() {
+        let turns = Turns::new();
+        let mut uploads: VecDeque<_> = (0..TURNS_MAX).map(|_| turns.join(1000)).collect();
+        let mut deletion = turns.join(0);
+        for _ in 0..TURNS_A_SENIOR {
+            assert!(deletion.called().now_or_never().is_none());
+            uploads.push_back(turns.join(1000));
+            uploads.pop_front();
+        }
+        assert!(deletion.called().now_or_never().is_some());
     }
 }
