@@ -1,4 +1,4 @@
-//! A second cache of blocks, one to a file, for databases that are busier than memory can hold.
+//! A second cache of stored pieces, one to a file, for databases that are busier than memory can hold.
 //!
 //! The index is in memory and the folder is emptied at the start, so nothing is trusted across a restart. A file is
 //! checked like a fetch, and any failure of the disk is only a miss.
@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewell_core::DatabaseId;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::cache::Key;
@@ -17,8 +18,10 @@ use crate::object::Extent;
 
 /// Blocks that arrive faster than the disk takes them are not kept.
 const WRITES_AT_ONCE: usize = 16;
-/// Each takes a thread, and the allocator keeps megabytes for every thread that a burst has started.
-const READS_AT_ONCE: usize = 16;
+/// Few, since the allocator keeps megabytes for every thread that a burst has started.
+const READ_THREADS_MAX: usize = 8;
+/// Fewer pieces than memory holds by default, so one that comes again within so many shows that it is too small.
+const FETCHES_REMEMBERED: usize = 2048;
 const ALLOCATION_BYTES: u64 = 4096;
 
 /// Removes its file when dropped.
@@ -45,8 +48,19 @@ impl quick_cache::Weighter<Key, Arc<Kept>> for Weigh {
 pub struct DiskCache {
     folder: PathBuf,
     files: quick_cache::sync::Cache<Key, Arc<Kept>, Weigh>,
-    reads: Semaphore,
+    fetched: quick_cache::sync::Cache<Key, ()>,
+    /// Only its blocking threads are used. The process's own may all be busy with checkpoints, with more in line.
+    readers: Option<Runtime>,
     writes: Arc<Semaphore>,
+}
+
+impl Drop for DiskCache {
+    fn drop(&mut self) {
+        // Dropping it would block, which a task may not.
+        if let Some(readers) = self.readers.take() {
+            readers.shutdown_background();
+        }
+    }
 }
 
 impl DiskCache {
@@ -56,8 +70,15 @@ impl DiskCache {
         fs::remove_dir_all(folder)?;
         fs::create_dir(folder)?;
         let files = quick_cache::sync::Cache::with_weighter((bytes >> 24) as usize + 1, bytes, Weigh);
-        let (reads, writes) = (Semaphore::new(READS_AT_ONCE), Arc::new(Semaphore::new(WRITES_AT_ONCE)));
-        Ok(Self { folder: folder.into(), files, reads, writes })
+        let readers = Some(Builder::new_current_thread().max_blocking_threads(READ_THREADS_MAX).build()?);
+        let fetched = quick_cache::sync::Cache::new(FETCHES_REMEMBERED);
+        Ok(Self {
+            folder: folder.into(),
+            files,
+            fetched,
+            readers,
+            writes: Semaphore::new(WRITES_AT_ONCE).into(),
+        })
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -66,14 +87,13 @@ impl DiskCache {
 
     pub(crate) async fn get(&self, database: DatabaseId, extent: Extent) -> Option<Bytes> {
         let kept = self.files.get(&extent.cache_key(database))?;
-        let _turn = self.reads.acquire().await;
         // Allocated here, so that what stays in the cache is spread over few threads' heaps.
         let mut sealed = Vec::with_capacity(kept.bytes as usize);
         let read = move || {
             fs::File::open(&kept.path).ok()?.read_to_end(&mut sealed).ok()?;
             extent.unseal(sealed.into()).ok()
         };
-        let piece = tokio::task::spawn_blocking(read).await.ok()?;
+        let piece = self.readers.as_ref()?.spawn_blocking(read).await.ok()?;
         if piece.is_none() {
             self.remove(extent.cache_key(database));
         }
@@ -82,6 +102,13 @@ impl DiskCache {
 
     pub(crate) fn has(&self, key: Key) -> bool {
         self.files.contains_key(&key)
+    }
+
+    /// Notes that a piece has come from the store, and gives whether it has lately done so before.
+    pub(crate) fn is_repeat(&self, key: Key) -> bool {
+        let is_repeat = self.fetched.remove(&key).is_some();
+        self.fetched.insert(key, ());
+        is_repeat
     }
 
     /// Starts to write a sealed piece.
@@ -113,5 +140,35 @@ impl DiskCache {
 
     pub(crate) fn evict(&self, database: DatabaseId) {
         self.files.retain(|key, _| key.database != database);
+        self.fetched.retain(|key, ()| key.database != database);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidewell_core::Generation;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+    use crate::object::ObjectId;
+
+    #[test]
+    fn a_read_does_not_wait_for_the_threads_that_checkpoints_use() {
+        let runtime = Builder::new_current_thread().enable_time().max_blocking_threads(1).build().unwrap();
+        let (folder, database) = (tempfile::tempdir().unwrap(), DatabaseId(1));
+        runtime.block_on(async {
+            let disk = Arc::new(DiskCache::new(folder.path(), 1 << 20).unwrap());
+            let (extent, sealed) = Extent::seal(b"block".to_vec(), ObjectId::new(Generation(0)), 0);
+            disk.keep(extent.cache_key(database), sealed);
+            while !disk.has(extent.cache_key(database)) {
+                sleep(Duration::from_millis(1)).await;
+            }
+            let (_checkpoint_goes_on, ends) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || ends.recv());
+            let read = timeout(Duration::from_secs(60), disk.get(database, extent)).await;
+            assert_eq!(read.unwrap().unwrap(), "block");
+        });
     }
 }

@@ -123,7 +123,9 @@ impl Shelf {
                 let mut place = None;
                 let fetch = async {
                     place = Some(self.store.doorway().enter(extent.length.into()).await);
-                    extent.fetch(&self.store, &extent.key(self.database), Snapshot::decode).await
+                    extent
+                        .fetch_by_disk(&self.store, self.database, async {}, || false, Snapshot::decode)
+                        .await
                 };
                 let snapshot = self.store.cache().get_or_load(extent.cache_key(self.database), fetch).await?;
                 if let Some(mut place) = place {
@@ -139,7 +141,7 @@ impl Shelf {
         let chunk = |extent: Extent| async move {
             match self.store.cache().get::<StoredChunk>(extent.cache_key(self.database)) {
                 Some(chunk) => Ok(chunk.0.clone()),
-                None => extent.fetch(&self.store, &extent.key(self.database), Ok).await,
+                None => extent.fetch_by_disk(&self.store, self.database, async {}, || false, Ok).await,
             }
         };
         let extents: Vec<_> = epoch.log.iter().map(|&(_, extent)| extent).collect();

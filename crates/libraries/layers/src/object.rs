@@ -138,6 +138,31 @@ impl Extent {
         let sealed = store.get_range(key, self.range()).await?;
         self.unseal(sealed).and_then(decode).map_err(in_object(key))
     }
+
+    /// The same by way of the disk's cache, which keeps the piece if `keep` says so, or if memory has lately lost it.
+    /// A request to the store first waits for `turn`.
+    pub async fn fetch_by_disk<T>(
+        &self,
+        store: &Store,
+        database: DatabaseId,
+        turn: impl Future,
+        keep: impl FnOnce() -> bool,
+        decode: impl Decode<T>,
+    ) -> Result<T> {
+        let (key, place) = (self.key(database), self.cache_key(database));
+        if let Some(disk) = store.disk()
+            && let Some(piece) = disk.get(database, *self).await
+        {
+            return decode(piece).map_err(in_object(&key));
+        }
+        let _turn = turn.await;
+        let sealed = store.get_range(&key, self.range()).await?;
+        let decoded = self.unseal(sealed.clone()).and_then(decode).map_err(in_object(&key))?;
+        if let Some(disk) = store.disk().filter(|disk| keep() || disk.is_repeat(place)) {
+            disk.keep(place, sealed);
+        }
+        Ok(decoded)
+    }
 }
 
 pub(crate) trait Decode<T>: Fn(Bytes) -> Result<T, FormatError> {}

@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 use crate::block::Block;
 use crate::directory::Sheet;
 use crate::entry::{Entry, Kind};
-use crate::object::{Extent, fetch_many, in_object, requests_for};
+use crate::object::{Extent, fetch_many, requests_for};
 use crate::snapshot::Snapshot;
 use crate::table::GroupKey;
 use crate::{Error, Result, Store};
@@ -62,6 +62,7 @@ impl Habits {
     /// A database that has a new snapshot is no more waking than it was.
     pub fn go_on_from(&self, earlier: &Self) {
         self.fetches.store(earlier.fetches.load(Relaxed).min(FETCHES_BEFORE_DISK), Relaxed);
+        self.stretches.store(earlier.stretches.load(Relaxed), Relaxed);
     }
 }
 
@@ -161,23 +162,11 @@ impl Reader {
     }
 
     async fn block(&self, extent: Extent) -> Result<Arc<Block>> {
-        let place = extent.cache_key(self.database);
-        let fetch = async {
-            let key = extent.key(self.database);
-            if let Some(disk) = self.store.disk()
-                && let Some(piece) = disk.get(self.database, extent).await
-            {
-                return Block::decode(piece).map_err(in_object(&key));
-            }
-            let _room = self.snapshot.habits.room.0.acquire_many(extent.length.min(FETCHING_BYTES_MAX)).await;
-            let sealed = self.store.get_range(&key, extent.range()).await?;
-            let block = extent.unseal(sealed.clone()).and_then(Block::decode).map_err(in_object(&key))?;
-            if self.snapshot.habits.fetches.fetch_add(1, Relaxed) >= FETCHES_BEFORE_DISK {
-                self.store.disk().inspect(|disk| disk.keep(place, sealed));
-            }
-            Ok(block)
-        };
-        self.store.cache().get_or_load(place, fetch).await
+        let Habits { room, fetches, .. } = &self.snapshot.habits;
+        let turn = room.0.acquire_many(extent.length.min(FETCHING_BYTES_MAX));
+        let is_awake = || fetches.fetch_add(1, Relaxed) >= FETCHES_BEFORE_DISK;
+        let fetch = extent.fetch_by_disk(&self.store, self.database, turn, is_awake, Block::decode);
+        self.store.cache().get_or_load(extent.cache_key(self.database), fetch).await
     }
 
     /// The blocks of the buckets among a group's leaves, if they are worth fetching beside it.
