@@ -45,6 +45,11 @@ pub trait Snapshot: Send + Sync {
 
 /// Dropping it releases the lock.
 pub trait WriteLock: Send {
+    /// Whether another writer is known to be waiting for it.
+    fn is_awaited(&self) -> bool {
+        false
+    }
+
     /// Publishes a transaction at the next position, releases the lock and gives the snapshot at that position.
     /// It need not wait for durability: the host holds back the answer until [`crate::Report::seen`] is durable.
     fn commit(self: Box<Self>, commit: Commit) -> BoxFuture<'static, Result<Arc<dyn Snapshot>, Error>>;

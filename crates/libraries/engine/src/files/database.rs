@@ -20,7 +20,7 @@ use super::{File, Outcome, header};
 use crate::budget::Budget;
 use crate::ffi::fiber::{self, Cancelled};
 use crate::ffi::sys;
-use crate::foresight::{Lookout, ReadAhead};
+use crate::foresight::{Lookout, Nearby, ReadAhead};
 use crate::{Access, Report, Snapshot, Storage, WriteLock};
 
 pub(crate) struct DatabaseFile {
@@ -34,6 +34,7 @@ pub(crate) struct DatabaseFile {
     /// Absent on the scout's own connection.
     pub lookout: Option<Arc<Lookout>>,
     read_ahead: ReadAhead,
+    nearby: Nearby,
 
     snapshot: Option<Arc<dyn Snapshot>>,
     is_shared: bool,
@@ -71,6 +72,7 @@ impl DatabaseFile {
             failure: None,
             lookout: None,
             read_ahead: ReadAhead::default(),
+            nearby: Nearby::default(),
             snapshot: None,
             is_shared: false,
             is_observed: false,
@@ -117,7 +119,7 @@ impl DatabaseFile {
 
     pub fn end_statement(&mut self, is_autocommit: bool) {
         if self.writes.is_none() {
-            self.write_lock = None;
+            (self.write_lock, self.nearby) = Default::default();
         }
         self.read_ahead.end_statement();
         self.is_observed &= !is_autocommit;
@@ -184,6 +186,12 @@ impl DatabaseFile {
                     return Err(failure.clone());
                 }
                 let mut read = snapshot.read(PageNo(page));
+                if let Some(lock) = &self.write_lock
+                    && self.lookout.is_some()
+                    && !self.read_ahead.expects(page)
+                {
+                    self.nearby.note_miss(snapshot, page, self.page_size.bytes(), lock.is_awaited());
+                }
                 let line = self.holds_write_lock().then_some(&self.budget.writer_is_stuck);
                 let watch = self.lookout.as_deref().zip(self.budget.config.scout_after);
                 fiber::block_on(async {

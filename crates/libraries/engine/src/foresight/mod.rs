@@ -4,6 +4,7 @@
 
 mod branch;
 mod clues;
+mod nearby;
 mod outline;
 mod overflow;
 mod pretend;
@@ -13,6 +14,7 @@ mod trail;
 
 pub use branch::read_varint;
 pub use clues::{KEY_COLUMNS_MAX, KeyPart, clue, clues};
+pub(crate) use nearby::Nearby;
 pub(crate) use read_ahead::ReadAhead;
 pub(crate) use scout::{Lookout, Plan, scout, scout_in_line};
 

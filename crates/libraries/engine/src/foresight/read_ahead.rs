@@ -86,6 +86,13 @@ impl ReadAhead {
         (self.chain, self.overflow) = Default::default();
     }
 
+    /// Whether the page is one that a scan has asked for, and was due to read next.
+    pub fn expects(&self, page: u32) -> bool {
+        let is_next =
+            |lane: &Lane| lane.ahead.iter().take(lane.asked.min(SKIPS_MAX + 1)).any(|it| *it == page);
+        self.lanes.iter().any(is_next) || self.chain.is_next(page) && page <= self.chain.asked_to
+    }
+
     /// SQLite has read this page.
     pub fn note(&mut self, snapshot: &dyn Snapshot, page: u32, image: &Bytes, was_missed: bool) {
         let is_branch = Branch::is_one(page, image);

@@ -18,6 +18,7 @@ pub struct Conditions {
     pub fails_commits: bool,
     pub fails_locks: bool,
     pub fails_reads: bool,
+    pub lock_is_awaited: bool,
     /// While set, a page arrives this long after it is first asked for.
     pub latency: Option<Duration>,
     pub arrivals: HashMap<PageNo, Instant>,
@@ -89,6 +90,10 @@ impl Snapshot for Conditioned<Arc<dyn Snapshot>> {
 }
 
 impl WriteLock for Conditioned<Box<dyn WriteLock>> {
+    fn is_awaited(&self) -> bool {
+        self.1.lock().lock_is_awaited
+    }
+
     fn commit(self: Box<Self>, commit: Commit) -> BoxFuture<'static, Result<Arc<dyn Snapshot>, Error>> {
         async move {
             let Self(lock, conditions) = *self;

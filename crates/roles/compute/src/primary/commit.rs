@@ -27,6 +27,10 @@ struct Encoded {
 }
 
 impl WriteLock for Turn {
+    fn is_awaited(&self) -> bool {
+        self.primary.writer_waits()
+    }
+
     fn commit(self: Box<Self>, commit: Commit) -> BoxFuture<'static, Result<Arc<dyn Snapshot>, Error>> {
         Box::pin(async move { self.publish(commit).await.map_err(failure::for_statement) })
     }

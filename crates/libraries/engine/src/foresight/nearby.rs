@@ -1,0 +1,45 @@
+//! Fetches a whole region of the file for a writer whose misses lie close together.
+//!
+//! Replacing rows frees and reuses overflow pages in an order that neither read-ahead nor the scout can foresee, but
+//! those pages were mostly allocated together. Most of a region may go unused, so this waits until the write lock is
+//! dearer than the bytes: another writer wants it, or this one has already missed many pages.
+
+use std::collections::VecDeque;
+
+use tidewell_core::PageNo;
+
+use crate::Snapshot;
+
+/// Regions double after every few that a transaction has asked for.
+const REGION_BYTES_MIN: usize = 256 << 10;
+const REGIONS_A_DOUBLING: usize = 4;
+const DOUBLINGS_MAX: usize = 2;
+/// Misses that are scattered over a large file seldom share a region with one of so few.
+const MISSES_REMEMBERED: usize = 16;
+/// More than the write that wakes a database has.
+const MISSES_ALONE_MIN: usize = 32;
+
+/// One transaction's misses while it holds the write lock, but for those that a scan foresaw.
+#[derive(Default)]
+pub(crate) struct Nearby {
+    recent: VecDeque<u32>,
+    misses: usize,
+    regions: usize,
+}
+
+impl Nearby {
+    pub fn note_miss(&mut self, snapshot: &dyn Snapshot, page: u32, page_bytes: usize, is_awaited: bool) {
+        let bytes = REGION_BYTES_MIN << (self.regions / REGIONS_A_DOUBLING).min(DOUBLINGS_MAX);
+        let length = (bytes / page_bytes) as u32;
+        let first = page - (page - 1) % length;
+        let region = first..=snapshot.page_count().min(first.saturating_add(length - 1));
+        if (is_awaited || self.misses >= MISSES_ALONE_MIN) && self.recent.iter().any(|it| region.contains(it))
+        {
+            self.regions += 1;
+            snapshot.prefetch(&region.map(PageNo).collect::<Vec<_>>());
+        }
+        self.misses += 1;
+        self.recent.truncate(MISSES_REMEMBERED - 1);
+        self.recent.push_front(page);
+    }
+}
