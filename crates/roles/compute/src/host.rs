@@ -75,6 +75,12 @@ impl Host {
         }
     }
 
+    /// Whether a request for `target` could wake its database, or wait for that.
+    pub fn may_wake(&self, target: &Target) -> bool {
+        let key = Key { database: target.database, replica: target.replica };
+        target.placement.is_some() && !matches!(self.slots.read().get(&key), Some(Slot::Awake(_)))
+    }
+
     /// The database may be on its way out.
     pub async fn find(self: &Arc<Self>, target: &Target) -> Result<Arc<Database>, ComputeError> {
         let key = Key { database: target.database, replica: target.replica };

@@ -42,7 +42,7 @@ pub fn line(sql: &Sql) -> Option<u64> {
 
 pub async fn sql(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
     gateway.executor().note_request(sql.target.database.0 as u64);
-    if sql.target.placement.is_none() {
+    if !host.may_wake(&sql.target) {
         return answer(host, sql, gateway).await;
     }
     // Opening a database takes as long as thirty commits, so it has threads of its own, and no commit queues behind it.
