@@ -95,3 +95,23 @@ async fn the_wake_set_learns_from_wakes_that_only_read() {
     eventually("the fourth wake teaches", async || stored().await != imported).await;
     assert_eq!(read().await, 1);
 }
+
+#[tokio::test]
+async fn a_small_databases_pages_come_in_one_call() {
+    let cluster = start(&NO_HEDGE).await;
+    let (api, tables) = (cluster.api(), (0..10).map(|number| format!("t{number}")).collect::<Vec<_>>());
+    let script: String =
+        tables.iter().map(|table| format!("CREATE TABLE {table} AS SELECT 1 AS n;")).collect();
+    let database = api.import("small", sqlite_file(&script)).await.unwrap();
+    api.evict("small").await;
+    let calls = async || {
+        let mut calls = 0.0;
+        for node in cluster.names("compute") {
+            calls += cluster.metric(&node, "tidewell_compute_fetch_seconds_count").await.unwrap();
+        }
+        calls
+    };
+    let before = calls().await;
+    assert_eq!(database.value(&format!("SELECT count(*) FROM {}", tables.join(","))).await, 1);
+    assert_eq!(calls().await - before, 1.0);
+}

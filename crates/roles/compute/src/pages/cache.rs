@@ -10,8 +10,9 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
+use super::ahead;
 use super::resident::Resident;
 use super::versions::{Snapshot, Versions};
 use crate::Key;
@@ -21,13 +22,15 @@ const DATABASE_BYTES: usize = 3 << 10;
 
 pub struct Budget {
     used_bytes: AtomicUsize,
+    /// The part of that which is changes not yet settled.
+    recent_bytes: AtomicUsize,
     bytes_max: usize,
     exceeded: Notify,
 }
 
 impl Budget {
     pub fn new(bytes_max: usize) -> Arc<Self> {
-        Arc::new(Self { used_bytes: AtomicUsize::new(0), bytes_max, exceeded: Notify::new() })
+        Arc::new(Self { used_bytes: 0.into(), recent_bytes: 0.into(), bytes_max, exceeded: Notify::new() })
     }
 
     pub fn change(&self, added: usize, removed: usize) {
@@ -38,6 +41,16 @@ impl Budget {
         } else if added < removed {
             self.used_bytes.fetch_sub(removed - added, Relaxed);
         }
+    }
+
+    pub fn change_recent(&self, added: usize, removed: usize) {
+        self.recent_bytes.fetch_add(added.wrapping_sub(removed), Relaxed);
+        self.change(added, removed);
+    }
+
+    /// Changes that old snapshots hold back would otherwise push out every page, of every database.
+    pub fn has_too_much_recent(&self) -> bool {
+        self.recent_bytes.load(Relaxed) > self.bytes_max / 4
     }
 
     pub fn bytes_max(&self) -> usize {
@@ -57,11 +70,14 @@ impl Budget {
 pub struct Cache {
     databases: Mutex<BTreeMap<Key, Arc<Mutex<Versions>>>>,
     budget: Arc<Budget>,
+    /// The bytes that snapshots may yet keep [`ahead`].
+    pub room_ahead: Arc<Semaphore>,
 }
 
 impl Cache {
     pub fn new(bytes_max: usize) -> Self {
-        Self { databases: Mutex::default(), budget: Budget::new(bytes_max) }
+        let room_ahead = Semaphore::new(ahead::ALL_BYTES_MAX).into();
+        Self { databases: Mutex::default(), budget: Budget::new(bytes_max), room_ahead }
     }
 
     pub fn budget(&self) -> &Budget {

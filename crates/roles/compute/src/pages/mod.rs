@@ -1,5 +1,6 @@
 //! A database's pages: their versions, the shared cache, and reads from its page server.
 
+mod ahead;
 mod cache;
 mod reader;
 mod resident;

@@ -2,7 +2,7 @@
 //!
 //! A fetch runs in a task of its own, and everyone who wants the same version of a page waits for that one.
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -13,8 +13,8 @@ use tidewell_core::{PageNo, PageSize, Position};
 use tidewell_hrana::Error;
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::page::{PageError, ReadPages};
-use tokio::sync::SetOnce;
 
+use super::ahead::{Ahead, Fetch};
 use super::server;
 use super::versions::{Found, Snapshot, Versions};
 use crate::claim::Claim;
@@ -25,10 +25,13 @@ const FETCHING_BYTES_MAX: usize = 32 << 20;
 /// Neighbouring pages share a call. Distant ones don't, so that none waits for another's store request.
 const RUN_GAP_MAX: u32 = 8;
 const RUN_BYTES_MAX: usize = 256 << 10;
+/// A small database's first miss brings the start of its file, which the page server got with the head. One call for
+/// all of that costs less than one for each page that a statement needs.
+const SMALL_BYTES_MAX: usize = 256 << 10;
+const FILE_START_BYTES: usize = 128 << 10;
 
 /// A page, and the committed position to read it at.
 type Version = (PageNo, Position);
-type Fetch = Arc<SetOnce<Result<Vec<Bytes>, ComputeError>>>;
 
 pub struct Pages {
     pub claim: Arc<Claim>,
@@ -54,7 +57,13 @@ impl Pages {
     /// A snapshot at the tip.
     pub fn snapshot(self: &Arc<Self>) -> Arc<dyn tidewell_engine::Snapshot> {
         let mut versions = self.versions();
-        Arc::new(View { pages: self.clone(), at: versions.open(), epoch: versions.start() })
+        Arc::new(View {
+            pages: self.clone(),
+            at: versions.open(),
+            epoch: versions.start(),
+            first_miss: Once::new(),
+            ahead: Mutex::default(),
+        })
     }
 
     fn start_fetch(
@@ -114,13 +123,16 @@ struct View {
     pages: Arc<Pages>,
     at: Snapshot,
     epoch: Position,
+    first_miss: Once,
+    /// Locked last.
+    ahead: Mutex<Ahead>,
 }
 
 impl View {
     fn find(&self, page: PageNo) -> Result<Bytes, Version> {
         match self.pages.versions().find(page, self.at.position) {
             Found::Image(image) => Ok(image.clone()),
-            Found::At(at) => Err((page, at)),
+            Found::At(at) => self.ahead.lock().get(page).ok_or((page, at)),
         }
     }
 }
@@ -143,6 +155,11 @@ impl tidewell_engine::Snapshot for View {
     }
 
     fn read(&self, page: PageNo) -> BoxFuture<'_, Result<Bytes, Error>> {
+        let pages_in = |bytes| (bytes / self.pages.page_size.bytes()) as u32;
+        if self.at.page_count <= pages_in(SMALL_BYTES_MAX) {
+            let start = || (1..=pages_in(FILE_START_BYTES)).map(PageNo).collect::<Vec<_>>();
+            self.first_miss.call_once(|| self.prefetch(&start()));
+        }
         let mut fetching = self.pages.fetching.lock();
         let found = self.find(page).map_err(|version| match fetching.get(&version) {
             Some(joined) => joined.clone(),
@@ -164,14 +181,18 @@ impl tidewell_engine::Snapshot for View {
         let mut fetching = self.pages.fetching.lock();
         let room = (FETCHING_BYTES_MAX / page_bytes).saturating_sub(fetching.len());
         let exist = pages.iter().filter(|page| (1..=self.at.page_count).contains(&page.0));
-        let missing = exist.filter_map(|page| self.find(*page).err());
+        let missing: Vec<_> = exist.filter_map(|page| self.find(*page).err()).collect();
         let mut wanted: Vec<_> =
-            missing.filter(|version| !fetching.contains_key(version)).take(room).collect();
+            missing.iter().copied().filter(|version| !fetching.contains_key(version)).take(room).collect();
         wanted.sort_unstable();
         wanted.dedup();
         let runs = wanted.chunk_by(|(left, _), (right, _)| right.0 - left.0 <= RUN_GAP_MAX);
         for run in runs.flat_map(|run| run.chunks(RUN_BYTES_MAX / page_bytes)) {
             self.pages.start_fetch(&mut fetching, self.at.position, run.to_vec());
+        }
+        let (mut ahead, all) = (self.ahead.lock(), &self.pages.claim.context.cache.room_ahead);
+        for (version, fetch) in missing.iter().filter_map(|version| fetching.get_key_value(version)) {
+            ahead.keep(version.0, fetch.clone(), page_bytes, all);
         }
     }
 }

@@ -10,8 +10,8 @@
 //! page server. A change is *settled*, which moves it into the cache, once it is committed and no snapshot is
 //! older. So the cache never holds an uncommitted page, and dropping a term drops only `recent`.
 //!
-//! An old snapshot holds back a bounded number of bytes. Beyond that, changes settle anyway, and the snapshot reads
-//! the pages that they replaced from the page server.
+//! An old snapshot holds back a bounded number of bytes, and all of them together a quarter of a full cache. Beyond
+//! that, changes settle anyway, and the snapshot reads the pages that they replaced from the page server.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -223,6 +223,9 @@ impl Versions {
 
     pub fn sweep(&mut self) {
         self.settle();
+        while self.settled < self.committed && self.resident.budget().has_too_much_recent() {
+            self.settle_next();
+        }
         self.resident.sweep();
     }
 
@@ -265,7 +268,7 @@ impl Versions {
 
     fn account(&mut self, added: usize, removed: usize) {
         self.recent_bytes = self.recent_bytes + added - removed;
-        self.resident.budget().change(added, removed);
+        self.resident.budget().change_recent(added, removed);
     }
 }
 
@@ -288,6 +291,22 @@ mod tests {
     /// Pages that share buckets, so that `last_changed` is often too high.
     fn page(index: u32) -> PageNo {
         PageNo(1 + index / 2 + index % 2 * BUCKETS as u32)
+    }
+
+    #[test]
+    fn an_old_snapshot_leaves_most_of_a_full_cache_to_other_databases() {
+        let (budget, image) = (Budget::new(1 << 20), Bytes::from(vec![0; 4096]));
+        let at = |position| Snapshot { position: Position(position), page_count: 1 };
+        let mut busy = Versions::new(at(0), Resident::new(budget.clone()));
+        let old = busy.open().position;
+        for position in 1..=240 {
+            busy.push(at(position), [(PageNo(1), Some(image.clone()))]);
+            busy.commit(Position(position));
+        }
+        assert!(budget.used_bytes() > 900 << 10, "while there is room, it holds back what it likes");
+        busy.sweep();
+        assert!((200 << 10..300 << 10).contains(&budget.used_bytes()), "{}", budget.used_bytes());
+        assert!(matches!(busy.find(PageNo(1), old), Found::At(position) if position == old));
     }
 
     /// Plays random steps against a full copy of every state. Fetches complete late and in any order.
