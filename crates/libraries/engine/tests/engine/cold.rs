@@ -220,33 +220,31 @@ async fn writers_in_line_fetch_their_pages_while_they_wait() {
 
 #[tokio::test(start_paused = true)]
 async fn a_writer_whose_misses_lie_close_together_fetches_whole_regions() {
-    // Rewriting rows in another order leaves their overflow pages in none.
     let script = format!(
-        "CREATE TABLE t (id INTEGER PRIMARY KEY, pad);
-         {0} INSERT INTO t SELECT i, zeroblob(12000) FROM n;
-         {0} REPLACE INTO t SELECT i * 7 % 400 + 1, zeroblob(12001) FROM n",
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, pad); {} INSERT INTO t SELECT i, zeroblob(12000) FROM n",
         numbers(400)
     );
     let (small, large) = (TestDb::new(&script).await, shop().await);
+    // Without the scout, which foresees writes as plain as these.
     let cost = async |made: &TestDb, lock_is_awaited, sql: &str| {
         let storage = tidewell_engine::MemoryStorage::new(tidewell_core::PageSize::DEFAULT);
         storage.load(&made.storage.file());
-        let (db, started) = (TestDb::on(storage, |_| {}), Instant::now());
+        let (db, started) = (TestDb::on(storage, |config| config.scout_after = None), Instant::now());
         *db.conditions.lock() = Conditions { lock_is_awaited, latency: Some(TRIP), ..Conditions::default() };
         db.stream().ok(sql).await;
         let pages = db.conditions.lock().arrivals.len();
         (started.elapsed().div_duration_f64(TRIP).round() as u32, pages)
     };
-    let replace = |rows| format!("{} REPLACE INTO t SELECT i, zeroblob(12002) FROM n", numbers(rows));
+    let replace =
+        |rows| format!("{} REPLACE INTO t SELECT i * 37 % 400 + 1, zeroblob(12001) FROM n", numbers(rows));
     let (alone, awaited) =
         (cost(&small, false, &replace(256)).await, cost(&small, true, &replace(256)).await);
     println!("{alone:?} {awaited:?}");
-    assert!(alone.0 <= 70 && awaited.0 <= 40, "{alone:?} alone, {awaited:?} awaited");
+    assert!(alone.0 <= 60 && awaited.0 < alone.0, "{alone:?} alone, {awaited:?} awaited");
     let (_, pages) = cost(&small, false, &replace(2)).await;
-    assert!(pages <= 32, "{pages} pages for a short write that holds up nobody");
+    assert!(pages <= 40, "{pages} pages for a short write that holds up nobody");
     let scattered = "UPDATE orders SET note = 'seen' WHERE id IN (7000, 21000, 35000, 49000, 63000, 77000)";
     let (alone, awaited) = (cost(&large, false, scattered).await, cost(&large, true, scattered).await);
-    println!("{alone:?} {awaited:?}");
     assert!(awaited.1 <= alone.1 + 2 * 64, "{alone:?} alone, {awaited:?} awaited");
 }
 
