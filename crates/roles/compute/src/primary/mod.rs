@@ -5,12 +5,13 @@
 
 mod commit;
 mod large;
+mod line;
 mod quota;
 mod restore;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,13 +23,13 @@ use tidewell_hrana::{Error, code};
 use tidewell_log_client::Writer;
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::row::Usage;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
+use self::line::{Denial, Line};
 use crate::failure;
 use crate::pages::{Pages, Snapshot};
 
-const LOCK_WAIT_MAX: Duration = Duration::from_secs(30);
 /// How long a write waits for room on the log nodes. Less than a writer behind it waits for the lock.
 const ADMISSION_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Page images can far outweigh their records, so the log's allowance alone wouldn't bound them.
@@ -38,9 +39,7 @@ pub struct Primary {
     pub pages: Arc<Pages>,
     pub writer: Writer,
     term: Term,
-    /// One permit, granted in order of asking.
-    lock: Arc<Semaphore>,
-    waiting_writers: AtomicU32,
+    line: Line,
     quota: quota::Quota,
     /// The position of the last pointer record whose request gave up waiting for it. No snapshot below it may be
     /// taken, since it could be that request's next, and miss its own write.
@@ -63,8 +62,7 @@ impl Primary {
             pages,
             term: writer.term(),
             writer,
-            lock: Arc::new(Semaphore::new(1)),
-            waiting_writers: AtomicU32::new(0),
+            line: Line::new(),
             quota: quota::Quota::default(),
             overdue: AtomicU64::new(0),
             tail: Mutex::new(Tail { page_count, timestamp, commits: 0, bytes: 0 }),
@@ -76,7 +74,7 @@ impl Primary {
     }
 
     pub fn writer_waits(&self) -> bool {
-        self.waiting_writers.load(Relaxed) > 0
+        !self.line.is_empty()
     }
 
     /// Waits until `position` is committed and new snapshots see it. After an error its outcome is unknown.
@@ -108,26 +106,18 @@ impl Primary {
     /// Ends the claim and turns away the writers that wait. Gives the last page count: no record follows it.
     pub fn stop(&self) -> u32 {
         self.pages.claim.end();
-        self.lock.close();
+        self.line.close();
         self.tail.lock().page_count
     }
 
     async fn take_turn(self: &Arc<Self>) -> Result<Turn, ComputeError> {
-        struct Waiting<'a>(&'a AtomicU32);
-        impl Drop for Waiting<'_> {
-            fn drop(&mut self) {
-                self.0.fetch_sub(1, Relaxed);
+        let permit = self.line.lock().await.map_err(|denial| match denial {
+            Denial::TooLong => {
+                failure::overloaded("the database has more writers waiting than it can serve in time")
             }
-        }
-        let permit = match self.lock.clone().try_acquire_owned() {
-            Ok(permit) => permit,
-            Err(_) => {
-                self.waiting_writers.fetch_add(1, Relaxed);
-                let _waiting = Waiting(&self.waiting_writers);
-                let granted = timeout(LOCK_WAIT_MAX, self.lock.clone().acquire_owned()).await;
-                granted.map_err(|_| self.lock_timed_out())?.map_err(|_| ComputeError::NotHere)?
-            }
-        };
+            Denial::TimedOut => self.lock_timed_out(),
+            Denial::Closed => ComputeError::NotHere,
+        })?;
         Ok(Turn { primary: self.clone(), _permit: permit })
     }
 
@@ -135,7 +125,7 @@ impl Primary {
         if !self.writer.admits(1 << 10) {
             return failure::overloaded(self.writer.waiting_for());
         }
-        let message = format!("database is locked: other writers held it for {} s", LOCK_WAIT_MAX.as_secs());
+        let message = format!("database is locked: other writers held it for {} s", line::WAIT_MAX.as_secs());
         failure::invalid(409, code::SQLITE_BUSY, message)
     }
 }
