@@ -4,9 +4,11 @@
 //! Concurrent misses of one key make one request.
 
 use std::any::{Any, TypeId};
+use std::collections::VecDeque;
 use std::future::Future;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidewell_core::DatabaseId;
 
 use crate::Result;
@@ -15,6 +17,8 @@ use crate::object::ObjectId;
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 /// A shard can't hold an entry larger than itself, and a stretch of history can be tens of megabytes.
 const SHARD_BYTES_MIN: u64 = 128 << 20;
+/// A smaller cache keeps this many such entries beside it. An old snapshot would otherwise load one for each page.
+const OUTSIZED_MAX: usize = 4;
 
 pub(crate) trait Cached: Any + Send + Sync {
     fn bytes(&self) -> usize;
@@ -34,12 +38,14 @@ pub(crate) struct Key {
 }
 
 type TypedKey = (Key, TypeId);
+/// A value and its weight.
+type Entry = (Arc<dyn Cached>, u64);
 
 #[derive(Clone)]
 struct Weigh;
 
-impl quick_cache::Weighter<TypedKey, (Arc<dyn Cached>, u64)> for Weigh {
-    fn weight(&self, _: &TypedKey, (_, bytes): &(Arc<dyn Cached>, u64)) -> u64 {
+impl quick_cache::Weighter<TypedKey, Entry> for Weigh {
+    fn weight(&self, _: &TypedKey, (_, bytes): &Entry) -> u64 {
         bytes + ENTRY_OVERHEAD_BYTES
     }
 }
@@ -47,29 +53,31 @@ impl quick_cache::Weighter<TypedKey, (Arc<dyn Cached>, u64)> for Weigh {
 #[derive(Clone, Default)]
 struct Hold;
 
-impl quick_cache::Lifecycle<TypedKey, (Arc<dyn Cached>, u64)> for Hold {
+impl quick_cache::Lifecycle<TypedKey, Entry> for Hold {
     type RequestState = Vec<Arc<dyn Cached>>;
 
-    fn is_pinned(&self, _: &TypedKey, (value, _): &(Arc<dyn Cached>, u64)) -> bool {
+    fn is_pinned(&self, _: &TypedKey, (value, _): &Entry) -> bool {
         value.stays_while_held() && Arc::strong_count(value) > 1
     }
 
     /// Frees it once the shard is unlocked.
-    fn on_evict(&self, evicted: &mut Self::RequestState, _: TypedKey, (value, _): (Arc<dyn Cached>, u64)) {
+    fn on_evict(&self, evicted: &mut Self::RequestState, _: TypedKey, (value, _): Entry) {
         evicted.push(value);
     }
 }
 
-pub(crate) struct Cache(
-    quick_cache::sync::Cache<TypedKey, (Arc<dyn Cached>, u64), Weigh, quick_cache::DefaultHashBuilder, Hold>,
-);
+pub(crate) struct Cache {
+    entries: quick_cache::sync::Cache<TypedKey, Entry, Weigh, quick_cache::DefaultHashBuilder, Hold>,
+    /// The last used is first.
+    outsized: Mutex<VecDeque<(TypedKey, Entry)>>,
+}
 
-fn weighed<T: Cached>(value: Arc<T>) -> (Arc<dyn Cached>, u64) {
+fn weighed<T: Cached>(value: Arc<T>) -> Entry {
     let bytes = value.bytes() as u64;
     (value, bytes)
 }
 
-fn typed<T: Cached>((value, _): (Arc<dyn Cached>, u64)) -> Arc<T> {
+fn typed<T: Cached>((value, _): Entry) -> Arc<T> {
     let value: Arc<dyn Any + Send + Sync> = value;
     value.downcast().expect("the key names the type")
 }
@@ -84,32 +92,34 @@ impl Cache {
             .hot_allocation(0.7)
             .build()
             .expect("the options are valid");
-        Self(quick_cache::sync::Cache::with_options(options, Weigh, Default::default(), Default::default()))
+        let entries =
+            quick_cache::sync::Cache::with_options(options, Weigh, Default::default(), Default::default());
+        Self { entries, outsized: Mutex::default() }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.weight()
+        self.entries.weight()
     }
 
     pub fn resize(&self, bytes: u64) {
-        self.0.set_capacity(bytes);
+        self.entries.set_capacity(bytes);
     }
 
     pub fn get<T: Cached>(&self, key: Key) -> Option<Arc<T>> {
-        self.0.get(&(key, TypeId::of::<T>())).map(typed)
+        self.entries.get(&(key, TypeId::of::<T>())).map(typed)
     }
 
     /// Doesn't count as a use.
     pub fn has<T: Cached>(&self, key: Key) -> bool {
-        self.0.contains_key(&(key, TypeId::of::<T>()))
+        self.entries.contains_key(&(key, TypeId::of::<T>()))
     }
 
     pub fn insert<T: Cached>(&self, key: Key, value: Arc<T>) {
-        self.0.insert((key, TypeId::of::<T>()), weighed(value));
+        self.entries.insert((key, TypeId::of::<T>()), weighed(value));
     }
 
     pub fn remove<T: Cached>(&self, key: Key) {
-        self.0.remove(&(key, TypeId::of::<T>()));
+        self.entries.remove(&(key, TypeId::of::<T>()));
     }
 
     pub async fn get_or_load<T: Cached>(
@@ -117,18 +127,36 @@ impl Cache {
         key: Key,
         load: impl Future<Output = Result<T>>,
     ) -> Result<Arc<T>> {
-        match self.0.get_value_or_guard_async(&(key, TypeId::of::<T>())).await {
+        let key = (key, TypeId::of::<T>());
+        match self.entries.get_value_or_guard_async(&key).await {
             Ok(value) => Ok(typed(value)),
             Err(guard) => {
+                if let Some(entry) = self.use_outsized(key) {
+                    return Ok(typed(entry));
+                }
                 let value = Arc::new(Box::pin(load).await?);
+                let shard_bytes = self.entries.capacity() / self.entries.num_shards() as u64;
+                if value.bytes() as u64 > shard_bytes / 2 && !value.stays_while_held() {
+                    let mut outsized = self.outsized.lock();
+                    outsized.truncate(OUTSIZED_MAX - 1);
+                    outsized.push_front((key, weighed(value.clone())));
+                }
                 let _evicted_meanwhile = guard.insert(weighed(value.clone()));
                 Ok(value)
             }
         }
     }
 
+    fn use_outsized(&self, key: TypedKey) -> Option<Entry> {
+        let mut outsized = self.outsized.lock();
+        let at = outsized.iter().position(|(other, _)| *other == key)?;
+        outsized.make_contiguous()[..=at].rotate_right(1);
+        Some(outsized[0].1.clone())
+    }
+
     pub fn evict(&self, database: DatabaseId) {
-        self.0.retain(|(key, _), _| key.database != database);
+        self.outsized.lock().retain(|((key, _), _)| key.database != database);
+        self.entries.retain(|(key, _), _| key.database != database);
     }
 }
 

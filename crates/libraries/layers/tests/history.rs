@@ -1,6 +1,7 @@
 //! Stories of history that random runs seldom tell: each ends in a read of packs that a simpler rule would have deleted.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use object_store::memory::InMemory;
@@ -24,8 +25,11 @@ fn image(fill: u8) -> Bytes {
 
 impl Story {
     async fn begin(volume_entries: usize) -> Self {
-        let store =
-            Store::new(Arc::new(InMemory::new()), StoreOptions { volume_entries, ..StoreOptions::default() });
+        Self::with(StoreOptions { volume_entries, ..StoreOptions::default() }).await
+    }
+
+    async fn with(options: StoreOptions) -> Self {
+        let store = Store::new(Arc::new(InMemory::new()), options);
         let timeline = Timeline::open(&store, DATABASE, PageSize::DEFAULT, None).await.unwrap();
         Self { store, timeline, now: Timestamp(1000), pins: Vec::new() }
     }
@@ -119,4 +123,25 @@ async fn a_pack_that_a_restore_uses_again_outlives_the_volume_of_its_first_use()
     let head = story.timeline.head().unwrap().reference().clone();
     assert!(head.floor > target);
     story.assert_stored(DATABASE, &head, restored, 1).await;
+}
+
+#[tokio::test]
+async fn an_old_position_is_loaded_once_though_its_records_outweigh_the_cache() {
+    let story =
+        Story::with(StoreOptions { cache_bytes: 256 << 10, hedge: false, ..StoreOptions::default() }).await;
+    for fill in 1..=100 {
+        story.fill(fill).await;
+    }
+    story.upload(Depth::Checkpoint).await;
+    let requests_for = async |position: u8| {
+        let (requests, at) = (&story.store.counters().requests, Position(position.into()));
+        let before = requests.load(Relaxed);
+        let view = story.timeline.view(at..=at).await.unwrap();
+        assert_eq!(view.read(PageNo(1)).await.unwrap(), image(position));
+        requests.load(Relaxed) - before
+    };
+    assert!(requests_for(50).await > 0);
+    assert_eq!((requests_for(50).await, requests_for(70).await), (0, 0));
+    story.store.evict(DATABASE);
+    assert!(requests_for(50).await > 0);
 }
