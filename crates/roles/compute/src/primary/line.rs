@@ -74,8 +74,8 @@ impl Line {
         }
         let (began, turns_before) = (Instant::now(), self.turns.load(Relaxed));
         let granted = timeout(WAIT_MAX, self.lock.clone().acquire_owned()).await;
-        let turns = self.turns.fetch_add(granted.is_ok().into(), Relaxed).wrapping_sub(turns_before);
-        self.note_wait(began.elapsed(), turns);
+        self.turns.fetch_add(granted.is_ok().into(), Relaxed);
+        self.note_wait(began.elapsed(), self.turns.load(Relaxed).wrapping_sub(turns_before));
         granted.map_err(|_| Denial::TimedOut)?.map_err(|_| Denial::Closed)
     }
 
@@ -84,7 +84,7 @@ impl Line {
             self.waiting_max.store(u32::MAX, Relaxed);
         } else if turns >= TURNS_MIN {
             let served = f64::from(turns) * WAIT_GOAL.div_duration_f64(waited);
-            self.waiting_max.store(TURNS_MIN.max(served as u32), Relaxed);
+            self.waiting_max.store(TURNS_MIN.max(served.round() as u32), Relaxed);
         }
     }
 }
