@@ -15,7 +15,7 @@ pub const WAIT_MAX: Duration = Duration::from_secs(30);
 /// A wait shows the line's pace if it was this long, and spanned this many turns. One long transaction shows none.
 const SLOW_WAIT: Duration = Duration::from_secs(10);
 const TURNS_MIN: u32 = 4;
-/// A slow line is then kept as long as it takes this time to serve.
+/// Until it is empty, such a line then admits as many as it serves in this time.
 const WAIT_GOAL: Duration = Duration::from_secs(20);
 
 #[derive(Debug, PartialEq)]
@@ -80,9 +80,8 @@ impl Line {
     }
 
     fn note_wait(&self, waited: Duration, turns: u32) {
-        if waited < SLOW_WAIT {
-            self.waiting_max.store(u32::MAX, Relaxed);
-        } else if turns >= TURNS_MIN {
+        // A wait is also short if those ahead gave up, so that lifts no limit.
+        if turns >= TURNS_MIN && (waited >= SLOW_WAIT || self.waiting_max.load(Relaxed) < u32::MAX) {
             let served = f64::from(turns) * WAIT_GOAL.div_duration_f64(waited);
             self.waiting_max.store(TURNS_MIN.max(served.round() as u32), Relaxed);
         }
