@@ -258,17 +258,20 @@ Each new check has a test on made-up histories with one thing wrong. None was tr
 tear. The image now lies on a second volume, and that one is frozen. Tearing at half of the schedule's own losses of power then gave one torn file in
 23 losses, and 17 in 49. So every loss tears, and each episode ends with one on a healed cluster.
 
-**Two faults of the run's own.**
+**Three faults of the run's own.**
 
 - The rebuild first came after the read from cold, and the log nodes never turned healthy. That stage empties every log disk, and eight databases that only
   serve the tests of tokens were still awake. The rebuild now comes first, which also leaves it commits to find in the log.
 - A probe for progress was dropped unrecorded when its 120 s ran out. In one run a write that nobody had recorded showed, with a number
   from the moment when the last probe began. Probes are now recorded whenever they end.
+- A tear could leave a file at any length up to the written one. It left a new catalog member's `state.redb` at 36,352 bytes, which redb refuses, so the member never
+  started again. But that file grows only by `ftruncate`, which ext4 and XFS make whole or not at all. A torn file now has its synced length or its written one.
+  So a file that grows by appends no longer ends between the two, though its new sectors may be zeros. Nobody but its author has reviewed this change.
 
 ### The runs
 
-The machine's load was 170 to 340 on 18 cores. Release builds without LTO started each node with `setsid`. The debug runs are the test itself, with one share of the CPU for the whole cluster.
-A *short* run is the test's size: 50 s, 8 families, a herd of 24, 150 transactions a second, and no losses of power.
+The machine's load was 100 to 340 on 18 cores. Release builds without LTO started each node with `setsid`. The debug runs are the test itself, with one share of the CPU for the whole cluster.
+A *short* run is the test's size: 50 s, 8 families, a herd of 24, 150 transactions a second, and no losses of power. The longer ones with losses had `--power-loss`.
 
 | nodes as at | seed | minutes | options | faults (losses of power) | acknowledged commits | result |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -285,6 +288,9 @@ A *short* run is the test's size: 50 s, 8 families, a herd of 24, 150 transactio
 | ca41051 | 24 seeds | short | | 1,139 | 251,073 | held |
 | 1f416ad | 4 seeds, and one in debug | short | | 173, in the four | 48,743 | held |
 | 1f416ad | 2519265210 | 10 | torn, rebuild, skewed | 200 (67) | 123,457 | held |
+| 6487410 | 2192133977 | 10 | 16 MB | 293 (87) | 111,765 | held |
+| 38327a5 | 267163048 | 7 of 8 | torn, rebuild (not reached) | 208 (74) | 159,110 | **failed**: `NoCrash`, 13 times, and `Progress`, from the impossible length |
+| 66c2b1d, with whole lengths | 267163048, from episode 19, where it had failed | 1.7 | torn, rebuild | 100 (36) | 31,133 | held |
 
 None of the three failures of `Progress` that were the nodes' own gave a wrong answer. Their causes weren't measured in those runs.
 

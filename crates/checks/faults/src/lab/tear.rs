@@ -40,7 +40,11 @@ impl Written {
         if rng.bool() {
             rng.shuffle(&mut lacking);
         }
+        // The file may have been grown by one call, which a file system makes whole or not at all.
+        let length = if rng.bool() { synced.len() } else { synced.len().max(self.bytes.len()) };
+        file.set_len(length as u64)?;
         for (offset, unit) in lacking.into_iter().take(rng.usize(..=count)) {
+            let unit = &unit[..unit.len().min(length.saturating_sub(offset))];
             file.write_all_at(unit, offset as u64)?;
         }
         file.sync_all()?;
@@ -66,8 +70,8 @@ mod tests {
             assert!(written[0].tear(&mut Rng::with_seed(seed)).unwrap());
             fs::read(&path).unwrap()
         };
-        let possible = [&[1, 2][..], &[1, 3], &[1, 2, 4], &[1, 3, 4]].map(sectors);
-        assert_eq!((0..100).map(outcome).collect::<BTreeSet<_>>(), possible.into());
+        let possible = [&[1, 2][..], &[1, 3], &[1, 2, 0], &[1, 3, 0], &[1, 2, 4], &[1, 3, 4]].map(sectors);
+        assert_eq!((0..400).map(outcome).collect::<BTreeSet<_>>(), possible.into());
 
         fs::write(dir.path().join("other"), "other").unwrap();
         fs::rename(dir.path().join("other"), &path).unwrap();
