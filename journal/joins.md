@@ -103,7 +103,7 @@ On 12 cores, with the wakes that are due forced either way:
 | wakes due for a lesson | runs | join's p99, ms | by key, p50 ms | page server's CPU for a wake, ms | MB for a join |
 | --- | --- | --- | --- | --- | --- |
 | none | 1 | 1,434 | 507 | 6.6 | 30.4 |
-| all, with no allowance | 2 | 1,758, 2,363 | 2,761, 3,830 | 19, 22 | 35.6 |
+| all, with no allowance | 2 | 1,758, 2,363 | 2,761, 3,830 | 19, 22 | 35.6, once |
 | all, with the allowance | 4 | 1,258, 1,500, 1,708, 2,312 | 390 to 835 | 6.2 to 7.7 | about 30 |
 
 Staggering the count by database was not built: an eighth of every storm's wakes would then give lessons, with no bound.
@@ -118,6 +118,8 @@ a thread's other tasks. We had tried never returning it, and called the gain noi
 
 The 12-core runs set that for every role, and three of the five followed half the storm. On 8 cores it was the page server alone, as it is now, and the last two pairs followed a storm that had overloaded it.
 Its peak memory was 1.3 GB either way, short of overload. A server's first storm still pays for the memory of its cache, about 3 s of CPU.
+Some runs in both rows had the Reno patch below, and a profiler was attached for the 1,758, the 2,312 and the first 1,258.
+With both changes, all 300 joins on 8 contended cores had p99s of 1,277, 1,531 and 1,842 ms, which is too few cores to judge the limit by.
 
 At 1 GiB a wake took 10.0, 7.4 and 8.4 ms of CPU before both changes, and 10.0, 7.6 and 6.4 after. A cold scan read 130 and 115 MB/s before, and 131 and 144 after.
 
