@@ -22,6 +22,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [When to poll instead of sleeping](polling.md)
 - [SQLite on fibers](fibers.md)
 - [One small transport, not gRPC](transport.md)
+- [Where a writer's time goes when the cluster is short of CPU](starvation.md)
 - [How a log node writes its files](log-files.md)
 - [Who slows when the log fills](log-admission.md)
 - [Where a roll-over closes the old segment](roll-over.md)
