@@ -206,6 +206,8 @@ failure rarer and doesn't mend it. Since da266b0 a scan, a delete's included, fo
 which goes at the likely cause, but is no cure for starvation. With the same seed, and the whole cluster and its clients on one core, ee53e23 failed `Progress` at 301 s and f078e31 at 199 s.
 In the latter the database went on committing, but single writes took up to 38 s, others in line got `SQLITE_BUSY`, and the probe was among those. Every other check held in both.
 
+[A later trace](starvation.md) found where the time went, and mended several causes.
+
 Small caches still cost much. In one run's last stage, about 45 databases were read whole at once through page caches of 16 MB, and a few reads passed the client's
 45 s before their second try took 5 to 10 s.
 
