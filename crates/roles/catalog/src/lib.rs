@@ -41,8 +41,13 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     anyhow::ensure!(!args.catalog.is_empty(), "a catalog member needs --catalog");
     let node = Node::start(args, Role::Catalog).await?;
     let folder = &node.args.data_dir;
-    let damaged =
-        || format!("can't read the catalog in {}; if it is damaged, empty the folder", folder.display());
+    let damaged = || {
+        format!(
+            "can't read the catalog in {}. If a newer version wrote it, run that one; \
+             if it is damaged and the other members are healthy, empty the folder",
+            folder.display()
+        )
+    };
     let log = LogStore::open(folder).with_context(damaged)?;
     let state = State::open(folder, options.cache_mb << 20).with_context(damaged)?;
     let gate = Gate::new(node.clone(), log.clone(), state.clone()).await.with_context(damaged)?;
