@@ -10,6 +10,7 @@ use tidewell_core::{Format, Generation, HeadRef, ObjectRef, Position, Signposts,
 use crate::cache::Key;
 use crate::head::{Epoch, Point, Root, Shelf, StoredChunk};
 use crate::ledger::Ledger;
+use crate::merge::BLOCKS_AT_REST;
 use crate::object::{Extent, ObjectId};
 use crate::snapshot::Snapshot;
 use crate::{Head, Result, Retention};
@@ -189,7 +190,8 @@ impl Draft {
         let due = self.ledger.due(Timestamp(0), retention);
         let reference =
             HeadRef { object, position, floor, page_count, stored_bytes, due, signposts: self.signposts };
-        let mut head = Head { shelf: self.shelf, root: root.clone(), reference };
+        let is_deep = self.closed_an_epoch && self.snapshot.table.deeper_than(BLOCKS_AT_REST);
+        let mut head = Head { shelf: self.shelf, root: root.clone(), reference, is_deep };
         if !head.is_settled() {
             head.reference.due = Some(AT_ONCE);
         }

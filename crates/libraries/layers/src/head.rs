@@ -199,6 +199,8 @@ pub struct Head {
     pub(crate) shelf: Shelf,
     pub(crate) root: Arc<Root>,
     pub(crate) reference: HeadRef,
+    /// Its checkpoint left stacks too deep for a database at rest. Only the head's maker knows.
+    pub(crate) is_deep: bool,
 }
 
 impl Head {
@@ -220,7 +222,7 @@ impl Head {
             return Err(other());
         }
         let shelf = Shelf { store: store.clone(), database, page_size: root.page_size };
-        Ok(Self { shelf, root, reference: reference.clone() })
+        Ok(Self { shelf, root, reference: reference.clone(), is_deep: false })
     }
 
     pub(crate) fn is_cached(store: &Store, database: DatabaseId, reference: &HeadRef) -> bool {
@@ -250,7 +252,7 @@ impl Head {
     }
 
     pub(crate) fn is_settled(&self) -> bool {
-        self.root.epoch.extents().all(|extent| extent.object == self.root.id)
+        !self.is_deep && self.root.epoch.extents().all(|extent| extent.object == self.root.id)
     }
 
     pub(crate) fn object_bytes(&self) -> u64 {

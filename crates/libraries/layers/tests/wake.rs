@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::join_all;
 use rand::prelude::*;
 use shop::{ID, SHAPE, Shop, TICK};
-use tidewell_core::{DatabaseId, PageNo, PageSize, Position};
+use tidewell_core::{DatabaseId, PageNo, PageSize, Position, Timestamp};
 use tidewell_layers::{Depth, Error, Head, Import, Spool};
 
 const TABLE: u32 = 2;
@@ -42,6 +42,22 @@ async fn a_database_grown_by_commits_keeps_tree_order_and_stays_small() {
     }
     assert_quick(&mut shop, 3).await;
     assert!(shop.head.as_ref().unwrap().stored_bytes < shop.file_bytes());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_last_commit_that_falls_on_a_checkpoint_still_gets_its_stacks_merged() {
+    let mut shop = Shop::new(1024, Some(SHAPE), true);
+    shop.write(60_000, 0);
+    shop.import().await;
+    let mut settled = true;
+    for updates in [700, 200, 60, 20] {
+        shop.write(0, updates);
+        shop.apply().await;
+        settled = shop.upload(Depth::Checkpoint).await;
+    }
+    assert!(!settled && shop.head.as_ref().unwrap().due == Some(Timestamp(0)));
+    assert!(shop.upload(Depth::Settle).await);
+    assert_quick(&mut shop, 3).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -106,6 +106,14 @@ impl Shop {
 
     /// Commits all that has been written as one record, and uploads it, keeping no history.
     pub async fn commit(&mut self, depth: Depth) {
+        self.apply().await;
+        self.upload(depth).await;
+        // The second head lets go of the epoch that the first one closed.
+        self.upload(if depth == Depth::Settle { depth } else { Depth::Log }).await;
+        self.timeline.as_ref().unwrap().delete_garbage(Timestamp::now()).await.unwrap();
+    }
+
+    pub async fn apply(&mut self) {
         let (old, bytes) = (self.reread(), self.size.bytes());
         if self.timeline.is_none() {
             self.timeline =
@@ -124,26 +132,27 @@ impl Shop {
             body: Body::Pages(self.file.chunks(bytes).enumerate().filter_map(change).collect()),
         };
         timeline.apply(&record.encode()).await.unwrap();
-        // The second head lets go of the epoch that the first one closed.
-        for depth in [depth, if depth == Depth::Settle { depth } else { Depth::Log }] {
-            let now = Timestamp::now();
-            let retention =
-                &Retention { now, history_ms: 0, grace_ms: 0, hold: None, pins: Some(Vec::new()) };
-            let (generation, scratch) = (Generation(1), self.folder.path());
-            let upload = Upload {
-                depth,
-                log_bytes_max: usize::MAX,
-                generation,
-                retention,
-                shape: self.shape,
-                touched: &[],
-                scratch,
-            };
-            let head = timeline.upload(upload).await.unwrap();
-            self.head = Some(head.reference().clone());
-            timeline.recorded(head);
-        }
-        timeline.delete_garbage(Timestamp::now()).await.unwrap();
+    }
+
+    /// Gives whether the database is then settled.
+    pub async fn upload(&mut self, depth: Depth) -> bool {
+        let timeline = self.timeline.as_ref().unwrap();
+        let now = Timestamp::now();
+        let retention = &Retention { now, history_ms: 0, grace_ms: 0, hold: None, pins: Some(Vec::new()) };
+        let (generation, scratch) = (Generation(1), self.folder.path());
+        let upload = Upload {
+            depth,
+            log_bytes_max: usize::MAX,
+            generation,
+            retention,
+            shape: self.shape,
+            touched: &[],
+            scratch,
+        };
+        let head = timeline.upload(upload).await.unwrap();
+        self.head = Some(head.reference().clone());
+        timeline.recorded(head);
+        timeline.backlog().settled
     }
 
     /// Wakes the database with nothing cached, and descends to a random leaf of each tree in turn.
