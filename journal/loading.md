@@ -26,7 +26,7 @@ The rollback journal also made three system calls a page once it was on disk. It
 
 ## What 50 GiB showed
 
-`wiki` has wide rows, so it loads at 45 to 75 MB/s. The other schemas would have 80 to 140 million rows at that size, and indexes many times the compute's cache. They were not tried.
+`wiki` has wide rows, so it loads at 45 to 75 MB/s. The other schemas have 80 to 140 million rows at that size, and indexes many times the compute's cache, so they [need a bulk load](#small-rows-in-bulk).
 A load of `sensors`, whose table itself takes rows at random places, was stopped at 1.3 GiB for want of room. It had made 10 GB of log and uploaded 43 GB, and garbage outlives its use by 105 s while a database is awake.
 
 **The page server peaked at 2,152 MiB**, over the goal of 2 GiB. Its checkpoints fell behind, so it held its whole budget of records beside a full cache. Now the cache gives up as much as the records take beyond half their budget.
@@ -59,3 +59,45 @@ A large head now waits for room. I took the first collapse for a fixed limit, bu
 
 The line then had room for three quarters of the cache. With the default cache and 400 wakes a second that made p99 worse, 1,550 ms against 984, so it now has room for the whole.
 A smaller table of buckets would attack the cause, and needs a new format. It was not built.
+
+## Small rows, in bulk
+
+`storm --through-sql --bulk` sends the rows in key order, 8 MiB a transaction, then runs `CREATE INDEX`, and leaves the last 16 MiB to commits of a megabyte. Rows still come from the client, so that one function gives both them and the right answers.
+Each load ran once, with the store's latency lifted and the cluster's folders in memory. `chat` was not tried.
+
+| | `shop`, at 8135f6d, on a very busy machine | `sensors`, with the first two fixes below, on 4 cores |
+| --- | --- | --- |
+| size, rows | 51.2 GiB, 114 million | 47.4 GiB, 136 million. Sorted rows fill their pages |
+| the sorted rows | 432 s | 307 s |
+| the indexes | 565, 150 and 551 s | 229 and 37 s |
+| the last 16 commits | 395 s, with 368,000 GETs | 365 s, with 466,000 |
+| uploaded | 41 GB | 42 GB |
+| peak MiB: page server, compute, gateway | **3,197**, 1,740, 355 | 1,494, 1,466, 259 |
+
+No limit on statements, memory or scratch disk was met. Building the largest index took 13 GB of scratch, twice its size. Three things were wrong.
+
+**A scan spent 29% of the page server's CPU in finding a leaf's leader.** It searched the children of 64 leaders one by one, and read-ahead keeps the right one near the end. They are now sorted.
+
+**One commit of 2,200 rows took the page server to 3.2 GB.** The scout asked for its 5,000 index leaves, and each brought a group of up to a megabyte, all at once. A snapshot now has at most 96 MiB on its way, which a scan's 48 groups fit in.
+One limit for the whole server was the other choice, but wakes would then queue behind such a commit.
+
+**A suspend could leave stacks five blocks deep.** Each of those commits set off a checkpoint, so the last head held no records and counted as settled. Every copy that wrote or learned then merged the same stacks for itself, in 277 GETs and 80 MB.
+In a storm that was 1.2 GB/s, and page servers of 3.5 GB. I first blamed the wake set, since the 5 MB of the merge's pack looked like a larger head. A head whose checkpoint left deep stacks is now unsettled. Only the server that made it knows, so a crash just then leaves them deep until the next write.
+For the storms below, the template was settled by one more write, and was not loaded again.
+
+Two page servers, on 12 cores of the busy machine. Each row is three runs on the same copies, in ms, with the median p50 and every p99:
+
+| wakes a second | by key | by index | transaction | join | requests, MB |
+| --- | --- | --- | --- | --- | --- |
+| `shop`, 150 | 304 / 574, 538, 530 | 372 / 703, 549, 553 | 377 / 740, 671, 634 | 851 / 1,061, 1,039, 1,064 | 9.8, 3.5 |
+| `sensors` with deep stacks, 150 | 1,757 / 4,547, 831, 12,091 | 2,449 / 4,686, 1,140, 12,198 | 1,721 / 4,260, 848, 11,067 | 849 / 1,169, 1,065, 1,320 | 15.2, 6.9 |
+| `sensors`, 150 | 1,122 / 709, 3,041, 4,211 | 1,663 / 980, 3,527, 4,612 | 1,090 / 658, 3,115, 3,920 | 835 / 1,233, 1,150, 1,162 | 13.3, 5.4 |
+| `sensors`, 100 | 387 / 686, 567, 609 | 504 / 836, 814, 884 | 414 / 647, 607, 653 | 829 / 1,285, 1,084, 1,397 | 15.6, 4.8 |
+
+### What was left
+
+- **`sensors` misses at 150 wakes a second.** One wake alone takes two rounds by key and three by index. But its head is 4.2 MB, so two page servers' lines have room for about 370 wakes, and the peak is 300 a second. That is the likely cause; it was not traced.
+- **A batch of random inserts into a cold database of this size is slow.** With the store's usual latency, 200 rows in four statements took about 95 s, one fault at a time. With 2,200 rows the scout fetched about 1,500 groups and then stopped, and the batch had not ended after 100 s.
+  The likely cause, by reading: a bulk load leaves every page full, so an insert splits branch pages too, and the scout's made-up leaf in place of a neighbouring branch page ends the statement.
+- Even with no latency such a commit takes about 20 s, since it reads nearly every group of the index for one leaf of each. Reading a lone leaf by its range would cost a round more, and was not built.
+- `sensors` lay in 3,000 packs, so a copy took 17 s at the usual latency.
