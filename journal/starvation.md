@@ -37,9 +37,10 @@ each call loaded them all. The last four such entries now stay beside the cache.
 | with the commit threads, and a first limit on lines | held |
 | the same, with a slightly different limit | **failed** at 296 s: one database committed nothing for about 100 s |
 | with a limit that lasts until the line is empty | held, twice |
+| the same changes, merged with the day's others, while storms ran on other cores | **failed** twice, at 196 s and 336 s |
 
 Seven other runs were stopped unchecked within 7 minutes, to make room for a later build. These are single runs of something that varies much, so they don't show what each change is worth.
-A holder's waits for pages still have no bound, so such a run can still fail. When it does, `Contents` and `Positions` may fail too, over one write with no entry: by its time it is the probe that was cut off.
+A holder's waits for pages still have no bound, and with the limit on lines three runs of six failed. So the causes above are mended, and the failure is not. When it does, `Contents` and `Positions` may fail too, over one write with no entry: by its time it is the probe that was cut off.
 
 **Wrong guesses.**
 
