@@ -228,10 +228,12 @@ impl Scout {
     /// Gives the pages that were missed, having asked for them.
     fn pass(&mut self, real: &Arc<dyn Snapshot>, statements: &[(&str, &Stmt)]) -> Vec<PageNo> {
         let mut missed = Vec::new();
+        // The fiber's clock includes the earlier passes.
+        let ends = fiber::cpu_time() + PASS_TIME_MAX;
         for (text, stmt) in statements {
             let Some(sql) = sql::statements(text).next() else { continue };
             let kind = Kind::of(sql);
-            if fiber::is_cancelled() || fiber::cpu_time() > PASS_TIME_MAX {
+            if fiber::is_cancelled() || fiber::cpu_time() > ends {
                 break;
             }
             if matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete) {

@@ -153,6 +153,19 @@ async fn a_join_fetches_the_rows_within_its_limit_together() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_scout_that_has_spent_a_whole_pass_still_helps_a_later_statement() {
+    // While the lookup waits, the counts use up the scout's first pass.
+    let counts = format!("{} SELECT count(*) FROM n;", numbers(300_000)).repeat(8);
+    let sql = format!(
+        "SELECT name FROM topics WHERE id = 400; {counts}
+         SELECT a.name FROM posts p CROSS JOIN authors a ON a.id = p.author WHERE p.owner = 77 LIMIT 20"
+    );
+    let request = StreamRequest::Sequence { sql: Some(sql), sql_id: None };
+    let (trips, ..) = cold(&forum().await, true, &request).await;
+    assert!(trips <= 7, "{trips} trips");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_of_many_rows_fetches_them_and_their_index_entries_together() {
     let cases = [
         (Stmt::new("DELETE FROM posts WHERE owner = 77"), 10, 130),
@@ -240,7 +253,7 @@ async fn a_writer_whose_misses_lie_close_together_fetches_whole_regions() {
     let (alone, awaited) =
         (cost(&small, false, &replace(256)).await, cost(&small, true, &replace(256)).await);
     println!("{alone:?} {awaited:?}");
-    assert!(alone.0 <= 60 && awaited.0 < alone.0, "{alone:?} alone, {awaited:?} awaited");
+    assert!(alone.0 <= 60 && awaited.0 <= 40, "{alone:?} alone, {awaited:?} awaited");
     let (_, pages) = cost(&small, false, &replace(2)).await;
     assert!(pages <= 40, "{pages} pages for a short write that holds up nobody");
     let scattered = "UPDATE orders SET note = 'seen' WHERE id IN (7000, 21000, 35000, 49000, 63000, 77000)";
