@@ -268,7 +268,9 @@ tear. The image now lies on a second volume, and that one is frozen. Tearing at 
   from the moment when the last probe began. Probes are now recorded whenever they end.
 - A tear could leave a file at any length up to the written one. It left a new catalog member's `state.redb` at 36,352 bytes, which redb refuses, so the member never
   started again. But that file grows only by `ftruncate`, which ext4 and XFS make whole or not at all. A torn file now has its synced length or its written one.
-  So a file that grows by appends no longer ends between the two, though its new sectors may be zeros. Nobody but its author has reviewed this change.
+  So a file that grows by appends no longer ends between the two, though its new sectors may be zeros.
+  A review apart from its author found one lasting file that does, the catalog's `raft.log`, whose reader drops a short last frame as it does a spoilt one.
+  In a trial on c90db12, all three members' logs ended inside a frame, at nine lengths in turn, and the cluster started each time with nothing lost. No test repeats that.
 
 ### The runs
 
