@@ -47,3 +47,8 @@ The fault run's relay waits out each piece's delay before it reads the next, whi
 hold many pieces at once. Tokio's timers round up to a millisecond. Sleeping on a blocking thread made a nominal round trip of 2 ms
 take 2.53, and a `timerfd` 2.38. Tidewell crosses such a link twice for each commit, gateway to compute and compute to log, and
 PostgreSQL once. So with few clients it loses, 6.4 ms against 3.8, and no saving of CPU will change that.
+
+## A regression that wasn't
+
+Over 1,000 databases, 7644ba1 gave 8,930 commits for each core-second and f078e31 gave 8,120, on two Zen 3 machines. Run in turn on 14 cores of one Zen 5 machine, they gave 17,387, 17,334 and 17,917, against 16,974, 18,580 and 18,058.
+So the code had not slowed. The figure depends on the processor far more than on any change since, and on how many cores the load is spread over.

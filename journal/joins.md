@@ -133,3 +133,20 @@ Smaller groups and a new block format were not built, since bytes are an eighth 
 
 **Not fixed.** On 8 contended cores, 400 wakes a second of 50 GiB databases are too many. Wakes then outlast the 1.5 s for which a large head keeps its room, and more are let in while the first still hold their snapshots.
 A wake read up to 8 MB instead of 3.3, and a page server reached 3.9 GB, or 3.0 with memory returned after 4 s. Keeping the room for 10 s held it to 1.8 GB in two runs, which were too noisy to say what that costs.
+
+## The scout went blind
+
+Both changes were real gains, and neither was the tail's main cause. On 32 idle cores the join still had p99s of 1,224, 1,742 and 1,686 ms, with half of the cores idle at the peak.
+
+| tried | join's p99, ms | verdict |
+| --- | --- | --- |
+| 6,000 MB of cache on page servers | 1,290, 1,214 | it pointed at eviction, and only hid the fault |
+| the same on computes | 1,693 | no gain |
+| keeping a large snapshot cached for 40 ms after its last read | 1,986, 1,603 | **wrong guess**: snapshots weren't being evicted. Not committed |
+
+Listing each slow join's requests showed that all were normal for about 700 ms, and then went one at a time, many for groups that had been fetched once already. Listing the scout's passes beside them showed why.
+Its total stood at exactly 50 ms of CPU, and every later pass found nothing. The limit on one pass was being compared with the fiber's clock, which includes the earlier passes. So the rule that lets a scout go on past 250 ms had never been reached.
+A join's scout needs a little under 50 ms, and one in thirty passed that. It then read its last leaves one by one, from a cache that turned over meanwhile.
+
+With each pass timed from its own start (d8b5796), five runs had 1,185, 1,209, 1,228, 1,206 and 1,201 ms, where the store alone allows 1,128. The join as a second query went from 1,529 to 2,808 ms down to about 1,200.
+Earlier we had checked the scout's time against its 250 ms, and called it innocent. Averages and profiles never showed this; the requests of the ten slowest joins did, in minutes.
