@@ -73,3 +73,11 @@ as the 190 ms wait before them. So it looked quick at the start of every stall, 
 At f078e31 the storm beside a stuttering page server had a p99 of 511 to 520 ms in three runs on an idle machine. On 12 cores of a busy one it had 4,188, 514, 513 and 3,860 ms, and ee53e23, run in turn with the last three, had 517, 4,485 and 525.
 So weighing the samples made that failure rarer and did not end it. The plain storm was slow there too, 1.4 to 3.3 s against 2.5 to 4.3 at ee53e23, and the busiest server reached 1.85 times the mean.
 Our guess is that when every server lags, the slow one no longer stands out. It was not traced.
+
+| four runs on those 12 cores | busiest over the mean | wake p99, ms |
+| --- | --- | --- |
+| at random | 1.19 to 1.58 | 1,446 to 3,338 |
+| all last on one page server | 1.38 to 1.85 | 1,565 to 2,535 |
+| one has just joined | 1.47 to 1.58 | 510 to 990 |
+| one runs a twentieth of the time | 1.38 to 1.53 | 513 and 514 in two runs; 3,860 and 4,188 in the others |
+| the kills | | 746 to 2,613 |

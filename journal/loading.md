@@ -99,5 +99,6 @@ Two page servers, on 12 cores of the busy machine. Each row is three runs on the
 - **`sensors` misses at 150 wakes a second.** One wake alone takes two rounds by key and three by index. But its head is 4.2 MB, so two page servers' lines have room for about 370 wakes, and the peak is 300 a second. That is the likely cause; it was not traced.
 - **A batch of random inserts into a cold database of this size is slow.** With the store's usual latency, 200 rows in four statements went one fault at a time. The client gave up after 43 s, and by the page server's activity they took about 95. With 2,200 rows the scout fetched about 1,500 groups and then stopped, and the batch had not ended after 100 s.
   The likely cause, by reading: a bulk load leaves every page full, so an insert splits branch pages too, and the scout's made-up leaf in place of a neighbouring branch page ends the statement.
+  [The scout's timer](joins.md#the-scout-went-blind), found afterwards, fits the stop at least as well. This batch was not timed again.
 - Even with no latency such a commit takes about 20 s, since it reads nearly every group of the index for one leaf of each. Reading a lone leaf by its range would cost a round more, and was not built.
 - `sensors` lay in 3,000 packs, so a copy took 17 s at the usual latency.
