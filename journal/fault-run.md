@@ -302,3 +302,45 @@ None of the three failures of `Progress` that were the nodes' own gave a wrong a
 - **A slow line.** One database committed about once a second for two minutes, with its line 30 s long. The probe got `SQLITE_BUSY` three times.
 - **An old snapshot.** A flood rewrote a database under a long read. With all other load ended, each of that read's statements took about 17 s for under 1 MB, so the
   load didn't stop in 120 s. The read then woke the database after its eviction, and the run emptied its log disks, which failed the read from cold too.
+
+## The last runs
+
+Release builds, on 8-core AMD EPYC virtual machines that ran nothing else, or on 14 machines of 1 to 4 cores. Those of c90db12 and d8b5796 were run and checked apart from the code's authors.
+d8b5796 fixed the scout's timer, so they were repeated on it. No run failed or was stopped.
+
+| nodes as at | seed | minutes | options | faults (losses of power) | acknowledged commits | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 13293d6 | 922810579 | 10 | torn, 16 MB, rebuild | 257 (102) | 112,774 | held |
+| 13293d6 | 1722502882 | 10 | skewed | 477 (121) | 157,889 | held |
+| c90db12 | 3018493374 | 30 | torn, 16 MB, rebuild | 1,006 (364) | 403,443 | held |
+| c90db12 | 4234026092 | 30 | skewed | 962 (256) | 376,542 | held |
+| c90db12, 14 machines | 3680096938 | 8 | | 35 (18) | 163,896 | held |
+| c90db12 | 2240845598 | 10 | torn, 16 MB, rebuild | 437 (146) | 178,033 | held |
+| c90db12 | 2118190344 | short | 4 cores | 23 | 8,958 | held |
+| c90db12 | 363992584 | short | 4 cores | 55 | 17,814 | held |
+| c90db12 | 12 seeds | short | 2 cores | 528 | 101,346 | held |
+| c90db12, debug nodes | 34 seeds | short | 2 cores | 1,305 | 264,778 | held |
+| d8b5796 | 3185332293 | 30 | torn, 16 MB, rebuild | 1,151 (417) | 490,626 | held |
+| d8b5796 | 4234026092 | 30 | skewed | 962 (256) | 371,930 | held |
+| d8b5796, 14 machines | 347747733 | 8 | | 32 (10) | 176,750 | held |
+| d8b5796 | 2240845598 | 10 | torn, 16 MB, rebuild | 431 (144) | 163,768 | held |
+| d8b5796 | 2118190344 | short | 4 cores | 25 | 9,396 | held |
+| d8b5796 | 363992584 | short | 4 cores | 55 | 18,690 | held |
+| d8b5796 | 36 seeds | short | 2 cores | 1,617 | 300,011 | held |
+
+On those two commits every record of 8 minutes or more was checked again, and no node of the 14 machines ended by itself. Their load had `--skewed-clocks`, but no clock was set wrong.
+
+The three seeds that had failed `Progress` on a busy machine held here. These machines were idle, so that doesn't show the fixes to be the reason, and
+[on one core](starvation.md) a run can still fail. The longest wait after a heal or for the read from cold was 45 s, against limits of 120 s.
+
+A verdict says little if the load never reached a promise. This is what seed 3185332293 reached:
+
+| promise | reached |
+| --- | --- |
+| commits last, and wakes show them | 767 torn files; 242 databases read whole from primary and replica after the rebuild, and again from cold; 11,025 commits whose client wasn't told |
+| one writer | 16 aimed zombies, and 174,522 reads of primaries |
+| replicas | 76,687 reads answered, with 47,535 sent with a minimum position and 349 as a replica's first |
+| overload | of the JSON writes, 13,440 refused as `OVERLOADED`, 241 as `UNAVAILABLE`, and 116 aborted |
+| points in history | 1,406 branches and copies (752 by position, 254 by time), 682 restores, 471 exports; 1,186 windows set, and 660 points said to be outside one |
+| tokens and quotas | 12,915 requests turned away, and 9,727 more as expired; 2,764 writes refused by the quotas of 492 teams |
+| streams and management | 5,007 looks at a stream's state, 7,266 at a status, 3,671 at usage, 1,690 lists, 2,040 deletes |
