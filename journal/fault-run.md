@@ -270,7 +270,7 @@ tear. The image now lies on a second volume, and that one is frozen. Tearing at 
   started again. But that file grows only by `ftruncate`, which ext4 and XFS make whole or not at all. A torn file now has its synced length or its written one.
   So a file that grows by appends no longer ends between the two, though its new sectors may be zeros.
   A review apart from its author found one lasting file that does, the catalog's `raft.log`, whose reader drops a short last frame as it does a spoilt one.
-  In a trial on c90db12, all three members' logs ended inside a frame, at nine lengths in turn, and the cluster started each time with nothing lost. No test repeats that.
+  In a trial on c90db12, all three members' logs ended inside a frame, at nine lengths in turn, and the cluster started each time with nothing lost. A unit test now cuts the file at every length of its last frame.
 
 ### The runs
 

@@ -93,3 +93,24 @@ fn holds_a_frame(bytes: &[u8]) -> bool {
     (0..bytes.len())
         .any(|at| bytes[at..].starts_with(&Frame::MAGIC) && Frame::decode_first(&bytes[at..]).is_ok())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_ends_anywhere_in_its_last_frame_keeps_the_earlier_ones() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("raft.log");
+        let entry = |index| Write::Entry(index, Bytes::from_static(b"command"));
+        let mut file = LogFile::create(&path, vec![entry(1)]).unwrap();
+        file.append(vec![entry(2)]).unwrap();
+        let last_frame = file.end;
+        file.append(vec![entry(3), entry(4)]).unwrap();
+        for length in (last_frame..=file.end).rev() {
+            file.file.set_len(length as u64).unwrap();
+            let kept = if length == file.end { 4 } else { 2 };
+            assert_eq!(LogFile::read(&path).unwrap().len(), kept, "cut to {length} bytes");
+        }
+    }
+}
