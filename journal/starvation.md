@@ -42,6 +42,9 @@ each call loaded them all. The last four such entries now stay beside the cache.
 Seven other runs were stopped unchecked within 7 minutes, to make room for a later build. These are single runs of something that varies much, so they don't show what each change is worth.
 A holder's waits for pages still have no bound, and with the limit on lines three runs of six failed. So the causes above are mended, and the failure is not. When it does, `Contents` and `Positions` may fail too, over one write with no entry: by its time it is the probe that was cut off.
 
+On d8b5796, with the checker that records every probe, seeds 4234026092, 4234026093 and 4234026094 all **failed** `Progress`, at 331, 522 and 589 s, and no other check. Each had one core, which it shared at times with a build and the tests.
+So the missing entries were the checker's, as far as three runs show, and the stall on one core remains.
+
 **Wrong guesses.**
 
 - That a long statement loses its time by giving way to other tasks. That was 0.5% of the holders' time.
