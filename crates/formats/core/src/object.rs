@@ -30,6 +30,13 @@ pub struct HeadRef {
     pub signposts: Option<Signposts>,
 }
 
+impl HeadRef {
+    /// This time is past on every clock, however far apart they are.
+    pub const DUE_AT_ONCE: Timestamp = Timestamp(0);
+    /// How much of the file's start a head carries. Small tables made with the database have their only page there.
+    pub const FILE_START_BYTES: usize = 128 << 10;
+}
+
 /// An object that is a hash table from clues to pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signposts {

@@ -1,8 +1,6 @@
 //! Finds heads in the store with no catalog row to name them, for rebuilding a lost catalog.
 
-use tidewell_core::{
-    DatabaseId, Format, Generation, HeadRef, ObjectRef, PinId, Position, Timestamp, checksum,
-};
+use tidewell_core::{DatabaseId, Format, Generation, HeadRef, ObjectRef, PinId, Position, checksum};
 
 use crate::head::Root;
 use crate::object::{ObjectId, upload_pin};
@@ -55,7 +53,7 @@ impl Head {
             let Point { position, page_count, .. } = root.epoch.end();
             let object =
                 ObjectRef { key: key.to_owned(), length: end as u64, checksum: checksum(&bytes[..end]) };
-            let due = Some(Timestamp(0));
+            let due = Some(HeadRef::DUE_AT_ONCE);
             let mut reference = HeadRef {
                 object,
                 position,

@@ -17,8 +17,6 @@ use crate::{Head, Result, Retention};
 
 /// The most log that a settled head carries, since every wake has to index it.
 pub(crate) const INLINE_LOG_BYTES: u64 = 128 << 10;
-/// Due by every node's clock.
-pub(crate) const AT_ONCE: Timestamp = Timestamp(0);
 const PUTS_IN_FLIGHT: usize = 16;
 
 pub(crate) struct Draft {
@@ -193,7 +191,7 @@ impl Draft {
         let is_deep = self.closed_an_epoch && self.snapshot.table.deeper_than(BLOCKS_AT_REST);
         let mut head = Head { shelf: self.shelf, root: root.clone(), reference, is_deep };
         if !head.is_settled() {
-            head.reference.due = Some(AT_ONCE);
+            head.reference.due = Some(HeadRef::DUE_AT_ONCE);
         }
 
         let cache = store.cache();

@@ -11,7 +11,7 @@ use tidewell_core::{
 };
 
 use crate::checkpoint::{Changes, Checkpoint};
-use crate::draft::{AT_ONCE, Draft};
+use crate::draft::Draft;
 use crate::head::{Epoch, Point, Shelf};
 use crate::ledger::Ledger;
 use crate::merge::BLOCKS_AT_REST;
@@ -120,7 +120,7 @@ impl Head {
             object: ObjectRef { key: self.root.id.key(target), ..self.reference.object },
             floor: position,
             stored_bytes: ledger.needed_bytes(),
-            due: (!self.is_settled()).then_some(AT_ONCE),
+            due: (!self.is_settled()).then_some(HeadRef::DUE_AT_ONCE),
             ..self.reference
         })
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::future::Future;
 
 use futures::future::try_join_all;
-use tidewell_core::PageNo;
+use tidewell_core::{HeadRef, PageNo};
 
 use crate::entry::Entry;
 use crate::layout::DEPTH_MAX;
@@ -15,8 +15,6 @@ use crate::snapshot::Outline;
 use crate::{Error, Result};
 
 const BYTES_MAX: usize = 2 << 20;
-/// Small tables made with the database have their only page here.
-const FILE_START_BYTES: usize = 128 << 10;
 pub(crate) const LEARNED_MAX: usize = 24;
 /// A split at the right edge rebalances this many pages.
 const EDGE_LEAVES: usize = 3;
@@ -66,7 +64,8 @@ pub(crate) async fn gather<F: Future<Output = Result<Entry>>>(
         let below: Vec<_> = children?.into_iter().flatten().filter(is_upper).collect();
         levels.extend((all_fit && !below.is_empty()).then_some(below));
     }
-    let file_start = (1..=(FILE_START_BYTES / outline.page_size.bytes()) as u32).map(PageNo).collect();
+    let file_start =
+        (1..=(HeadRef::FILE_START_BYTES / outline.page_size.bytes()) as u32).map(PageNo).collect();
     for pages in [crown.learned.clone(), file_start] {
         set.add(pages).await?;
     }

@@ -12,8 +12,6 @@ use crate::{Entry, TableMut, keys, ledger, read};
 
 /// How soon a head falls due again when its page server's clock is behind the leader's.
 const REVISIT_MS: u64 = 2000;
-/// This time is past on every clock, however far it is from ours.
-const AT_ONCE: Timestamp = Timestamp(0);
 
 impl<T: TableMut> Machine<'_, T> {
     pub fn create(&mut self, row: Row, branch_of: Option<(DatabaseId, Position)>) -> Verdict {
@@ -125,7 +123,7 @@ impl<T: TableMut> Machine<'_, T> {
         let present = Premises::new(&row.settings, &pins);
         require(premises.history_ms >= present.history_ms || head.floor <= row.floor())?;
         if premises.keep_more_than(&present) {
-            head.due = Some(AT_ONCE);
+            head.due = Some(HeadRef::DUE_AT_ONCE);
         }
         Ok(head)
     }
@@ -139,7 +137,7 @@ impl<T: TableMut> Machine<'_, T> {
         kept: &[Position],
     ) -> Verdict {
         // Any time but zero was still to come by the page server's clock, so it has finished for now.
-        if head.due.is_some_and(|due| AT_ONCE < due && due <= self.now) {
+        if head.due.is_some_and(|due| HeadRef::DUE_AT_ONCE < due && due <= self.now) {
             head.due = Some(Timestamp(self.now.0 + REVISIT_MS));
         }
         let row = &mut entry.row;
@@ -207,7 +205,7 @@ impl Entry {
     /// [`Machine::recheck`] then sets it again.
     pub(crate) fn make_due(&mut self) {
         if let Some(head) = &mut self.row.head {
-            head.due = Some(AT_ONCE);
+            head.due = Some(HeadRef::DUE_AT_ONCE);
         }
     }
 

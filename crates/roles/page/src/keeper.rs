@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures::future::{Either, select};
-use tidewell_core::{Generation, NodeName, PageNo, Position, Signposts, Timestamp, TreeShape};
+use tidewell_core::{Generation, HeadRef, NodeName, PageNo, Position, Signposts, Timestamp, TreeShape};
 use tidewell_layers::{Backlog, Depth, Head, Listing, Retention, Store, Timeline, Upload, delete_database};
 use tidewell_wire::catalog::{Answer, Applied, Command, Premises};
 use tidewell_wire::row::{Pin, Row};
@@ -234,7 +234,7 @@ impl<'a, S: Station> Keeper<'a, S> {
             station.demands().sweep_at.or(sweep_soon.then_some(Timestamp(now + retention.grace_ms)));
         sweep_at.inspect(|&time| head.due_by(time));
         if depth == Depth::Settle && head.wants_survey() {
-            head.due_by(Timestamp(0));
+            head.due_by(HeadRef::DUE_AT_ONCE);
         }
         let (before, (answer, bytes)) = (timeline.backlog(), self.swap(row, head, premises).await?);
 
@@ -304,7 +304,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         let (retention, premises) = self.retention(&self.pins().await?);
         let mut head = head.with_signposts(survey.0, survey.1, row.generation, &retention).await?;
         // The rest of the tidying is still to do.
-        head.due_by(Timestamp(0));
+        head.due_by(HeadRef::DUE_AT_ONCE);
         self.station.learn(Some(self.swap(row, head, premises).await?.0));
         Ok(())
     }

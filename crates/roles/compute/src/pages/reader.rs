@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
-use tidewell_core::{PageNo, PageSize, Position};
+use tidewell_core::{HeadRef, PageNo, PageSize, Position};
 use tidewell_hrana::Error;
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::page::{PageError, ReadPages};
@@ -28,7 +28,6 @@ const RUN_BYTES_MAX: usize = 256 << 10;
 /// A small database's first miss brings the start of its file, which the page server got with the head. One call for
 /// all of that costs less than one for each page that a statement needs.
 const SMALL_BYTES_MAX: usize = 256 << 10;
-const FILE_START_BYTES: usize = 128 << 10;
 
 /// A page, and the committed position to read it at.
 type Version = (PageNo, Position);
@@ -157,7 +156,7 @@ impl tidewell_engine::Snapshot for View {
     fn read(&self, page: PageNo) -> BoxFuture<'_, Result<Bytes, Error>> {
         let pages_in = |bytes| (bytes / self.pages.page_size.bytes()) as u32;
         if self.at.page_count <= pages_in(SMALL_BYTES_MAX) {
-            let start = || (1..=pages_in(FILE_START_BYTES)).map(PageNo).collect::<Vec<_>>();
+            let start = || (1..=pages_in(HeadRef::FILE_START_BYTES)).map(PageNo).collect::<Vec<_>>();
             self.first_miss.call_once(|| self.prefetch(&start()));
         }
         let mut fetching = self.pages.fetching.lock();
