@@ -14,7 +14,6 @@
 mod block;
 mod cache;
 mod checkpoint;
-mod congestion;
 #[cfg(test)]
 mod decoder_tests;
 mod directory;
@@ -54,7 +53,7 @@ pub use large::LargeWriter;
 pub use ledger::Retention;
 pub use signposts::SignpostWriter;
 pub use spool::Spool;
-pub use store::{Store, StoreCounters, StoreOptions};
+pub use store::{Store, StoreOptions};
 pub use survey::Trees;
 pub use sweep::{Listing, delete_database};
 pub use timeline::{Backlog, CHUNKS_MAX, Depth, Timeline, Upload};

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use object_store::multipart::PartId;
 use tidewell_core::Generation;
+use tidewell_store_client::Part;
 use tokio::task::JoinSet;
 
 use crate::object::{Extent, ObjectId};
@@ -16,7 +16,7 @@ const PART_BYTES: usize = 8 << 20;
 /// Bulk loads make objects this large, so that a copy of the database takes few calls.
 const LARGE_OBJECT_BYTES: u32 = 1 << 30;
 
-type Uploaded = Option<(usize, PartId)>;
+type Uploaded = Option<(usize, Part)>;
 
 pub(crate) struct Packer {
     store: Store,
@@ -29,7 +29,7 @@ pub(crate) struct Packer {
     unsent_bytes: usize,
     /// The multipart upload of `object`, if it has begun, and how many parts have been sent.
     multipart: Option<(Arc<String>, usize)>,
-    parts: BTreeMap<usize, PartId>,
+    parts: BTreeMap<usize, Part>,
     uploads: JoinSet<Result<Uploaded>>,
     lengths: BTreeMap<ObjectId, u64>,
 }

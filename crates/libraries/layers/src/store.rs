@@ -1,47 +1,26 @@
-//! The object store, with retries, hedged reads, and a slow lane for background work.
-//!
-//! A read that someone waits for is sent twice at once, and the first answer wins, unless this node is congested.
-//! Background work is sent once, and only so much of it at a time. A permit covers one attempt, so a failing key never holds up other keys.
+//! The object store, with a cache, and a slow lane for background work.
 
-use std::future::Future;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, select};
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::memory::InMemory;
-use object_store::multipart::{MultipartStore, PartId};
-use object_store::path::Path;
-use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutPayload};
 use tidewell_core::DatabaseId;
+use tidewell_store_client::{self as client, Client, Counters, Part, Urgency};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::Instant;
 
 use crate::cache::Cache;
-use crate::congestion::Congestion;
 use crate::doorway::Doorway;
 use crate::object::{marked, marker};
 use crate::{DiskCache, Error, Result};
 
-const ATTEMPTS: u32 = 7;
-/// Doubles with each attempt. Most errors are isolated, so the first retry comes at once.
-const BACKOFF: Duration = Duration::from_millis(10);
-/// How long a first attempt waits for an answer to begin. Later attempts wait longer.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const FOREGROUND_REQUESTS: usize = 4096;
 const BACKGROUND_REQUESTS: usize = 256;
 /// For one checkpoint or bulk load.
 const PACKS_IN_FLIGHT_MAX: usize = 14;
-/// A hedge's loser up to this size is read to its end, which keeps its connection. A larger one is cut off.
-const DRAIN_BYTES_MAX: u64 = 128 << 10;
-const COPY_BELOW_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
-    /// Whether reads that someone waits for are sent twice.
+    /// Whether reads that someone waits for may be hedged.
     pub hedge: bool,
     pub cache_bytes: u64,
     /// The memory that large checkpoints share.
@@ -56,15 +35,6 @@ impl Default for StoreOptions {
     }
 }
 
-/// Totals since the start. Retries and both copies of a hedged read count.
-#[derive(Default)]
-pub struct StoreCounters {
-    pub requests: AtomicU64,
-    pub errors: AtomicU64,
-    pub bytes_read: AtomicU64,
-    pub bytes_written: AtomicU64,
-}
-
 #[derive(Clone)]
 pub struct Store {
     shared: Arc<Shared>,
@@ -75,33 +45,26 @@ pub struct Store {
 }
 
 struct Shared {
-    objects: Arc<dyn ObjectStore>,
-    multipart: Arc<dyn MultipartStore>,
+    client: Client,
     options: StoreOptions,
     foreground: Semaphore,
     background: Semaphore,
     work_mib: Semaphore,
     doorway: Doorway,
-    counters: StoreCounters,
-    congestion: Congestion,
 }
 
 impl Store {
     pub fn in_memory() -> Self {
-        Self::new(Arc::new(InMemory::new()), StoreOptions::default())
+        Self::new(Client::in_memory(), StoreOptions::default())
     }
 
-    /// Wraps a client that tries each request once.
-    pub fn new(client: Arc<impl ObjectStore + MultipartStore>, options: StoreOptions) -> Self {
+    pub fn new(client: impl Into<Client>, options: StoreOptions) -> Self {
         let shared = Shared {
-            objects: client.clone(),
-            multipart: client,
+            client: client.into(),
             foreground: Semaphore::new(FOREGROUND_REQUESTS),
             background: Semaphore::new(BACKGROUND_REQUESTS),
             work_mib: Semaphore::new((options.work_bytes >> 20) as usize),
             doorway: Doorway::new(options.cache_bytes),
-            counters: StoreCounters::default(),
-            congestion: Congestion::default(),
             options,
         };
         Self {
@@ -156,8 +119,12 @@ impl Store {
         self.background
     }
 
-    pub fn counters(&self) -> &StoreCounters {
-        &self.shared.counters
+    pub fn counters(&self) -> &Counters {
+        self.client().counters()
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.shared.client
     }
 
     pub fn cached_bytes(&self) -> u64 {
@@ -184,104 +151,29 @@ impl Store {
         self.shared.work_mib.acquire_many(mib as u32).await.expect("the semaphore stays open")
     }
 
-    async fn retry<T, F>(&self, key: &str, mut request: impl FnMut(u32) -> F) -> Result<T>
-    where
-        F: Future<Output = object_store::Result<T>>,
-    {
+    /// Makes a call about `key` in this store's lane.
+    async fn call<T>(&self, key: &str, call: impl Future<Output = client::Result<T>>) -> Result<T> {
         let lane = if self.background { &self.shared.background } else { &self.shared.foreground };
-        let mut attempt = 0;
-        loop {
-            let permit = lane.acquire().await;
-            self.counters().requests.fetch_add(1, Relaxed);
-            let error = match request(attempt).await {
-                Ok(answer) => return Ok(answer),
-                Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(key.into())),
-                Err(error) => error,
-            };
-            drop(permit);
-            self.counters().errors.fetch_add(1, Relaxed);
-            if attempt + 1 == ATTEMPTS {
-                return Err(Error::Unavailable(error.to_string()));
-            }
-            if attempt > 0 {
-                tokio::time::sleep((BACKOFF * (1 << attempt)).mul_f64(rand::random_range(0.5..1.5))).await;
-            }
-            attempt += 1;
-        }
-    }
-
-    /// One copy of a read, up to the start of its answer.
-    async fn begin_read(self, key: String, range: Option<Range<u64>>) -> Result<GetResult> {
-        let (objects, path) = (&self.shared.objects, &Path::from(&*key));
-        self.retry(&key, |attempt| {
-            let options = GetOptions::new().with_range(range.clone());
-            async move {
-                tokio::time::timeout(ANSWER_TIMEOUT * (attempt + 1), objects.get_opts(path, options))
-                    .await
-                    .map_err(|late| object_store::Error::Generic { store: "S3", source: late.into() })?
-            }
+        let _permit = lane.acquire().await;
+        call.await.map_err(|error| match error {
+            client::Error::Missing => Error::Missing(key.into()),
+            client::Error::CutShort => Error::damaged(format_args!("the object {key}"), "it is cut short"),
+            client::Error::Throttled => Error::Unavailable("it is limiting requests".into()),
+            client::Error::Unavailable => Error::Unavailable("its requests are failing".into()),
         })
-        .await
     }
 
-    async fn begin_hedged(&self, key: &str, range: Option<Range<u64>>) -> Result<GetResult> {
-        let copy = || Box::pin(self.clone().begin_read(key.into(), range.clone()));
-        if self.background || !self.shared.options.hedge || self.shared.congestion.is_heavy() {
-            return copy().await;
-        }
-        let (Either::Left((first, second)) | Either::Right((first, second))) = select(copy(), copy()).await;
-        match &first {
-            Err(Error::Unavailable(_)) => return second.await,
-            Ok(answer) if answer.range.end - answer.range.start <= DRAIN_BYTES_MAX => {
-                tokio::spawn(async { second.await.ok()?.bytes().await.ok() });
-            }
-            _ => {}
-        }
-        first
-    }
-
-    async fn read(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes> {
-        let mut breaks = 0;
-        loop {
-            let (lateness, answer) = Congestion::lateness_during(self.begin_hedged(key, range.clone())).await;
-            let began = Instant::now();
-            match answer?.bytes().await {
-                Ok(bytes) => {
-                    if !self.background {
-                        self.shared.congestion.note(lateness, began.elapsed(), bytes.len());
-                    }
-                    self.counters().bytes_read.fetch_add(bytes.len() as u64, Relaxed);
-                    // A short answer can be a slice of the connection's buffer, which a cache must not keep alive.
-                    return Ok(if bytes.len() < COPY_BELOW_BYTES {
-                        Bytes::copy_from_slice(&bytes)
-                    } else {
-                        bytes
-                    });
-                }
-                Err(error) if breaks == 2 => return Err(Error::Unavailable(error.to_string())),
-                Err(_) => breaks += 1,
-            }
-        }
+    fn urgency(&self) -> Urgency {
+        if self.background || !self.shared.options.hedge { Urgency::Background } else { Urgency::Awaited }
     }
 
     pub async fn get(&self, key: &str) -> Result<Bytes> {
-        self.read(key, None).await
+        self.call(key, self.client().get(key, self.urgency())).await
     }
 
     /// Reads exactly this range.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
-        let cut_short = || Error::damaged(format_args!("the object {key}"), "it is cut short");
-        match self.read(key, Some(range.clone())).await {
-            Ok(bytes) if bytes.len() as u64 != range.end - range.start => Err(cut_short()),
-            // A range wholly past the end fails like an outage does.
-            Err(Error::Unavailable(_)) if self.length(key).await? < range.end => Err(cut_short()),
-            outcome => outcome,
-        }
-    }
-
-    pub(crate) async fn length(&self, key: &str) -> Result<u64> {
-        let path = Path::from(key);
-        Ok(self.retry(key, |_| self.shared.objects.head(&path)).await?.size)
+        Ok(self.call(key, self.client().get_range(key, range, self.urgency())).await?.bytes)
     }
 
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
@@ -289,84 +181,46 @@ impl Store {
     }
 
     pub(crate) async fn put_pieces(&self, key: &str, pieces: Vec<Bytes>) -> Result<()> {
-        let (path, payload) = (Path::from(key), PutPayload::from_iter(pieces));
-        self.retry(key, |_| self.shared.objects.put(&path, payload.clone())).await?;
-        self.counters().bytes_written.fetch_add(payload.content_length() as u64, Relaxed);
-        Ok(())
+        self.call(key, self.client().put(key, pieces)).await
     }
 
     /// No listing shows an unfinished multipart upload, so an empty object names it before it has any bytes. Whoever
     /// deletes that *marker* with [`Self::delete_listed`] aborts the upload.
     pub(crate) async fn begin_parts(&self, key: &str) -> Result<String> {
-        let path = Path::from(key);
-        let upload = self.retry(key, |_| self.shared.multipart.create_multipart(&path)).await?;
+        let upload = self.call(key, self.client().create_multipart(key)).await?;
         self.put(&marker(key, &upload), Bytes::new()).await?;
         Ok(upload)
     }
 
-    pub(crate) async fn put_part(
-        &self,
-        key: &str,
-        upload: &String,
-        n: usize,
-        part: Vec<Bytes>,
-    ) -> Result<PartId> {
-        let (path, payload) = (Path::from(key), PutPayload::from_iter(part));
-        let id =
-            self.retry(key, |_| self.shared.multipart.put_part(&path, upload, n, payload.clone())).await?;
-        self.counters().bytes_written.fetch_add(payload.content_length() as u64, Relaxed);
-        Ok(id)
+    pub(crate) async fn put_part(&self, key: &str, upload: &str, n: usize, part: Vec<Bytes>) -> Result<Part> {
+        self.call(key, self.client().put_part(key, upload, n, part)).await
     }
 
-    pub(crate) async fn end_parts(&self, key: &str, upload: &String, parts: Vec<PartId>) -> Result<()> {
-        let path = Path::from(key);
-        match self
-            .retry(key, |_| self.shared.multipart.complete_multipart(&path, upload, parts.clone()))
-            .await
-        {
-            Ok(_) => {}
-            // An attempt that seemed to fail may have completed the upload. Nothing else writes this key.
-            Err(error) => self.length(key).await.map(drop).map_err(|_| error)?,
-        }
+    pub(crate) async fn end_parts(&self, key: &str, upload: &str, parts: Vec<Part>) -> Result<()> {
+        self.call(key, self.client().complete_multipart(key, upload, parts)).await?;
         self.delete(vec![marker(key, upload)]).await
     }
 
     pub async fn copy(&self, from: &str, to: &str) -> Result<()> {
-        let (source, target) = (Path::from(from), Path::from(to));
-        self.retry(from, |_| self.shared.objects.copy(&source, &target)).await
+        self.call(from, self.client().copy(from, to)).await
     }
 
     /// The keys under a prefix that ends at a `/`, in order.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
-        let path = Path::from(prefix);
-        let keys =
-            |_| self.shared.objects.list(Some(&path)).map_ok(|meta| meta.location.into()).try_collect();
-        let mut keys: Vec<String> = self.retry(prefix, keys).await?;
-        keys.sort();
-        Ok(keys)
+        self.call(prefix, self.client().list(prefix)).await
     }
 
     /// Deletes keys that a listing gave, and aborts the multipart uploads that any of them mark.
     pub(crate) async fn delete_listed(&self, keys: Vec<String>) -> Result<()> {
         for (key, upload) in keys.iter().filter_map(|key| marked(key)) {
-            let path = Path::from(key);
-            match self.retry(key, |_| self.shared.multipart.abort_multipart(&path, &upload)).await {
-                Ok(()) | Err(Error::Missing(_)) => {}
-                Err(error) => return Err(error),
-            }
+            self.call(key, self.client().abort_multipart(key, &upload)).await?;
         }
         self.delete(keys).await
     }
 
     /// Deletes objects, whether or not they still exist.
     pub async fn delete(&self, keys: Vec<String>) -> Result<()> {
-        for batch in keys.chunks(1000) {
-            self.retry(&batch[0], |_| {
-                let paths: Vec<_> = batch.iter().map(|key| Ok(Path::from(&**key))).collect();
-                self.shared.objects.delete_stream(stream::iter(paths).boxed()).try_collect::<Vec<_>>()
-            })
-            .await?;
-        }
-        Ok(())
+        let Some(first) = keys.first() else { return Ok(()) };
+        self.call(first, self.client().delete(&keys)).await
     }
 }

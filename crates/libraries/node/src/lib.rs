@@ -14,7 +14,6 @@ mod late_uploads;
 pub mod metrics;
 mod node;
 mod store;
-mod store_client;
 mod view;
 
 pub use args::{NodeArgs, StoreArgs};

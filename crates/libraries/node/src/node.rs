@@ -7,7 +7,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use object_store::aws::AmazonS3;
 use parking_lot::Mutex;
 use tidewell_core::{Incarnation, NodeName, Timestamp};
 use tidewell_executor::Executor;
@@ -177,8 +176,8 @@ impl Node {
         });
     }
 
-    /// A new client of the store. See [`crate::StoreArgs::connect`].
-    pub fn store(&self) -> anyhow::Result<Arc<AmazonS3>> {
+    /// A new client of the store.
+    pub fn store(&self) -> anyhow::Result<tidewell_store_client::Client> {
         self.args.store.connect(&self.credentials)
     }
 }

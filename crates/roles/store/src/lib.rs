@@ -52,7 +52,7 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
         ..Faults::default()
     };
     let shared = node.args.store.store_url.len() > 1;
-    let mirror = shared.then(|| node.store()).transpose()?.map(|stores| Mirror::new(stores));
+    let mirror = shared.then(|| node.store()).transpose()?.map(Mirror::new);
     let store = Store::open(&node.args.data_dir, keys, faults, mirror)?;
     store.counters.register(&node.metrics);
     let listener = node.bind()?;

@@ -7,9 +7,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use futures::TryFutureExt;
-use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
+use tidewell_store_client::{Client, Error, Urgency};
 use tokio::sync::OnceCell;
 
 use crate::objects::{Condition, Objects};
@@ -21,12 +20,12 @@ const PIECE_BYTES: u64 = 8 << 20;
 
 pub struct Mirror {
     /// Reaches whichever store holds a key.
-    stores: Arc<dyn ObjectStore>,
+    stores: Client,
     fetches: Mutex<HashMap<String, Arc<OnceCell<()>>>>,
 }
 
 impl Mirror {
-    pub fn new(stores: Arc<dyn ObjectStore>) -> Self {
+    pub fn new(stores: Client) -> Self {
         Self { stores, fetches: Mutex::default() }
     }
 
@@ -52,16 +51,15 @@ impl Mirror {
             return Ok(());
         }
         let refusal = |error| {
-            if matches!(error, object_store::Error::NotFound { .. }) { NO_SUCH_KEY } else { INJECTED }
+            if error == Error::Missing { NO_SUCH_KEY } else { INJECTED }
         };
         let (_bucket, path) = source.split_once('/').ok_or(NO_SUCH_KEY)?;
-        let path = path.into();
-        let size = self.stores.head(&path).await.map_err(refusal)?.size;
+        let size = self.stores.head(path).await.map_err(refusal)?;
         let mut upload = Upload::start(objects, size)?;
         for start in (0..size).step_by(PIECE_BYTES as usize) {
-            let piece = || self.stores.get_range(&path, start..size.min(start + PIECE_BYTES));
-            let piece = piece().or_else(|_| piece()).or_else(|_| piece()).await;
-            upload = upload.append(piece.map_err(refusal)?).await?;
+            let piece =
+                self.stores.get_range(path, start..size.min(start + PIECE_BYTES), Urgency::Background).await;
+            upload = upload.append(piece.map_err(refusal)?.bytes).await?;
         }
         objects.apply(upload.into_change(key.into(), Condition::Any).await?).await?;
         Ok(())

@@ -1,10 +1,8 @@
 //! Several stand-in stores behind one client.
 
-use futures::TryStreamExt;
-use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
 use tidewell_node::{Credentials, StoreArgs};
 use tidewell_store::{Faults, Keys, Mirror, Store};
+use tidewell_store_client::{Error, Urgency};
 use tokio::net::TcpListener;
 
 #[tokio::test]
@@ -30,9 +28,9 @@ async fn copies_reach_every_store_and_each_fetches_the_source_once() {
         );
     }
 
-    let folder = |n: u128| Path::from(format!("db/{n:032x}"));
-    let key = |n| Path::from(format!("{}/layer", folder(n)));
-    s3.put(&key(0), vec![7; 100_000].into()).await.unwrap();
+    let folder = |n: u128| format!("db/{n:032x}/");
+    let key = |n| format!("{}layer", folder(n));
+    s3.put(&key(0), vec![vec![7; 100_000].into()]).await.unwrap();
     futures::future::try_join_all((1..30).map(async |n| s3.copy(&key(0), &key(n)).await)).await.unwrap();
     let mut gets = 0;
     for url in &urls {
@@ -44,11 +42,11 @@ async fn copies_reach_every_store_and_each_fetches_the_source_once() {
     assert_eq!(gets, 4, "two stores each ask for the size, and then for one piece");
 
     for n in 0..30 {
-        assert_eq!(s3.get(&key(n)).await.unwrap().bytes().await.unwrap(), vec![7; 100_000]);
-        let listed = async || s3.list(Some(&folder(n))).try_collect::<Vec<_>>().await.unwrap().len();
+        assert_eq!(s3.get(&key(n), Urgency::Background).await.unwrap(), vec![7; 100_000]);
+        let listed = async || s3.list(&folder(n)).await.unwrap().len();
         assert_eq!(listed().await, 1);
-        s3.delete(&key(n)).await.unwrap();
+        s3.delete(&[key(n)]).await.unwrap();
         assert_eq!(listed().await, 0);
     }
-    assert!(matches!(s3.copy(&key(99), &key(1)).await, Err(object_store::Error::NotFound { .. })));
+    assert!(matches!(s3.copy(&key(99), &key(1)).await, Err(Error::Missing)));
 }

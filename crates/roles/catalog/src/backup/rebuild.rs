@@ -9,8 +9,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore};
 use tidewell_catalog_state::backup::{drop_intentions, ids, revive, unfound};
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
 use tidewell_core::{DatabaseId, Format, HeadRef, PinId, Position, Timestamp};
@@ -160,32 +158,27 @@ async fn compare_with_store(
     let (client, mut uploads, mut stored) = (member.node.store()?, BTreeSet::new(), BTreeSet::new());
     let (mut unknown, mut headed, mut later) =
         (BTreeSet::new(), BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-    // SeaweedFS lists nothing if it is told to start after a key that lacks the prefix.
-    let list = |after: Option<&Path>| match after {
-        Some(after) => client.list_with_offset(Some(&ROOT.into()), after),
-        None => client.list(Some(&ROOT.into())),
-    };
-    let (mut listing, mut last) = (list(None), None);
+    let (mut listing, mut last) = (client.listing(ROOT, None), None);
     while let Some(object) = listing.next().await {
-        let Ok(ObjectMeta { location, last_modified, .. }) = object else {
+        let Ok(object) = object else {
             sleep(CALL_TIME / 50).await;
-            listing = list(last.as_ref());
+            listing = client.listing(ROOT, last.clone());
             continue;
         };
-        let offset = &*last.insert(location);
-        uploads.extend(uploaded_under(offset.as_ref()));
-        let Some((id, generation)) = written_by(offset.as_ref()) else { continue };
+        let offset = last.insert(object.key).as_str();
+        uploads.extend(uploaded_under(offset));
+        let Some((id, generation)) = written_by(offset) else { continue };
         stored.insert(id);
         match read::row(table, id) {
             None => drop(unknown.insert(id)),
-            Some(row) if row.head.as_ref().is_some_and(|head| head.object.key == offset.as_ref()) => {
-                headed.insert(id, last_modified);
+            Some(row) if row.head.as_ref().is_some_and(|head| head.object.key == offset) => {
+                headed.insert(id, object.modified);
             }
             Some(row)
                 if generation > row.generation
                     || (generation == row.generation && row.page_server.is_some()) =>
             {
-                later.entry(id).or_default().push((last_modified, offset.to_string()));
+                later.entry(id).or_default().push((object.modified, offset.to_string()));
             }
             Some(_) => {}
         }
