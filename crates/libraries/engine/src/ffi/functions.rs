@@ -47,11 +47,13 @@ pub(super) fn register(handle: &Handle) -> Result<(), SqliteError> {
         super::json_patch::register(&to)?;
         super::text::register(&to)?;
         register_additions(&to)?;
-        // Last, since these read the schema, which may use the others.
+        // Only now, since these read the schema, which may use the others.
         // SAFETY: the connection has only just been opened.
         handle.patterns.set(Some(unsafe { super::like::install(handle.db)? }));
         // SAFETY: the connection is open.
-        unsafe { super::snippet::install(handle.db) }
+        unsafe { super::snippet::install(handle.db)? };
+        // After `snippet`, which needs a function that this takes away.
+        super::sandbox::apply(&to)
     };
     all().or_else(|code| handle.check(code))
 }
@@ -86,10 +88,13 @@ pub(super) unsafe fn may_work(context: Context, work: u64, work_max: u64, refusa
     }
 }
 
-/// Gives a local connection the functions that plain SQLite lacks and a schema may use.
+/// Gives a local connection the functions that plain SQLite lacks and a schema may use, and takes away those that
+/// aren't allowed. Due before it sees any of a user's SQL or schema.
 pub fn add_functions(connection: &rusqlite::Connection) -> rusqlite::Result<()> {
     // SAFETY: the connection stays open for the call.
-    register_additions(&Registry(unsafe { connection.handle() }))
+    let to = Registry(unsafe { connection.handle() });
+    register_additions(&to)
+        .and_then(|()| super::sandbox::apply(&to))
         .map_err(|code| rusqlite::Error::SqliteFailure(sys::Error::new(code), None))
 }
 

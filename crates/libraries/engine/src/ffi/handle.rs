@@ -52,7 +52,6 @@ impl Handle {
 
         handle.set_flag(sys::SQLITE_DBCONFIG_DEFENSIVE, true);
         handle.set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, true);
-        handle.set_flag(sys::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false);
         handle.set_flag(sys::SQLITE_DBCONFIG_ENABLE_LOAD_EXTENSION, false);
         let hooks = ptr::from_ref(&handle.hooks).cast_mut().cast();
         // SAFETY: the connection is open, and the callbacks take their pointers for what they are.

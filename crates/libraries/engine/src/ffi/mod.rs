@@ -13,6 +13,7 @@ mod json_patch;
 mod like;
 mod math;
 mod regexp;
+mod sandbox;
 mod snippet;
 mod statement;
 mod text;

@@ -1,6 +1,7 @@
 //! What the engine knows of SQL itself. SQLite does all the parsing; this only finds where statements end, tells
 //! their kinds apart, and decides what they may do.
 
+pub mod allowed;
 mod alter_column;
 mod arguments;
 mod kind;

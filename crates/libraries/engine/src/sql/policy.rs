@@ -1,4 +1,6 @@
 //! The authorizer: what users' SQL may do, and notes on what it did to the connection.
+//!
+//! Which functions and modules exist at all is for [`super::allowed`] to say.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -63,11 +65,6 @@ impl Policy {
                 return deny(
                     "not authorized: ATTACH and DETACH are not supported; a stream has one database",
                 );
-            }
-            sys::SQLITE_FUNCTION
-                if second.is_some_and(|name| name.eq_ignore_ascii_case(b"load_extension")) =>
-            {
-                return deny("not authorized: extensions can't be loaded");
             }
             sys::SQLITE_FUNCTION if second.is_some_and(|name| SLOW_FUNCTIONS.contains(&name)) => {
                 self.matches_patterns.set(true)

@@ -9,5 +9,6 @@ mod patterns;
 mod protocol;
 mod random_sql;
 mod rebuilds;
+mod sandbox;
 mod storage;
 mod streams;

@@ -72,6 +72,7 @@ pub fn with_schema<T>(
 ) -> Result<T, Error> {
     let load = || {
         let blank = Connection::open_in_memory()?;
+        tidewell_engine::add_functions(&blank)?;
         let ((_loading, ended), interrupter) = (mpsc::channel::<()>(), blank.get_interrupt_handle());
         std::thread::spawn(move || {
             while ended.recv_timeout(LOAD_TIME_MAX) == Err(mpsc::RecvTimeoutError::Timeout) {
