@@ -1,6 +1,6 @@
 //! Failures, sorted by the caller's next move.
 
-use std::fmt::Display;
+use std::fmt::{self, Display};
 
 use tidewell_core::{FormatError, PageNo, Position, Timestamp};
 
@@ -15,8 +15,8 @@ pub enum Error {
     #[error("a scratch file failed: {0}")]
     Scratch(#[from] std::io::Error),
     /// Load the head again. If it still names the object, this is damage.
-    #[error("the object {0} is missing")]
-    Missing(String),
+    #[error("{0} is missing")]
+    Missing(ObjectName),
     #[error("{what} is damaged: {cause}")]
     Damaged { what: String, cause: String },
     #[error("position {position} is outside the history, which runs from position {floor} to {newest}")]
@@ -25,6 +25,24 @@ pub enum Error {
     BeforeHistory { floor: Position, since: Timestamp },
     #[error("page {page} is not among the database's {page_count}")]
     NoSuchPage { page: PageNo, page_count: u32 },
+}
+
+/// An object as an error names it. Tenants read errors, so this is its name among its database's objects, and not its
+/// key in the store.
+#[derive(Debug)]
+pub struct ObjectName(String);
+
+impl ObjectName {
+    pub fn of(key: &str) -> Self {
+        let within = key.strip_prefix(crate::ROOT).and_then(|rest| rest.split_once('/'));
+        Self(within.map_or(key, |(_database, name)| name).into())
+    }
+}
+
+impl Display for ObjectName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the object {}", self.0)
+    }
 }
 
 impl Error {

@@ -28,6 +28,7 @@ mod head;
 mod large;
 mod layout;
 mod ledger;
+mod marker;
 mod merge;
 mod object;
 mod pack;
@@ -46,7 +47,7 @@ mod wake_set;
 
 pub use discover::{ROOT, uploaded_under, written_by};
 pub use disk::DiskCache;
-pub use error::{Error, Result};
+pub use error::{Error, ObjectName, Result};
 pub use fork::Import;
 pub use head::{Head, Point};
 pub use large::LargeWriter;

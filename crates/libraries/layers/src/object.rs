@@ -7,13 +7,12 @@ use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
-use data_encoding::HEXLOWER;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, FormatError, Generation, PinId, checksum};
 
 use crate::cache::Key;
-use crate::{Error, Result, Store};
+use crate::{Error, ObjectName, Result, Store};
 
 /// `| the object's nonce: u64 | the piece's offset: u32 | CRC-32C of all before it: u32 |`
 const SEAL_BYTES: usize = 16;
@@ -55,19 +54,6 @@ impl fmt::Display for ObjectId {
 
 pub(crate) fn prefix(database: DatabaseId) -> String {
     format!("db/{database}/")
-}
-
-const MARKER: &str = ".parts-";
-
-/// The key of the empty object that stands for an unfinished multipart upload. Its id may hold any character.
-pub(crate) fn marker(key: &str, upload: &str) -> String {
-    format!("{key}{MARKER}{}", HEXLOWER.encode(upload.as_bytes()))
-}
-
-/// The inverse of [`marker`].
-pub(crate) fn marked(marker: &str) -> Option<(&str, String)> {
-    let (key, upload) = marker.split_once(MARKER)?;
-    Some((key, String::from_utf8(HEXLOWER.decode(upload.as_bytes()).ok()?).ok()?))
 }
 
 /// Where a large transaction's uploads go.
@@ -169,7 +155,7 @@ pub(crate) trait Decode<T>: Fn(Bytes) -> Result<T, FormatError> {}
 impl<T, F: Fn(Bytes) -> Result<T, FormatError>> Decode<T> for F {}
 
 pub(crate) fn in_object(key: &str) -> impl Fn(FormatError) -> Error {
-    move |cause| Error::damaged(format_args!("the object {key}"), cause)
+    move |cause| Error::damaged(ObjectName::of(key), cause)
 }
 
 /// Gathers pieces into ranges that are each worth one request.

@@ -1,6 +1,6 @@
 //! Streams sealed pieces into objects, several uploads at a time, in bounded memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use crate::object::{Extent, ObjectId};
 use crate::{Result, Store, joined};
 
-/// One request's worth: a part of a large object, or the whole of a small one.
+/// One request's worth. A small object is about this long. Each part of a large one but the last is exactly so, as R2 demands.
 const PART_BYTES: usize = 8 << 20;
 /// Bulk loads make objects this large, so that a copy of the database takes few calls.
 const LARGE_OBJECT_BYTES: u32 = 1 << 30;
@@ -21,11 +21,11 @@ type Uploaded = Option<(usize, Part)>;
 pub(crate) struct Packer {
     store: Store,
     prefix: String,
-    /// An object ends with the first part that takes it to this length.
+    /// An object ends with the first piece that takes it to this length.
     object_bytes: u32,
     object: ObjectId,
     offset: u32,
-    unsent: Vec<Bytes>,
+    unsent: VecDeque<Bytes>,
     unsent_bytes: usize,
     /// The multipart upload of `object`, if it has begun, and how many parts have been sent.
     multipart: Option<(Arc<String>, usize)>,
@@ -39,10 +39,10 @@ impl Packer {
         Self {
             store: store.background(),
             prefix,
-            object_bytes: if large_objects { LARGE_OBJECT_BYTES } else { 0 },
+            object_bytes: if large_objects { LARGE_OBJECT_BYTES } else { PART_BYTES as u32 },
             object: ObjectId::new(generation),
             offset: 0,
-            unsent: Vec::new(),
+            unsent: VecDeque::new(),
             unsent_bytes: 0,
             multipart: None,
             parts: BTreeMap::new(),
@@ -62,13 +62,12 @@ impl Packer {
 
         self.offset += extent.length;
         self.unsent_bytes += sealed.len();
-        self.unsent.push(sealed.clone());
-        if self.unsent_bytes >= PART_BYTES {
-            if self.offset < self.object_bytes {
-                self.send_part().await?;
-            } else {
-                self.end_object().await?;
-            }
+        self.unsent.push_back(sealed.clone());
+        if self.offset >= self.object_bytes {
+            self.end_object().await?;
+        }
+        while self.unsent_bytes >= PART_BYTES {
+            self.send_part().await?;
         }
         Ok((extent, sealed))
     }
@@ -82,13 +81,23 @@ impl Packer {
         Ok(self.lengths)
     }
 
-    fn take_unsent(&mut self) -> (Store, String, Vec<Bytes>) {
-        self.unsent_bytes = 0;
-        (self.store.clone(), format!("{}{}", self.prefix, self.object), std::mem::take(&mut self.unsent))
+    fn take_unsent(&mut self, mut bytes_max: usize) -> (Store, String, Vec<Bytes>) {
+        let mut taken = Vec::new();
+        while bytes_max > 0
+            && let Some(mut piece) = self.unsent.pop_front()
+        {
+            if piece.len() > bytes_max {
+                self.unsent.push_front(piece.split_off(bytes_max));
+            }
+            bytes_max -= piece.len();
+            self.unsent_bytes -= piece.len();
+            taken.push(piece);
+        }
+        (self.store.clone(), format!("{}{}", self.prefix, self.object), taken)
     }
 
     async fn send_part(&mut self) -> Result<()> {
-        let (store, key, part) = self.take_unsent();
+        let (store, key, part) = self.take_unsent(PART_BYTES);
         let (upload, number) = match self.multipart.take() {
             Some(begun) => begun,
             None => (Arc::new(store.begin_parts(&key).await?), 0),
@@ -100,10 +109,10 @@ impl Packer {
     }
 
     async fn end_object(&mut self) -> Result<()> {
-        if self.multipart.is_some() && !self.unsent.is_empty() {
+        while self.multipart.is_some() && !self.unsent.is_empty() {
             self.send_part().await?;
         }
-        let (store, key, pieces) = self.take_unsent();
+        let (store, key, pieces) = self.take_unsent(usize::MAX);
         if let Some((upload, _)) = self.multipart.take() {
             self.wait_until(0).await?;
             let parts = std::mem::take(&mut self.parts).into_values().collect();

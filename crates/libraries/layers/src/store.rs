@@ -10,8 +10,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::cache::Cache;
 use crate::doorway::Doorway;
-use crate::object::{marked, marker};
-use crate::{DiskCache, Error, Result};
+use crate::marker::{marked, marker};
+use crate::{DiskCache, Error, ObjectName, Result};
 
 const FOREGROUND_REQUESTS: usize = 4096;
 const BACKGROUND_REQUESTS: usize = 256;
@@ -156,8 +156,8 @@ impl Store {
         let lane = if self.background { &self.shared.background } else { &self.shared.foreground };
         let _permit = lane.acquire().await;
         call.await.map_err(|error| match error {
-            client::Error::Missing => Error::Missing(key.into()),
-            client::Error::CutShort => Error::damaged(format_args!("the object {key}"), "it is cut short"),
+            client::Error::Missing => Error::Missing(ObjectName::of(key)),
+            client::Error::CutShort => Error::damaged(ObjectName::of(key), "it is cut short"),
             client::Error::Throttled => Error::Unavailable("it is limiting requests".into()),
             client::Error::Unavailable => Error::Unavailable("its requests are failing".into()),
         })
@@ -184,11 +184,10 @@ impl Store {
         self.call(key, self.client().put(key, pieces)).await
     }
 
-    /// No listing shows an unfinished multipart upload, so an empty object names it before it has any bytes. Whoever
-    /// deletes that *marker* with [`Self::delete_listed`] aborts the upload.
+    /// Starts a multipart upload, with its marker. [`Self::delete_listed`] aborts one that is left behind.
     pub(crate) async fn begin_parts(&self, key: &str) -> Result<String> {
         let upload = self.call(key, self.client().create_multipart(key)).await?;
-        self.put(&marker(key, &upload), Bytes::new()).await?;
+        self.put(&marker(key), upload.clone().into()).await?;
         Ok(upload)
     }
 
@@ -198,7 +197,7 @@ impl Store {
 
     pub(crate) async fn end_parts(&self, key: &str, upload: &str, parts: Vec<Part>) -> Result<()> {
         self.call(key, self.client().complete_multipart(key, upload, parts)).await?;
-        self.delete(vec![marker(key, upload)]).await
+        self.delete(vec![marker(key)]).await
     }
 
     pub async fn copy(&self, from: &str, to: &str) -> Result<()> {
@@ -212,8 +211,17 @@ impl Store {
 
     /// Deletes keys that a listing gave, and aborts the multipart uploads that any of them mark.
     pub(crate) async fn delete_listed(&self, keys: Vec<String>) -> Result<()> {
-        for (key, upload) in keys.iter().filter_map(|key| marked(key)) {
-            self.call(key, self.client().abort_multipart(key, &upload)).await?;
+        for marker in &keys {
+            let Some((key, upload)) = marked(marker) else { continue };
+            let upload = match upload {
+                Some(upload) => upload.into(),
+                None => match self.get(marker).await {
+                    // The upload has ended since the listing.
+                    Err(Error::Missing(_)) => continue,
+                    upload => upload?,
+                },
+            };
+            self.call(key, self.client().abort_multipart(key, &String::from_utf8_lossy(&upload))).await?;
         }
         self.delete(keys).await
     }

@@ -2,7 +2,8 @@
 
 use tidewell_core::{DatabaseId, Generation, PinId};
 
-use crate::object::{ObjectId, marked, prefix, upload_pin};
+use crate::marker::marked;
+use crate::object::{ObjectId, prefix, upload_pin};
 use crate::{Head, Result, Store};
 
 /// Deletes every object of a database that has no row, or whose tombstone nothing pins. Gives how many there were.

@@ -106,7 +106,11 @@ async fn a_changed_swapped_cut_or_missing_object_is_refused_by_name() {
                 None => shop.store.delete(vec![key.clone()]).await.unwrap(),
             }
             let error = read_all().await.unwrap_err();
-            assert!(!matches!(error, Error::Unavailable(_)) && error.to_string().contains(&key), "{error}");
+            let (said, (folder, name)) = (error.to_string(), key.rsplit_once('/').unwrap());
+            assert!(
+                !matches!(error, Error::Unavailable(_)) && said.contains(name) && !said.contains(folder),
+                "{said}"
+            );
         }
         shop.store.put(&key, good).await.unwrap();
         read_all().await.unwrap();

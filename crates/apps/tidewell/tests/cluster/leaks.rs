@@ -77,10 +77,9 @@ async fn an_import_whose_gateway_dies_leaves_no_object_and_no_unfinished_upload(
     let import = tokio::spawn(async move { api.import("shop", file).await.map(drop) });
     eventually("a multipart upload has begun", async || !keys(&cluster).await.is_empty()).await;
     let marker = keys(&cluster).await.remove(0);
-    let (key, upload) = marker.split_once(".parts-").unwrap();
-    let byte = |at| char::from(u8::from_str_radix(&upload[at..at + 2], 16).unwrap());
-    let upload: String = (0..upload.len()).step_by(2).map(byte).collect();
-    let bucket = cluster.store().bucket();
+    let (bucket, key) = (cluster.store().bucket(), marker.strip_suffix(".parts").unwrap());
+    let upload = bucket.get(&marker.as_str().into()).await.unwrap().bytes().await.unwrap();
+    let upload = String::from_utf8(upload.into()).unwrap();
     let goes_on = async || bucket.put_part(&key.into(), &upload, 9, "part".into()).await.is_ok();
     assert!(goes_on().await);
 
