@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::json;
 use tidewell_core::{DatabaseId, HeadRef};
-use tidewell_layers::{Store, StoreOptions};
+use tidewell_layers::{ROOT, Store, StoreOptions};
 use tidewell_node::{Credentials, StoreArgs};
 
 use super::Target;
@@ -54,7 +54,7 @@ pub async fn run(Options { name, json, mut credentials, mut store, target }: Opt
         None => Ok(Default::default()),
     };
     let tidewell_transfer::Verified { tables, rows, .. } =
-        verified.with_context(|| format!("{name} fails its check"))?;
+        verified.with_context(|| format!("{name} fails its check, in {ROOT}{database}/"))?;
     let (checked, pages) = head.map_or((0, 0), |head| (head.position.0, head.page_count));
     let mut text =
         format!("{name} is sound at position {checked}: {pages} pages, {tables} tables, {rows} rows");
