@@ -29,7 +29,7 @@ pub enum Error {
 
 /// An object as an error names it. Tenants read errors, so this is its name among its database's objects, and not its
 /// key in the store.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct ObjectName(String);
 
 impl ObjectName {

@@ -204,6 +204,37 @@ impl Ledger {
         self.needs(object) || self.garbage.iter().any(|garbage| garbage.object == object)
     }
 
+    /// Volumes must be unbound, here and in the next three.
+    pub fn needed(&self) -> impl Iterator<Item = ObjectId> {
+        self.objects.keys().copied()
+    }
+
+    /// The epochs that only pins keep, and those that lead up to the present with none missing.
+    fn pinned_and_unbroken(&self) -> (&[Past], &[Past]) {
+        let numbers = (0..self.epochs_closed).rev();
+        let unbroken = self.past.iter().rev().zip(numbers).filter(|(past, number)| past.number == *number);
+        self.past.split_at(self.past.len() - unbroken.count())
+    }
+
+    /// Where the history starts, unless that is in the present epoch.
+    pub fn unbroken_from(&self) -> Option<Position> {
+        self.pinned_and_unbroken().1.first().map(|past| past.epoch.start.position)
+    }
+
+    /// Of two ledgers of one database, the one that keeps the oldest epoch that the other lacks gives less.
+    pub fn expired(&self) -> Vec<u64> {
+        let (pinned, unbroken) = self.pinned_and_unbroken();
+        pinned.iter().map(|past| past.number).chain([self.epochs_closed - unbroken.len() as u64]).collect()
+    }
+
+    /// The start of the first epoch that keeps all these objects, if any does.
+    pub fn first_using(&self, objects: &BTreeSet<ObjectId>, current: &Epoch) -> Option<Position> {
+        let first_use = |id| Some(self.objects.get(id)?.epochs.map_or(u64::MAX, |(first, _)| first));
+        let number = objects.iter().try_fold(0, |number, id| Some(first_use(id)?.max(number)))?;
+        let past = self.past.iter().find(|past| past.number >= number);
+        Some(past.map_or(current, |past| &past.epoch).start.position)
+    }
+
     pub fn needed_bytes(&self) -> u64 {
         self.objects
             .values()

@@ -45,7 +45,7 @@ mod timeline;
 mod view;
 mod wake_set;
 
-pub use discover::{ROOT, uploaded_under, written_by};
+pub use discover::{Candidate, Packs, ROOT, uploaded_under, written_by};
 pub use disk::DiskCache;
 pub use error::{Error, ObjectName, Result};
 pub use fork::Import;

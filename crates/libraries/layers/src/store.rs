@@ -176,6 +176,10 @@ impl Store {
         Ok(self.call(key, self.client().get_range(key, range, self.urgency())).await?.bytes)
     }
 
+    pub(crate) async fn length(&self, key: &str) -> Result<u64> {
+        self.call(key, self.client().head(key)).await
+    }
+
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
         self.put_pieces(key, vec![bytes]).await
     }

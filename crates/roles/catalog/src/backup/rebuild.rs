@@ -258,7 +258,15 @@ async fn newest_head(
     let mut newest: Option<HeadRef> = None;
     for key in keys {
         let store = &member.store.with_own_cache();
-        let head = Head::discover(store, row.id, &key, floor).await?;
+        let head = match Head::discover(store, row.id, &key, floor).await {
+            Err(tidewell_layers::Error::Missing(_) | tidewell_layers::Error::Damaged { .. }) => None,
+            head => head?,
+        };
+        if let Some(head) = &head
+            && Head::open(store, row.id, head).await?.view(head.position).await.is_err()
+        {
+            continue;
+        }
         if let (Some(earlier), Some(later), false) = (&row.head, &head, branches.is_empty())
             && Head::is_undercut(store, row.id, [earlier, later], &branches).await?
         {
