@@ -9,6 +9,9 @@ use serde_json::{Map, Value};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+use crate::http::Request;
+use crate::profile::{self, Profile, Rate, draw_s3_latency};
+
 /// Timers tick once a millisecond, so a much shorter wait would overshoot by more than its length.
 const WAIT_MIN: Duration = Duration::from_micros(500);
 const LATENCY_MS_MAX: u64 = 3_600_000;
@@ -16,6 +19,8 @@ const LATENCY_MS_MAX: u64 = 3_600_000;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Faults {
+    pub profile: Profile,
+    /// For the flat profile.
     pub latency_ms: [u64; 2],
     pub error_rate: f64,
     pub put_error_rate: f64,
@@ -24,6 +29,9 @@ pub struct Faults {
     pub put_bytes_per_s: Option<u64>,
     pub get_bytes_per_s: Option<u64>,
     pub request_bytes_per_s: Option<u64>,
+    /// Beyond these rates the answer is 503 SlowDown. `None` leaves it to the profile.
+    pub reads_per_s: Option<u64>,
+    pub writes_per_s: Option<u64>,
     /// A listing that starts after a key without its prefix is empty.
     pub lists_as_seaweedfs: bool,
 }
@@ -31,6 +39,7 @@ pub struct Faults {
 impl Default for Faults {
     fn default() -> Self {
         Self {
+            profile: Profile::Flat,
             latency_ms: [0, 0],
             error_rate: 0.0,
             put_error_rate: 0.0,
@@ -38,6 +47,8 @@ impl Default for Faults {
             put_bytes_per_s: None,
             get_bytes_per_s: None,
             request_bytes_per_s: Some(100_000_000),
+            reads_per_s: None,
+            writes_per_s: None,
             lists_as_seaweedfs: false,
         }
     }
@@ -64,7 +75,11 @@ impl Faults {
     /// These faults, with the fields that a JSON object gives replaced.
     fn changed_by(self, json: &[u8]) -> Result<Self> {
         let mut fields: Map<String, Value> = serde_json::from_value(serde_json::to_value(self)?)?;
-        for (name, mut value) in serde_json::from_slice::<Map<String, Value>>(json)? {
+        let changes: Map<String, Value> = serde_json::from_slice(json)?;
+        if changes.contains_key("latency_ms") {
+            fields.insert("profile".into(), Profile::Flat.name().into());
+        }
+        for (name, mut value) in changes {
             // Scripts write 1e6 and 250.0 where they mean whole numbers.
             match &mut value {
                 Value::Array(bounds) => bounds.iter_mut().for_each(round),
@@ -76,8 +91,30 @@ impl Faults {
         serde_json::from_value::<Self>(fields.into())?.check()
     }
 
-    pub fn draw_latency(&self) -> Duration {
-        Duration::from_micros(rand::random_range(self.latency_ms[0] * 1000..=self.latency_ms[1] * 1000))
+    pub(crate) fn draw_latency(&self, request: &Request, is_connections_first: bool) -> Duration {
+        let [min, max] = self.latency_ms;
+        match self.profile {
+            Profile::Flat => Duration::from_micros(rand::random_range(min * 1000..=max * 1000)),
+            Profile::S3 => {
+                let latency = draw_s3_latency((&request.path, &request.query, request.header("range")));
+                latency + profile::CONNECT_TIME * is_connections_first.into()
+            }
+        }
+    }
+
+    fn if_s3(&self, limit: u64) -> Option<u64> {
+        (self.profile == Profile::S3).then_some(limit)
+    }
+
+    fn own_bytes_per_s(&self) -> Option<u64> {
+        self.request_bytes_per_s.into_iter().chain(self.if_s3(profile::REQUEST_BYTES_PER_S)).min()
+    }
+
+    fn requests_per_s(&self, direction: Direction) -> Option<u64> {
+        match direction {
+            Direction::Get => self.reads_per_s.or(self.if_s3(profile::READS_PER_S)),
+            Direction::Put => self.writes_per_s.or(self.if_s3(profile::WRITES_PER_S)),
+        }
     }
 
     pub fn draw_fate(&self, is_put: bool, path: &str) -> Fate {
@@ -111,11 +148,16 @@ pub struct Injector {
     faults: watch::Sender<Faults>,
     /// When each direction's link has carried all that is booked on it.
     free_at: Mutex<[Instant; 2]>,
+    rates: Mutex<[Rate; 2]>,
 }
 
 impl Injector {
     pub fn new(faults: Faults) -> Self {
-        Self { faults: watch::Sender::new(faults), free_at: Mutex::new([Instant::now(); 2]) }
+        Self {
+            faults: watch::Sender::new(faults),
+            free_at: Mutex::new([Instant::now(); 2]),
+            rates: Mutex::default(),
+        }
     }
 
     pub fn current(&self) -> Faults {
@@ -127,6 +169,12 @@ impl Injector {
         self.faults.send_replace(self.current().changed_by(json)?);
         *free_at = [Instant::now(); 2];
         Ok(())
+    }
+
+    /// Whether a request is within the limit on its direction's rate.
+    pub fn admits(&self, direction: Direction) -> bool {
+        let limit = self.faults.borrow().requests_per_s(direction);
+        limit.is_none_or(|per_s| self.rates.lock()[direction as usize].admits(per_s))
     }
 
     /// Waits until a request may move `bytes` more. `own` is when its own cap had let the bytes before through.
@@ -141,7 +189,7 @@ impl Injector {
             }
             let now = Instant::now();
             let time = |rate: u64| Duration::from_secs_f64(bytes as f64 / rate as f64);
-            let own_turn = faults.request_bytes_per_s.map_or(now, |rate| *own + time(rate));
+            let own_turn = faults.own_bytes_per_s().map_or(now, |rate| *own + time(rate));
             let shared_turn = shared_rate.map_or(now, |rate| {
                 let free_at = &mut self.free_at.lock()[direction as usize];
                 *free_at = now.max(*free_at) + time(rate);

@@ -38,6 +38,7 @@ pub struct Connection {
     /// The bytes of the present request's body that are still to be read.
     pub unread_bytes: u64,
     chunked: bool,
+    pub has_served: bool,
 }
 
 fn invalid(what: impl ToString) -> io::Error {
@@ -47,7 +48,7 @@ fn invalid(what: impl ToString) -> io::Error {
 impl Connection {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        Ok(Self { stream, buffer: BytesMut::new(), unread_bytes: 0, chunked: false })
+        Ok(Self { stream, buffer: BytesMut::new(), unread_bytes: 0, chunked: false, has_served: false })
     }
 
     /// Reads the next request's head, after skipping what is left of the last one's body.

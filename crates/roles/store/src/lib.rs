@@ -6,6 +6,7 @@ mod faults;
 mod http;
 mod mirror;
 mod objects;
+mod profile;
 mod s3;
 mod server;
 mod signature;
@@ -17,11 +18,15 @@ use tidewell_wire::fleet::{Role, Vitals};
 
 pub use faults::Faults;
 pub use mirror::Mirror;
+pub use profile::{Profile, draw_s3_latency};
 pub use server::Store;
 pub use signature::Keys;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
+    /// How the stand-in store behaves. Only `flat` uses --store-latency-ms
+    #[arg(long, value_name = "NAME", default_value = "flat")]
+    pub store_profile: Profile,
     /// The stand-in store delays each request by a time drawn from this range
     #[arg(long, value_name = "MIN..MAX", default_value = "50..300", value_parser = parse_latency)]
     pub store_latency_ms: [u64; 2],
@@ -47,6 +52,7 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
         secret_key: node.credentials.store_secret_key.clone(),
     };
     let faults = Faults {
+        profile: options.store_profile,
         latency_ms: options.store_latency_ms,
         error_rate: options.store_error_rate,
         ..Faults::default()

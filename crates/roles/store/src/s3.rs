@@ -60,9 +60,16 @@ impl<'a> Call<'a> {
     ) -> Result<()> {
         let faults = store.injector.current();
         let fate = faults.draw_fate(request.method == "PUT", &request.path);
-        let mut call = Self { store, request, connection, fate, due: Instant::now() + faults.draw_latency() };
+        let is_first = !std::mem::replace(&mut connection.has_served, true);
+        store.counters.connections.inc_by(is_first.into());
+        let due = Instant::now() + faults.draw_latency(request, is_first);
+        let mut call = Self { store, request, connection, fate, due };
         let Err(error) = call.route().await else { return Ok(()) };
         let refusal: Refusal = error.downcast()?;
+        // A client that is still sending wouldn't hear the answer.
+        while call.connection.unread_bytes > 0 {
+            call.connection.read_some(PIECE_BYTES).await?;
+        }
         wait_until(call.due).await;
         call.send_xml(refusal.0, &refusal.to_string()).await
     }
@@ -90,11 +97,12 @@ impl<'a> Call<'a> {
             _ => return Err(Refusal(405, "MethodNotAllowed").into()),
         };
         counter.inc();
-        if self.fate == Fate::Fails || self.fate != Fate::Succeeds && matches!(call, Kind::Get | Kind::List) {
-            // A client that is still sending wouldn't hear the answer.
-            while self.connection.unread_bytes > 0 {
-                self.connection.read_some(PIECE_BYTES).await?;
-            }
+        let is_read = matches!(call, Kind::Get | Kind::List);
+        if !store.injector.admits(if is_read { Direction::Get } else { Direction::Put }) {
+            counters.slow_down.inc();
+            return Err(Refusal(503, "SlowDown").into());
+        }
+        if self.fate == Fate::Fails || self.fate != Fate::Succeeds && is_read {
             return Err(INJECTED.into());
         }
         match call {

@@ -27,11 +27,13 @@ pub(crate) struct Counters {
     pub delete: Counter,
     pub bytes_in: Counter,
     pub bytes_out: Counter,
+    pub connections: Counter,
+    pub slow_down: Counter,
 }
 
 impl Counters {
-    fn named(&self) -> [(&'static str, &Counter); 7] {
-        let Self { get, put, copy, list, delete, bytes_in, bytes_out } = self;
+    fn named(&self) -> [(&'static str, &Counter); 9] {
+        let Self { get, put, copy, list, delete, bytes_in, bytes_out, connections, slow_down } = self;
         [
             ("get", get),
             ("put", put),
@@ -40,12 +42,14 @@ impl Counters {
             ("delete", delete),
             ("bytes_in", bytes_in),
             ("bytes_out", bytes_out),
+            ("connections", connections),
+            ("slow_down", slow_down),
         ]
     }
 
     pub fn register(&self, metrics: &Metrics) {
         for (name, counter) in self.named() {
-            metrics.register(&format!("stand_in_{name}"), "Requests or bytes, as in _stats", counter.clone());
+            metrics.register(&format!("stand_in_{name}"), "A total, as in _stats", counter.clone());
         }
     }
 }

@@ -185,3 +185,16 @@ async fn parts_join_in_order() {
         assert_eq!(store.get("joined").await.unwrap(), bytes);
     }
 }
+
+#[tokio::test]
+async fn requests_beyond_the_rate_are_told_to_slow_down() {
+    let store = Fixture::start().await;
+    store.set_faults(json!({"profile": "s3", "reads_per_s": 0})).await;
+    store.put("key", &noise(10)).await.unwrap();
+    assert!(store.get("key").await.unwrap_err().to_string().contains("SlowDown"));
+    let faults = store.set_faults(json!({"latency_ms": [0, 0], "reads_per_s": null})).await;
+    assert_eq!(faults.json::<Value>().await.unwrap()["profile"], "flat");
+    store.get("key").await.unwrap();
+    let stats = store.stats().await;
+    assert_eq!([&stats["connections"], &stats["slow_down"]], [1, 1]);
+}

@@ -174,7 +174,7 @@ impl Store {
         Ok(total)
     }
 
-    async fn set_faults(&self, faults: &Json) -> Result<()> {
+    pub async fn set_faults(&self, faults: &Json) -> Result<()> {
         for url in &self.urls {
             let request = self.http.put(format!("{url}/_faults")).timeout(Duration::from_secs(30));
             request.json(faults).send().await?.error_for_status()?;
@@ -189,7 +189,9 @@ impl Store {
             before = self.http.get(format!("{url}/_faults")).send().await?.error_for_status()?.json().await?;
         }
         let keys = faults.as_object().into_iter().flat_map(|faults| faults.keys());
-        let before = keys.map(|key| (key.clone(), before[key].clone())).collect();
+        // Setting a latency also selects the flat profile.
+        let keys = keys.map(String::as_str).chain(before.get("profile").map(|_| "profile"));
+        let before = keys.map(|key| (key, before[key].clone())).collect();
         let guard = FaultsGuard(Some((self.clone(), before)));
         self.set_faults(&faults).await?;
         Ok(guard)

@@ -54,6 +54,9 @@ pub struct Target {
     /// The stand-in stores' secret key, which they need beyond loopback
     #[arg(long, global = true, env = "TIDEWELL_STORE_KEY", hide_env_values = true)]
     store_key: Option<String>,
+    /// Give its stand-in stores this profile, which they then keep
+    #[arg(long, global = true, value_parser = ["flat", "s3"], value_name = "NAME")]
+    store_profile: Option<String>,
     /// The most connections to keep to the gateways
     #[arg(long, global = true, default_value_t = 8000)]
     connections: usize,
@@ -210,14 +213,12 @@ impl Cluster {
         let pool = Arc::new(Pool::new(&urls, &token, target.connections)?);
         let first = urls.first().context("--token needs --url")?;
         let port = reqwest::Url::parse(first)?.port().unwrap_or(80);
-        Ok(Self {
-            admin: Admin::new(first, &token)?,
-            store: Store::new(&stores, target.store_key.as_deref())?,
-            pool,
-            port,
-            description,
-            own,
-        })
+        let store = Store::new(&stores, target.store_key.as_deref())?;
+        if let Some(profile) = &target.store_profile {
+            ensure!(store.is_known(), "--store-profile needs a stand-in store");
+            store.set_faults(&serde_json::json!({"profile": profile})).await?;
+        }
+        Ok(Self { admin: Admin::new(first, &token)?, store, pool, port, description, own })
     }
 
     pub fn database(&self, name: &str) -> Database {

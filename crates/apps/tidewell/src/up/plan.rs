@@ -94,6 +94,7 @@ fn role_flags(role: Role, options: &Options) -> Vec<(&'static str, String)> {
     let [min, max] = options.store.store_latency_ms;
     match role {
         Role::Store => vec![
+            ("--store-profile", options.store.store_profile.name().into()),
             ("--store-latency-ms", format!("{min}..{max}")),
             ("--store-error-rate", options.store.store_error_rate.to_string()),
         ],
