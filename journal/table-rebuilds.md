@@ -1,18 +1,43 @@
 # Dropping a table in the middle of a rebuild
 
 To change a table, a migration tool copies it, drops it and renames the copy. With foreign keys on, SQLite's `DROP TABLE` first deletes every row, and
-`ON DELETE CASCADE` then empties the tables that refer to it. Alembic counts on SQLite's default of off. `drizzle-kit push` turns them off, but on another stream.
+`ON DELETE CASCADE` then empties the tables that refer to it. Alembic and Knex count on SQLite's default of off. `drizzle-kit push` turns them off, but on another stream.
+libSQL is built with `SQLITE_DEFAULT_FOREIGN_KEYS=1`, so its applications count on foreign keys being on, and these tools lose rows there.
 
-libSQL is built with `SQLITE_DEFAULT_FOREIGN_KEYS=1`, so its applications count on foreign keys being on, and those two tools lose rows there.
+## The first choice was wrong
+
+551c82d knew a copy by the names that Alembic and drizzle-kit give it, and turned foreign keys off for that drop. It erred both ways. Knex has a third name, so dropping
+a column deleted every child row, with no error. And a copy left by a failed migration excused a real drop: the children stayed, and the next user with id 1 got the old one's notes.
+
+## Options
+
+At the moment of the drop, a rebuild and a real drop can look exactly alike. An archive table is a full copy, and a rebuild may keep its copy in the client.
 
 | option | what it costs |
 | --- | --- |
 | do as libSQL does | the child rows are lost, with no error |
 | foreign keys off by default | every application that moves here loses its constraints, with no error |
-| `DROP TABLE` never fires an action | a drop that is meant leaves orphans, unlike SQLite |
-| refuse a drop that would delete rows, as PostgreSQL does | SQL that SQLite runs fails, and neither tool can migrate such a table |
-| take any table of like shape for the copy | a rebuild is there to change the shape, and an archive table has the same one |
-| know the copy by the name that the tool gives it | a rule about two names |
+| take a table of like shape or like rows for the copy | an archive passes, and the drop leaves orphans |
+| cascade when no table could be a copy | a rebuild from a dump, or from the client's memory, loses the children |
+| put the cascade off until the commit | a rebuild that commits between the drop and the rename loses the children |
+| point the children at the copy | no orphans, but after a real drop they silently refer to the archive |
+| refuse every such drop, as PostgreSQL does | no tool can migrate a table that has children |
+| **make the drop a deferred constraint** | a real drop that SQLite would cascade is refused, and needs a `DELETE` first |
 
-The last was chosen (551c82d), and the others were not built. It alone leaves every other statement as SQLite runs it. It errs only when a failed migration has left its
-copy behind and the table is then dropped for good, which leaves orphans and deletes nothing.
+Only the last was built. It is the one whose every mistake is an error message. The drop runs with foreign keys off, and the commit counts the rows that have no parent under that name.
+
+## Details
+
+- The count is a join of our own. `foreign_key_check` fails outright when any of a table's keys lacks its unique index, and tools make indexes last.
+- Imported files often have orphans already, so the count is compared with the one before the drop. Like SQLite's own deferred counter, that lets a transaction trade an old orphan for a new one.
+- `RELEASE` commits if its savepoint began the transaction, so the engine follows the savepoints of such a transaction. A commit hook would need no such list, but can only roll back,
+  where a failed deferred constraint leaves the transaction open.
+- In a transaction the write lock is taken before the children are read. Reading first would bind the snapshot, and the drop would fail whenever it had to wait.
+
+## One statement to a stream
+
+`drizzle-kit push` with the dialect `sqlite` has no transaction to defer to. It does say what it means: it sends `PRAGMA foreign_keys=OFF`, on a stream that closes at once. The database remembers
+the schema's version at that PRAGMA. A drop is let through if exactly one table has been created since, and that table holds every parent. So someone has asked for foreign keys off, and a full copy has been made
+since. The note is in memory only. If a suspend or a fail-over loses it, the drop is refused.
+
+The real Knex 3.3.0, Alembic 1.21.0 and drizzle-kit 0.31.11 each rebuild a parent table in the clients' test.

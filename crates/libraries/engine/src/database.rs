@@ -10,6 +10,7 @@ use tidewell_hrana::Error;
 
 use crate::budget::{Budget, Reservation};
 use crate::connection::Connection;
+use crate::session::KeysOff;
 use crate::{Config, Session, SessionState, Storage};
 
 const IDLE_CONNECTIONS_MAX: usize = 512;
@@ -26,11 +27,17 @@ struct Shared {
     budget: Arc<Budget>,
     /// The most recently used is last, and goes out first, since its caches are the warmest.
     idle: Mutex<VecDeque<(Instant, Connection)>>,
+    keys_off: KeysOff,
 }
 
 impl Database {
     pub fn new(config: Arc<Config>, storage: Arc<dyn Storage>) -> Self {
-        Self(Arc::new(Shared { storage, budget: Budget::new(config).into(), idle: Mutex::default() }))
+        Self(Arc::new(Shared {
+            storage,
+            budget: Budget::new(config).into(),
+            idle: Mutex::default(),
+            keys_off: KeysOff::default(),
+        }))
     }
 
     /// Opens or resumes a stream. It takes a connection only while it needs one.
@@ -66,6 +73,10 @@ impl Database {
 
     pub(crate) fn budget(&self) -> &Arc<Budget> {
         &self.0.budget
+    }
+
+    pub(crate) fn keys_off(&self) -> &KeysOff {
+        &self.0.keys_off
     }
 
     pub(crate) fn take_connection(&self) -> Result<Connection, Error> {

@@ -9,12 +9,14 @@ use tidewell_hrana::{Error, code};
 use crate::Config;
 use crate::ffi::{Handle, fiber};
 use crate::files::DatabaseFile;
+use crate::session::Drops;
 use crate::sql::Policy;
 use crate::state::Counters;
 
 pub(crate) struct Hooks {
     pub file: RefCell<DatabaseFile>,
     pub policy: Policy,
+    pub drops: RefCell<Drops>,
     pub time_base: Cell<Duration>,
     time_per_gib: Duration,
     /// The fiber's CPU time when the running statement began.
@@ -30,6 +32,7 @@ impl Hooks {
         Self {
             file: file.into(),
             policy: Policy::default(),
+            drops: RefCell::default(),
             time_base: config.statement_time_max.into(),
             time_per_gib: config.statement_time_per_gib,
             began_at: Cell::default(),

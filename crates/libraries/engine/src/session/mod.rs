@@ -6,8 +6,10 @@
 mod alter;
 mod cursor;
 mod rebuild;
+mod references;
 mod request;
 mod room;
+mod schema;
 mod statement;
 
 use std::convert::Infallible;
@@ -17,6 +19,7 @@ use std::time::Duration;
 
 use cursor::Cursor;
 pub use cursor::CursorChunk;
+pub(crate) use rebuild::{Drops, KeysOff};
 use request::Request;
 use tidewell_core::Position;
 use tidewell_hrana::{Batch, CursorEntry, Error, StreamRequest, StreamResult, code};

@@ -1,29 +1,224 @@
-//! Keeps a migration that rebuilds a table from deleting the rows that refer to it.
+//! Keeps `DROP TABLE` from deleting or orphaning the rows of other tables.
 //!
-//! A rebuild copies the table, drops it, and renames the copy. With foreign keys on, the drop first deletes every row,
-//! and `ON DELETE` actions follow. Two tools get there by default: Alembic counts on SQLite's default of off, and
-//! drizzle-kit turns them off on another stream. Each names its copy in a way of its own, which shows what is meant.
+//! With foreign keys on, SQLite's drop first deletes every row, and `ON DELETE` actions follow. But a rebuild also
+//! drops a table, and nothing tells it from a real drop until the name comes back. So a drop runs no action here. It
+//! is a deferred constraint instead: the transaction can't commit until the rows that referred to the table have their
+//! parents again, or are gone. See journal/table-rebuilds.md.
 
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
 use tidewell_hrana::{Error, Value};
 
+use super::Access;
+use super::references::{self, Reference};
+use super::schema::{self, text, value_of};
 use crate::connection::Connection;
-use crate::ffi::Statement;
-use crate::sql::{quoted, tokens};
+use crate::ffi::{SqliteError, sys};
+use crate::sql::{Kind, SavepointStep, TableChange, sets_foreign_keys};
 
-/// Whether `statement` drops a table for a rebuild, while foreign keys are on.
-pub(super) fn would_lose_rows(connection: &Connection, statement: &str) -> Result<bool, Error> {
-    let mut tokens = tokens(statement);
-    if !(tokens.accept("DROP") && tokens.accept("TABLE")) {
-        return Ok(false);
+/// What the open transaction must make good before it commits.
+#[derive(Default)]
+pub(crate) struct Drops {
+    /// The dropped tables that rows referred to, by schema and name, with how many orphans each had already.
+    tables: BTreeMap<(&'static str, String), i64>,
+    /// The open savepoints, if the first began the transaction. Releasing that one commits.
+    savepoints: Vec<String>,
+}
+
+/// The schema's version when a stream last turned foreign keys off, unless one has turned them on since.
+///
+/// A client that gives each statement a stream of its own, as `drizzle-kit push` can, has no other way to say that a
+/// rebuild follows.
+#[derive(Default)]
+pub(crate) struct KeysOff(Mutex<Option<i32>>);
+
+/// Due before each try at a statement. True if it must run with foreign keys off, which are on.
+pub(super) fn before(
+    connection: &Connection,
+    keys_off: &KeysOff,
+    kind: Kind,
+    sql: &str,
+) -> Result<bool, Error> {
+    let drops = &connection.hooks().drops;
+    if connection.handle().is_autocommit() {
+        drops.take();
     }
-    let Some(table) = tokens.take_while(|token| !token.is(";")).last().map(|token| token.name()) else {
-        return Ok(false);
-    };
-    let copies = [format!("_alembic_tmp_{table}").chars().take(50).collect(), format!("__new_{table}")];
-    // Only preparing, unlike running, reads without binding an open transaction to this snapshot.
-    let exists = |name: &String| {
-        let query = format!("SELECT 1 FROM main.{}", quoted(name));
-        !name.eq_ignore_ascii_case(&table) && Statement::prepare(connection.handle(), &query).is_ok()
-    };
-    Ok(copies.iter().any(exists) && connection.run_own("PRAGMA foreign_keys", &[])? == [[Value::Integer(1)]])
+    match kind {
+        Kind::Commit => check_commit(connection)?,
+        Kind::Savepoint if drops.borrow().left_open_by(sql) == Some(0) => check_commit(connection)?,
+        Kind::Other => {
+            if let Some(TableChange::Drop(table)) = TableChange::parse(sql)
+                && schema::checks_keys(connection)?
+            {
+                let name = table.name.to_ascii_lowercase();
+                let is_temp = match table.schema {
+                    Some(schema) => schema.eq_ignore_ascii_case("temp"),
+                    None => {
+                        connection.hooks().policy.touched_temp.get() && exists(connection, "temp", &name)?
+                    }
+                };
+                if is_temp || may_write(connection) {
+                    return before_drop(connection, keys_off, if is_temp { "temp" } else { "main" }, &name);
+                }
+            }
+        }
+        _ => {}
+    }
+    Ok(false)
+}
+
+/// Due after a statement has succeeded.
+pub(super) fn after(
+    connection: &Connection,
+    keys_off: &KeysOff,
+    kind: Kind,
+    sql: &str,
+    was_autocommit: bool,
+) -> Result<(), Error> {
+    let mut drops = connection.hooks().drops.borrow_mut();
+    match kind {
+        Kind::Savepoint if was_autocommit || !drops.savepoints.is_empty() => {
+            match SavepointStep::parse(sql) {
+                Some(SavepointStep::Begin(name)) => drops.savepoints.push(name),
+                _ => {
+                    let open = drops.left_open_by(sql).unwrap_or(usize::MAX);
+                    drops.savepoints.truncate(open);
+                }
+            }
+        }
+        // References follow a table to its new name.
+        Kind::Other if !drops.tables.is_empty() => {
+            if let Some(TableChange::Rename(table, new_name)) = TableChange::parse(sql) {
+                for schema in ["main", "temp"] {
+                    if let Some(&orphans) = drops.tables.get(&(schema, table.name.to_ascii_lowercase())) {
+                        drops.tables.entry((schema, new_name.to_ascii_lowercase())).or_insert(orphans);
+                    }
+                }
+            }
+        }
+        Kind::Pragma { .. } if was_autocommit && sets_foreign_keys(sql) && may_write(connection) => {
+            let version = (!schema::checks_keys(connection)?).then(|| schema::version(connection));
+            *keys_off.0.lock() = version.transpose()?;
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+impl Drops {
+    /// How many of `savepoints` a `RELEASE` or `ROLLBACK TO` of one of them leaves.
+    fn left_open_by(&self, sql: &str) -> Option<usize> {
+        let find = |name: &str| self.savepoints.iter().rposition(|open| open.eq_ignore_ascii_case(name));
+        match SavepointStep::parse(sql)? {
+            SavepointStep::Begin(_) => None,
+            SavepointStep::Release(name) => find(&name),
+            SavepointStep::RollBackTo(name) => find(&name).map(|at| at + 1),
+        }
+    }
+}
+
+fn may_write(connection: &Connection) -> bool {
+    connection.file().access != Access::ReadOnly
+}
+
+fn exists(connection: &Connection, schema: &str, table: &str) -> Result<bool, Error> {
+    let find = format!("SELECT 1 FROM {schema}.sqlite_schema WHERE type = 'table' AND lower(name) = ?");
+    Ok(!connection.run_own(&find, &[table.into()])?.is_empty())
+}
+
+fn before_drop(
+    connection: &Connection,
+    keys_off: &KeysOff,
+    schema: &'static str,
+    table: &str,
+) -> Result<bool, Error> {
+    let is_autocommit = connection.handle().is_autocommit();
+    if !is_autocommit && schema == "main" {
+        schema::lock(connection)?;
+    }
+    let references = referring_to(connection, schema, table)?;
+    let (mut orphans, mut dependant, mut is_referred_to) = (0, None, false);
+    for reference in &references {
+        let census = reference.census(connection, table)?;
+        orphans += census.orphans;
+        if reference.child != table {
+            is_referred_to |= census.with_parent + census.orphans > 0;
+            dependant = dependant.or((census.with_parent > 0).then_some(&reference.child));
+        }
+    }
+    let drops = &connection.hooks().drops;
+    match dependant {
+        // SQLite's own drop fails on a table whose parent is missing.
+        None => return Ok(is_referred_to || !drops.borrow().tables.is_empty()),
+        Some(_) if !is_autocommit => {
+            _ = drops.borrow_mut().tables.entry((schema, table.into())).or_insert(orphans)
+        }
+        Some(child) => {
+            let copy = if schema == "main" { announced_copy(connection, keys_off, table)? } else { None };
+            let Some(copy) = copy else { return Err(refusal(child, table, "which can't be dropped")) };
+            if let Some(child) = orphaned(connection, &references, &copy, orphans)? {
+                return Err(refusal(child, table, &format!("and {copy} lacks their parents")));
+            }
+        }
+    }
+    Ok(true)
+}
+
+/// The one table that has been made since foreign keys were turned off, if that is the schema's only change.
+fn announced_copy(connection: &Connection, keys_off: &KeysOff, table: &str) -> Result<Option<String>, Error> {
+    let announced_at = *keys_off.0.lock();
+    if announced_at != Some(schema::version(connection)?.wrapping_sub(1)) {
+        return Ok(None);
+    }
+    let newest = "SELECT iif(type = 'table', lower(name), NULL) FROM main.sqlite_schema
+        WHERE name NOT GLOB 'sqlite_*' ORDER BY rowid DESC LIMIT 1";
+    let newest = value_of(connection, newest, &[])?;
+    Ok((newest != Value::Null).then(|| text(&newest)).filter(|newest| newest != table))
+}
+
+fn check_commit(connection: &Connection) -> Result<(), Error> {
+    let tables = connection.hooks().drops.borrow().tables.clone();
+    for ((schema, table), orphans) in tables {
+        let references = referring_to(connection, schema, &table)?;
+        let (allowed, what) = match exists(connection, schema, &table)? {
+            true => (orphans, "which this transaction replaced with a table that lacks their parents"),
+            false => (0, "which this transaction dropped"),
+        };
+        if let Some(child) = orphaned(connection, &references, &table, allowed)? {
+            return Err(refusal(child, &table, what));
+        }
+    }
+    Ok(())
+}
+
+fn referring_to(connection: &Connection, schema: &'static str, table: &str) -> Result<Vec<Reference>, Error> {
+    let mut references = references::involving(connection, schema, table)?;
+    references.retain(|reference| reference.parent == table);
+    Ok(references)
+}
+
+/// A child that has orphans, if `parent` leaves more than `allowed` in all.
+fn orphaned<'a>(
+    connection: &Connection,
+    references: &'a [Reference],
+    parent: &str,
+    mut allowed: i64,
+) -> Result<Option<&'a str>, Error> {
+    for reference in references {
+        allowed -= reference.census(connection, parent)?.orphans;
+        if allowed < 0 {
+            return Ok(Some(&reference.child));
+        }
+    }
+    Ok(None)
+}
+
+fn refusal(child: &str, table: &str, what: &str) -> Error {
+    let message = format!(
+        "FOREIGN KEY constraint failed: rows of {child} refer to {table}, {what}. To rebuild {table}, drop it and \
+         rename a full copy to {table} within one transaction. To remove it for good, first drop {child} or run \
+         DELETE FROM {table}"
+    );
+    SqliteError { extended_code: sys::SQLITE_CONSTRAINT_FOREIGNKEY, message, has_offset: false }.into()
 }

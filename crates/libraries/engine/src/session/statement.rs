@@ -7,7 +7,7 @@ use tidewell_hrana::{DescribeParam, DescribeResult, Error, Stmt, StmtResult, cod
 use super::cursor::{CHUNK_BYTES, Cursor};
 use super::request::Request;
 use super::room::{Room, too_large};
-use super::{Access, CommitMark, Report, alter, rebuild};
+use super::{Access, CommitMark, KeysOff, Report, alter, rebuild};
 use crate::connection::{Connection, Prepared};
 use crate::ffi::{fiber, sys};
 use crate::sql::{self, Kind, Mode};
@@ -52,7 +52,9 @@ impl Request<'_> {
             None if locks_first() => Some(fiber::block_on(self.stream.database.storage().lock())??),
             lock => lock.transpose()?,
         };
-        let connection = self.stream.connect()?;
+        self.stream.connect()?;
+        let keys_off = self.stream.database.keys_off();
+        let connection = self.stream.connection.as_mut().expect("it has just connected");
         let kind = connection.cached_kind(text).map_or_else(|| only_statement(text).map(Kind::of), Ok)?;
         if let Some(lock) = lock {
             connection.file().lend_write_lock(lock);
@@ -63,7 +65,7 @@ impl Request<'_> {
 
         let used_bytes = self.room.used_bytes();
         let result = loop {
-            let result = Run { connection, room: &mut self.room, cursor: cursor.as_deref_mut() }
+            let result = Run { connection, keys_off, room: &mut self.room, cursor: cursor.as_deref_mut() }
                 .attempt(text, kind, stmt);
             let Err(error) = &result else { break result };
             self.room.shrink_to(used_bytes);
@@ -167,6 +169,7 @@ impl Request<'_> {
 /// One try at a statement, on one snapshot.
 struct Run<'a, 'b> {
     connection: &'a mut Connection,
+    keys_off: &'a KeysOff,
     room: &'a mut Room,
     cursor: Option<&'a mut Cursor<'b>>,
 }
@@ -191,18 +194,22 @@ impl Run<'_, '_> {
         if prepared.checks_integrity {
             connection.refresh_text_indexes()?;
         }
-        let is_rebuild = kind == Kind::Other && rebuild::would_lose_rows(connection, text)?;
-        if is_rebuild {
+        let was_autocommit = connection.handle().is_autocommit();
+        let ignores_keys = rebuild::before(connection, self.keys_off, kind, text)?;
+        if ignores_keys {
             connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);
         }
         connection.hooks().policy.mode.set(if kind == Kind::Vacuum { Mode::Vacuum } else { Mode::User });
         let result = sql::bind(&mut prepared.statement, stmt)
             .and_then(|()| self.step(&mut prepared, stmt.want_rows != Some(false)));
         self.connection.hooks().policy.mode.set(Mode::User);
-        if is_rebuild {
+        if ignores_keys {
             self.connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, true);
         }
         self.connection.put_back(prepared);
+        if result.is_ok() {
+            rebuild::after(self.connection, self.keys_off, kind, text, was_autocommit)?;
+        }
         result
     }
 

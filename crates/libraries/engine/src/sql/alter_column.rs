@@ -1,76 +1,103 @@
-//! The text of libSQL's `ALTER TABLE t ALTER COLUMN c TO c definition`, and what it makes of a `CREATE TABLE`.
+//! The text of libSQL's `ALTER TABLE t ALTER COLUMN c TO c definition`, and of the definitions in a `CREATE TABLE`.
 
-use super::tokens::tokens;
+use std::ops::Range;
+
+use super::ddl::TableName;
+use super::tokens::{Token, tokens};
 
 pub struct AlterColumn<'a> {
-    pub schema: Option<String>,
-    pub table: String,
+    pub table: TableName,
     pub column: String,
-    /// The new definition, from the column's name on.
-    definition: &'a str,
+    pub definition: Definition<'a>,
 }
 
 impl<'a> AlterColumn<'a> {
     pub fn parse(statement: &'a str) -> Option<Self> {
         let mut tokens = tokens(statement);
         (tokens.accept("ALTER") && tokens.accept("TABLE")).then_some(())?;
-        let first = tokens.next()?.name();
-        let (schema, table) =
-            if tokens.accept(".") { (Some(first), tokens.next()?.name()) } else { (None, first) };
+        let table = TableName::parse(&mut tokens)?;
         tokens.accept("ALTER").then_some(())?;
         tokens.accept("COLUMN");
         let column = tokens.next()?.name();
         tokens.accept("TO").then_some(())?;
         let name = tokens.next()?;
-        Some(Self {
-            schema,
-            table,
-            column,
-            definition: &statement[name.start..tokens.last().unwrap_or(name).end()],
-        })
-    }
-
-    /// `create_table` with the column's definition replaced.
-    pub fn apply(&self, create_table: &str) -> Result<String, String> {
-        let wrapped = format!("({})", self.definition);
-        match definitions(&wrapped).as_slice() {
-            [(name, span)]
-                if span.len() == self.definition.len() && name.eq_ignore_ascii_case(&self.column) => {}
-            _ => {
-                return Err(format!(
-                    "TO must be followed by one definition of {}; RENAME COLUMN renames",
-                    self.column
-                ));
-            }
-        }
-        let found =
-            definitions(create_table).into_iter().find(|(name, _)| name.eq_ignore_ascii_case(&self.column));
-        let (_, span) = found.ok_or_else(|| format!("no such column: {}", self.column))?;
-        Ok([&create_table[..span.start], self.definition, &create_table[span.end..]].concat())
+        let definition = Definition::at(statement, name.start..tokens.last().unwrap_or(name).end());
+        Some(Self { table, column, definition })
     }
 }
 
-/// The name and extent of each column's definition within the first parentheses.
-fn definitions(sql: &str) -> Vec<(String, std::ops::Range<usize>)> {
-    let mut found: Vec<(String, std::ops::Range<usize>)> = Vec::new();
-    let (mut depth, mut is_next) = (0, true);
-    for token in tokens(sql).skip_while(|token| !token.is("(")).skip(1) {
-        let begins_constraints =
-            is_next && token.is_any(&["CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"]);
-        if depth == 0 && (token.is(")") || begins_constraints) {
-            break;
-        }
-        depth += i32::from(token.is("(")) - i32::from(token.is(")"));
-        match found.last_mut() {
-            _ if depth == 0 && token.is(",") => is_next = true,
-            Some((_, span)) if !is_next => span.end = token.end(),
-            _ => {
-                found.push((token.name(), token.start..token.end()));
-                is_next = false;
+/// A column's definition, from its name on.
+pub struct Definition<'a> {
+    pub text: &'a str,
+    start: usize,
+}
+
+impl<'a> Definition<'a> {
+    fn at(sql: &'a str, span: Range<usize>) -> Self {
+        Self { start: span.start, text: &sql[span] }
+    }
+
+    /// Those within the first parentheses.
+    pub fn all_in(sql: &'a str) -> impl Iterator<Item = Self> {
+        let mut spans: Vec<Range<usize>> = Vec::new();
+        let (mut depth, mut is_next) = (0, true);
+        for token in tokens(sql).skip_while(|token| !token.is("(")).skip(1) {
+            let begins_constraints =
+                is_next && token.is_any(&["CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"]);
+            if depth == 0 && (token.is(")") || begins_constraints) {
+                break;
+            }
+            depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+            match spans.last_mut() {
+                _ if depth == 0 && token.is(",") => is_next = true,
+                Some(span) if !is_next => span.end = token.end(),
+                _ => {
+                    spans.push(token.start..token.end());
+                    is_next = false;
+                }
             }
         }
+        spans.into_iter().map(|span| Self::at(sql, span))
     }
-    found
+
+    /// Whether it defines `column`, and holds nothing more.
+    pub fn is_one_of(&self, column: &str) -> bool {
+        let wrapped = format!("({})", self.text);
+        let is_whole = Definition::all_in(&wrapped).next().is_some_and(|first| first.text == self.text);
+        is_whole && self.name() == column
+    }
+
+    /// `sql`, in which it was found, with `new` in its place.
+    pub fn replaced_in(&self, sql: &str, new: &str) -> String {
+        [&sql[..self.start], new, &sql[self.start + self.text.len()..]].concat()
+    }
+
+    /// In lower case.
+    pub fn name(&self) -> String {
+        tokens(self.text).next().map(|token| token.name().to_ascii_lowercase()).unwrap_or_default()
+    }
+
+    /// In lower case.
+    pub fn collation(&self) -> String {
+        let name = self.expressions("COLLATE").pop().and_then(|name| Some(tokens(name).next()?.name()));
+        name.map_or("binary".to_owned(), |name| name.to_ascii_lowercase())
+    }
+
+    /// What follows each `keyword` outside parentheses: one term, with its sign or its parentheses.
+    pub fn expressions(&self, keyword: &str) -> Vec<&'a str> {
+        let mut terms: Vec<Token<'a>> = Vec::new();
+        let mut depth = 0;
+        for token in tokens(self.text).skip(1) {
+            match terms.last_mut() {
+                Some(term) if depth > 0 || token.is(".") || term.text.ends_with(['-', '+', '.']) => {
+                    term.text = &self.text[term.start..token.end()];
+                }
+                _ => terms.push(token),
+            }
+            depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+        }
+        terms.windows(2).filter(|pair| pair[0].is(keyword)).map(|pair| pair[1].text).collect()
+    }
 }
 
 pub fn quoted(name: &str) -> String {

@@ -1,8 +1,10 @@
 //! `ALTER COLUMN` either leaves a sound database or changes nothing.
 
+use std::time::Duration;
+
 use tidewell_hrana::{Stmt, code};
 
-use crate::host::{Client, TestDb};
+use crate::host::{Client, TestDb, numbers};
 
 const SCHEMA: &str = "
     CREATE TABLE p (id INTEGER PRIMARY KEY, k TEXT UNIQUE);
@@ -58,19 +60,31 @@ async fn stored_values_follow_a_generated_columns_new_expression() {
 }
 
 #[tokio::test]
-async fn values_are_converted_as_a_copy_into_a_new_table_converts_them() {
+async fn a_value_is_converted_as_a_copy_converts_it_unless_that_loses_something() {
     let types = ["REAL", "TEXT", "INTEGER", "NUMERIC", "BLOB"];
+    let values = "5.0 -7 2.5 1e15 1e18 1e300 9e999 0.1+0.2 9007199254740993 9223372036854775807 '3.0' '3' '2.5' '007'
+        '1e3' '1.0e+18' '-0' '12345678901234567890123' '9007199254740993' '0x10' '1x' '' 'x' x'31' NULL char(32,49)";
+    let mut stream = TestDb::new("").await.stream();
     for (old, new) in types.into_iter().flat_map(|old| types.map(|new| (old, new))) {
-        let db = TestDb::new(&format!(
-            "CREATE TABLE t (c {old}); CREATE INDEX by_c ON t (c); CREATE TABLE copy (c {new});
-            INSERT INTO t VALUES (5.0), (-7), (2.5), (1e15), ('3.0'), ('x'), (x'01'), (NULL);
-            INSERT INTO copy SELECT +c FROM t ORDER BY rowid"
-        ))
-        .await;
-        let mut stream = db.stream();
-        stream.ok(&format!("ALTER TABLE t ALTER COLUMN c TO c {new}")).await;
-        let copied = stream.ok("SELECT quote(c) FROM copy ORDER BY rowid").await;
-        assert_eq!(stream.ok("SELECT quote(c) FROM t ORDER BY rowid").await, copied, "{old} to {new}");
+        for value in values.split_whitespace() {
+            stream
+                .script(&format!(
+                    "BEGIN; CREATE TABLE t (c {old}); CREATE INDEX by_c ON t (c); CREATE TABLE copy (c {new});
+                    INSERT INTO t VALUES ({value}); INSERT INTO copy SELECT +c FROM t"
+                ))
+                .await;
+            let copied = stream.ok("SELECT c, typeof(c) FROM copy").await;
+            let survives = "SELECT iif(typeof(t.c) = 'text', CAST(copy.c AS TEXT) = +t.c,
+                iif(typeof(copy.c) = 'text', copy.c + 0, +copy.c) IS +t.c) FROM t, copy";
+            let survives = stream.ok(survives).await == "1";
+            let altered = stream.run(Stmt::new(format!("ALTER TABLE t ALTER COLUMN c TO c {new}"))).await;
+            assert_eq!(altered.is_ok(), survives, "{value}, {old} to {new}: {altered:?}");
+            match altered {
+                Ok(_) => assert_eq!(stream.ok("SELECT c, typeof(c) FROM t").await, copied, "{old} to {new}"),
+                Err(error) => assert!(error.message.contains("would become"), "{error}"),
+            }
+            stream.ok("ROLLBACK").await;
+        }
     }
 }
 
@@ -84,6 +98,12 @@ async fn a_change_that_does_not_fit_changes_nothing() {
         "[a table] ALTER COLUMN v TO v CHECK (v > 5)",
         "[a table] ALTER COLUMN v TO v REFERENCES p (id)",
         "[a table] ALTER COLUMN v TO v UNIQUE",
+        "[a table] ALTER COLUMN v TO v DECIMAL NOT NULL",
+        "[a table] ALTER COLUMN v TO v DECIMAL CHECK (v > 5)",
+        "[a table] ALTER COLUMN v TO v DECIMAL REFERENCES p (id)",
+        "[a table] ALTER COLUMN v TO v DECIMAL COLLATE unknown",
+        "[a table] ALTER COLUMN v TO v DECIMAL CHECK (unknown(v))",
+        "[a table] ALTER COLUMN v TO v DECIMAL DEFAULT (id)",
         "[a table] ALTER COLUMN v TO v AS (id + 1)",
         "[a table] ALTER COLUMN v TO v, extra",
         "[a table] ALTER COLUMN v TO v) WITHOUT ROWID --",
@@ -141,4 +161,162 @@ async fn what_would_meddle_with_it_is_named() {
             stream.run(Stmt::new("ALTER TABLE p ALTER COLUMN k TO k INTEGER UNIQUE")).await.unwrap_err();
         assert!(error.message.contains(name), "{error}");
     }
+}
+
+/// Runs a change that must fail with these words and leave the database as it was.
+async fn assert_refused(db: &TestDb, prelude: &str, change: &str, words: &str) {
+    let (mut stream, position) = (db.stream(), db.position());
+    stream.script(prelude).await;
+    let error = stream.run(Stmt::new(format!("ALTER TABLE {change}"))).await.expect_err(change);
+    assert!(error.message.contains(words), "{change}: {error}");
+    assert_eq!(db.position(), position);
+}
+
+#[tokio::test]
+async fn it_breaks_no_foreign_key_even_while_they_are_off() {
+    let db = TestDb::new(
+        "CREATE TABLE p (code TEXT COLLATE NOCASE UNIQUE, n INTEGER UNIQUE, k TEXT, g AS (typeof(k)) UNIQUE, e TEXT);
+        CREATE UNIQUE INDEX by_e ON p (e COLLATE BINARY); CREATE TABLE loose (k UNIQUE);
+        CREATE TABLE c (code REFERENCES p (code), n TEXT REFERENCES p (n), g REFERENCES p (g), e REFERENCES p (e),
+            k TEXT REFERENCES loose (k));
+        INSERT INTO p VALUES ('abc', 1, '5', 'e'); INSERT INTO loose VALUES ('7');
+        INSERT INTO c VALUES ('ABC', '01', 'text', 'e', '7')",
+    )
+    .await;
+    for prelude in ["", "PRAGMA foreign_keys = OFF"] {
+        for change in [
+            "p ALTER code TO code TEXT UNIQUE",
+            "p ALTER n TO n TEXT UNIQUE",
+            "p ALTER k TO k INTEGER",
+            "p ALTER g TO g AS (k) UNIQUE",
+            "c ALTER k TO k INTEGER REFERENCES loose (k)",
+        ] {
+            assert_refused(&db, prelude, change, "FOREIGN KEY constraint failed").await;
+        }
+        assert_refused(&db, prelude, "p ALTER e TO e TEXT COLLATE NOCASE", "foreign key mismatch").await;
+    }
+    // drizzle-kit drops every index first.
+    db.stream().script("DROP INDEX by_e; ALTER TABLE p ALTER e TO e BLOB NOT NULL").await;
+}
+
+#[tokio::test]
+async fn it_changes_no_value_behind_a_full_text_index() {
+    for index in [
+        "CREATE VIRTUAL TABLE f USING fts5 (v, content = t, content_rowid = id)",
+        "CREATE VIRTUAL TABLE f USING fts5 (g, content = 'T')",
+        "CREATE VIRTUAL TABLE f USING fts4 (content=\"t\")",
+        "CREATE VIEW a AS SELECT * FROM t; CREATE VIEW b AS SELECT id, v AS w FROM a;
+        CREATE VIRTUAL TABLE f USING fts5 (w, content = b, content_rowid = id)",
+        "CREATE VIRTUAL TABLE f USING fts5 (w, content = '');
+        CREATE TRIGGER i AFTER INSERT ON t BEGIN INSERT INTO f (rowid, w) VALUES (new.id, new.v); END",
+    ] {
+        let db = TestDb::new(&format!(
+            "CREATE TABLE t (id INTEGER PRIMARY KEY, v INTEGER, g AS (v || 'x')); {index}; INSERT INTO t VALUES (1, 7)"
+        ))
+        .await;
+        assert_refused(&db, "", "t ALTER v TO v REAL", "full-text index f").await;
+        db.stream().ok("ALTER TABLE t ALTER v TO v INTEGER NOT NULL DEFAULT 1").await;
+        db.stream().script("DROP TABLE f; ALTER TABLE t ALTER v TO v REAL").await;
+    }
+    let db = TestDb::new(
+        "CREATE TABLE t (v TEXT, price INTEGER); INSERT INTO t VALUES ('word', 7);
+        CREATE VIRTUAL TABLE f USING fts5 (v, content = t); INSERT INTO f (f) VALUES ('rebuild')",
+    )
+    .await;
+    let changes = "ALTER TABLE t ALTER price TO price REAL; ALTER TABLE t ALTER v TO v COLLATE NOCASE";
+    db.stream().script(&format!("{changes}; INSERT INTO f (f, rank) VALUES ('integrity-check', 1)")).await;
+}
+
+#[tokio::test]
+async fn a_change_that_no_row_feels_writes_only_the_schema() {
+    let db = TestDb::new(&format!(
+        "CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER DEFAULT 0); CREATE INDEX by_n ON t (n);
+        {} INSERT INTO t SELECT hex(randomblob(16)), i % 7 FROM n",
+        numbers(5000)
+    ))
+    .await;
+    let before = db.storage.file();
+    for definition in ["INTEGER DEFAULT 5", "BIGINT NOT NULL", "INT CHECK (n < 7)", "INT DEFAULT (random())"]
+    {
+        db.stream().ok(&format!("ALTER TABLE t ALTER n TO n {definition}")).await;
+        assert!(db.storage.file()[4096..] == before[4096..], "{definition}");
+    }
+    // With nothing to check, it reads no row either.
+    db.conditions.lock().latency = Some(Duration::from_millis(1));
+    db.stream().ok("ALTER TABLE t ALTER n TO n BIGINT DEFAULT (random())").await;
+    assert!(db.conditions.lock().arrivals.len() <= 1);
+}
+
+#[tokio::test]
+async fn rows_older_than_the_column_keep_its_old_default() {
+    for (columns, options) in
+        [("k PRIMARY KEY", ""), ("k PRIMARY KEY", "WITHOUT ROWID"), ("k, rowid, oid, _rowid_", "")]
+    {
+        for (old, value) in
+            [("", "NULL"), ("DEFAULT 5", "5"), ("REAL DEFAULT 5", "5.0"), ("TEXT DEFAULT 5", "'5'")]
+        {
+            let db = TestDb::new(&format!(
+                "CREATE TABLE t ({columns}) {options}; INSERT INTO t (k) VALUES (1), (2), (3);
+                ALTER TABLE t ADD late {old}; CREATE INDEX by_late ON t (late); UPDATE t SET late = 'set' WHERE k = 1;
+                CREATE TABLE copy ({columns}, late {old}) {options}; INSERT INTO copy SELECT * FROM t"
+            ))
+            .await;
+            for table in ["t", "copy"] {
+                let mut stream = db.stream();
+                stream.ok(&format!("ALTER TABLE {table} ALTER late TO late DEFAULT 'new'")).await;
+                stream.ok(&format!("INSERT INTO {table} (k) VALUES (4)")).await;
+                let values = stream.ok(&format!("SELECT quote(late) FROM {table} ORDER BY k")).await;
+                assert_eq!(values, format!("'set';{value};{value};'new'"), "{table} {options}");
+                assert_eq!(stream.ok("PRAGMA integrity_check").await, "ok");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_new_default_keeps_no_writer_waiting_for_the_store() {
+    let db = TestDb::new(&format!(
+        "CREATE TABLE t (n DEFAULT 0, body); CREATE TABLE other (n);
+        {} INSERT INTO t SELECT i, zeroblob(1000) FROM n",
+        numbers(500)
+    ))
+    .await;
+    db.conditions.lock().fails_locks = true;
+    db.conditions.lock().latency = Some(Duration::from_millis(1));
+    db.stream().fails("ALTER TABLE t ALTER n TO n DEFAULT 1").await;
+    assert!(
+        db.conditions.lock().arrivals.len() > 125,
+        "the rows were not read before the lock was asked for"
+    );
+}
+
+#[tokio::test]
+async fn rowids_counters_views_and_triggers_stay_as_they_were() {
+    let db = TestDb::new(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY AUTOINCREMENT, v TEXT DEFAULT 'autoincrement'); CREATE TABLE log (v);
+        CREATE TABLE bare (v TEXT); INSERT INTO bare (rowid, v) VALUES (7, '1'), (90, '2');
+        CREATE TABLE w (k TEXT PRIMARY KEY, v) WITHOUT ROWID; INSERT INTO w VALUES ('10', '1'), ('9', 'b'), ('x', 'c');
+        CREATE TABLE s (v ANY) STRICT; INSERT INTO s VALUES (1);
+        INSERT INTO t VALUES (3, '1'), (50, '2'); DELETE FROM t WHERE id = 50; CREATE VIEW seen AS SELECT v FROM t;
+        CREATE TRIGGER logs AFTER UPDATE ON t BEGIN INSERT INTO log VALUES (new.v); END",
+    )
+    .await;
+    // This stream stays on a connection that has prepared the statement under the old definition.
+    let (mut other, insert) = (db.stream(), "INSERT INTO t DEFAULT VALUES RETURNING id, v");
+    other.script(&format!("CREATE TEMP TABLE own (x); BEGIN; {insert}; ROLLBACK")).await;
+    assert_refused(&db, "", "t ALTER id TO id INTEGER PRIMARY KEY", "AUTOINCREMENT").await;
+    assert_refused(&db, "", "w ALTER k TO k INTEGER PRIMARY KEY", "rebuild the table").await;
+    assert_refused(&db, "", "s ALTER v TO v BLOB", "non-BLOB").await;
+    db.stream()
+        .script(
+            "ALTER TABLE t ALTER v TO v INTEGER DEFAULT 8; ALTER TABLE bare ALTER v TO v INTEGER;
+            ALTER TABLE w ALTER v TO v INTEGER; ALTER TABLE s ALTER v TO v TEXT",
+        )
+        .await;
+    assert_eq!(other.ok(insert).await, "51|8");
+    assert_eq!(other.ok("SELECT rowid, typeof(v) FROM bare").await, "7|integer;90|integer");
+    assert_eq!(other.ok("SELECT k, typeof(v) FROM w").await, "10|integer;9|text;x|text");
+    other.ok("UPDATE t SET v = 4 WHERE id = 3").await;
+    assert_eq!(other.ok("SELECT * FROM seen UNION ALL SELECT * FROM log").await, "4;8;4");
+    assert_eq!(other.ok("PRAGMA integrity_check").await, "ok");
 }

@@ -1,40 +1,236 @@
-//! A migration tool's rebuild of a table keeps the rows that refer to it, and any other drop is SQLite's own.
+//! No `DROP TABLE` deletes, changes or orphans another table's rows: a rebuild keeps them, and anything else is refused.
 
-use crate::host::{Client, TestDb};
+use tidewell_engine::{Access, Session};
+use tidewell_hrana::{Stmt, code};
 
-#[tokio::test]
-async fn a_rebuild_with_foreign_keys_on_deletes_no_child_row() {
-    let db = TestDb::new(
-        "CREATE TABLE p (id INTEGER PRIMARY KEY); INSERT INTO p VALUES (1), (2);
-        CREATE TABLE child (p REFERENCES p ON DELETE CASCADE); INSERT INTO child VALUES (1), (2)",
-    )
-    .await;
+use crate::host::{Client, TestDb, execute};
+
+const ACTIONS: [&str; 6] =
+    ["CASCADE", "SET NULL", "SET DEFAULT", "RESTRICT", "NO ACTION", "CASCADE DEFERRABLE INITIALLY DEFERRED"];
+const COPY: &str = "CREATE TABLE copy (id INTEGER PRIMARY KEY); INSERT INTO copy SELECT id FROM p";
+const SWAP: &str = "DROP TABLE p; ALTER TABLE copy RENAME TO p";
+
+async fn family(action: &str) -> TestDb {
+    TestDb::new(&format!(
+        "CREATE TABLE p (id INTEGER PRIMARY KEY, old); INSERT INTO p (id) VALUES (1), (2);
+        CREATE TABLE child (id INTEGER PRIMARY KEY, p REFERENCES P ON DELETE {action});
+        CREATE TABLE grandchild (child REFERENCES child ON DELETE CASCADE);
+        INSERT INTO child VALUES (1, 1), (2, 2), (3, NULL); INSERT INTO grandchild VALUES (1)"
+    ))
+    .await
+}
+
+async fn assert_whole(db: &TestDb, context: &str) {
     let mut stream = db.stream();
-    for (copy, begin, commit) in [("_alembic_tmp_p", "BEGIN;", "COMMIT"), ("`__new_p`", "", "")] {
-        let rebuild = format!(
-            "{begin} CREATE TABLE {copy} (id INTEGER PRIMARY KEY); INSERT INTO {copy} SELECT * FROM p;
-            DROP TABLE `p`; ALTER TABLE {copy} RENAME TO p; {commit}"
-        );
-        stream.script(&rebuild).await;
-        assert_eq!(stream.ok("SELECT count(*) FROM child").await, "2", "{copy}");
+    let rows = "SELECT group_concat(p), (SELECT count(*) FROM grandchild), (SELECT count(*) FROM pragma_foreign_key_check)
+        FROM child";
+    assert_eq!(stream.ok(rows).await, "1,2|1|0", "{context}");
+}
+
+async fn assert_refused(stream: &mut Session, sql: &str) {
+    let error = stream.run(Stmt::new(sql)).await.expect_err(sql);
+    assert_eq!(error.extended_code.as_deref(), Some("SQLITE_CONSTRAINT_FOREIGNKEY"), "{sql}: {error}");
+    assert!(error.message.contains("within one transaction"), "{error}");
+}
+
+/// Gives each statement a stream of its own.
+async fn one_by_one(db: &TestDb, script: &str) {
+    for sql in script.split(';') {
+        db.stream().ok(sql).await;
     }
-    stream.ok("DELETE FROM p WHERE id = 1").await;
-    assert_eq!(stream.ok("SELECT count(*) FROM child").await, "1", "foreign keys are still on");
-    stream.script("CREATE TABLE new_p (id); DROP TABLE `p`;").await;
-    assert_eq!(stream.ok("SELECT count(*) FROM child").await, "0");
 }
 
 #[tokio::test]
-async fn a_copy_that_another_stream_has_dropped_excuses_nothing() {
-    let db = TestDb::new(
-        "CREATE TABLE p (id INTEGER PRIMARY KEY); INSERT INTO p VALUES (1); CREATE TABLE __new_p (id);
-         CREATE TABLE child (p REFERENCES p ON DELETE CASCADE); INSERT INTO child VALUES (1)",
-    )
-    .await;
-    // The temporary table keeps this stream on a connection that has seen the copy.
-    let mut stream = db.stream();
-    stream.script("CREATE TEMP TABLE own (id); SELECT * FROM __new_p").await;
-    db.stream().ok("DROP TABLE __new_p").await;
+async fn a_rebuild_in_a_transaction_keeps_the_rows_that_refer_to_it() {
+    let rebuilds = [
+        format!("BEGIN; {COPY}; {SWAP}; COMMIT"),
+        format!("{COPY}; BEGIN IMMEDIATE; DROP TABLE IF EXISTS main.\"P\"; ALTER TABLE copy RENAME TO p; END"),
+        format!("BEGIN; SAVEPOINT a; {COPY}; DROP TABLE p; RELEASE a; ALTER TABLE copy RENAME TO p; COMMIT"),
+        format!("SAVEPOINT a; SAVEPOINT a; {COPY}; DROP TABLE p; RELEASE a; ALTER TABLE copy RENAME TO p; RELEASE a"),
+        // Prisma's, in which the second PRAGMA comes too late.
+        format!("BEGIN; PRAGMA defer_foreign_keys = ON; PRAGMA foreign_keys = OFF; {COPY}; {SWAP}; COMMIT"),
+        // Django's.
+        format!("PRAGMA foreign_keys = OFF; BEGIN; {COPY}; {SWAP}; COMMIT; PRAGMA foreign_keys = ON"),
+        "BEGIN; CREATE TEMP TABLE saved AS SELECT id FROM p; DROP TABLE p; CREATE TABLE p (id INTEGER PRIMARY KEY);
+        INSERT INTO p SELECT * FROM saved; DROP TABLE saved; COMMIT"
+            .to_owned(),
+        "BEGIN; DROP TABLE p; CREATE TABLE p (id INTEGER PRIMARY KEY); INSERT INTO p VALUES (1), (2); COMMIT".to_owned(),
+        format!(
+            "BEGIN; {COPY}; CREATE TABLE c2 (id INTEGER PRIMARY KEY, p REFERENCES p); INSERT INTO c2 SELECT * FROM child;
+            DROP TABLE child; {SWAP}; ALTER TABLE c2 RENAME TO child; COMMIT"
+        ),
+    ];
+    for (action, rebuild) in ACTIONS.iter().flat_map(|action| rebuilds.iter().map(move |it| (action, it))) {
+        let db = family(action).await;
+        let mut stream = db.stream();
+        stream.script(rebuild).await;
+        assert_whole(&db, rebuild).await;
+        assert_eq!(stream.ok("SELECT * FROM p").await, "1;2");
+        assert_eq!(stream.fails("INSERT INTO child VALUES (9, 9)").await, code::SQLITE_CONSTRAINT);
+    }
+}
+
+#[tokio::test]
+async fn a_table_that_refers_to_itself_keeps_its_rows() {
+    let columns = "(id INTEGER PRIMARY KEY, up REFERENCES p ON DELETE CASCADE)";
+    let mut stream =
+        TestDb::new(&format!("CREATE TABLE p {columns}; INSERT INTO p VALUES (1, NULL), (2, 1)"))
+            .await
+            .stream();
+    stream
+        .script(&format!("BEGIN; CREATE TABLE copy {columns}; INSERT INTO copy SELECT * FROM p; {SWAP}; END"))
+        .await;
+    assert_eq!(stream.ok("SELECT id FROM p").await, "1;2");
     stream.ok("DROP TABLE p").await;
-    assert_eq!(stream.ok("SELECT count(*) FROM child").await, "0");
+}
+
+#[tokio::test]
+async fn a_drop_on_its_own_is_refused_whatever_else_exists() {
+    for action in ACTIONS {
+        let db = family(action).await;
+        for name in ["_alembic_tmp_p", "__new_p", "archive"] {
+            one_by_one(&db, &COPY.replace("copy", name)).await;
+            assert_refused(&mut db.stream(), "DROP TABLE p").await;
+            assert_refused(&mut db.stream(), "; /* c */ drop table if exists 'main' . [P];").await;
+        }
+        assert_whole(&db, action).await;
+    }
+}
+
+#[tokio::test]
+async fn a_transaction_that_leaves_orphans_does_not_commit() {
+    let scripts = [
+        "DROP TABLE p".to_owned(),
+        format!("{COPY} WHERE id = 1; {SWAP}"),
+        format!("{COPY}; ALTER TABLE copy RENAME id TO k; ALTER TABLE copy ADD x; DROP TABLE p; CREATE TABLE p (k)"),
+        format!("{COPY} WHERE id = 1; {SWAP}; ALTER TABLE p RENAME TO elsewhere"),
+        format!("{COPY}; DROP TABLE p; SAVEPOINT b; ALTER TABLE copy RENAME TO p; ROLLBACK TO b"),
+        // The references follow the old table to its new name.
+        "ALTER TABLE p RENAME TO old; CREATE TABLE p (id INTEGER PRIMARY KEY); INSERT INTO p SELECT id FROM old;
+        DROP TABLE old"
+            .to_owned(),
+    ];
+    for (action, script) in ACTIONS.iter().flat_map(|action| scripts.iter().map(move |it| (action, it))) {
+        let db = family(action).await;
+        let (mut stream, position) = (db.stream(), db.position());
+        for (begin, commit) in [
+            ("BEGIN", "COMMIT"),
+            ("SAVEPOINT a", "RELEASE SAVEPOINT \"A\""),
+            ("SAVEPOINT a; SAVEPOINT c; SAVEPOINT a; ROLLBACK TO c", "RELEASE a"),
+        ] {
+            stream.script(&format!("{begin}; {script}")).await;
+            assert_refused(&mut stream, commit).await;
+            assert_refused(&mut stream, "END").await;
+            stream.script("ROLLBACK; BEGIN; COMMIT").await;
+        }
+        assert_eq!(db.position(), position, "{script}");
+    }
+}
+
+#[tokio::test]
+async fn each_refusal_has_its_way_forward() {
+    for script in [
+        "DELETE FROM p; DROP TABLE p",
+        "DROP TABLE grandchild; DROP TABLE child; DROP TABLE p",
+        "BEGIN; DROP TABLE p; DROP TABLE child; DROP TABLE grandchild; COMMIT",
+    ] {
+        let mut stream = family("CASCADE").await.stream();
+        stream.script(script).await;
+        assert_eq!(stream.ok("SELECT * FROM pragma_foreign_key_check").await, "", "{script}");
+    }
+    let db = family("CASCADE").await;
+    one_by_one(&db, &format!("{COPY}; ALTER TABLE p RENAME TO old; ALTER TABLE copy RENAME TO p")).await;
+    assert_refused(&mut db.stream(), "DROP TABLE old").await;
+    let swap = "BEGIN; DROP TABLE old; ALTER TABLE p RENAME TO old; ALTER TABLE old RENAME TO p; COMMIT";
+    db.stream().script(swap).await;
+    assert_whole(&db, swap).await;
+}
+
+#[tokio::test]
+async fn orphans_from_before_do_not_stop_a_rebuild() {
+    let mut stream = family("CASCADE").await.stream();
+    stream
+        .script("PRAGMA foreign_keys = OFF; INSERT INTO child VALUES (9, 9); PRAGMA foreign_keys = ON")
+        .await;
+    stream.script(&format!("BEGIN; {COPY}; {SWAP}; COMMIT")).await;
+    assert_eq!(stream.ok("SELECT count(*) FROM child").await, "4");
+}
+
+#[tokio::test]
+async fn a_rebuild_on_separate_streams_goes_through_if_it_turned_foreign_keys_off() {
+    let db = family("CASCADE").await;
+    one_by_one(&db, &format!("PRAGMA foreign_keys=OFF; {COPY}; {SWAP}; PRAGMA foreign_keys=ON")).await;
+    assert_whole(&db, "the rebuild").await;
+    for script in [
+        "PRAGMA foreign_keys=OFF".to_owned(),
+        format!("PRAGMA foreign_keys=OFF; {COPY} WHERE id = 1"),
+        format!("PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON; {COPY}"),
+        format!("PRAGMA foreign_keys=OFF; CREATE TABLE other (x); {COPY}"),
+        format!("{COPY}; PRAGMA foreign_keys=OFF"),
+    ] {
+        let db = family("CASCADE").await;
+        one_by_one(&db, &script).await;
+        assert_refused(&mut db.stream(), "DROP TABLE p").await;
+    }
+    let db = family("CASCADE").await;
+    db.stream().pipeline(&[execute("PRAGMA foreign_keys=OFF")], Access::ReadOnly).await.unwrap();
+    one_by_one(&db, COPY).await;
+    assert_refused(&mut db.stream(), "DROP TABLE p").await;
+}
+
+#[tokio::test]
+async fn keys_match_as_in_sqlite() {
+    let mut stream = TestDb::new(
+        "CREATE TABLE p (a TEXT COLLATE NOCASE, b TEXT, PRIMARY KEY (b, a)); INSERT INTO p VALUES ('x', '1');
+        CREATE TABLE c (m INTEGER, n, FOREIGN KEY (m, n) REFERENCES p ON DELETE CASCADE); INSERT INTO c VALUES (1, 'X')",
+    )
+    .await
+    .stream();
+    assert_refused(&mut stream, "DROP TABLE p").await;
+    stream
+        .script(
+            "BEGIN; CREATE TABLE copy (a TEXT, b TEXT, PRIMARY KEY (b, a)); INSERT INTO copy SELECT * FROM p",
+        )
+        .await;
+    stream.script(SWAP).await;
+    assert_refused(&mut stream, "COMMIT").await;
+    stream.script("UPDATE c SET n = 'x'; COMMIT").await;
+}
+
+#[tokio::test]
+async fn a_temporary_table_is_told_from_the_one_that_it_hides() {
+    let db = family("CASCADE").await;
+    let mut stream = db.stream();
+    stream
+        .script(
+            "CREATE TEMP TABLE p (id INTEGER PRIMARY KEY); CREATE TEMP TABLE c (p REFERENCES p ON DELETE CASCADE);
+            INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)",
+        )
+        .await;
+    assert_refused(&mut stream, "DROP TABLE p").await;
+    stream.script("DELETE FROM c; DROP TABLE p").await;
+    assert_refused(&mut stream, "DROP TABLE p").await;
+    assert_whole(&db, "main").await;
+}
+
+#[tokio::test]
+async fn a_drop_that_waited_for_the_lock_sees_the_rows_written_meanwhile() {
+    for begin in ["", "BEGIN"] {
+        let db = family("CASCADE").await;
+        let (mut writer, mut dropper) = (db.stream(), db.stream());
+        writer.script("DELETE FROM child; BEGIN; INSERT INTO child VALUES (1, 1)").await;
+        dropper.script(begin).await;
+        let commit = async {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            writer.ok("COMMIT").await
+        };
+        let (dropped, _) = tokio::join!(dropper.run(Stmt::new("DROP TABLE p")), commit);
+        if begin.is_empty() {
+            assert_eq!(dropped.unwrap_err().code, code::SQLITE_CONSTRAINT);
+        } else {
+            dropped.unwrap();
+            assert_refused(&mut dropper, "COMMIT").await;
+        }
+        assert_eq!(db.stream().ok("SELECT p FROM child").await, "1");
+    }
 }

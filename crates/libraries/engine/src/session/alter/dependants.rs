@@ -1,0 +1,141 @@
+//! What rests on a column's values: generated columns, foreign keys and full-text indexes.
+
+use std::collections::BTreeSet;
+
+use tidewell_hrana::{Error, Value};
+
+use super::{Target, misfit, refuse};
+use crate::ffi::Statement;
+use crate::session::references::{self, Reference};
+use crate::session::schema::text;
+use crate::sql::{Definition, quoted, tokens};
+
+/// Every word of `sql`, without quotes and in lower case. Whatever it refers to is among them.
+fn words(sql: &str) -> BTreeSet<String> {
+    tokens(sql).map(|token| token.name().to_ascii_lowercase()).collect()
+}
+
+impl Target<'_> {
+    /// The column, and the generated ones that are computed from it.
+    pub fn with_derived_columns(&self) -> Vec<String> {
+        let mut others: Vec<_> = Definition::all_in(&self.create_table)
+            .filter(|it| it.name() != self.column)
+            .map(|it| (it.name(), words(&it.expressions("AS").concat())))
+            .collect();
+        let mut found = vec![self.column.clone()];
+        while let Some(at) = others.iter().position(|(_, words)| found.iter().any(|it| words.contains(it))) {
+            found.push(others.swap_remove(at).0);
+        }
+        found
+    }
+
+    /// A full-text index with a `content` option keeps no copy of its text, and is damaged if that changes behind its
+    /// back. This fails if one may be fed from `columns`: directly, through views, or by a trigger.
+    pub fn check_text_indexes(&self, columns: &[String]) -> Result<(), Error> {
+        if columns.is_empty()
+            || self.value_of(&format!("SELECT 1 FROM {} LIMIT 1", self.quoted().0))? == Value::Null
+        {
+            return Ok(());
+        }
+        let objects = "SELECT type, lower(name), sql FROM main.sqlite_schema WHERE ifnull(rootpage, 0) = 0";
+        let (mut indexes, mut feeds) = (Vec::new(), Vec::new());
+        for row in self.connection.run_own(objects, &[])? {
+            let (kind, name, mut words) = (text(&row[0]), text(&row[1]), words(&text(&row[2])));
+            if kind != "table" {
+                feeds.push((kind == "view", name, words));
+            } else if (words.contains("fts4") || words.contains("fts5")) && has_content_option(&text(&row[2]))
+            {
+                // FTS4 can take its columns from the table.
+                let own = "SELECT lower(name) FROM pragma_table_info(?, 'main')";
+                words.extend(self.connection.run_own(own, &row[1..2])?.iter().map(|row| text(&row[0])));
+                indexes.push((name, words));
+            }
+        }
+        let reads = |words: &BTreeSet<String>, views: &[String]| {
+            words.contains(&self.table)
+                && (words.contains("*") || columns.iter().any(|it| words.contains(it)))
+                || views.iter().any(|view| words.contains(view))
+        };
+        let (mut views, mut written) = (Vec::new(), BTreeSet::new());
+        while let Some(at) = feeds.iter().position(|(_, _, words)| reads(words, &views)) {
+            match feeds.swap_remove(at) {
+                (true, name, _) => views.push(name),
+                (false, _, words) => written.extend(words),
+            }
+        }
+        match indexes.iter().find(|(name, words)| written.contains(name) || reads(words, &views)) {
+            Some((index, _)) => Err(refuse(format!(
+                "the new definition changes values of {} that the full-text index {index} holds. Drop {index}, \
+                 alter the column, and then create and fill {index} again",
+                self.table
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
+fn has_content_option(create_table: &str) -> bool {
+    tokens(create_table)
+        .zip(tokens(create_table).skip(1))
+        .any(|(name, next)| name.is("content") && next.is("="))
+}
+
+/// The foreign keys from and to the table, before the change.
+pub(super) struct Keys(Vec<(Reference, Option<Health>)>);
+
+/// It is known only for the keys that the change can affect.
+struct Health {
+    orphans: i64,
+    /// Whether SQLite finds the unique indexes that it needs to check the child's keys.
+    is_usable: bool,
+}
+
+impl Health {
+    fn of(target: &Target<'_>, reference: &Reference) -> Result<Self, Error> {
+        let check = format!("PRAGMA main.foreign_key_check({})", quoted(&reference.child));
+        Ok(Self {
+            orphans: reference.census(target.connection, &reference.parent)?.orphans,
+            is_usable: Statement::prepare(target.connection.handle(), &check).is_ok(),
+        })
+    }
+}
+
+impl Keys {
+    /// `columns` are those whose values or comparisons may change.
+    pub fn survey(target: &Target<'_>, columns: &[String]) -> Result<Self, Error> {
+        let is_affected =
+            |table: &str, key: &[String]| table == target.table && key.iter().any(|it| columns.contains(it));
+        let mut keys = Vec::new();
+        for reference in references::involving(target.connection, "main", &target.table)? {
+            let to = reference.key_in(target.connection, &reference.parent)?.unwrap_or_default();
+            let matters =
+                is_affected(&reference.child, &reference.from) || is_affected(&reference.parent, &to);
+            let health = matters.then(|| Health::of(target, &reference)).transpose()?;
+            keys.push((reference, health));
+        }
+        Ok(Self(keys))
+    }
+
+    /// Fails if the change has broken a key, or has added one that doesn't hold while `checks_new_keys`.
+    pub fn check(&self, target: &Target<'_>, checks_new_keys: bool) -> Result<(), Error> {
+        for reference in references::involving(target.connection, "main", &target.table)? {
+            let before = match self.0.iter().find(|(old, _)| *old == reference) {
+                Some((_, Some(health))) => health,
+                None if checks_new_keys => &Health { orphans: 0, is_usable: false },
+                _ => continue,
+            };
+            let (after, Reference { child, parent, .. }) = (Health::of(target, &reference)?, &reference);
+            if after.orphans > before.orphans {
+                return Err(misfit(format!(
+                    "FOREIGN KEY constraint failed: rows of {child} would have no parent in {parent}"
+                )));
+            }
+            if before.is_usable && !after.is_usable {
+                return Err(refuse(format!(
+                    "foreign key mismatch: {child} refers to {parent}, whose unique index has another collation"
+                )));
+            }
+        }
+        Ok(())
+    }
+}

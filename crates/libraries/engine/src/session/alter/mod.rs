@@ -1,0 +1,192 @@
+//! libSQL's `ALTER COLUMN`, which SQLite lacks and drizzle-kit's migrations need.
+//!
+//! The column's definition is swapped in the stored `CREATE TABLE`, as libSQL does. Unlike there, the rows are then
+//! brought into line and checked, as far as the difference between the two definitions calls for. If a row doesn't fit,
+//! or anything would be lost, nothing changes. It all happens within a savepoint. See journal/alter-column.md.
+
+mod dependants;
+mod shape;
+mod values;
+
+use dependants::Keys;
+use shape::Shape;
+use tidewell_hrana::{Error, Value, code};
+
+use super::schema::{self, text, value_of};
+use crate::connection::Connection;
+use crate::ffi::sys;
+use crate::sql::{AlterColumn, Definition, quoted};
+
+pub(super) fn alter_column(connection: &mut Connection, statement: &str) -> Result<(), Error> {
+    let alter = AlterColumn::parse(statement).expect("its kind was told by parsing it");
+    let counters = connection.hooks().counters(connection.handle());
+    let checks_keys = schema::checks_keys(connection)?;
+    let was_autocommit = connection.handle().is_autocommit();
+    if was_autocommit && !connection.file().holds_write_lock() {
+        Target::find(connection, &alter)?.fetch_rows_for(&alter.definition)?;
+    }
+    connection.run_own("SAVEPOINT alter_column", &[])?;
+    // Rewriting rows with the values that they have is no UPDATE of the user's, and must set off nothing.
+    connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, false);
+    connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);
+    let altered = schema::lock(connection)
+        .and_then(|()| Target::find(connection, &alter)?.change(&alter.definition, checks_keys))
+        .and_then(|()| connection.file().check())
+        .and_then(|()| connection.run_own("RELEASE alter_column", &[]).map(drop));
+    connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, true);
+    connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, checks_keys);
+    connection.hooks().inherit_counters(connection.handle(), counters);
+    if altered.is_err() {
+        let undo = |sql| connection.run_own(sql, &[]).is_ok();
+        if was_autocommit || !(undo("ROLLBACK TO alter_column") && undo("RELEASE alter_column")) {
+            connection.roll_back();
+        }
+    }
+    altered
+}
+
+fn refuse(why: impl Into<String>) -> Error {
+    Error::new(code::SQLITE_UNKNOWN, why)
+}
+
+fn misfit(why: impl Into<String>) -> Error {
+    Error::new(code::SQLITE_CONSTRAINT, why)
+}
+
+/// The column that is to change, as it was found.
+struct Target<'a> {
+    connection: &'a Connection,
+    /// Both are in lower case.
+    table: String,
+    column: String,
+    schema_row: Value,
+    create_table: String,
+    is_strict: bool,
+    has_rowid: bool,
+}
+
+impl<'a> Target<'a> {
+    fn find(connection: &'a Connection, alter: &AlterColumn<'_>) -> Result<Self, Error> {
+        let table = alter.table.name.to_ascii_lowercase();
+        let name = [Value::from(table.as_str())];
+        // Such a name would stand in for one of the functions used here, and a temporary trigger can't be switched off.
+        let obstacles = "SELECT name FROM main.sqlite_schema WHERE lower(name) GLOB 'pragma_*' UNION ALL
+            SELECT name FROM temp.sqlite_schema
+            WHERE lower(name) GLOB 'pragma_*' OR type = 'trigger' AND lower(tbl_name) = ?";
+        if let Value::Text(obstacle) = value_of(connection, obstacles, &name)? {
+            return Err(refuse(format!("ALTER COLUMN can't run while {obstacle} exists")));
+        }
+        let shadows =
+            connection.run_own("SELECT 1 FROM pragma_table_list(?) WHERE schema = 'temp'", &name)?;
+        if !alter.table.schema.as_ref().map_or(shadows.is_empty(), |it| it.eq_ignore_ascii_case("main")) {
+            return Err(refuse("ALTER COLUMN works only on tables of the main database"));
+        }
+        let find = "SELECT s.rowid, s.sql, l.strict, l.wr
+            FROM pragma_table_list(?) AS l JOIN main.sqlite_schema AS s USING (name, type)
+            WHERE l.schema = 'main' AND type = 'table' AND lower(name) NOT GLOB 'sqlite_*'";
+        let found = connection.run_own(find, &name)?.pop();
+        let row = found.ok_or_else(|| refuse(format!("no such table: {}", alter.table.name)))?;
+        let column = alter.column.to_ascii_lowercase();
+        if !alter.definition.is_one_of(&column) {
+            let why = format!("TO must be followed by one definition of {column}; RENAME COLUMN renames");
+            return Err(refuse(why));
+        }
+        Ok(Self {
+            connection,
+            table,
+            column,
+            schema_row: row[0].clone(),
+            create_table: text(&row[1]),
+            is_strict: row[2] == Value::Integer(1),
+            has_rowid: row[3] == Value::Integer(0),
+        })
+    }
+
+    fn old_definition(&self) -> Result<Definition<'_>, Error> {
+        let found = Definition::all_in(&self.create_table).find(|it| it.name() == self.column);
+        found.ok_or_else(|| refuse(format!("no such column: {}", self.column)))
+    }
+
+    /// The table and the column, for use in SQL.
+    fn quoted(&self) -> (String, String) {
+        (format!("main.{}", quoted(&self.table)), quoted(&self.column))
+    }
+
+    fn value_of(&self, sql: &str) -> Result<Value, Error> {
+        value_of(self.connection, sql, &[])
+    }
+
+    /// Gives the column this definition in the schema, without a look at the rows. Returns the `CREATE TABLE`.
+    fn define(&self, definition: &str) -> Result<String, Error> {
+        let create_table = self.old_definition()?.replaced_in(&self.create_table, definition);
+        schema::replace(self.connection, &self.schema_row, &create_table).map(|()| create_table)
+    }
+
+    fn change(&self, new: &Definition<'_>, checks_keys: bool) -> Result<(), Error> {
+        let (old, (table, column)) = (self.old_definition()?, self.quoted());
+        // SQLite is the judge of what a definition means, so the new one is tried on before any row is read.
+        let was = Shape::of(self, &self.create_table)?;
+        let will_be =
+            Shape::of(self, &self.define(new.text)?).map_err(|error| match error.code.as_str() {
+                "SQLITE_CORRUPT" => {
+                    refuse(format!("the new definition of {column} can't be used: {}", error.message))
+                }
+                _ => error,
+            })?;
+        if will_be.layout != was.layout {
+            return Err(refuse(
+                "ALTER COLUMN can't add, remove or change PRIMARY KEY, UNIQUE, AUTOINCREMENT or GENERATED",
+            ));
+        }
+        // A schema is read without a check of its collations.
+        self.value_of(&format!("SELECT '' < '' COLLATE {}", quoted(&new.collation())))?;
+        self.define(old.text)?;
+
+        let retypes = will_be.affinity != was.affinity;
+        let recomputes = new.expressions("AS") != old.expressions("AS");
+        // These change how values compare, and so what indexes, keys and generated columns make of them.
+        let reinterprets = retypes || recomputes || new.collation() != old.collation();
+        if !was.is_generated && (retypes || will_be.default != was.default) {
+            self.store_implied_values(&was)?;
+        }
+        let converts = match was.is_generated {
+            true => retypes || recomputes,
+            false => retypes && self.check_conversion(was.affinity, will_be.affinity)?,
+        };
+        // An update would look for each row under its converted key.
+        if converts && was.is_in_key && !self.has_rowid {
+            return Err(refuse(
+                "ALTER COLUMN can't convert the key of a WITHOUT ROWID table; rebuild the table",
+            ));
+        }
+        let mut affected = if reinterprets { self.with_derived_columns() } else { Vec::new() };
+        let keys = Keys::survey(self, &affected)?;
+        affected.retain(|name| converts || *name != self.column);
+        self.check_text_indexes(&affected)?;
+        let first_null = format!("SELECT 1 FROM {table} WHERE {column} IS NULL LIMIT 1");
+        if will_be.is_not_null
+            && !was.is_not_null
+            && !reinterprets
+            && self.value_of(&first_null)? != Value::Null
+        {
+            return Err(misfit(format!("NOT NULL constraint failed: {}.{}", self.table, self.column)));
+        }
+
+        self.define(new.text)?;
+        if reinterprets {
+            self.rewrite(&was, !affected.is_empty())?;
+        }
+        let old_checks = old.expressions("CHECK");
+        let constrains = new.expressions("CHECK").iter().any(|check| !old_checks.contains(check))
+            || self.is_strict && will_be.declared_type != was.declared_type;
+        if reinterprets || constrains {
+            let check = if reinterprets { "integrity_check" } else { "quick_check" };
+            let verdict = format!("SELECT * FROM pragma_{check}(?, 'main') LIMIT 1");
+            let verdict = text(&value_of(self.connection, &verdict, &[self.table.as_str().into()])?);
+            if verdict != "ok" {
+                return Err(misfit(verdict));
+            }
+        }
+        keys.check(self, checks_keys)
+    }
+}

@@ -1,0 +1,54 @@
+//! What the engine's own statements need in order to read and change the schema.
+
+use tidewell_hrana::{Error, Value};
+
+use crate::connection::Connection;
+use crate::ffi::sys;
+
+pub(super) type Rows = Vec<Vec<Value>>;
+
+/// The first value of the first row, or NULL.
+pub(super) fn value_of(connection: &Connection, sql: &str, args: &[Value]) -> Result<Value, Error> {
+    Ok(connection.run_own(sql, args)?.into_iter().flatten().next().unwrap_or_default())
+}
+
+pub(super) fn text(value: &Value) -> String {
+    value.as_text().unwrap_or_default().to_owned()
+}
+
+pub(super) fn checks_keys(connection: &Connection) -> Result<bool, Error> {
+    Ok(value_of(connection, "PRAGMA foreign_keys", &[])? == Value::Integer(1))
+}
+
+/// It rises by one with each change of schema.
+pub(super) fn version(connection: &Connection) -> Result<i32, Error> {
+    Ok(value_of(connection, "PRAGMA main.schema_version", &[])?.as_integer().unwrap_or_default() as i32)
+}
+
+/// Takes the write lock for the open transaction. If it read first, it would fail whenever another writer was ahead.
+pub(super) fn lock(connection: &Connection) -> Result<(), Error> {
+    let counters = connection.hooks().counters(connection.handle());
+    let locked = edit(connection, "UPDATE main.sqlite_schema SET sql = sql WHERE 0", &[]);
+    connection.hooks().inherit_counters(connection.handle(), counters);
+    locked
+}
+
+/// Replaces the `CREATE` statement in one row of `sqlite_schema`, and nothing else.
+pub(super) fn replace(connection: &Connection, rowid: &Value, sql: &str) -> Result<(), Error> {
+    let next = version(connection)?.wrapping_add(1);
+    edit(connection, "UPDATE main.sqlite_schema SET sql = ? WHERE rowid = ?", &[sql.into(), rowid.clone()])?;
+    // Setting the version makes this connection, like all the others, read the schema again.
+    edit(connection, &format!("PRAGMA main.schema_version = {next}"), &[])
+}
+
+/// Runs a statement that defensive mode forbids.
+fn edit(connection: &Connection, sql: &str, args: &[Value]) -> Result<(), Error> {
+    let set = |is_editing: bool| {
+        connection.handle().set_flag(sys::SQLITE_DBCONFIG_DEFENSIVE, !is_editing);
+        connection.handle().set_flag(sys::SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_editing);
+    };
+    set(true);
+    let rows = connection.run_own(sql, args);
+    set(false);
+    rows.map(drop)
+}
