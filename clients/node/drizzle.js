@@ -40,3 +40,9 @@ await pause();
 const rows = await db.select({ stars: notes.stars }).from(notes).innerJoin(authors, eq(notes.author, authors.id));
 assert.deepEqual(rows.map((row) => row.stars), [5, 3, 3, 3, 3, 3]);
 assert.match(kit(2, "push"), /No changes detected/);
+
+// With this dialect, each statement of the rebuild has a stream of its own.
+const push = ["push", "--dialect", "sqlite", "--schema", "drizzle/schema-3.js", "--url", `${url}?authToken=${authToken}`];
+execFileSync("node_modules/.bin/drizzle-kit", push, { stdio: ["ignore", "ignore", "inherit"] });
+await assert.rejects(db.insert(authors).values({ name: "" }));
+assert.equal(await db.$count(notes), 6);

@@ -1,5 +1,7 @@
 import os
 
+from alembic.migration import MigrationContext
+from alembic.operations import Operations
 from sqlalchemy import ForeignKey, func, inspect, select
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column, relationship
 
@@ -46,3 +48,11 @@ for round in (1, 2, 3):
         assert [note.body for note in author.notes] == ["one", "two ✓"]
 
 assert inspect(engine).get_foreign_keys("notes")[0]["referred_table"] == "authors"
+
+# Alembic rebuilds the table that notes refer to, with foreign keys on.
+with engine.begin() as connection:
+    with Operations(MigrationContext.configure(connection)).batch_alter_table("authors") as authors:
+        authors.alter_column("name", nullable=True)
+assert inspect(engine).get_columns("authors")[1]["nullable"]
+with Session(engine) as session:
+    assert session.scalar(select(func.count()).select_from(Note).join(Author)) == 6
