@@ -320,3 +320,24 @@ async fn rowids_counters_views_and_triggers_stay_as_they_were() {
     assert_eq!(other.ok("SELECT * FROM seen UNION ALL SELECT * FROM log").await, "4;8;4");
     assert_eq!(other.ok("PRAGMA integrity_check").await, "ok");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_writer_does_not_starve_it() {
+    let rows = format!("{} INSERT INTO t SELECT i, zeroblob(1000) FROM n", numbers(500));
+    let db = TestDb::new(&format!("CREATE TABLE t (n, body); CREATE TABLE other (n); {rows}")).await;
+    let (mut writer, mut stream) = (db.stream(), db.stream());
+    let writes = async {
+        for _ in 0..100 {
+            writer.script("BEGIN IMMEDIATE; INSERT INTO other VALUES (1)").await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            writer.script("COMMIT; BEGIN IMMEDIATE; INSERT INTO other VALUES (1)").await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            writer.ok("COMMIT").await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = writes => panic!("it never had its turn"),
+        _ = stream.ok("ALTER TABLE t ALTER n TO n DEFAULT 1") => {}
+    }
+}

@@ -36,9 +36,11 @@ pub(super) fn alter_column(connection: &mut Connection, statement: &str) -> Resu
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, true);
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, checks_keys);
     connection.hooks().inherit_counters(connection.handle(), counters);
-    if altered.is_err() {
+    if let Err(error) = &altered {
         let undo = |sql| connection.run_own(sql, &[]).is_ok();
-        if was_autocommit || !(undo("ROLLBACK TO alter_column") && undo("RELEASE alter_column")) {
+        // One that got the lock too late keeps it for its next try, or a busy writer could starve it.
+        let gives_up = was_autocommit && error.code != code::SQLITE_BUSY;
+        if gives_up || !(undo("ROLLBACK TO alter_column") && undo("RELEASE alter_column")) {
             connection.roll_back();
         }
     }
@@ -181,8 +183,7 @@ impl<'a> Target<'a> {
             || self.is_strict && will_be.declared_type != was.declared_type;
         if reinterprets || constrains {
             let check = if reinterprets { "integrity_check" } else { "quick_check" };
-            let verdict = format!("SELECT * FROM pragma_{check}(?, 'main') LIMIT 1");
-            let verdict = text(&value_of(self.connection, &verdict, &[self.table.as_str().into()])?);
+            let verdict = text(&self.value_of(&format!("PRAGMA main.{check}({})", quoted(&self.table)))?);
             if verdict != "ok" {
                 return Err(misfit(verdict));
             }
