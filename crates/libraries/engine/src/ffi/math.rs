@@ -1,5 +1,8 @@
-//! SQLite's math functions, which the bundled build leaves out. They follow its documentation: an argument that
-//! isn't a number, or a result that isn't one, gives NULL.
+//! SQLite's math functions, which the bundled build leaves out. An argument that isn't a number, or a result that
+//! isn't one, gives NULL.
+//!
+//! An index may hold their results, so they must be SQLite's to the last bit: the same routines of the C library, and
+//! the same arithmetic around them.
 
 use std::f64::consts::PI;
 use std::ffi::{CStr, c_int};
@@ -17,6 +20,13 @@ enum Math {
 
 use Math::{Binary, Constant, Rounding, Unary};
 
+// Rust's methods of these names are formulas of its own, and not calls to these.
+unsafe extern "C" {
+    safe fn asinh(x: f64) -> f64;
+    safe fn acosh(x: f64) -> f64;
+    safe fn atanh(x: f64) -> f64;
+}
+
 static FUNCTIONS: [(&CStr, Math); 30] = [
     (c"pi", Constant(PI)),
     (c"ceil", Rounding(f64::ceil)),
@@ -29,8 +39,8 @@ static FUNCTIONS: [(&CStr, Math); 30] = [
     (c"log2", Unary(|x| positive(x).log2())),
     (c"exp", Unary(f64::exp)),
     (c"sqrt", Unary(f64::sqrt)),
-    (c"degrees", Unary(f64::to_degrees)),
-    (c"radians", Unary(f64::to_radians)),
+    (c"degrees", Unary(|x| x * (180.0 / PI))),
+    (c"radians", Unary(|x| x * (PI / 180.0))),
     (c"sin", Unary(f64::sin)),
     (c"cos", Unary(f64::cos)),
     (c"tan", Unary(f64::tan)),
@@ -40,10 +50,10 @@ static FUNCTIONS: [(&CStr, Math); 30] = [
     (c"sinh", Unary(f64::sinh)),
     (c"cosh", Unary(f64::cosh)),
     (c"tanh", Unary(f64::tanh)),
-    (c"asinh", Unary(f64::asinh)),
-    (c"acosh", Unary(f64::acosh)),
-    (c"atanh", Unary(f64::atanh)),
-    (c"log", Binary(|base, x| positive(x).ln() / positive(base.ln()))),
+    (c"asinh", Unary(|x| asinh(x))),
+    (c"acosh", Unary(|x| acosh(x))),
+    (c"atanh", Unary(|x| atanh(x))),
+    (c"log", Binary(|base, x| if base == 1.0 { f64::NAN } else { positive(x).ln() / positive(base).ln() })),
     (c"pow", Binary(f64::powf)),
     (c"power", Binary(f64::powf)),
     (c"mod", Binary(|x, y| x % y)),

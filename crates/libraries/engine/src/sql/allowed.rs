@@ -28,12 +28,17 @@ const FUNCTIONS: [&str; 6] = [
     "rtreecheck",
 ];
 
+/// Some builds of SQLite have these, and the engine has its own.
+const MATH: &str =
+    "acos acosh asin asinh atan atan2 atanh ceil ceiling cos cosh degrees exp floor ln log log10 log2 mod
+    pi pow power radians sin sinh sqrt tan tanh trunc";
+
 /// SQLite adds `json_each`, `json_tree`, their `jsonb` forms and the `pragma_` tables by itself, at their first use.
 pub const MODULES: [&CStr; 9] =
     [c"dbstat", c"fts3", c"fts3tokenize", c"fts4", c"fts4aux", c"fts5", c"fts5vocab", c"rtree", c"rtree_i32"];
 
 pub fn is_function(name: &str) -> bool {
-    FUNCTIONS.iter().flat_map(|group| group.split_whitespace()).any(|allowed| allowed == name)
+    FUNCTIONS.into_iter().chain([MATH]).flat_map(str::split_whitespace).any(|allowed| allowed == name)
 }
 
 #[cfg(test)]
@@ -52,7 +57,9 @@ mod tests {
     fn every_function_of_sqlites_has_been_judged() {
         let withheld = "fts3_tokenizer fts5 load_extension rtreedepth rtreenode sqlite_log";
         let judged = FUNCTIONS.into_iter().chain([withheld]).flat_map(str::split_whitespace);
-        assert_eq!(names("PRAGMA function_list"), judged.map(String::from).collect());
+        let mut found = names("PRAGMA function_list");
+        found.retain(|name| !MATH.split_whitespace().any(|math| math == name));
+        assert_eq!(found, judged.map(String::from).collect());
     }
 
     #[test]

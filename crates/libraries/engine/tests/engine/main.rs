@@ -5,6 +5,7 @@ mod cold;
 mod differential;
 mod host;
 mod limits;
+mod math;
 mod patterns;
 mod protocol;
 mod random_sql;
