@@ -56,7 +56,6 @@ impl<'a> Iterator for Tokens<'a> {
     type Item = Token<'a>;
 
     fn next(&mut self) -> Option<Token<'a>> {
-        let is_word = |byte: &u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..);
         loop {
             let (start, rest) = (self.at, &self.sql.as_bytes()[self.at..]);
             // Whatever is left open runs to the end of the text.
@@ -80,7 +79,10 @@ impl<'a> Iterator for Tokens<'a> {
                     }
                     (length, true)
                 }
-                _ => (rest.iter().take_while(|byte| is_word(byte)).count().max(1), true),
+                [b'$' | b':' | b'@' | b'#', ..] if let Some(length) = tcl_parameter_bytes(rest) => {
+                    (length, true)
+                }
+                _ => (word_bytes(rest).max(1), true),
             };
             self.at += length;
             if is_token {
@@ -88,4 +90,24 @@ impl<'a> Iterator for Tokens<'a> {
             }
         }
     }
+}
+
+fn word_bytes(text: &[u8]) -> usize {
+    text.iter()
+        .take_while(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..))
+        .count()
+}
+
+/// SQLite takes `$a::b(c)` for one parameter, where `c` is anything but a space: a quote, say, or a semicolon.
+fn tcl_parameter_bytes(text: &[u8]) -> Option<usize> {
+    let plain = 1 + word_bytes(&text[1..]);
+    let mut length = plain;
+    while let [b':', b':', name @ ..] = &text[length..] {
+        length += 2 + word_bytes(name);
+    }
+    if let [b'(', index @ ..] = &text[length..] {
+        let inside = index.iter().take_while(|byte| !matches!(byte, b')' | b' ' | b'\t'..=b'\r')).count();
+        length += 1 + inside + usize::from(index.get(inside) == Some(&b')'));
+    }
+    (length > plain).then_some(length)
 }

@@ -92,3 +92,15 @@ async fn the_allowed_modules_work() {
         rtreecheck('g'), (SELECT count(*) > 0 FROM dbstat), (SELECT value FROM json_each('[7]'))";
     assert_eq!(db.stream().ok(sql).await, "tide|ebb|low|ok|1|7");
 }
+
+/// What a statement may do is decided from its tokens, so they must be SQLite's.
+#[tokio::test]
+async fn a_parameters_name_may_hold_quotes_and_semicolons() {
+    let mut stream = TestDb::new("CREATE TABLE t (x)").await.stream();
+    for name in ["$a(;)", ":a::b(')", "@a(--)", "$a(()"] {
+        let insert = format!("WITH n AS (SELECT {name}) INSERT INTO t SELECT * FROM n");
+        let result = stream.run(Stmt::new(&insert).with_args([Value::from(1)])).await.expect(name);
+        assert_eq!(result.affected_row_count, 1, "{name}");
+        assert_eq!(stream.fails(&format!("{insert}; SELECT 1")).await, code::SQL_MANY_STATEMENTS);
+    }
+}
