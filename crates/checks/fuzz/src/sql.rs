@@ -1,0 +1,55 @@
+//! Any SQL, on a sound database that may be cold: the rewriters, the scout, the VFS and the limits.
+//!
+//! The first byte picks the conditions, and the rest is statements, one to a line. Whatever they are, a read-only or
+//! resent request must commit nothing, and no request may leave a tree damaged.
+
+use tidewell_engine::{Access, clues};
+use tidewell_hrana::{Stmt, StreamRequest, Value};
+
+use crate::{block_on, cool, open, sample};
+
+pub fn check(input: &[u8]) {
+    let [flags, text @ ..] = input else { return };
+    let [is_cold, is_script, is_described, is_limited, is_resent] =
+        [0, 1, 2, 3, 4].map(|bit| flags >> bit & 1 == 1);
+    let text = String::from_utf8_lossy(text);
+    let statement = |sql: &str| {
+        let arguments = [Value::from(7), Value::from("tide"), Value::from(&b"\x01\0"[..])];
+        Stmt::new(sql).with_args(arguments.into_iter().take(sql.matches('?').count()))
+    };
+    let statements: Vec<_> = text.lines().map(statement).collect();
+    clues(statements.iter());
+    let request = |stmt: Stmt| match () {
+        () if is_script => StreamRequest::Sequence { sql: stmt.sql, sql_id: None },
+        () if is_described => StreamRequest::Describe { sql: stmt.sql, sql_id: None },
+        () => StreamRequest::Execute { stmt },
+    };
+    let requests: Vec<_> = statements.into_iter().map(request).collect();
+    let access = match (is_limited, is_resent) {
+        (false, _) => Access::ReadWrite,
+        (true, false) => Access::ReadOnly,
+        (true, true) => Access::Resent,
+    };
+
+    let db = open(&sample::SHOP);
+    let before = db.position();
+    if is_cold {
+        cool(&db);
+    }
+    _ = block_on(db.stream().pipeline(&requests, access));
+    if db.position() != before {
+        assert_eq!(access, Access::ReadWrite, "it committed");
+        assert_sound_trees(&db.storage.file());
+    }
+}
+
+/// SQL may break a constraint or a virtual table, but never a b-tree.
+fn assert_sound_trees(file: &[u8]) {
+    let mut plain = rusqlite::Connection::open_in_memory().unwrap();
+    tidewell_engine::add_functions(&plain).unwrap();
+    plain.deserialize_read_exact("main", file, file.len(), true).unwrap();
+    plain.prepare("SELECT 1 FROM sqlite_schema").expect("the schema loads");
+    // Faults in the trees come first, under this heading.
+    let verdict = plain.query_row("PRAGMA quick_check(1)", [], |row| row.get::<_, String>(0));
+    assert!(!verdict.as_ref().is_ok_and(|verdict| verdict.starts_with("*** in database")), "{verdict:?}");
+}
