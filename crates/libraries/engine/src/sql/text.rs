@@ -22,6 +22,22 @@ fn until_nul(text: &[u8]) -> &[u8] {
     &text[..memchr::memchr(0, text).unwrap_or(text.len())]
 }
 
+/// As SQLite decodes: a leading byte takes all the continuations after it, and a stray one stands for itself.
+fn code_points(text: &[u8]) -> impl Iterator<Item = u32> {
+    let mut bytes = text.iter().copied().peekable();
+    std::iter::from_fn(move || {
+        let first = bytes.next()?;
+        if first < 0xc0 {
+            return Some(first.into());
+        }
+        let mut point = u32::from(first) & 0xff >> first.leading_ones();
+        while let Some(byte) = bytes.next_if(|byte| is_continuation(*byte)) {
+            point = point << 6 | u32::from(byte & 0x3f);
+        }
+        Some(if matches!(point, ..0x80 | 0xd800..0xe000) { 0xfffd } else { point })
+    })
+}
+
 pub fn instr(haystack: &[u8], needle: &[u8], is_text: bool) -> usize {
     match memmem::find(haystack, needle) {
         None => 0,
@@ -87,12 +103,12 @@ pub fn trim<'a>(mut text: &'a [u8], characters: &[u8], start: bool, end: bool) -
 
 /// `None` if `text` isn't pairs of hex digits with only `separators` between them.
 pub fn unhex(text: &[u8], separators: &[u8]) -> Option<Vec<u8>> {
-    let separators: BTreeSet<char> = String::from_utf8_lossy(separators).chars().collect();
-    let text = String::from_utf8_lossy(until_nul(text));
-    let (mut characters, mut bytes) = (text.chars(), Vec::new());
+    let separators: BTreeSet<u32> = code_points(separators).collect();
+    let digit = |character| char::from_u32(character)?.to_digit(16);
+    let (mut characters, mut bytes) = (code_points(until_nul(text)), Vec::new());
     while let Some(character) = characters.next() {
-        match character.to_digit(16) {
-            Some(high) => bytes.push((high << 4 | characters.next()?.to_digit(16)?) as u8),
+        match digit(character) {
+            Some(high) => bytes.push((high << 4 | digit(characters.next()?)?) as u8),
             None if separators.contains(&character) => {}
             None => return None,
         }
