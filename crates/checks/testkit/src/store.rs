@@ -43,10 +43,14 @@ impl Store {
 
     /// A client of the cluster's bucket, to look at objects or to damage them.
     pub fn bucket(&self) -> AmazonS3 {
+        self.bucket_named("tidewell")
+    }
+
+    pub fn bucket_named(&self, name: &str) -> AmazonS3 {
         AmazonS3Builder::new()
             .with_endpoint(&self.url)
             .with_allow_http(true)
-            .with_bucket_name("tidewell")
+            .with_bucket_name(name)
             .with_access_key_id(self.credentials["store_access_key"].as_str().unwrap())
             .with_secret_access_key(self.credentials["store_secret_key"].as_str().unwrap())
             .build()

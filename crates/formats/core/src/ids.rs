@@ -92,6 +92,10 @@ counter! {
 }
 
 random_id! {
+    /// Names a cluster, through every rebuild of its catalog and every move of its objects.
+    ClusterId(u128)
+}
+random_id! {
     /// Names a database for ever: a later database of the same name has another id.
     DatabaseId(u128)
 }

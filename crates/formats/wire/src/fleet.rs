@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DiskId, Incarnation, NodeName};
+use tidewell_core::{ClusterId, DiskId, Incarnation, NodeName};
 
 use crate::catalog::Answer;
 
@@ -137,18 +137,41 @@ pub fn roll_over_spread(awake: u64) -> Duration {
     Duration::from_micros(100 * awake).clamp(Duration::from_millis(200), Duration::from_secs(10))
 }
 
-/// Asks the catalog's leader which bucket the cluster is in.
+/// A node's first message to each process of the catalog, which answers with its cluster once it is sure of that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadBucket;
+pub struct Greet {
+    pub info: NodeInfo,
+    /// Absent if the node's folder is new.
+    pub cluster: Option<ClusterId>,
+}
+
+/// Asks the catalog's leader whether the cluster's store holds the probe that a node has just written to its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindProbe(pub u128);
+
+/// How far the catalog's history has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Progress {
+    /// How many times the catalog has been rebuilt.
+    pub era: u64,
+    /// A committed index of Raft's log.
+    pub index: u64,
+}
+
+/// Asks a log node how far the catalog of this cluster had come when the node last heard from it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadProgress(pub ClusterId);
 
 /// Asks a node for its machine's time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadClock;
 
 crate::calls! {
-    0x018e: ReadBucket => Answer<String>;
+    0x018c: Greet => Option<ClusterId>;
+    0x018d: FindProbe => Answer<bool>;
+    0x018e: ReadProgress => Option<Progress>;
     0x018f: ReadClock => tidewell_core::Timestamp;
-    0x0180: Heartbeat => Answer<FleetUpdate>;
+    0x0180: Heartbeat => Answer<(FleetUpdate, Progress)>;
     0x0181: Suspect => Answer<()>;
     0x0182: ListNodes => Answer<Vec<NodeReport>>;
 }

@@ -18,7 +18,7 @@ pub mod signed;
 pub mod team;
 
 /// Raised whenever a message's encoding changes. Nodes of different versions refuse each other.
-pub const PROTOCOL_VERSION: u16 = 2;
+pub const PROTOCOL_VERSION: u16 = 3;
 
 /// Anything that can travel between nodes.
 pub trait Message: Serialize + DeserializeOwned + Send + 'static {}

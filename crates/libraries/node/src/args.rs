@@ -73,3 +73,9 @@ pub struct StoreArgs {
     #[arg(long, value_name = "NAME", default_value = "us-east-1")]
     pub store_region: String,
 }
+
+impl std::fmt::Display for StoreArgs {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "--store-url {} --store-bucket {}", self.store_url.join(","), self.store_bucket)
+    }
+}

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_core::DatabaseId;
-use tidewell_net::Network;
+use tidewell_net::{CallError, Network};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Answer, CatalogError, ReadRows};
 use tidewell_wire::row::Row;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::identity::Allegiance;
 
 const PATIENCE: Duration = Duration::from_secs(15);
 /// Long, since heartbeats notice a silent leader sooner, and a resend only adds to a slow one's load.
@@ -23,6 +25,8 @@ pub struct Catalog {
     /// The member that last answered as leader.
     leader: watch::Sender<Option<String>>,
     attempt_time: Duration,
+    /// Absent in a tool, which belongs to no cluster.
+    allegiance: Option<Arc<Allegiance>>,
 }
 
 impl Catalog {
@@ -32,7 +36,13 @@ impl Catalog {
             members: members.into(),
             leader: watch::Sender::new(None),
             attempt_time: ATTEMPT_TIME,
+            allegiance: None,
         }
+    }
+
+    /// A client that talks only to members of this node's own cluster.
+    pub(crate) fn bound_by(self, allegiance: Arc<Allegiance>) -> Self {
+        Self { allegiance: Some(allegiance), ..self }
     }
 
     /// A client on another network, which shares what it learns of the leader with this one.
@@ -62,6 +72,16 @@ impl Catalog {
         Ok(self.call(&ReadRows(vec![database])).await?.pop().flatten())
     }
 
+    async fn attempt<C: Call>(&self, address: &str, request: &C) -> Result<C::Reply, CallError> {
+        let link = self.network.link(address);
+        if let Some(allegiance) = &self.allegiance
+            && !allegiance.admits(&link).await
+        {
+            return Err(CallError::NotSent);
+        }
+        link.call(request).await
+    }
+
     async fn find_leader<T, C: Call<Reply = Answer<T>>>(&self, request: &C) -> Answer<T> {
         let mut leader = self.leader.subscribe();
         let mut next = leader.borrow_and_update().clone();
@@ -73,7 +93,7 @@ impl Catalog {
                 turn += 1;
                 self.members[turn % self.members.len()].clone()
             });
-            let reply = timeout(self.attempt_time, self.network.link(&address).call(request));
+            let reply = timeout(self.attempt_time, self.attempt(&address, request));
             let elsewhere =
                 leader.wait_for(|leader| leader.as_ref().is_some_and(|leader| *leader != address));
             let known = self.leader.borrow().as_ref().is_none_or(|leader| *leader == address);

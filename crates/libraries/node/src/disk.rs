@@ -43,6 +43,15 @@ pub fn create_atomically(path: &Path, fill: impl FnOnce(&Path) -> io::Result<()>
     File::open(path.parent().ok_or(io::ErrorKind::IsADirectory)?)?.sync_all()
 }
 
+/// Reads a file that holds one small value. A damaged one counts as absent.
+pub fn read_label<T: Format>(path: &Path) -> io::Result<Option<T>> {
+    match fs::read(path) {
+        Ok(bytes) => Ok(T::decode(&bytes).inspect_err(|error| tracing::warn!(%error)).ok()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
 /// Takes the folder for this process, for as long as the returned file is open.
 pub fn claim(folder: &Path) -> anyhow::Result<(DiskId, File)> {
     // It will hold tenants' data.
@@ -50,13 +59,8 @@ pub fn claim(folder: &Path) -> anyhow::Result<(DiskId, File)> {
     let lock = File::open(folder)?;
     lock.try_lock().context("another node is using it")?;
     let path = folder.join("disk");
-    let known = match fs::read(&path) {
-        // A disk that damaged its label counts as another disk, which is the cautious reading.
-        Ok(bytes) => DiskLabel::decode(&bytes).inspect_err(|error| tracing::warn!(%error)).ok(),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        Err(error) => return Err(error.into()),
-    };
-    if let Some(DiskLabel(disk)) = known {
+    // A disk that damaged its label counts as another disk, which is the cautious reading.
+    if let Some(DiskLabel(disk)) = read_label(&path)? {
         return Ok((disk, lock));
     }
     let disk = DiskId::random();

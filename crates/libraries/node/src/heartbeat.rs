@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tidewell_net::{Network, Router};
 use tidewell_wire::fleet::{HEARTBEAT_INTERVAL, Heartbeat};
 
-use crate::{Node, bucket};
+use crate::Node;
 
 pub fn start(node: Arc<Node>) -> std::io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -23,12 +23,12 @@ async fn beat(node: &Arc<Node>) {
     network.route(Router::new());
     tokio::spawn(crate::clock::keep(network.clone(), node.clone()));
     let catalog = node.catalog.on(network, 2 * HEARTBEAT_INTERVAL);
-    bucket::check_with_leader(node, &catalog).await;
     loop {
         let next = tokio::time::sleep(node.heartbeat_interval());
         let heartbeat =
             Heartbeat { info: node.info.clone(), vitals: node.vitals(), known: node.fleet().version };
-        if let Ok(update) = catalog.call_within(8 * HEARTBEAT_INTERVAL, &heartbeat).await {
+        if let Ok((update, progress)) = catalog.call_within(8 * HEARTBEAT_INTERVAL, &heartbeat).await {
+            node.witness.hear(progress);
             node.fleet.send_if_modified(|fleet| {
                 let newer = update.version > fleet.version;
                 if newer {

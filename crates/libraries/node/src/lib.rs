@@ -4,21 +4,25 @@
 //! ready through [`Node::report`] once it has recovered.
 
 mod args;
-mod bucket;
 mod catalog;
 mod clock;
 mod credentials;
 mod disk;
 mod heartbeat;
+mod identity;
 mod late_uploads;
 pub mod metrics;
 mod node;
 mod store;
+mod store_check;
 mod view;
+mod witness;
 
 pub use args::{NodeArgs, StoreArgs};
 pub use catalog::Catalog;
 pub use credentials::Credentials;
-pub use disk::{create_atomically, write_atomically};
+pub use disk::{create_atomically, read_label, write_atomically};
+pub use identity::refuse;
 pub use late_uploads::Uploading;
 pub use node::Node;
+pub use store_check::probe_key;

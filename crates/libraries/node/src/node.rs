@@ -8,21 +8,25 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use tidewell_core::{Incarnation, NodeName, Timestamp};
+use tidewell_core::{ClusterId, Incarnation, NodeName, Timestamp};
 use tidewell_executor::Executor;
 use tidewell_net::{Identity, Network, Router};
+use tidewell_store_client::Client;
 use tidewell_wire::Ping;
 use tidewell_wire::fleet::{
-    Fleet, HEARTBEAT_INTERVAL, NodeInfo, ReadClock, Role, Suspect, Vitals, heartbeat_interval,
+    Fleet, HEARTBEAT_INTERVAL, NodeInfo, ReadClock, ReadProgress, Role, Suspect, Vitals, heartbeat_interval,
 };
 use tidewell_wire::row::Process;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, watch};
 use tracing_subscriber::EnvFilter;
 
+use crate::identity::Allegiance;
 use crate::metrics::Metrics;
+use crate::store_check::StoreCheck;
 use crate::view::Stamp;
-use crate::{Catalog, Credentials, NodeArgs, bucket, disk, heartbeat};
+use crate::witness::Witness;
+use crate::{Catalog, Credentials, NodeArgs, disk, heartbeat};
 
 /// Deep enough for a storm of clients that all connect at once.
 const BACKLOG: u32 = 8192;
@@ -39,6 +43,9 @@ pub struct Node {
     pub(crate) fleet: watch::Sender<Arc<Fleet>>,
     pub(crate) stamp: Stamp,
     pub(crate) beat_now: Notify,
+    pub(crate) store_check: StoreCheck,
+    pub(crate) witness: Witness,
+    allegiance: Arc<Allegiance>,
     vitals: OnceLock<VitalsSource>,
     suspected: Mutex<HashMap<NodeName, Instant>>,
     _folder_lock: File,
@@ -54,7 +61,6 @@ impl Node {
 
         let credentials = Credentials::load(&args.credentials)?;
         let unusable = || format!("can't use the data folder {}", args.data_dir.display());
-        bucket::check_with_folder(&args).with_context(unusable)?;
         let (disk, folder_lock) = disk::claim(&args.data_dir).with_context(unusable)?;
         anyhow::ensure!(
             args.advertise.is_some() || !args.listen.ip().is_unspecified(),
@@ -72,6 +78,8 @@ impl Node {
             incarnation: Incarnation::random(),
             disk,
         };
+        let allegiance = Arc::new(Allegiance::load(&args.data_dir, info.clone()).with_context(unusable)?);
+        let witness = Witness::load(&args.data_dir).with_context(unusable)?;
         let executor = match role {
             Role::Gateway | Role::Compute | Role::Log => {
                 Executor::start(args.thread_count()?.get(), args.spin_max())?
@@ -92,7 +100,10 @@ impl Node {
         }
         tracing::info!(name = %info.name, role = role.as_str(), address = info.address, %disk, "starting");
         Ok(Arc::new(Self {
-            catalog: Catalog::new(network.clone(), &args.catalog),
+            catalog: Catalog::new(network.clone(), &args.catalog).bound_by(allegiance.clone()),
+            store_check: StoreCheck::new(role),
+            witness,
+            allegiance,
             args,
             info,
             credentials,
@@ -117,9 +128,18 @@ impl Node {
     pub fn join(self: &Arc<Self>, router: Router) -> anyhow::Result<()> {
         let incarnation = self.info.incarnation;
         let router = router.call(|ReadClock| async { Timestamp::on_this_machine() });
+        let node = self.clone();
+        let router = router.call(move |ReadProgress(cluster)| {
+            std::future::ready(node.witness.heard().filter(|_| node.cluster() == Some(cluster)))
+        });
         self.network.route(router.call(move |Ping| async move { incarnation }));
         if !self.args.catalog.is_empty() {
             heartbeat::start(self.clone())?;
+            match self.info.role {
+                Role::Gateway | Role::Compute | Role::Page => self.check_store_with_leader()?,
+                Role::Log => self.witness.keep_on_disk(),
+                Role::Catalog | Role::Store => {}
+            }
         }
         Ok(())
     }
@@ -137,7 +157,13 @@ impl Node {
     }
 
     pub(crate) fn vitals(&self) -> Vitals {
-        self.vitals.get().map(|source| source()).unwrap_or_default()
+        let vitals = self.vitals.get().map(|source| source()).unwrap_or_default();
+        Vitals { ready: vitals.ready && self.store_check.lets_work(), ..vitals }
+    }
+
+    /// The cluster that this node's folder belongs to. A new folder joins the first that answers.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.allegiance.cluster()
     }
 
     pub fn process(&self) -> &Process {
@@ -176,9 +202,9 @@ impl Node {
         });
     }
 
-    /// A new client of the store.
-    pub fn store(&self) -> anyhow::Result<tidewell_store_client::Client> {
-        self.args.store.connect(&self.credentials)
+    /// A new client of the store. It only reads until the store is known to be the cluster's.
+    pub fn store(&self) -> anyhow::Result<Client> {
+        Client::connect_guarded(&self.args.store.bucket(&self.credentials), self.store_check.guard.clone())
     }
 }
 

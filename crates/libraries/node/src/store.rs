@@ -6,12 +6,16 @@ use crate::{Credentials, StoreArgs};
 
 impl StoreArgs {
     pub fn connect(&self, credentials: &Credentials) -> anyhow::Result<Client> {
-        Client::connect(&Bucket {
+        Client::connect(&self.bucket(credentials))
+    }
+
+    pub(crate) fn bucket<'a>(&'a self, credentials: &'a Credentials) -> Bucket<'a> {
+        Bucket {
             urls: &self.store_url,
             name: &self.store_bucket,
             region: &self.store_region,
             access_key: &credentials.store_access_key,
             secret_key: &credentials.store_secret_key,
-        })
+        }
     }
 }

@@ -6,7 +6,7 @@ use anyhow::Context;
 use object_store::RetryConfig;
 use object_store::aws::AmazonS3Builder;
 
-use crate::{Client, http as transport};
+use crate::{Client, Guard, http as transport};
 
 /// Where a bucket is, and the keys to it.
 pub struct Bucket<'a> {
@@ -21,6 +21,10 @@ pub struct Bucket<'a> {
 impl Client {
     /// The endpoint and the keys are always explicit, so it never asks a cloud's metadata service for them.
     pub fn connect(bucket: &Bucket) -> anyhow::Result<Self> {
+        Self::connect_guarded(bucket, Guard::lifted())
+    }
+
+    pub fn connect_guarded(bucket: &Bucket, guard: Guard) -> anyhow::Result<Self> {
         let host =
             |url: &String| url.parse::<http::Uri>()?.authority().cloned().context("--store-url needs a host");
         let hosts = bucket.urls.iter().map(host).collect::<anyhow::Result<_>>()?;
@@ -34,7 +38,7 @@ impl Client {
             .with_secret_access_key(bucket.secret_key)
             .with_unsigned_payload(bucket.urls.iter().all(|url| keeps_bytes_intact(url)))
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .with_http_connector(transport::Client::new(hosts, is_https)?)
+            .with_http_connector(guard.around(transport::Client::new(hosts, is_https)?))
             // A bulk delete has its keys in the body, where they can't be routed.
             .with_disable_bulk_delete(bucket.urls.len() > 1);
         Ok(Arc::new(store.build()?).into())

@@ -19,10 +19,8 @@ use hyper::body::{Body, Bytes, Frame, Incoming};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{self, connect};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
-    HttpResponseBody, HttpService,
+    HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpResponseBody, HttpService,
 };
 use rustls_platform_verifier::BuilderVerifierExt;
 use tidewell_core::{DatabaseId, checksum};
@@ -67,12 +65,6 @@ impl Body for Timed {
             Poll::Pending => self.late.as_mut().poll(task).map(|()| Some(Err(too_late()))),
             frame => frame.map_err(|error| HttpError::new(HttpErrorKind::Interrupted, error)),
         }
-    }
-}
-
-impl HttpConnector for Client {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.clone()))
     }
 }
 

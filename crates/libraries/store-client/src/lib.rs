@@ -7,8 +7,10 @@ mod client;
 mod congestion;
 mod connect;
 mod error;
+mod guard;
 mod http;
 
 pub use client::{Client, Counters, Fetched, Listed, Part, Urgency};
 pub use connect::Bucket;
 pub use error::{Error, Result};
+pub use guard::Guard;

@@ -16,6 +16,7 @@
 //! | `N` node | [`crate::NodeRecord`] |
 //! | `V` | how many times a node's record has changed |
 //! | `B` | [`crate::Backup`] |
+//! | `C` | the cluster's id |
 
 use tidewell_core::{DatabaseId, NodeName, PinId, Timestamp};
 use tidewell_wire::team::Scope;
@@ -29,6 +30,7 @@ pub const TEAMS: &[u8] = b"T";
 pub const NODES: &[u8] = b"N";
 pub const NODE_CHANGES: &[u8] = b"V";
 pub const BACKUP: &[u8] = b"B";
+pub const CLUSTER: &[u8] = b"C";
 
 pub fn with_id(prefix: &[u8], id: DatabaseId) -> Vec<u8> {
     [prefix, &id.0.to_be_bytes()].concat()

@@ -6,6 +6,7 @@
 
 pub mod backup;
 mod entry;
+mod identity;
 mod keys;
 pub mod leader;
 mod ledger;

@@ -1,12 +1,12 @@
 //! What Raft replicates, and the one path by which every change reaches the table.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, Format, Generation, NodeName, SegmentId, Timestamp};
+use tidewell_core::{ClusterId, DatabaseId, Format, Generation, NodeName, SegmentId, Timestamp};
 use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::row::Process;
 
-use crate::{Backup, Entry, TableMut, entry, keys, ledger, read};
+use crate::{Backup, Entry, TableMut, entry, identity, keys, ledger, read};
 
 /// A node's command, or one of the leader's own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,12 @@ pub enum Op {
     BackedUp(Backup),
     /// Adds keys and values from a backup, to a catalog that isn't founded yet.
     Load(Vec<(Vec<u8>, Vec<u8>)>),
+    /// Gives the cluster its id, unless it has one.
+    Identify(ClusterId),
+    /// Unfounds a catalog that is still in `era`, and removes some of an unfounded one's keys.
+    Clear {
+        era: Option<u64>,
+    },
 }
 
 impl From<Command> for Op {
@@ -138,6 +144,8 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 pairs.iter().for_each(|(key, value)| self.table.put(key, value));
                 Ok(())
             }
+            Op::Identify(cluster) => identity::identify(self.table, cluster),
+            Op::Clear { era } => identity::clear(self.table, era),
         }
     }
 

@@ -2,12 +2,14 @@
 //!
 //! `disk` stores Raft's log and the state. `raft` connects the members, and gates a restarted one. `service`
 //! answers other nodes: commands go through the `proposer`, and reads wait at the `barrier`. `leader` runs only
-//! while this member leads, and so does `backup`. What to do is decided in `tidewell-catalog-state`; this crate does the I/O.
+//! while this member leads, and so does `backup`. `identity` ties the catalog to its store and its nodes.
+//! What to do is decided in `tidewell-catalog-state`; this crate does the I/O.
 
 mod backup;
 mod barrier;
 mod crowd;
 mod disk;
+mod identity;
 mod leader;
 mod member;
 mod probe;
@@ -35,6 +37,10 @@ pub struct Options {
     /// If every member is empty, rebuild the catalog from its backup in the store. Give this to the first member
     #[arg(long)]
     pub rebuild: bool,
+    /// Let a rebuild go ahead although no node has a disk of the cluster that wrote the store. That cluster must
+    /// never use this store again. Give this to every member
+    #[arg(long)]
+    pub take_over_store: bool,
 }
 
 pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
@@ -50,15 +56,14 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     };
     let log = LogStore::open(folder).with_context(damaged)?;
     let state = State::open(folder, options.cache_mb << 20).with_context(damaged)?;
-    let gate = Gate::new(node.clone(), log.clone(), state.clone()).await.with_context(damaged)?;
+    let gate = Gate::new(node.clone(), log, state).await.with_context(damaged)?;
 
-    let slot = member::Slot::default();
+    let (slot, callers) = (member::Slot::default(), identity::Callers::default());
     let router = service::routes(raft::peers::routes(Router::new(), &gate), &slot);
-    node.serve(router)?;
+    node.serve(identity::check_store(callers.routes(router, &gate), &gate))?;
 
-    let lost = async { Ok(!options.rebuild && backup::marker::exists(&node).await?) };
-    let raft = gate.start_raft(lost).await?;
-    let member = Member::start(node.clone(), raft, log, state, gate.directory.clone())?;
+    let raft = gate.start_raft(identity::may_found(&gate, &options)).await?;
+    let member = Member::start(&gate, raft, options, callers)?;
     slot.fill(member.clone());
     let gate_open = Arc::clone(&gate);
     node.report(move || Vitals { ready: gate_open.is_open(), ..Vitals::default() });

@@ -9,17 +9,24 @@ use tidewell_node::Node;
 use tidewell_node::metrics::{Counter, Family, Gauge};
 use tidewell_wire::catalog::{Answer, CatalogError};
 
+use crate::Options;
 use crate::barrier::Barrier;
 use crate::disk::{LogStore, State};
+use crate::identity::Callers;
 use crate::leader::Leader;
 use crate::proposer::Proposer;
 use crate::raft::Raft;
+use crate::raft::behind::Behind;
+use crate::raft::gate::Gate;
 use crate::raft::members::Directory;
 
 pub struct Member {
     pub node: Arc<Node>,
     pub store: Store,
+    pub options: Options,
     pub directory: Directory,
+    pub behind: Behind,
+    pub callers: Callers,
     pub raft: Raft,
     pub log: LogStore,
     pub state: State,
@@ -42,13 +49,8 @@ pub struct Metrics {
 }
 
 impl Member {
-    pub fn start(
-        node: Arc<Node>,
-        raft: Raft,
-        log: LogStore,
-        state: State,
-        directory: Directory,
-    ) -> anyhow::Result<Arc<Self>> {
+    pub fn start(gate: &Gate, raft: Raft, options: Options, callers: Callers) -> anyhow::Result<Arc<Self>> {
+        let node = gate.node.clone();
         let registry = &node.metrics;
         let metrics = Metrics {
             leading: registry.gauge("catalog_leader", "1 while this member leads"),
@@ -72,14 +74,17 @@ impl Member {
         };
         Ok(Arc::new(Self {
             store: Store::new(node.store()?, StoreOptions::default()),
-            directory,
+            options,
+            directory: gate.directory.clone(),
+            behind: gate.behind.clone(),
+            callers,
             proposer: Proposer::start(raft.clone(), &node),
             barrier: Barrier::start(raft.clone(), node.clone()),
             leader: RwLock::default(),
             node,
             raft,
-            log,
-            state,
+            log: gate.log.clone(),
+            state: gate.state.clone(),
             metrics,
         }))
     }

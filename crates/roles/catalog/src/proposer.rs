@@ -149,6 +149,11 @@ impl Proposer {
         }
     }
 
+    /// Refuses every op that is still queued.
+    pub fn discard(&self) {
+        *self.lanes.lock() = Lanes::default();
+    }
+
     /// For an op that nothing waits for. A few go at a time, and each then rests as long as it took, so the slower
     /// this member gets, the fewer it takes, and the less of the work that follows from them.
     pub async fn propose_at_leisure(self: &Arc<Self>, op: Op) -> Answer<Applied> {

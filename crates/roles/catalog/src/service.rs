@@ -12,10 +12,11 @@ use tidewell_wire::catalog::{
     Answer, Applied, CatalogError, Command, EvictEverywhere, List, Lookup, Peek, Placement, ReadPins,
     ReadRows, Route, Spread,
 };
-use tidewell_wire::fleet::{Heartbeat, ListNodes, ReadBucket, Role, Suspect};
+use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, Progress, Role, Suspect};
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
 
 use crate::disk::Layers;
+use crate::identity;
 use crate::leader::Leader;
 use crate::member::Slot;
 use crate::raft::members::{self, Join};
@@ -35,7 +36,10 @@ impl Routes<'_> {
         let slot = self.1.clone();
         let router = self.0.call(move |request| {
             let leader = slot.leader();
-            async move { handler(leader?, request).await }
+            async move {
+                let leader = leader?;
+                leader.answer(handler(leader.clone(), request)).await
+            }
         });
         Self(router, self.1)
     }
@@ -45,9 +49,12 @@ impl Routes<'_> {
         let router = self.0.call(move |request| {
             let leader = slot.leader();
             async move {
-                let member = leader?.member.clone();
-                member.barrier.pass().await?;
-                Ok(member.state.read(|table| read(table, request)))
+                let leader = leader?;
+                let rows = async {
+                    leader.member.barrier.pass().await?;
+                    Ok(leader.member.state.read(|table| read(table, request)))
+                };
+                leader.answer(rows).await
             }
         });
         Self(router, self.1)
@@ -55,39 +62,39 @@ impl Routes<'_> {
 }
 
 pub fn routes(router: Router, slot: &Slot) -> Router {
-    let Routes(router, _) =
-        Routes(router, slot)
-            .call(command)
-            .call(|leader, Route { name, replica, gateway }| {
-                route(leader, name, if replica { Want::Replica } else { Want::Primary }, gateway)
-            })
-            .call(|leader, Spread(name)| route(leader, name, Want::AnotherReplica, None))
-            .call(|leader, Peek(names)| async move {
-                let peek = |name: &String| leader.member.state.read(|table| read::lookup(table, name));
-                Ok(names.iter().map(|name| peek(name).map(|entry| entry.row)).collect())
-            })
-            .call(|leader, EvictEverywhere(database)| async move { leader.evict(database).await })
-            .call(|leader, Heartbeat { info, vitals, known }| async move {
-                Ok(leader.heartbeat(info, vitals, known))
-            })
-            .call(|leader, Suspect { node }| async move {
-                leader.suspect(&node).await;
-                Ok(())
-            })
-            .call(|leader, ReadBucket| async move { Ok(leader.member.node.args.store.store_bucket.clone()) })
-            .call(|leader, ListNodes| async move { Ok(leader.list_nodes().await) })
-            .call(|leader, join: Join| async move {
-                leader.member.barrier.pass().await?;
-                members::join(&leader.member.raft, join).await
-            })
-            .read(|table, ReadRows(ids)| ids.into_iter().map(|id| read::row(table, id)).collect())
-            .read(|table, ReadPins(database)| read::pins(table, database))
-            .read(|table, Lookup(name)| read::lookup(table, &name).map(|entry| entry.row))
-            .read(|table, list: List| read::list(table, &list))
-            .read(|table, ReadTeam(name)| read::team(table, &name))
-            .read(|table, list: ListTeams| read::teams(table, &list))
-            .read(|table, ReadTotals| read::totals(table))
-            .read(|table, usage: ReadUsage| read::usage(table, Timestamp::now(), &usage));
+    let Routes(router, _) = Routes(router, slot)
+        .call(command)
+        .call(|leader, Route { name, replica, gateway }| {
+            route(leader, name, if replica { Want::Replica } else { Want::Primary }, gateway)
+        })
+        .call(|leader, Spread(name)| route(leader, name, Want::AnotherReplica, None))
+        .call(|leader, Peek(names)| async move {
+            let peek = |name: &String| leader.member.state.read(|table| read::lookup(table, name));
+            Ok(names.iter().map(|name| peek(name).map(|entry| entry.row)).collect())
+        })
+        .call(|leader, EvictEverywhere(database)| async move { leader.evict(database).await })
+        .call(|leader, Heartbeat { info, vitals, known }| async move {
+            let progress = Progress { era: leader.era, index: leader.member.state.applied_index() };
+            Ok((leader.heartbeat(info, vitals, known), progress))
+        })
+        .call(|leader, Suspect { node }| async move {
+            leader.suspect(&node).await;
+            Ok(())
+        })
+        .call(|leader, FindProbe(probe)| async move { identity::find_probe(&leader.member, probe).await })
+        .call(|leader, ListNodes| async move { Ok(leader.list_nodes().await) })
+        .call(|leader, join: Join| async move {
+            leader.member.barrier.pass().await?;
+            members::join(&leader.member.raft, join).await
+        })
+        .read(|table, ReadRows(ids)| ids.into_iter().map(|id| read::row(table, id)).collect())
+        .read(|table, ReadPins(database)| read::pins(table, database))
+        .read(|table, Lookup(name)| read::lookup(table, &name).map(|entry| entry.row))
+        .read(|table, list: List| read::list(table, &list))
+        .read(|table, ReadTeam(name)| read::team(table, &name))
+        .read(|table, list: ListTeams| read::teams(table, &list))
+        .read(|table, ReadTotals| read::totals(table))
+        .read(|table, usage: ReadUsage| read::usage(table, Timestamp::now(), &usage));
     let (seals, slot) = (slot.clone(), slot.clone());
     let router =
         router.notice(move |message, _| drop(seals.leader().map(|leader| leader.heard_from_log(&message))));

@@ -20,22 +20,22 @@ use tokio::time::timeout;
 use crate::{fails, start, succeeds};
 
 /// Several election timeouts. Only ever used to see that something does *not* happen.
-const A_WHILE: Duration = Duration::from_secs(4);
+pub const A_WHILE: Duration = Duration::from_secs(4);
 const BACKUP: &str = "catalog/backup";
 
 /// The leader, and then its followers.
-async fn members(cluster: &Cluster) -> [String; 3] {
+pub async fn members(cluster: &Cluster) -> [String; 3] {
     let (leader, mut names) = (cluster.catalog_leader().await, cluster.names("catalog"));
     names.sort_by_key(|name| *name != leader);
     names.try_into().unwrap()
 }
 
-async fn names(api: &Api) -> Vec<String> {
+pub async fn names(api: &Api) -> Vec<String> {
     let list = api.get("databases").await;
     list["databases"].as_array().unwrap().iter().map(|row| row["name"].as_str().unwrap().to_owned()).collect()
 }
 
-async fn copy_folder(from: &Path, to: &Path) {
+pub async fn copy_folder(from: &Path, to: &Path) {
     succeeds(Command::new("cp").arg("-a").arg(from).arg(to)).await;
 }
 
@@ -368,7 +368,7 @@ async fn upload_a_head_that_knows_no_pins(cluster: &Cluster, after: &str) -> Str
 }
 
 /// The keys of a backup that holds every change so far.
-async fn whole_backup(cluster: &Cluster) -> Vec<Key> {
+pub async fn whole_backup(cluster: &Cluster) -> Vec<Key> {
     let leader = cluster.catalog_leader().await;
     eventually("the backup is whole", async || {
         cluster.metric(&leader, "tidewell_catalog_backup_behind").await == Some(0.0)

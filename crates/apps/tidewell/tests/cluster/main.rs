@@ -2,12 +2,14 @@
 
 mod bad_input;
 mod catalog;
+mod catalog_behind;
 mod cli;
 mod clients;
 mod commits;
 mod disks;
 mod formats;
 mod gateway;
+mod identity;
 mod imports;
 mod kills;
 mod known_failures;

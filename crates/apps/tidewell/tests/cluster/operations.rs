@@ -50,7 +50,7 @@ async fn a_node_or_a_run_that_names_another_bucket_is_refused() {
     cluster.kill(&page.name).await;
     let mut node = tokio::process::Command::new(&page.command[0]);
     node.args(&page.command[1..]).arg("--store-bucket=other").kill_on_drop(true);
-    let refusal = fails(&mut node, "--store-bucket is other, but the catalog's leader has tidewell");
+    let refusal = fails(&mut node, "--store-bucket other is not the cluster's store");
     tokio::time::timeout(tidewell_testkit::PATIENCE, refusal).await.expect("the node ends");
 
     let (dir, store) = (tempfile::tempdir().unwrap(), cluster.manifest().store_url);
@@ -60,7 +60,7 @@ async fn a_node_or_a_run_that_names_another_bucket_is_refused() {
         cluster.command(&up).args(["--store-bucket", "mine"]).stdout(Stdio::null()).spawn().unwrap();
     eventually("it answers", async || dir.path().join("cluster.json").exists()).await;
     first.kill().await.unwrap();
-    fails(&mut cluster.command(&up), "made with --store-bucket mine").await;
+    fails(&mut cluster.command(&up), "--store-bucket tidewell is not the store of the cluster").await;
 }
 
 #[tokio::test]

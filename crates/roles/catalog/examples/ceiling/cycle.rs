@@ -57,7 +57,7 @@ async fn beat(catalog: Catalog, info: NodeInfo, interval: Duration) {
     loop {
         // It claims to hold everything, or the leader would ask it to settle databases.
         let vitals = Vitals { ready: true, databases: u64::MAX, ..Vitals::default() };
-        if let Ok(update) = catalog.call(&Heartbeat { info: info.clone(), vitals, known }).await {
+        if let Ok((update, _)) = catalog.call(&Heartbeat { info: info.clone(), vitals, known }).await {
             known = update.version;
         }
         tokio::time::sleep(interval).await;

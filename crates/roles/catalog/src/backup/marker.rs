@@ -1,12 +1,11 @@
-//! The cluster's marker in the store.
+//! The cluster's marker in the store: `catalog/marker/ID`, or `catalog/marker/cluster` from before clusters had ids.
 //!
-//! It says that a catalog has existed, so that members whose disks are all empty don't start a new one, which would
-//! know nothing of the databases in the store. A catalog serves nothing until its marker is written.
+//! It says whose store this is, and that a catalog has existed, so that members whose disks are all empty don't start
+//! a new one. A catalog serves nothing until its marker is written.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, Timestamp};
-use tidewell_layers::{Store, StoreOptions};
-use tidewell_node::Node;
+use tidewell_core::{ClusterId, Format, Timestamp};
+use tidewell_store_client::{Client, Result};
 
 use super::insist;
 
@@ -23,15 +22,24 @@ impl Format for Marker {
     const VERSION: u16 = 1;
 }
 
-pub async fn exists(node: &Node) -> anyhow::Result<bool> {
-    let store = Store::new(node.store()?, StoreOptions::default());
-    Ok(!insist("look for the cluster's marker", || store.list(FOLDER)).await.is_empty())
+async fn ids(store: &Client) -> Result<Vec<Option<ClusterId>>> {
+    Ok(store.list(FOLDER).await?.iter().map(|key| key[FOLDER.len()..].parse().ok()).collect())
 }
 
-pub async fn write(store: &Store) {
-    let key = format!("{FOLDER}cluster");
-    insist("write the cluster's marker", || {
-        store.put(&key, Marker { founded: Timestamp::now() }.encode().into())
-    })
-    .await;
+/// Whether the store has the marker of this cluster or, without an id, of any.
+pub async fn exists(store: &Client, cluster: Option<ClusterId>) -> Result<bool> {
+    Ok(ids(store).await?.iter().any(|id| cluster.is_none() || *id == cluster))
+}
+
+/// Gives the id in the store's marker, which it first writes if there is none.
+pub async fn ensure(store: &Client) -> ClusterId {
+    if let Some(id) =
+        insist("look for the cluster's marker", || ids(store)).await.into_iter().flatten().next()
+    {
+        return id;
+    }
+    let id = ClusterId::random();
+    let (key, marker) = (format!("{FOLDER}{id}"), Marker { founded: Timestamp::now() }.encode());
+    insist("write the cluster's marker", || store.put(&key, vec![marker.clone().into()])).await;
+    id
 }

@@ -11,6 +11,7 @@
 //! nothing is asked of the store.
 
 pub mod marker;
+pub mod reach;
 mod rebuild;
 
 use std::fmt::Display;
@@ -73,7 +74,10 @@ fn part_key(stem: &str, part: u64) -> String {
 }
 
 /// Repeats a request until it succeeds.
-async fn insist<T, E: Display, F: Future<Output = Result<T, E>>>(what: &str, request: impl Fn() -> F) -> T {
+pub async fn insist<T, E: Display, F: Future<Output = Result<T, E>>>(
+    what: &str,
+    request: impl Fn() -> F,
+) -> T {
     let mut pause = Duration::from_millis(20);
     loop {
         match request().await {
@@ -87,8 +91,7 @@ async fn insist<T, E: Display, F: Future<Output = Result<T, E>>>(what: &str, req
 
 /// Founds the catalog: on the store's backup if it has one, or else empty. A new leader may repeat this.
 pub async fn found(member: &Member) -> anyhow::Result<()> {
-    let listing = insist("look for a backup", || member.store.list(FOLDER));
-    let (keys, ()) = tokio::join!(listing, marker::write(&member.store));
+    let keys = insist("look for a backup", || member.store.list(FOLDER)).await;
     let era = rebuild::from(member, &keys).await?;
     insist("found the catalog", || {
         member.proposer.propose(Op::BackedUp(Backup { era, ..Backup::default() }))

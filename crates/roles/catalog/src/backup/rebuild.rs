@@ -42,6 +42,7 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
         .await
         .unwrap_or(taken);
 
+    crate::identity::claim_store(member, &table).await;
     let nodes: Vec<_> = read::nodes(&table).into_iter().map(|record| record.state).collect();
     for compute in nodes.iter().filter(|node| node.info.role == Role::Compute) {
         // It may be writing to a segment that no row here lists, and that nothing would ever seal.

@@ -28,13 +28,14 @@ use tidewell_wire::catalog::{Answer, CatalogError, Change, Command, Placement};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-use crate::backup;
 use crate::disk::Watcher;
 use crate::member::Member;
 use crate::raft::Types;
+use crate::{backup, identity};
 
 pub struct Leader {
     pub member: Arc<Member>,
+    pub era: u64,
     /// Locked before the state is read, so that no review is of an older row than the one before it.
     desk: Mutex<Desk>,
     has_quorum: AtomicBool,
@@ -79,7 +80,7 @@ pub async fn take_turns(member: &Arc<Member>) -> anyhow::Result<()> {
             async { while metrics.changed().await.is_ok() && leading(&mut metrics) == Some(term) {} };
         tokio::select! {
             () = deposed => {}
-            failed = lead(member, term) => return failed,
+            ended = lead(member, term) => ended?,
         }
         if let Some(leader) = member.leader.write().take() {
             leader.ended.cancel();
@@ -96,15 +97,13 @@ pub async fn take_turns(member: &Arc<Member>) -> anyhow::Result<()> {
     }
 }
 
+/// Returns if the catalog turns out to be behind, so as to start again with its recovery.
 async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
     while member.barrier.pass().await.is_err() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    if member.state.read(read::backup).is_none() {
-        backup::found(member).await?;
-    }
+    let era = identity::establish(member).await?;
     let leader = member.state.watch(|table, departures| {
-        let era = read::backup(table).map_or(0, |backup| backup.era);
         let mut desk = Desk {
             fleet: Liveness::new(era, read::nodes(table)),
             placer: Placer::new(read::duty_counts(table)),
@@ -121,6 +120,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
         }
         Arc::new(Leader {
             member: member.clone(),
+            era,
             desk: Mutex::new(desk),
             has_quorum: AtomicBool::new(true),
             fleet_changed: watch::Sender::new(()),
@@ -137,12 +137,21 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
     leader.spawn(leader.clone().scan_nodes(fleet::Scan::LogNodes));
     leader.spawn(leader.clone().scan_nodes(fleet::Scan::OtherNodes));
     leader.spawn(leader.clone().tend_fleet());
-    backup::keep(member).await
+    tokio::select! {
+        failed = backup::keep(member) => failed,
+        () = member.behind.until_in(era) => Ok(()),
+    }
 }
 
 impl Leader {
     pub fn has_quorum(&self) -> bool {
         self.has_quorum.load(Ordering::Relaxed)
+    }
+
+    /// Gives the answer only if it is complete while this member still leads. The table may be emptied afterwards.
+    pub async fn answer<T>(&self, answer: impl Future<Output = Answer<T>>) -> Answer<T> {
+        let answer = self.ended.run_until_cancelled(answer).await.filter(|_| !self.ended.is_cancelled());
+        answer.unwrap_or_else(|| Err(crate::raft::not_leader(&self.member.raft)))
     }
 
     /// Runs a task until this member stops leading.

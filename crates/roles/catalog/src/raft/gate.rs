@@ -5,6 +5,8 @@
 //! whatever it once acknowledged, the leader that it told has at least that. Until its own log reaches the floor it
 //! doesn't stand, and ignores candidates below the floor. It keeps asking, since the floor falls if the entries
 //! at its top turn out never to have committed.
+//!
+//! That suffices while most disks are sound. [`super::behind`] covers the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -16,9 +18,14 @@ use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use openraft::{RaftLogReader, StorageHelper};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidewell_catalog_state::read;
+use tidewell_core::ClusterId;
 use tidewell_node::Node;
+use tidewell_store_client::Client;
+use tidewell_wire::fleet::Progress;
 use tokio::time::{sleep, timeout};
 
+use super::behind::{self, Behind, Memory, Verdict};
 use super::members::{self, Directory, Join};
 use super::peers::{Ask, Peers};
 use super::{LogId, Membership, Raft, Seat, Types, Vote};
@@ -33,7 +40,12 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 pub struct Holdings {
     vote: Option<Vote>,
     last_log: Option<LogId>,
-    membership: Membership,
+    pub membership: Membership,
+    cluster: Option<ClusterId>,
+    /// Absent until the catalog is founded.
+    era: Option<u64>,
+    /// By the member's name.
+    memories: BTreeMap<String, Memory>,
 }
 
 impl Holdings {
@@ -42,6 +54,9 @@ impl Holdings {
             vote: if other.vote > self.vote { other.vote } else { self.vote },
             last_log: self.last_log.max(other.last_log),
             membership: std::cmp::max_by_key(self.membership, other.membership, |members| *members.log_id()),
+            cluster: self.cluster.or(other.cluster),
+            era: self.era.max(other.era),
+            memories: self.memories.into_iter().chain(other.memories).collect(),
         }
     }
 }
@@ -56,17 +71,24 @@ struct Round {
     answered: BTreeMap<String, Seat>,
     /// The voters that didn't.
     missing: Vec<String>,
+    /// What they were told of [`Behind`].
+    told: Option<u64>,
 }
 
 pub struct Gate {
-    node: Arc<Node>,
-    log: LogStore,
-    pub(super) state: State,
+    pub node: Arc<Node>,
+    pub log: LogStore,
+    pub state: State,
     pub directory: Directory,
+    pub behind: Behind,
+    /// Has no guard, since it serves to check the store.
+    pub store: Client,
     on_disk: Holdings,
     raft: OnceLock<Raft>,
     /// Absent once the gate is open.
     floor: Mutex<Option<Option<LogId>>>,
+    /// How far the members' logs went in the last round that found them behind.
+    suspected: Mutex<Option<Progress>>,
 }
 
 impl Gate {
@@ -76,8 +98,12 @@ impl Gate {
             vote: log.read_vote().await?,
             last_log: log.get_log_state().await?.last_log_id.max(state.applied_state().await?.0),
             membership: Membership::clone(members.effective()),
+            ..Holdings::default()
         };
         Ok(Arc::new(Self {
+            behind: Behind::load(&node.args.data_dir)?,
+            store: node.args.store.connect(&node.credentials)?,
+            suspected: Mutex::default(),
             node,
             log,
             state,
@@ -101,23 +127,43 @@ impl Gate {
         self.raft.get().filter(|raft| *raft.node_id() == id)
     }
 
-    pub(super) async fn holdings(&self) -> Option<Holdings> {
-        let Some(raft) = self.raft.get() else { return Some(self.on_disk.clone()) };
-        let holdings = raft.with_raft_state(|state| Holdings {
-            vote: Some(*state.vote_ref()),
-            last_log: state.log_ids.last().copied(),
-            membership: Membership::clone(state.membership_state.effective()),
-        });
-        holdings.await.ok()
+    pub async fn holdings(&self) -> Option<Holdings> {
+        let held = match self.raft.get() {
+            None => self.on_disk.clone(),
+            Some(raft) => {
+                let held = raft.with_raft_state(|state| Holdings {
+                    vote: Some(*state.vote_ref()),
+                    last_log: state.log_ids.last().copied(),
+                    membership: Membership::clone(state.membership_state.effective()),
+                    ..Holdings::default()
+                });
+                held.await.ok()?
+            }
+        };
+        let is_refilled = || held.last_log.is_some() && self.admits_candidate(held.last_log);
+        let memory = if self.is_open() {
+            Memory::Whole
+        } else if self.on_disk.last_log.is_some() || is_refilled() {
+            Memory::Unproven
+        } else {
+            Memory::Lost
+        };
+        Some(Holdings {
+            cluster: self.node.cluster(),
+            era: self.state.read(read::backup).map(|backup| backup.era),
+            memories: [(self.seat().name, memory)].into(),
+            ..held
+        })
     }
 
     pub(super) fn seat(&self) -> Seat {
         Seat { name: self.node.info.name.to_string(), address: self.node.info.address.clone() }
     }
 
-    async fn ask(&self, address: String) -> Option<(String, Seat, Holdings)> {
+    async fn ask(&self, address: String, behind: Option<u64>) -> Option<(String, Seat, Holdings)> {
         let nonce = rand::random();
-        let answer = self.node.network.link(&address).call(&Ask { nonce, from: self.seat() });
+        let ask = Ask { nonce, from: self.seat(), cluster: self.node.cluster(), behind };
+        let answer = self.node.network.link(&address).call(&ask);
         let (echo, seat, holdings) = timeout(ANSWER_TIME, answer).await.ok()?.ok()??;
         self.directory.learn(&seat);
         (echo == nonce).then_some((address, seat, holdings))
@@ -125,7 +171,7 @@ impl Gate {
 
     /// Asks the members on the command line, and every voter of the newest membership that anyone knows.
     async fn round(&self, own: Holdings) -> Round {
-        let me = self.seat();
+        let (me, told) = (self.seat(), self.behind.era());
         let listed: Vec<_> = self.node.args.catalog.iter().filter(|at| **at != me.address).cloned().collect();
         let (mut asked, mut answered) = (BTreeSet::new(), BTreeMap::<String, Seat>::new());
         let mut others = Holdings::default();
@@ -141,15 +187,38 @@ impl Gate {
                 None => listed.iter().filter(|address| !answered.contains_key(*address)).cloned().collect(),
             };
             let to_ask = listed.iter().chain(&missing).filter(|address| asked.insert((*address).clone()));
-            let questions: Vec<_> = to_ask.map(|address| self.ask(address.clone())).collect();
+            let questions: Vec<_> = to_ask.map(|address| self.ask(address.clone(), told)).collect();
             if questions.is_empty() {
-                return Round { others, all, answered, missing };
+                return Round { others, all, answered, missing, told };
             }
             for (address, seat, holdings) in join_all(questions).await.into_iter().flatten() {
-                answered.insert(address, seat);
-                others = others.merge(holdings);
+                // An empty member gets answers from any cluster, and must not mix them.
+                if others.cluster.zip(holdings.cluster).is_none_or(|(one, other)| one == other) {
+                    answered.insert(address, seat);
+                    others = others.merge(holdings);
+                }
             }
         }
+    }
+
+    /// Whether a round may set the floor: it is whole, and the members either lack nothing or all know that they do.
+    async fn is_conclusive(&self, Round { all, missing, told, .. }: &Round) -> anyhow::Result<bool> {
+        if !missing.is_empty() {
+            return Ok(false);
+        }
+        let Some(era) = all.era.filter(|era| *told < Some(*era)) else { return Ok(true) };
+        let held = Progress { era, index: all.last_log.map_or(0, |last| last.index) };
+        let cause = match behind::judge(self, &all.membership, &all.memories, all.cluster, held).await {
+            Verdict::Sound => return Ok(true),
+            Verdict::Unknown => return Ok(false),
+            Verdict::Behind(cause) => cause,
+        };
+        // Answers come at different moments, so a catalog that is moving on can seem behind for one round.
+        if self.suspected.lock().replace(held) == Some(held) {
+            tracing::error!("the catalog may lack its latest changes, and will be rebuilt: {cause}");
+            self.behind.record(Some(era)).await?;
+        }
+        Ok(false)
     }
 
     /// Finds this member's id, and waits for a whole round of answers unless the id is new.
@@ -159,8 +228,8 @@ impl Gate {
         let new_id = rand::random_range(1 << 16..1 << 48);
         let mut complained = Instant::now();
         loop {
-            let round = self.round(self.on_disk.clone()).await;
-            let (members, whole) = (&round.all.membership, round.missing.is_empty());
+            let round = self.round(self.holdings().await.expect("Raft hasn't started")).await;
+            let (members, whole) = (&round.all.membership, self.is_conclusive(&round).await?);
             let id = match (members.log_id(), members::find(members, &me.name)) {
                 (None, _) => place.filter(|_| whole).map(|place| place as u64 + 1),
                 (_, Some((id, _))) => whole.then_some(id),
@@ -180,7 +249,7 @@ impl Gate {
             if let Some(id) = id {
                 return Ok((id, round));
             }
-            if complained.elapsed() > COMPLAIN_EVERY {
+            if complained.elapsed() > COMPLAIN_EVERY && (place.is_none() || !round.missing.is_empty()) {
                 complained = Instant::now();
                 let (listed, silent) = (place.is_some(), &round.missing);
                 tracing::warn!(?silent, listed, "waiting for every other member of the catalog to answer");
@@ -189,15 +258,13 @@ impl Gate {
         }
     }
 
-    /// `lost` says whether the store belongs to an earlier catalog. It is asked only if every member is empty.
-    pub async fn start_raft(&self, lost: impl Future<Output = anyhow::Result<bool>>) -> anyhow::Result<Raft> {
+    /// `may_found` is asked only if every member is empty.
+    pub async fn start_raft(&self, may_found: impl Future<Output = ()>) -> anyhow::Result<Raft> {
         let (id, round) = self.enter().await?;
         let founding = id == 1 && round.all.last_log.is_none();
-        anyhow::ensure!(
-            !founding || !lost.await?,
-            "every member of the catalog is empty, but the store belongs to a cluster. Put the members' disks back, \
-             or start this member with --rebuild"
-        );
+        if founding {
+            may_found.await;
+        }
         if let Some(vote) = round.all.vote.filter(|_| round.all.vote > self.on_disk.vote && !founding) {
             self.log.clone().save_vote(&vote).await?;
         }
@@ -222,9 +289,9 @@ impl Gate {
                 break;
             }
             let round = self.round(own).await;
-            if round.missing.is_empty() {
-                let mut floor = self.floor.lock();
-                *floor = floor.min(Some(round.others.last_log));
+            let floor = Some(round.others.last_log);
+            if floor < *self.floor.lock() && self.is_conclusive(&round).await? {
+                *self.floor.lock() = floor;
             }
             sleep(PAUSE).await;
         }

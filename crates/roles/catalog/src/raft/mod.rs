@@ -1,5 +1,6 @@
 //! Raft's types and timing, the traffic between members, and how a member gets in.
 
+pub mod behind;
 pub mod elections;
 pub mod gate;
 pub mod members;

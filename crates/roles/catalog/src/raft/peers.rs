@@ -13,6 +13,7 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2, Snapshot};
 use serde::{Deserialize, Serialize};
+use tidewell_core::ClusterId;
 use tidewell_net::{Network, Router};
 use tidewell_wire::Call;
 use tokio::task::spawn_blocking;
@@ -30,6 +31,9 @@ const SNAPSHOT_CALL_TIME: Duration = Duration::from_secs(60);
 pub struct Ask {
     pub nonce: u64,
     pub from: Seat,
+    pub cluster: Option<ClusterId>,
+    /// The latest era in which the catalog was found to be behind. The answer says that this is recorded.
+    pub behind: Option<u64>,
 }
 
 /// A message, and the id of the member that it is for.
@@ -79,7 +83,11 @@ pub fn routes(router: Router, gate: &Arc<Gate>) -> Router {
         move |request| handler(gate.clone(), request)
     }
     router
-        .call(with(gate, |gate, Ask { nonce, from }| async move {
+        .call(with(gate, |gate, Ask { nonce, from, cluster, behind }| async move {
+            if gate.node.cluster().zip(cluster).is_some_and(|(ours, theirs)| ours != theirs) {
+                return None;
+            }
+            gate.behind.record(behind).await.inspect_err(|error| tracing::warn!(%error)).ok()?;
             let holdings = gate.holdings().await?;
             gate.directory.learn(&from);
             Some((nonce, gate.seat(), holdings))

@@ -1,0 +1,66 @@
+//! How far the catalog had come when this node last heard from it. A restarted catalog asks the log nodes for that, to
+//! learn whether its own disks have forgotten anything.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewell_core::Format;
+use tidewell_wire::fleet::Progress;
+use tokio::sync::watch;
+
+use crate::read_label;
+
+const WRITE_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Heard(Progress);
+
+impl Format for Heard {
+    const NAME: &'static str = "catalog progress heard";
+    const MAGIC: [u8; 4] = *b"TWhe";
+    const VERSION: u16 = 1;
+}
+
+pub(crate) struct Witness {
+    path: PathBuf,
+    before_start: Option<Progress>,
+    since_start: watch::Sender<Option<Progress>>,
+}
+
+impl Witness {
+    pub fn load(folder: &Path) -> io::Result<Self> {
+        let path = folder.join("heard");
+        let before_start = read_label(&path)?.map(|Heard(progress)| progress);
+        Ok(Self { path, before_start, since_start: watch::Sender::default() })
+    }
+
+    pub fn hear(&self, progress: Progress) {
+        self.since_start.send_if_modified(|heard| heard.replace(progress) != Some(progress));
+    }
+
+    pub fn heard(&self) -> Option<Progress> {
+        self.since_start.borrow().or(self.before_start)
+    }
+
+    /// Returns once a leader has answered this process.
+    pub async fn until_heard(&self) {
+        self.since_start.subscribe().wait_for(Option::is_some).await.ok();
+    }
+
+    /// Never syncs, which would hold up commits. A file that a crash leaves old or damaged only proves less.
+    pub fn keep_on_disk(&self) {
+        let (path, mut heard) = (self.path.clone(), self.since_start.subscribe());
+        heard.mark_changed();
+        tokio::spawn(async move {
+            while heard.changed().await.is_ok() {
+                let Some(progress) = *heard.borrow_and_update() else { continue };
+                if let Err(error) = tokio::fs::write(&path, Heard(progress).encode()).await {
+                    tracing::warn!(%error, "can't record how far the catalog has come");
+                }
+                tokio::time::sleep(WRITE_EVERY).await;
+            }
+        });
+    }
+}

@@ -1,0 +1,53 @@
+//! Ties the catalog to its store and its nodes, and makes it fit to serve.
+//!
+//! `store` checks that a member's store is the cluster's. `callers` answers nodes' greetings, and keeps a rebuild off
+//! the store of a cluster that may be alive.
+
+mod callers;
+mod store;
+
+pub use callers::{Callers, claim_store};
+pub use store::{check_store, find_probe, may_found};
+use tidewell_catalog_state::{Op, read};
+
+use crate::backup::{self, insist, marker, reach};
+use crate::member::Member;
+
+/// What a leader does before it answers anything: it founds or rebuilds the catalog if need be, and gives it an id.
+/// A later leader can carry on from any point. Gives the era.
+pub async fn establish(member: &Member) -> anyhow::Result<u64> {
+    let era = || member.state.read(read::backup).map(|backup| backup.era);
+    loop {
+        let sound = era().filter(|era| !member.behind.is_in(*era));
+        if let (Some(era), Some(_)) = (sound, member.state.read(read::cluster)) {
+            return Ok(era);
+        }
+        // What an earlier turn as leader left there must not apply to a table that is being replaced.
+        member.proposer.discard();
+        member.node.store_guard().until_lifted().await;
+        if sound.is_none() {
+            clear(member).await?;
+            backup::found(member).await?;
+        }
+        if member.state.read(read::cluster).is_none() {
+            let op = Op::Identify(marker::ensure(member.store.client()).await);
+            insist("record the cluster's id", || member.proposer.propose(op.clone())).await;
+        }
+        // The restart gate reads the era from the disk, and compares it with what witnesses are about to hear.
+        member.state.flush().await?;
+    }
+}
+
+/// Empties a table that is behind or half loaded, once the backup has all that it knows.
+async fn clear(member: &Member) -> anyhow::Result<()> {
+    let backup = member.state.read(read::backup);
+    if let Some(backup) = backup {
+        tracing::warn!("rebuilding the catalog, which may lack its latest changes");
+        reach::save_if_newer(member, backup).await?;
+    }
+    let op = Op::Clear { era: backup.map(|backup| backup.era) };
+    while !member.state.read(read::is_empty) {
+        insist("empty the catalog", || member.proposer.propose(op.clone())).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! Checks a member's store, by which the leader then checks every other node's.
+//!
+//! The store must hold what the member's own disk says was put there: the marker, and the backup so far. That rules out
+//! another store and an old copy, even if every member names it. A majority of the members must then find this one's
+//! probe, which rules out a fresh copy.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tidewell_catalog_state::read;
+use tidewell_net::Router;
+use tidewell_node::{probe_key, refuse};
+use tidewell_store_client::{Client, Error};
+use tidewell_wire::Call;
+use tidewell_wire::catalog::{Answer, CatalogError};
+use tidewell_wire::fleet::Progress;
+use tokio::sync::SetOnce;
+use tokio::time::{sleep, timeout};
+
+use crate::Options;
+use crate::backup::reach::reaches;
+use crate::backup::{insist, marker};
+use crate::member::Member;
+use crate::raft::gate::Gate;
+
+/// How long an answer waits for this member's own check.
+const OWN_CHECK_TIME: Duration = Duration::from_secs(1);
+const ANSWER_TIME: Duration = Duration::from_secs(30);
+const PAUSE: Duration = Duration::from_millis(10);
+
+/// Asks a member whether its store holds another's probe.
+#[derive(Serialize, Deserialize)]
+struct SeeProbe(u128);
+
+impl Call for SeeProbe {
+    const METHOD: u16 = 0x01c7;
+    type Reply = Option<bool>;
+}
+
+async fn holds(store: &Client, probe: u128) -> Option<bool> {
+    match store.head(&probe_key(probe)).await {
+        Ok(_) => Some(true),
+        Err(error) => (error == Error::Missing).then_some(false),
+    }
+}
+
+/// The leader's answer to another node's probe.
+pub async fn find_probe(member: &Member, probe: u128) -> Answer<bool> {
+    let unknown = || CatalogError::Unavailable("the catalog can't check the store yet".into());
+    timeout(OWN_CHECK_TIME, member.node.store_guard().until_lifted()).await.map_err(|_| unknown())?;
+    holds(member.store.client(), probe).await.ok_or_else(unknown)
+}
+
+/// Starts this member's check, and adds its part in the others' to the router.
+pub fn check_store(router: Router, gate: &Arc<Gate>) -> Router {
+    let matches_disk = Arc::new(SetOnce::new());
+    let (own, matched) = (gate.clone(), matches_disk.clone());
+    tokio::spawn(async move {
+        let comparison = async {
+            compare_with_disk(&own).await;
+            matched.set(()).ok();
+        };
+        let is_found = |probe| {
+            let (own, matched) = (&own, &matched);
+            async move {
+                matched.wait().await;
+                ask_voters(own, probe).await
+            }
+        };
+        tokio::join!(comparison, own.node.check_store(&own.store, is_found));
+    });
+    let store = gate.store.clone();
+    router.call(move |SeeProbe(probe)| {
+        let (store, matches_disk) = (store.clone(), matches_disk.clone());
+        async move {
+            timeout(OWN_CHECK_TIME, matches_disk.wait()).await.ok()?;
+            holds(&store, probe).await
+        }
+    })
+}
+
+async fn compare_with_disk(gate: &Gate) {
+    let (cluster, backup) = (gate.node.cluster(), gate.state.read(read::backup));
+    let (args, folder) = (&gate.node.args.store, gate.node.args.data_dir.display());
+    let through = backup.and_then(|backup| Some(Progress { era: backup.era, index: backup.through? }));
+    let has_marker = async {
+        (cluster.is_none() && through.is_none())
+            || insist("look for the cluster's marker", || marker::exists(&gate.store, cluster)).await
+    };
+    let has_backup = async {
+        let Some(through) = through else { return true };
+        insist("look for a backup", || reaches(&gate.store, through)).await
+    };
+    match tokio::join!(has_marker, has_backup) {
+        (false, _) => refuse(format_args!(
+            "{args} is not the store of the cluster that the data folder {folder} belongs to: it lacks that \
+             cluster's marker. Correct the store's options or --data-dir"
+        )),
+        (_, false) => refuse(format_args!(
+            "{args} is an old copy of the cluster's store: it lacks the catalog's latest backup. Name the real \
+             store. If only this copy is left, empty every member's folder and start the first with --rebuild"
+        )),
+        _ => {}
+    }
+}
+
+/// Whether a majority of the voters finds the probe, once that is certain.
+async fn ask_voters(gate: &Gate, probe: u128) -> Option<bool> {
+    while !gate.is_open() {
+        sleep(PAUSE).await;
+    }
+    let members = gate.holdings().await?.membership;
+    let voters = members.voter_ids().filter_map(|id| members.get_node(&id));
+    let ask = |seat| gate.node.network.link(&gate.directory.address(seat)).call(&SeeProbe(probe));
+    let mut answers: FuturesUnordered<_> = voters.map(|seat| timeout(ANSWER_TIME, ask(seat))).collect();
+    let (voters, mut found, mut missed) = (answers.len(), 0, 0);
+    while let Some(answer) = answers.next().await {
+        let Ok(Ok(Some(is_found))) = answer else { continue };
+        *(if is_found { &mut found } else { &mut missed }) += 1;
+        if 2 * found > voters || 2 * missed >= voters {
+            return Some(is_found);
+        }
+    }
+    None
+}
+
+/// Ends the process unless members that are all empty may start a catalog on this store.
+pub async fn may_found(gate: &Gate, options: &Options) {
+    let is_used = insist("look for the cluster's marker", || marker::exists(&gate.store, None)).await;
+    match (is_used, options.rebuild) {
+        (true, false) => refuse(
+            "every member of the catalog is empty, but the store belongs to a cluster. Put the members' disks back, \
+             or start this member with --rebuild",
+        ),
+        (false, true) => refuse(format_args!(
+            "--rebuild finds no cluster in {}. Name the store that the lost catalog used",
+            gate.node.args.store
+        )),
+        _ => {}
+    }
+}

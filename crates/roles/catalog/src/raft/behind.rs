@@ -1,0 +1,202 @@
+//! Finds out, before any vote, that the members together may lack what the catalog once committed.
+//!
+//! An entry is committed on a majority, so it can be gone only if a majority has restarted since. If a majority has
+//! come back empty, the catalog counts as behind, since no witness can vouch for its very last entries. If their disks
+//! may merely be old, the witnesses decide: the store's backup, and what the log nodes last heard.
+//!
+//! Every member records the finding before the one that made it takes part in Raft. So whoever leads next knows, and
+//! rebuilds the catalog before it answers anything.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewell_catalog_state::read;
+use tidewell_core::{ClusterId, Format};
+use tidewell_node::{read_label, write_atomically};
+use tidewell_wire::fleet::{Progress, ReadProgress, Role};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::Membership;
+use super::gate::Gate;
+use crate::backup::marker;
+use crate::backup::reach::reaches;
+
+const LOG_NODE_TIME: Duration = Duration::from_secs(1);
+/// How long the store is waited for, if the log nodes have vouched without it.
+const STORE_TIME: Duration = Duration::from_secs(2);
+
+/// What a member can say of all that it has ever acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Memory {
+    /// It started empty, and hasn't caught up.
+    Lost,
+    /// It started on a disk that may be old, and hasn't passed the gate.
+    Unproven,
+    Whole,
+}
+
+pub enum Verdict {
+    Sound,
+    Behind(String),
+    /// No witness answers.
+    Unknown,
+}
+
+/// The best memory in the worst majority. An entry that was committed on that one has nothing better to speak for it.
+fn weakest_majority(members: &Membership, memories: &BTreeMap<String, Memory>) -> Memory {
+    let majorities = members.get_joint_config().iter().map(|voters| {
+        let seats = voters.iter().filter_map(|id| members.get_node(id));
+        let mut memories: Vec<_> = seats.map(|seat| memories[&seat.name]).collect();
+        memories.sort();
+        memories[memories.len() / 2]
+    });
+    majorities.min().unwrap_or(Memory::Whole)
+}
+
+/// Judges a catalog whose longest log ends at `held`. `memories` has every voter.
+pub async fn judge(
+    gate: &Gate,
+    members: &Membership,
+    memories: &BTreeMap<String, Memory>,
+    cluster: Option<ClusterId>,
+    held: Progress,
+) -> Verdict {
+    match weakest_majority(members, memories) {
+        Memory::Whole => Verdict::Sound,
+        Memory::Lost => Verdict::Behind("most of its members have lost their disks".into()),
+        Memory::Unproven => ask_witnesses(gate, cluster, held).await,
+    }
+}
+
+async fn ask_witnesses(gate: &Gate, cluster: Option<ClusterId>, held: Progress) -> Verdict {
+    let next = Progress { index: held.index + 1, ..held };
+    let store = async {
+        let (is_ours, is_ahead) =
+            tokio::join!(marker::exists(&gate.store, cluster), reaches(&gate.store, next));
+        is_ahead.ok().filter(|_| is_ours == Ok(true))
+    };
+    let mut store = std::pin::pin!(futures::future::maybe_done(store));
+    let (_, (heard, asked)) = tokio::join!(timeout(STORE_TIME, &mut store), ask_log_nodes(gate, cluster));
+    let logs_vouch = 2 * heard.len() > asked;
+    if heard.iter().any(|heard| *heard > held) {
+        return Verdict::Behind("a log node has heard of later changes than any member holds".into());
+    }
+    if !logs_vouch {
+        (&mut store).await;
+    }
+    match store.take_output().flatten() {
+        Some(true) => {
+            Verdict::Behind("the backup in the store has later changes than any member holds".into())
+        }
+        None if !logs_vouch => {
+            tracing::warn!(
+                "waiting for the store, or most log nodes, to confirm that the members' disks aren't old"
+            );
+            tokio::time::sleep(LOG_NODE_TIME).await;
+            Verdict::Unknown
+        }
+        _ => Verdict::Sound,
+    }
+}
+
+/// Gives the answers, and how many were asked.
+async fn ask_log_nodes(gate: &Gate, cluster: Option<ClusterId>) -> (Vec<Progress>, usize) {
+    let nodes = gate.state.read(read::nodes).into_iter().map(|record| record.state);
+    let nodes =
+        nodes.filter(|node| node.info.role == Role::Log && !node.retired_disks.contains(&node.info.disk));
+    let answers = join_all(nodes.map(async |node| {
+        let answer = gate.node.network.link(&node.info.address).call(&ReadProgress(cluster?));
+        timeout(LOG_NODE_TIME, answer).await.ok()?.ok()?
+    }));
+    let answers = answers.await;
+    (answers.iter().flatten().copied().collect(), answers.len())
+}
+
+#[derive(Serialize, Deserialize)]
+struct Finding {
+    era: u64,
+}
+
+impl Format for Finding {
+    const NAME: &'static str = "finding that the catalog is behind";
+    const MAGIC: [u8; 4] = *b"TWbe";
+    const VERSION: u16 = 1;
+}
+
+/// The latest era in which the catalog was found to be behind. A rebuild starts a later one.
+#[derive(Clone)]
+pub struct Behind {
+    path: Arc<Mutex<PathBuf>>,
+    era: watch::Sender<Option<u64>>,
+}
+
+impl Behind {
+    pub fn load(folder: &Path) -> io::Result<Self> {
+        let path = folder.join("behind");
+        let era = watch::Sender::new(read_label(&path)?.map(|Finding { era }| era));
+        Ok(Self { path: Arc::new(Mutex::new(path)), era })
+    }
+
+    pub fn era(&self) -> Option<u64> {
+        *self.era.borrow()
+    }
+
+    pub fn is_in(&self, era: u64) -> bool {
+        self.era() >= Some(era)
+    }
+
+    pub async fn until_in(&self, era: u64) {
+        self.era.subscribe().wait_for(|behind| *behind >= Some(era)).await.ok();
+    }
+
+    /// Returns once the finding is on disk.
+    pub async fn record(&self, era: Option<u64>) -> io::Result<()> {
+        let (Some(era), behind) = (era.filter(|era| !self.is_in(*era)), self.clone()) else { return Ok(()) };
+        let write = move || {
+            let path = behind.path.lock();
+            if !behind.is_in(era) {
+                write_atomically(&path, &Finding { era }.encode())?;
+                behind.era.send_replace(Some(era));
+            }
+            Ok(())
+        };
+        spawn_blocking(write).await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Memory::{Lost, Unproven, Whole};
+    use super::*;
+    use crate::raft::Seat;
+
+    fn weakest(configs: &[&[u64]], memories: &[Memory]) -> Memory {
+        let seat = |id: u64| (id, Seat { name: id.to_string(), ..Seat::default() });
+        let seats: BTreeMap<_, _> = (0..memories.len() as u64).map(seat).collect();
+        let memories = seats.values().map(|seat| seat.name.clone()).zip(memories.iter().copied()).collect();
+        let configs = configs.iter().map(|voters| voters.iter().copied().collect()).collect();
+        weakest_majority(
+            &Membership::new(None, openraft::Membership::new(configs, seats).unwrap()),
+            &memories,
+        )
+    }
+
+    #[test]
+    fn only_a_majority_of_voters_can_forget_an_entry() {
+        assert_eq!(weakest(&[&[0, 1, 2]], &[Lost, Whole, Whole]), Whole);
+        assert_eq!(weakest(&[&[0, 1, 2]], &[Lost, Whole, Unproven]), Unproven);
+        assert_eq!(weakest(&[&[0, 1, 2]], &[Lost, Whole, Lost]), Lost);
+        assert_eq!(weakest(&[&[0, 1, 2]], &[Lost, Whole, Whole, Lost]), Whole, "a learner doesn't count");
+        assert_eq!(weakest(&[&[0, 1, 2, 3]], &[Lost, Whole, Whole, Lost]), Whole);
+        assert_eq!(weakest(&[&[0, 1, 2, 3], &[0, 1, 3]], &[Lost, Whole, Whole, Lost]), Lost);
+        assert_eq!(weakest(&[&[0]], &[Unproven]), Unproven);
+    }
+}

@@ -1,0 +1,25 @@
+# Knowing that the catalog is behind
+
+**Problem.** The restart gate sets a member's floor from what the others hold. With one member 3 s behind and the other two wiped, the floor was the stale
+member's log. It won, and the commits in segments that it had never heard of were lost without a word.
+
+**Where to check.** A new leader could compare its index with the witnesses'. But each election adds an entry, so the stale log grows towards the lost one, and
+every fail-over would wait for a witness. In the gate nobody has voted yet, and a member learns there how many of the others have restarted.
+Only a restart of a majority pays anything: one listing of the store, and one call to each log node.
+
+**Witnesses don't suffice.** The backup is a second behind, and a log node one heartbeat. A wake and its first commit fit in either. Exact witnesses would
+need the index on every message, or a witness's sync before each answer. So when a majority is known to be empty, no witness is asked, and the catalog is
+rebuilt even if the survivor was the leader. Witnesses decide only whether disks are old, which the members can't know by themselves.
+
+**The finding has to outlive its evidence.** Once an empty member has copied the stale log, nothing shows that it was ever empty. The gate already waits for an
+answer from every member, so the question carries the finding, and each member syncs it before it answers.
+
+**Refusing or recovering.** Refusing, and telling the operator to empty the folders and rebuild, throws away the survivor. Its table can be far newer than the
+backup, if the store was refusing writes. So the leader backs its table up if that is newer, empties it through Raft, and runs the ordinary rebuild. Each step
+can be repeated by the next leader. Emptying a table under a leader that had been serving needed one more rule: an answer leaves only if
+the turn as leader that began it has not ended. Otherwise a late read could have told a log node that its databases were gone.
+
+**False alarms.** Members answer at different moments, so a catalog that is being founded, or is moving on, can look behind. A finding needs two rounds in which the
+longest log is the same.
+
+With one member 3 s behind and two wiped, under 16 writers that keep waking and suspending, the catalog now recovers by itself.
