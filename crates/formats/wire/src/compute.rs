@@ -67,6 +67,9 @@ pub enum ComputeError {
     Unavailable { reason: String, retry_after_ms: u32 },
     #[error("a commit was under way; it happened whole or not at all")]
     OutcomeUnknown,
+    /// Nothing committed, and another try would end the same way. The text names the stored object.
+    #[error("{0}")]
+    Damaged(String),
     /// The request is at fault, and nothing ran.
     #[error("{message}")]
     Invalid { status: u16, code: String, message: String },

@@ -35,6 +35,7 @@ pub fn for_statement(failure: ComputeError) -> Error {
             refusal(code::UNAVAILABLE, reason, retry_after_ms)
         }
         ComputeError::OutcomeUnknown => Error::new(code::OUTCOME_UNKNOWN, failure.to_string()),
+        ComputeError::Damaged(cause) => Error::new(code::DAMAGED, cause),
         ComputeError::Invalid { code, message, .. } => Error::new(&code, message),
     }
 }
@@ -45,6 +46,7 @@ pub fn for_request(error: Error) -> ComputeError {
         code::OVERLOADED => overloaded(reason),
         code::UNAVAILABLE => unavailable(reason),
         code::OUTCOME_UNKNOWN => ComputeError::OutcomeUnknown,
+        code::DAMAGED => ComputeError::Damaged(error.message),
         code => invalid(400, code, reason),
     }
 }

@@ -155,8 +155,9 @@ impl Host {
             Ok(side) => Database::new(side),
             Err(failure) => {
                 self.unlist(key);
-                let may_be_named = matches!(failure, ComputeError::Unavailable { .. })
-                    || start.news.lock().as_ref().is_some_and(|row| self.is_named(row, key));
+                let may_be_named =
+                    matches!(failure, ComputeError::Unavailable { .. } | ComputeError::Damaged(_))
+                        || start.news.lock().as_ref().is_some_and(|row| self.is_named(row, key));
                 start.done.set(Err(failure)).expect("a start ends once");
                 if may_be_named {
                     self.tidy_soon(key);

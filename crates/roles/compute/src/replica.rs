@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tidewell_core::{Body, FormatError, NodeName, PageSize, Position, Record};
 use tidewell_engine::{Storage, WriteLock};
 use tidewell_hrana::{Error, code};
@@ -37,6 +38,8 @@ pub struct Replica {
     pub follower: Follower,
     applied: watch::Sender<Position>,
     lease: Lease,
+    /// The damage that keeps it from catching up, if any.
+    damage: Mutex<Option<ComputeError>>,
 }
 
 impl Replica {
@@ -79,6 +82,7 @@ impl Replica {
             follower,
             applied: watch::Sender::new(start.position),
             lease: Lease::new(current.at),
+            damage: Mutex::default(),
         }))
     }
 
@@ -106,16 +110,21 @@ impl Replica {
         };
         tokio::select! {
             biased;
-            reached = timeout(CATCH_UP_TIME_MAX, reached) => reached.map_err(|_| match *self.applied.borrow() {
-                applied if applied < position => {
-                    failure::unavailable(format_args!("the replica is at position {applied}, not yet at {position}"))
-                }
-                _ => failure::unavailable("the replica can't confirm that it is up to date"),
-            })?,
+            reached = timeout(CATCH_UP_TIME_MAX, reached) => reached.map_err(|_| self.short_of(position))?,
             () = self.pages.claim.ended() => {}
         }
         // A renewal can be what tells it of a deletion.
         if self.pages.claim.has_ended() { Err(ComputeError::NotHere) } else { Ok(()) }
+    }
+
+    fn short_of(&self, position: Position) -> ComputeError {
+        match (self.damage.lock().clone(), *self.applied.borrow()) {
+            (Some(damage), _) => damage,
+            (None, applied) if applied < position => failure::unavailable(format_args!(
+                "the replica is at position {applied}, not yet at {position}"
+            )),
+            (None, _) => failure::unavailable("the replica can't confirm that it is up to date"),
+        }
     }
 
     async fn catch_up(&self, position: Position) {
@@ -189,7 +198,9 @@ impl Replica {
     /// Starts again, with an empty cache, from a committed position at or after `position`.
     async fn skip_to(&self, position: Position) {
         while self.pages.versions().tip().position < position {
-            match newest(&self.pages.claim, position).await {
+            let found = newest(&self.pages.claim, position).await;
+            *self.damage.lock() = found.clone().err().filter(|it| matches!(it, ComputeError::Damaged(_)));
+            match found {
                 Ok(newest) => self.pages.versions().jump(newest),
                 Err(_) => sleep(RETRY_PAUSE).await,
             }

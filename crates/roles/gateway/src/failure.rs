@@ -105,6 +105,11 @@ impl Failure {
         Self::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message)
     }
 
+    /// A stored object is missing or fails its checks, so there is no point in trying again.
+    pub fn damaged(cause: impl Display) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, code::DAMAGED, cause)
+    }
+
     /// The hint is jittered, so that clients refused together don't come back together.
     fn refusal(status: StatusCode, code: &'static str, reason: impl Display, about_ms: u32) -> Self {
         let ms = (f64::from(about_ms) * rand::random_range(0.5..1.5)).ceil().max(1.0) as u32;
@@ -171,6 +176,7 @@ impl From<ComputeError> for Failure {
                 Self::refusal(StatusCode::SERVICE_UNAVAILABLE, code::UNAVAILABLE, reason, retry_after_ms)
             }
             ComputeError::OutcomeUnknown => Self::outcome_unknown("the request was cut off by a fail-over"),
+            ComputeError::Damaged(cause) => Self::damaged(cause),
             ComputeError::Invalid { status, code, message } => {
                 Self::relayed(StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST), code, message)
             }

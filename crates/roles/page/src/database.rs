@@ -14,10 +14,10 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::damage;
 use crate::keeper::{self, Keeper};
 use crate::lessons::Lessons;
 use crate::memory::Share;
-use crate::reads::page_error;
 use crate::schedule::Demands;
 use crate::server::Server;
 use crate::station::Assignment;
@@ -65,7 +65,7 @@ struct Notes {
     /// The oldest position read in this period of `HOLD_TIME`, and in the one before.
     holds: [Option<Position>; 2],
     period_began: Instant,
-    upload_failure: Option<String>,
+    upload_failure: Option<PageError>,
 }
 
 impl Notes {
@@ -117,6 +117,7 @@ impl Database {
             return Box::pin(keeper::purge(&station)).await;
         }
         loop {
+            let head = self.row().head.as_ref().map(|head| head.object.clone());
             match Box::pin(self.load(&server)).await {
                 Ok(loaded) => {
                     let ingest = ingest::run(server.clone(), self.clone(), loaded.clone());
@@ -133,7 +134,8 @@ impl Database {
                 }
                 Err(error) => {
                     tracing::warn!(database = %self.id, %error, "can't load the head");
-                    self.progress.send_modify(|progress| progress.failure = Some(page_error(error)));
+                    let failure = damage::judge(&server, &self, head, error).await;
+                    self.progress.send_modify(|progress| progress.failure = Some(failure));
                     sleep(RETRY_PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
                     server.reread(self.id).await.ok();
                 }
@@ -266,11 +268,11 @@ impl Database {
         notes.holds.into_iter().flatten().min()
     }
 
-    pub fn note_upload_failure(&self, failure: Option<String>) {
+    pub fn note_upload_failure(&self, failure: Option<PageError>) {
         self.notes.lock().upload_failure = failure;
     }
 
-    pub fn upload_failure(&self) -> Option<String> {
+    pub fn upload_failure(&self) -> Option<PageError> {
         self.notes.lock().upload_failure.clone()
     }
 }

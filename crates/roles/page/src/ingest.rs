@@ -7,9 +7,9 @@ use tidewell_core::Timestamp;
 use tidewell_log_client::Followed;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::damage;
 use crate::database::{Database, Loaded};
 use crate::keeper::RETRY_PAUSE;
-use crate::reads::page_error;
 use crate::schedule::{checkpoint_is_due, log_is_due};
 use crate::server::Server;
 
@@ -33,12 +33,12 @@ pub async fn run(server: Arc<Server>, database: Arc<Database>, Loaded { timeline
             return server.learn(follower.row());
         };
         for record in &records {
-            while let Err(error) = timeline.apply(record).await {
+            while let (head, Err(error)) = (timeline.head(), timeline.apply(record).await) {
                 tracing::warn!(database = %database.id, %error, "can't apply a record");
                 let lasting = matches!(error, tidewell_layers::Error::Damaged { .. });
+                let failure = damage::judge(&server, &database, damage::object_of(head), error).await;
                 database.progress.send_modify(|progress| {
-                    (progress.applied, progress.failure) =
-                        (timeline.applied().position, Some(page_error(error)));
+                    (progress.applied, progress.failure) = (timeline.applied().position, Some(failure));
                 });
                 sleep(RETRY_PAUSE).await;
                 if lasting {

@@ -18,6 +18,7 @@ use futures::future::{Either, select};
 use tidewell_core::{Generation, HeadRef, NodeName, PageNo, Position, Signposts, Timestamp, TreeShape};
 use tidewell_layers::{Backlog, Depth, Head, Listing, Retention, Store, Timeline, Upload, delete_database};
 use tidewell_wire::catalog::{Answer, Applied, Command, Premises};
+use tidewell_wire::page::PageError;
 use tidewell_wire::row::{Pin, Row};
 
 use crate::schedule::{self, Chore, Demands, Standing};
@@ -81,7 +82,7 @@ pub struct Terms<'a> {
 pub enum Event {
     /// A chore has ended, and failed for this reason if any. `failures` counts those in a row.
     ChoreEnded {
-        failure: Option<String>,
+        failure: Option<PageError>,
         failures: u32,
     },
     /// The catalog has recorded an upload that began at this time.
@@ -140,7 +141,7 @@ impl<'a, S: Station> Keeper<'a, S> {
                         continue;
                     }
                 };
-            let failure = outcome.err().map(|error| format!("{error:#}"));
+            let failure = outcome.err().map(chore_error);
             failures = if failure.is_some() { failures.saturating_add(1) } else { 0 };
             station.report(Event::ChoreEnded { failure, failures });
             if failures > 0 {
@@ -339,6 +340,14 @@ impl<'a, S: Station> Keeper<'a, S> {
             None => self.upload(row, Depth::Settle).await?,
         }
         Ok(())
+    }
+}
+
+fn chore_error(error: anyhow::Error) -> PageError {
+    use tidewell_layers::Error::{Damaged, Missing};
+    match error.downcast_ref() {
+        Some(Missing(_) | Damaged { .. }) => PageError::Damaged(format!("{error:#}")),
+        _ => PageError::Unavailable(format!("{error:#}")),
     }
 }
 

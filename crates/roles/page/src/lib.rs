@@ -4,6 +4,7 @@
 //! tasks: one ingests records, and a keeper uploads, compacts and deletes as [`schedule`] says. Once the catalog
 //! releases the database, only cache entries remain.
 
+mod damage;
 mod database;
 mod history;
 mod ingest;

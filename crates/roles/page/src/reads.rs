@@ -12,6 +12,7 @@ use tidewell_wire::page::{Describe, Description, Flush, IsWorking, Newest, PageE
 use tidewell_wire::row::Row;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::damage;
 use crate::database::{Database, Loaded};
 use crate::server::Server;
 
@@ -44,31 +45,20 @@ async fn patiently<T>(
 }
 
 /// Runs a read on the database at some position in a range.
-///
-/// An object can be missing because a later head has replaced it, here or on another server. So that is damage
-/// only if it is still missing under the head that the catalog has now.
 async fn with_view<T, F: Future<Output = Result<T, Error>>>(
     server: &Arc<Server>,
     database: &Database,
     positions: RangeInclusive<Position>,
     read: impl Fn(View) -> F,
 ) -> Result<T, PageError> {
-    let mut reread = false;
-    loop {
-        let timeline = database.applied(*positions.start()).await?;
-        if *positions.end() < timeline.applied().position {
-            database.hold(*positions.end());
-        }
-        match async { read(timeline.view(positions.clone()).await?).await }.await {
-            Err(Error::Missing(_)) if !reread => {
-                server.reread(database.id).await?;
-                if database.detached.is_cancelled() {
-                    return Err(PageError::NotHere);
-                }
-                reread = true;
-            }
-            outcome => return outcome.map_err(page_error),
-        }
+    let timeline = database.applied(*positions.start()).await?;
+    if *positions.end() < timeline.applied().position {
+        database.hold(*positions.end());
+    }
+    let head = timeline.head();
+    match async { read(timeline.view(positions).await?).await }.await {
+        Ok(answer) => Ok(answer),
+        Err(error) => Err(damage::judge(server, database, damage::object_of(head), error).await),
     }
 }
 
@@ -141,12 +131,16 @@ pub async fn flush(server: Arc<Server>, request: Flush) -> Result<Row, PageError
             ended.and(Err(PageError::NotHere))
         }
     };
-    patiently(&server, work).await.map_err(|error| {
-        match (error, server.turns.outage().or(database.upload_failure())) {
-            (PageError::Unavailable(_), Some(cause)) => PageError::Unavailable(cause),
-            (error, _) => error,
+    let outcome = patiently(&server, work).await;
+    let Err(PageError::Unavailable(_)) = outcome else { return outcome };
+    let loaded = database.progress.borrow().loaded.clone();
+    match (server.turns.outage().map(PageError::Unavailable).or(database.upload_failure()), loaded) {
+        (Some(found @ PageError::Damaged(_)), Some(Loaded { timeline, .. })) => {
+            Err(damage::confirm(&server, &database, damage::object_of(timeline.head()), found).await)
         }
-    })
+        (Some(cause @ PageError::Unavailable(_)), _) => Err(cause),
+        _ => outcome,
+    }
 }
 
 pub async fn is_working(server: Arc<Server>, IsWorking(id): IsWorking) -> bool {

@@ -74,7 +74,7 @@ impl Station for Assignment {
                     metrics.upload_failures.inc();
                     self.server.turns.doubt();
                     if failures == 1 {
-                        tracing::warn!(database = %database.id, error, "a chore failed, and will be tried again");
+                        tracing::warn!(database = %database.id, %error, "a chore failed, and will be tried again");
                     }
                 }
                 database.note_upload_failure(failure);

@@ -182,7 +182,8 @@ impl DatabaseFile {
             Some(image) => image,
             None => {
                 // The statement has failed already, and each further read could take as long to fail.
-                if let Some(failure) = self.failure.as_ref().filter(|it| it.code == code::UNAVAILABLE) {
+                let is_unread = |it: &&Error| [code::UNAVAILABLE, code::DAMAGED].contains(&it.code.as_str());
+                if let Some(failure) = self.failure.as_ref().filter(is_unread) {
                     return Err(failure.clone());
                 }
                 let mut read = snapshot.read(PageNo(page));

@@ -176,7 +176,8 @@ impl<'a> Request<'a> {
     /// Whether this error should answer the whole request, which then stops.
     fn refuses(&self, error: &Error) -> bool {
         let touched_temp = |connection: &Connection| connection.hooks().policy.touched_temp.get();
-        [code::OVERLOADED, code::UNAVAILABLE, code::OUTCOME_UNKNOWN].contains(&error.code.as_str())
+        [code::OVERLOADED, code::UNAVAILABLE, code::OUTCOME_UNKNOWN, code::DAMAGED]
+            .contains(&error.code.as_str())
             && self.is_refusable
             && self.stream.report().commits == 0
             && !self.stream.connection.as_ref().is_some_and(touched_temp)

@@ -112,7 +112,7 @@ impl Pages {
         let named = reply.pages.iter().map(|(page, at, image)| ((*page, *at), image.len()));
         if reply.database != database || !named.eq(wanted.iter().map(|key| (*key, self.page_size.bytes()))) {
             tracing::error!(%database, "a page server answered with other pages than those asked for");
-            return Err(PageError::Damaged("the page server answered with the wrong pages".to_owned()));
+            return Err(PageError::Unavailable("the page server answered with the wrong pages".to_owned()));
         }
         Ok(reply.pages.into_iter().map(|(_, _, image)| image).collect())
     }

@@ -88,6 +88,6 @@ pub fn refusal(error: PageError) -> ComputeError {
         PageError::NotHere => ComputeError::NotHere,
         PageError::TooOld { .. } => failure::unavailable(format_args!("the snapshot has expired: {error}")),
         PageError::Unavailable(reason) => failure::unavailable(reason),
-        PageError::Damaged(reason) => failure::unavailable(format_args!("stored data is damaged: {reason}")),
+        PageError::Damaged(cause) => ComputeError::Damaged(cause),
     }
 }

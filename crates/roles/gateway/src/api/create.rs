@@ -128,7 +128,8 @@ impl Gateway {
             let head = Head::open(&pinned.store, parent.id, head).await?;
             if copy { head.copy_to(position, row.id).await } else { head.branch(position, row.id).await }
         };
-        let head = make.await.inspect_err(|_| self.abandon_objects(row.id))?;
+        let read = Row { head: Some(head.clone()), ..parent.clone() };
+        let head = self.read_stored(&read, make).await.inspect_err(|_| self.abandon_objects(row.id))?;
         self.record(with_head(row, head), branch_of).await
     }
 

@@ -100,7 +100,8 @@ pub async fn export(State(gateway): Shared, Database { row, .. }: Database) -> R
 impl Gateway {
     async fn export(&self, pinned: Pinned, turn: Turn) -> Result<Response> {
         let (store, spool_dir, row) = (&pinned.store, &self.transfers.spool_dir, &pinned.row);
-        let export = transfer::export(store, row.id, row.head.as_ref(), pinned.position, spool_dir).await?;
+        let export = transfer::export(store, row.id, row.head.as_ref(), pinned.position, spool_dir);
+        let export = self.read_stored(row, export).await?;
         let headers = [
             (header::CONTENT_TYPE, SQLITE_FILE.to_owned()),
             (header::CONTENT_LENGTH, export.size_bytes.to_string()),
@@ -144,13 +145,14 @@ impl From<transfer::Error> for Failure {
     }
 }
 
+/// A missing object may only have been replaced. [`Gateway::read_stored`] finds out.
 impl From<tidewell_layers::Error> for Failure {
     fn from(error: tidewell_layers::Error) -> Self {
         use tidewell_layers::Error;
         match error {
             Error::Unavailable(_) | Error::Scratch(_) | Error::Missing(_) => Self::unavailable(error),
             Error::OutsideHistory { .. } | Error::BeforeHistory { .. } => Self::outside_history(error),
-            _ => Self::new(StatusCode::INTERNAL_SERVER_ERROR, "DAMAGED", error),
+            Error::Damaged { .. } | Error::NoSuchPage { .. } => Self::damaged(error),
         }
     }
 }

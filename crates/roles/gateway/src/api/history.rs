@@ -11,6 +11,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, PinId, Position, Timestamp};
 use tidewell_layers::{Head, Store};
+use tidewell_transfer as transfer;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::compute::{OUTSIDE_HISTORY, Restore, Target};
@@ -129,7 +130,27 @@ impl Gateway {
         let Some(head) = &row.head else { return Ok(Some(Position(0))) };
         match self.ask_page_server(row, &FindTime { database: row.id, head: head.clone(), time }).await {
             Some(position) => Ok(position),
-            None => Ok(Head::open(store, row.id, head).await?.find_time(time).await?),
+            None => {
+                self.read_stored(row, async { Head::open(store, row.id, head).await?.find_time(time).await })
+                    .await
+            }
+        }
+    }
+
+    /// Runs work on the objects of this row's head. One that is missing is damage, unless a later head has replaced it.
+    pub(super) async fn read_stored<T, E: Into<transfer::Error>>(
+        &self,
+        row: &Row,
+        work: impl Future<Output = Result<T, E>>,
+    ) -> Result<T> {
+        let object = |row: &Row| row.head.as_ref().map(|head| head.object.clone());
+        match work.await.map_err(Into::into) {
+            Err(transfer::Error::Layers(error @ tidewell_layers::Error::Missing(_)))
+                if object(&self.reread(row).await?) == object(row) =>
+            {
+                Err(Failure::damaged(error))
+            }
+            outcome => Ok(outcome?),
         }
     }
 
@@ -206,10 +227,14 @@ pub async fn commit(
     Database { row, grant }: Database,
     Query(query): Query<CommitQuery>,
 ) -> Result<Json<Commit>> {
+    let gateway = &gateway;
     let find = |pinned: Pinned| async move {
         let Pinned { row, position, store, .. } = &pinned;
         let time = match &row.head {
-            Some(head) => Head::open(store, row.id, head).await?.view(*position).await?.point().timestamp,
+            Some(head) => {
+                let view = async { Head::open(store, row.id, head).await?.view(*position).await };
+                gateway.read_stored(row, view).await?.point().timestamp
+            }
             None => Timestamp(0),
         };
         Ok(Json(Commit { position: position.0, committed_at: (time.0 > 0).then(|| rfc3339(time)) }))

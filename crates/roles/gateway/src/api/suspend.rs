@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tidewell_core::{ObjectRef, Position};
 use tidewell_wire::catalog::EvictEverywhere;
 use tidewell_wire::compute::{Suspend, Target};
-use tidewell_wire::page::{Flush, IsWorking};
+use tidewell_wire::page::{Flush, IsWorking, PageError};
 use tidewell_wire::row::Row;
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::ToSchema;
@@ -91,6 +91,7 @@ impl Gateway {
                 let flush = Flush { database: row.id, position };
                 match timeout_at(watch.backoff.deadline, self.peers.call(server, &flush)).await {
                     Ok(Ok(Ok(flushed))) if flushed.uploaded() >= position => return Ok(flushed),
+                    Ok(Ok(Err(PageError::Damaged(cause)))) => return Err(Failure::damaged(cause)),
                     Ok(Ok(Err(error))) => cause = error.to_string(),
                     _ => {}
                 }

@@ -172,7 +172,7 @@ impl Translator<'_> {
                 let status = match error.code.as_str() {
                     code::OVERLOADED => StatusCode::TOO_MANY_REQUESTS,
                     code::UNAVAILABLE => StatusCode::SERVICE_UNAVAILABLE,
-                    code::OUTCOME_UNKNOWN => StatusCode::INTERNAL_SERVER_ERROR,
+                    code::OUTCOME_UNKNOWN | code::DAMAGED => StatusCode::INTERNAL_SERVER_ERROR,
                     _ => StatusCode::BAD_REQUEST,
                 };
                 return Err(Failure::relayed(status, error.code, error.message));
