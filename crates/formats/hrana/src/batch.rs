@@ -23,7 +23,7 @@ pub enum Condition {
     Ok {
         step: u32,
     },
-    /// Also true of a skipped step, as on other servers.
+    /// The step ran and failed. A skipped step is neither this nor `Ok`.
     Error {
         step: u32,
     },
@@ -71,11 +71,11 @@ impl Batch {
 impl Condition {
     pub const DEPTH_MAX: usize = 50;
 
-    /// `succeeded` has an entry for each earlier step. The batch must have been validated.
-    pub fn holds(&self, succeeded: &[bool], is_autocommit: bool) -> bool {
+    /// `succeeded` has an entry for each earlier step, `None` if it was skipped. The batch must have been validated.
+    pub fn holds(&self, succeeded: &[Option<bool>], is_autocommit: bool) -> bool {
         match self {
-            Self::Ok { step } => succeeded[*step as usize],
-            Self::Error { step } => !succeeded[*step as usize],
+            Self::Ok { step } => succeeded[*step as usize] == Some(true),
+            Self::Error { step } => succeeded[*step as usize] == Some(false),
             Self::Not { cond } => !cond.holds(succeeded, is_autocommit),
             Self::And { conds } => conds.iter().all(|cond| cond.holds(succeeded, is_autocommit)),
             Self::Or { conds } => conds.iter().any(|cond| cond.holds(succeeded, is_autocommit)),

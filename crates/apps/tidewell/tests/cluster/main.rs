@@ -6,6 +6,7 @@ mod catalog_behind;
 mod cli;
 mod clients;
 mod commits;
+mod conditions;
 mod damage;
 mod disks;
 mod formats;

@@ -119,7 +119,7 @@ impl<'a> Request<'a> {
                 Some(Err(error)) => (None, Some(self.room.fit(error))),
                 None => (None, None),
             };
-            succeeded.push(result.is_some());
+            succeeded.push(runs.then_some(result.is_some()));
             results.step_results.push(result);
             results.step_errors.push(error);
         }
@@ -136,7 +136,7 @@ impl<'a> Request<'a> {
         let mut succeeded = Vec::with_capacity(batch.steps.len());
         for (index, step) in batch.steps.iter().enumerate() {
             if step.condition.as_ref().is_some_and(|it| !it.holds(&succeeded, self.stream.is_autocommit())) {
-                succeeded.push(false);
+                succeeded.push(None);
                 continue;
             }
             (self.step, cursor.step) = (index as u32, index as u32);
@@ -144,7 +144,7 @@ impl<'a> Request<'a> {
             let result = self.execute(&step.stmt, Some(&mut cursor));
             self.is_refusable &= !cursor.has_sent;
             self.check_refusal(&result)?;
-            succeeded.push(result.is_ok());
+            succeeded.push(Some(result.is_ok()));
             let result = result.map_err(|error| self.room.fit(error));
             if cursor.end_step(result, self.room.hand_over(), self.stream.report().seen).is_err()
                 || cursor.is_abandoned()
