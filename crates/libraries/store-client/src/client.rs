@@ -120,14 +120,24 @@ impl Client {
     async fn begin_read(self, key: String, range: Option<Range<u64>>) -> Result<GetResult> {
         let (objects, path) = (&self.0.objects, &Path::from(&*key));
         self.retry(&key, |attempt| {
-            let options = GetOptions::new().with_range(range.clone());
+            let (options, end) =
+                (GetOptions::new().with_range(range.clone()), range.as_ref().map(|it| it.end));
+            let read = async move {
+                // A range wholly past the end fails like an outage does, so the third attempt looks at the length.
+                if let Some(end) = end.filter(|_| attempt == 2)
+                    && objects.head(path).await?.size < end
+                {
+                    return Ok(Err(Error::CutShort));
+                }
+                objects.get_opts(path, options).await.map(Ok)
+            };
             async move {
-                tokio::time::timeout(ANSWER_TIMEOUT * (attempt + 1), objects.get_opts(path, options))
+                tokio::time::timeout(ANSWER_TIMEOUT * (attempt + 1), read)
                     .await
                     .map_err(|late| object_store::Error::Generic { store: "S3", source: late.into() })?
             }
         })
-        .await
+        .await?
     }
 
     async fn begin(&self, key: &str, range: Option<Range<u64>>, urgency: Urgency) -> Result<GetResult> {

@@ -13,6 +13,8 @@ const TABLE: &str = "CREATE TABLE t (n, pad);
     INSERT INTO t SELECT i, randomblob(1000) FROM n";
 const SCAN: &str = "SELECT sum(length(hex(pad))) FROM t";
 
+/// Objects, and what they held.
+type Harmed = Vec<(object_store::path::Path, Vec<u8>)>;
 type Harm = fn(&[u8]) -> Option<Vec<u8>>;
 const HARMS: [(&str, Harm); 4] = [
     ("missing", |_| None),
@@ -21,13 +23,8 @@ const HARMS: [(&str, Harm); 4] = [
     ("garbled", |bytes| Some(bytes.iter().map(|byte| byte ^ 0x55).collect())),
 ];
 
-/// Harms a database's heads, or all its other objects. Gives what they held.
-async fn harm(
-    cluster: &Cluster,
-    name: &str,
-    heads: bool,
-    harm: Harm,
-) -> Vec<(object_store::path::Path, Vec<u8>)> {
+/// Harms a database's heads, or all its other objects.
+async fn harm(cluster: &Cluster, name: &str, heads: bool, harm: Harm) -> Harmed {
     let (bucket, shown) = (cluster.store().bucket(), cluster.api().show(name).await);
     let objects: Vec<_> = bucket.list(None).try_collect().await.unwrap();
     let mut harmed = Vec::new();
@@ -48,28 +45,29 @@ async fn harm(
 }
 
 #[track_caller]
-fn is_damage<T>(path: &str, id: &str, status: u16, outcome: Result<T, Failure>) {
+fn is_damage<T>(path: &str, harmed: &Harmed, status: u16, outcome: Result<T, Failure>) {
     let failure = outcome.err().unwrap_or_else(|| panic!("{path} succeeded"));
     assert_eq!((failure.status, &*failure.code), (status, "DAMAGED"), "{path}: {failure:?}");
-    assert!(failure.message.contains(id) && !failure.message.contains("retry"), "{path}: {failure:?}");
+    let is_named = harmed.iter().any(|(key, _)| failure.message.contains(key.filename().unwrap()));
+    assert!(is_named && !failure.message.contains("retry"), "{path}: {failure:?}");
 }
 
-async fn every_read_fails(api: &Api, name: &str, id: &str) {
+async fn every_read_fails(api: &Api, name: &str, harmed: &Harmed) {
     let database = api.database(name);
     let post = |endpoint: &str, body: Value| {
         Api::send(api.request("POST", &format!("/db/{name}/{endpoint}")).json(&body))
     };
     let step = json!({"stmt": {"sql": SCAN}});
-    is_damage(&format!("{name}, pipeline"), id, 500, database.execute(SCAN, &[]).await);
-    is_damage(&format!("{name}, replica"), id, 500, database.replica(None).execute(SCAN, &[]).await);
+    is_damage(&format!("{name}, pipeline"), harmed, 500, database.execute(SCAN, &[]).await);
+    is_damage(&format!("{name}, replica"), harmed, 500, database.replica(None).execute(SCAN, &[]).await);
     is_damage(
         &format!("{name}, cursor"),
-        id,
+        harmed,
         500,
         post("v3/cursor", json!({"batch": {"steps": [step]}})).await,
     );
-    is_damage(&format!("{name}, version 1"), id, 500, post("v1/execute", step).await);
-    is_damage(&format!("{name}, export"), id, 500, api.export(name).await);
+    is_damage(&format!("{name}, version 1"), harmed, 500, post("v1/execute", step).await);
+    is_damage(&format!("{name}, export"), harmed, 500, api.export(name).await);
 }
 
 #[tokio::test]
@@ -78,7 +76,6 @@ async fn a_harmed_head_is_damage_to_every_call() {
     let api = cluster.api();
     join_all(HARMS.map(async |(name, how)| {
         api.import(name, sqlite_file(TABLE)).await.unwrap();
-        let id = api.show(name).await["id"].as_str().unwrap().to_owned();
         let harmed = harm(&cluster, name, true, how).await;
         let from = |source: Value| json!({"name": format!("{name}-child"), "from": source});
         let now = jiff::Timestamp::now().to_string();
@@ -89,9 +86,9 @@ async fn a_harmed_head_is_damage_to_every_call() {
             ("GET", format!("databases/{name}/commit"), Value::Null),
             ("POST", format!("databases/{name}/restore"), json!({"position": 0})),
         ] {
-            is_damage(&format!("{name}, {path} {body}"), &id, 500, api.call(method, &path, body).await);
+            is_damage(&format!("{name}, {path} {body}"), &harmed, 500, api.call(method, &path, body).await);
         }
-        every_read_fails(&api, name, &id).await;
+        every_read_fails(&api, name, &harmed).await;
 
         // Nothing remembers the damage once the object is put back.
         for (key, bytes) in harmed {
@@ -108,16 +105,15 @@ async fn a_harmed_layer_is_damage_to_what_reads_it_and_ends_a_transaction() {
     let api = cluster.api();
     join_all(HARMS.map(async |(name, how)| {
         let database = api.import(name, sqlite_file(TABLE)).await.unwrap();
-        let id = api.show(name).await["id"].as_str().unwrap().to_owned();
-        harm(&cluster, name, false, how).await;
-        every_read_fails(&api, name, &id).await;
+        let harmed = harm(&cluster, name, false, how).await;
+        every_read_fails(&api, name, &harmed).await;
         if name == "missing" {
             let copy = json!({"name": "copy", "from": {"database": name, "copy": true}});
-            is_damage("copy", &id, 500, api.call("POST", "databases", copy).await);
+            is_damage("copy", &harmed, 500, api.call("POST", "databases", copy).await);
         }
         let mut stream = database.stream();
         stream.rows("BEGIN").await;
-        is_damage(&format!("{name}, in a transaction"), &id, 200, stream.execute(SCAN, &[]).await);
+        is_damage(&format!("{name}, in a transaction"), &harmed, 200, stream.execute(SCAN, &[]).await);
         assert_eq!(stream.execute("COMMIT", &[]).await.unwrap_err().code, "TRANSACTION_ABORTED");
     }))
     .await;
