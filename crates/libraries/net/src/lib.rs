@@ -18,4 +18,4 @@ mod router;
 pub use handshake::Identity;
 pub use link::{CallError, Link};
 pub use network::Network;
-pub use router::Router;
+pub use router::{Replies, Router};

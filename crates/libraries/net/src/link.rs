@@ -1,6 +1,7 @@
 //! One connection, from its dial to its end. A broken link stays broken, and the network dials a new one.
 
 use std::cell::Cell;
+use std::collections::hash_map::Entry;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
@@ -10,15 +11,17 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Instant;
 
 use bytes::Bytes;
+use futures::{Stream, stream};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tidewell_core::format::append_postcard;
 use tidewell_executor::Executor;
 use tidewell_wire::row::Process;
 use tidewell_wire::{Call, Notice};
 use tokio::io::{AsyncReadExt, AsyncWrite};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::Router;
 use crate::frame::{Decoder, Header, Kind, PIECE_BYTES};
@@ -70,10 +73,34 @@ struct State {
     outbox: Outbox,
     /// Someone will write the outbox without being asked again.
     scheduled: bool,
-    calls: FxHashMap<u64, oneshot::Sender<Result<Bytes, CallError>>>,
+    calls: FxHashMap<u64, Caller>,
     last_call: u64,
     /// When it broke, and what a call now gets.
     closed: Option<(Instant, CallError)>,
+}
+
+type Outcome = Result<Bytes, CallError>;
+
+enum Caller {
+    Once(oneshot::Sender<Outcome>),
+    /// What it asked for bounds what can wait here.
+    Streaming(mpsc::UnboundedSender<Outcome>),
+}
+
+impl Caller {
+    fn tell(self, outcome: Outcome) {
+        match self {
+            Self::Once(caller) => drop(caller.send(outcome)),
+            Self::Streaming(caller) => drop(caller.send(outcome)),
+        }
+    }
+}
+
+fn decode<T: DeserializeOwned>(method: u16, outcome: Outcome) -> Result<T, CallError> {
+    postcard::from_bytes(&outcome?).map_err(|error| {
+        tracing::error!(method, %error, "a reply is malformed");
+        CallError::Lost
+    })
 }
 
 struct Sink {
@@ -129,28 +156,45 @@ impl Link {
     /// Queues a call at once, and gives the future of its reply. Dropping the future doesn't withdraw the call.
     pub fn call<C: Call>(&self, request: &C) -> impl Future<Output = Result<C::Reply, CallError>> + use<C> {
         let (sender, reply) = oneshot::channel();
-        let waiting = {
-            let mut state = self.0.state.lock();
-            state.last_call += 1;
-            let call = state.last_call;
-            match state.closed {
-                Some((_, error)) => drop(sender.send(Err(error))),
-                None => drop(state.calls.insert(call, sender)),
-            }
-            Waiting { link: self.clone(), call, is_answered: false }
-        };
-        self.send(Header { kind: Kind::Call, method: C::METHOD, call: waiting.call }, None, request);
+        let waiting = self.begin(request, Caller::Once(sender));
         async move {
             let mut waiting = waiting;
             let reply = reply.await;
             waiting.is_answered = true;
             drop(waiting);
-            let payload = reply.map_err(|_| CallError::Lost)??;
-            postcard::from_bytes(&payload).map_err(|error| {
-                tracing::error!(method = C::METHOD, %error, "a reply is malformed");
-                CallError::Lost
-            })
+            decode(C::METHOD, reply.unwrap_or(Err(CallError::Lost)))
         }
+    }
+
+    /// Queues a call that [`Router::stream`] serves. Its replies come in any order, and must themselves show when they
+    /// are complete: the stream ends only after an error.
+    pub fn stream<C: Call>(&self, request: &C) -> impl Stream<Item = Result<C::Reply, CallError>> + use<C> {
+        let (sender, mut replies) = mpsc::unbounded_channel();
+        let waiting = self.begin(request, Caller::Streaming(sender));
+        stream::poll_fn(move |task| {
+            let _listed = &waiting;
+            replies.poll_recv(task).map(|outcome| Some(decode(C::METHOD, outcome?)))
+        })
+    }
+
+    fn begin<C: Call>(&self, request: &C, caller: Caller) -> Waiting {
+        let call = {
+            let mut state = self.0.state.lock();
+            state.last_call += 1;
+            let call = state.last_call;
+            match state.closed {
+                Some((_, error)) => caller.tell(Err(error)),
+                None => drop(state.calls.insert(call, caller)),
+            }
+            call
+        };
+        self.send(Header { kind: Kind::Call, method: C::METHOD, call }, None, request);
+        Waiting { link: self.clone(), call, is_answered: false }
+    }
+
+    /// The bytes that wait to be written.
+    pub fn queued_bytes(&self) -> usize {
+        self.0.state.lock().outbox.bytes()
     }
 
     pub(crate) fn reply<T: Serialize>(&self, method: u16, call: u64, reply: &T) {
@@ -290,11 +334,15 @@ impl Link {
         Ok(())
     }
 
-    fn answer(&self, call: u64, outcome: Result<Bytes, CallError>) {
-        let caller = self.0.state.lock().calls.remove(&call);
-        if let Some(caller) = caller {
-            caller.send(outcome).ok();
-        }
+    fn answer(&self, call: u64, outcome: Outcome) {
+        let caller = match self.0.state.lock().calls.entry(call) {
+            Entry::Vacant(_) => return,
+            Entry::Occupied(listed) => match listed.get() {
+                Caller::Streaming(caller) if outcome.is_ok() => Caller::Streaming(caller.clone()),
+                _ => listed.remove(),
+            },
+        };
+        caller.tell(outcome);
     }
 
     pub(crate) fn close(&self, cause: &io::Error) {
@@ -312,7 +360,7 @@ impl Link {
         tracing::debug!(address = self.dialed(), peer = ?self.peer(), %cause, "a link closed");
         let error = if self.peer().is_some() { CallError::Lost } else { unsent };
         for caller in calls.into_values() {
-            caller.send(Err(error)).ok();
+            caller.tell(Err(error));
         }
         self.0.closing.notify_waiters();
     }

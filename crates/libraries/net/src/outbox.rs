@@ -44,8 +44,12 @@ impl Outbox {
         }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.ready.len() + self.slow_bytes
+    }
+
     pub fn is_overfull(&self) -> bool {
-        self.ready.len() + self.slow_bytes > QUEUED_BYTES_MAX
+        self.bytes() > QUEUED_BYTES_MAX
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Maps a message's method to the code that handles it.
 
 use std::collections::hash_map::Entry;
+use std::marker::PhantomData;
 
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
@@ -16,6 +17,19 @@ pub struct Router {
     pub(crate) handlers: FxHashMap<u16, Handler>,
     pub(crate) on_close: Vec<LinkHook>,
     pub(crate) after_read: Vec<LinkHook>,
+}
+
+/// Where the replies to one streamed call go.
+pub struct Replies<C> {
+    pub link: Link,
+    call: u64,
+    method: PhantomData<fn(C)>,
+}
+
+impl<C: Call> Replies<C> {
+    pub fn send(&self, reply: &C::Reply) {
+        self.link.reply(C::METHOD, self.call, reply);
+    }
 }
 
 impl Router {
@@ -56,6 +70,23 @@ impl Router {
                     Some(line) => link.executor().spawn_in_line(line, task),
                     None => link.executor().spawn(task),
                 }
+                Ok(())
+            }),
+        )
+    }
+
+    /// Serves each call in a task of its own, which may reply any number of times. See [`Link::stream`].
+    #[must_use]
+    pub fn stream<C, F>(self, handler: impl Fn(C, Replies<C>) -> F + Send + Sync + 'static) -> Self
+    where
+        C: Call,
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.add(
+            C::METHOD,
+            Box::new(move |link, call, payload| {
+                let replies = Replies { link: link.clone(), call, method: PhantomData };
+                link.executor().spawn(handler(postcard::from_bytes(payload)?, replies));
                 Ok(())
             }),
         )

@@ -112,3 +112,20 @@ async fn a_burst_of_large_calls_fails_only_those_that_find_no_room() {
     assert_eq!((before.await, after.await), (Ok(small.clone()), Ok(small)));
     assert_eq!(burst.pop().unwrap().await.err(), Some(CallError::NotSent));
 }
+
+#[tokio::test]
+async fn a_streamed_call_gets_every_reply_large_or_small() {
+    use futures::StreamExt;
+    let router = Router::new().stream(|Echo(bytes), replies| async move {
+        for length in [1, bytes.len(), 2] {
+            replies.send(&bytes.slice(..length));
+        }
+    });
+    let link = network("secret", Router::new()).link(&server(router).await);
+    let replies = link.stream(&Echo(vec![7; 1 << 20].into())).take(3);
+    let mut lengths: Vec<_> = replies.map(|reply| reply.unwrap().len()).collect().await;
+    lengths.sort();
+    assert_eq!(lengths, [1, 2, 1 << 20]);
+    let unserved: Vec<_> = link.stream(&Ping).collect().await;
+    assert_eq!(unserved, [Err(CallError::NotSent)]);
+}
