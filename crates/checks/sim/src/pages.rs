@@ -35,7 +35,13 @@ pub fn image(serial: Serial, page: PageNo, noise_bytes: usize) -> Bytes {
 pub fn new_store() -> Store {
     Store::new(
         Arc::new(InMemory::new()),
-        StoreOptions { hedge: false, cache_bytes: 1 << 20, work_bytes: 64 << 20, volume_entries: 4 },
+        StoreOptions {
+            hedge: false,
+            cache_bytes: 1 << 20,
+            work_bytes: 64 << 20,
+            volume_entries: 4,
+            ..StoreOptions::default()
+        },
     )
 }
 

@@ -6,11 +6,13 @@ pub mod diff;
 pub mod format;
 mod ids;
 mod object;
+mod read_class;
 mod record;
 mod shape;
 
 pub use format::{Format, FormatError, checksum, mix};
 pub use ids::*;
 pub use object::{Clue, HeadRef, ObjectRef, Signposts};
+pub use read_class::ReadClass;
 pub use record::{Body, Content, PageChange, Record};
 pub use shape::TreeShape;

@@ -1,8 +1,10 @@
 //! Requests to page servers. They know pages and byte ranges, never SQLite.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Clue, DatabaseId, HeadRef, PageNo, Position, Timestamp};
+use tidewell_core::{Clue, DatabaseId, HeadRef, PageNo, Position, ReadClass, Timestamp};
 
 use crate::Notice;
 use crate::row::Row;
@@ -14,9 +16,12 @@ pub enum PageError {
     NotHere,
     #[error("position {floor} is the oldest that is kept")]
     TooOld { floor: Position },
-    /// Try again: the store or the log isn't answering, or the server is full.
+    /// Try again: the store or the log isn't answering.
     #[error("{0}")]
     Unavailable(String),
+    /// Try again later: the server has more to read from the store than it can in good time, and takes no new wake.
+    #[error("too many databases are reading from the store")]
+    Overloaded,
     /// Stored data fails its checks. The text names the object.
     #[error("{0}")]
     Damaged(String),
@@ -34,6 +39,7 @@ impl Notice for Prepare {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Clues {
     pub database: DatabaseId,
+    pub team: Option<String>,
     pub head: HeadRef,
     pub clues: Vec<Clue>,
 }
@@ -43,6 +49,8 @@ impl Notice for Clues {
 }
 
 /// Reads pages, each at a committed position. The server waits until it has applied that much.
+///
+/// The replies are streamed. Each page is in exactly one, unless an error ends them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadPages {
     pub database: DatabaseId,
@@ -51,12 +59,14 @@ pub struct ReadPages {
     /// between, and needs no history for a page that last changed long ago. It must be committed: a later
     /// term may put other changes at a position that isn't.
     pub unchanged_until: Position,
+    pub class: ReadClass,
+    /// The server gives up once no page has become ready for this long.
+    pub patience: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pages {
     pub database: DatabaseId,
-    /// In the order asked for.
     pub pages: Vec<(PageNo, Position, Bytes)>,
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tidewell_core::{PageNo, PageSize, Position};
+use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_hrana::{Error, code};
 use tokio::sync::OwnedMutexGuard;
 
@@ -103,7 +103,7 @@ impl Snapshot for Version {
         Some(self.get(page))
     }
 
-    fn read(&self, page: PageNo) -> BoxFuture<'_, Result<Bytes, Error>> {
+    fn read(&self, page: PageNo, _: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>> {
         std::future::ready(Ok(self.get(page))).boxed()
     }
 

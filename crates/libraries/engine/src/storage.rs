@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tidewell_core::{PageNo, PageSize, Position};
+use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_hrana::Error;
 
 use crate::Commit;
@@ -36,7 +36,8 @@ pub trait Snapshot: Send + Sync {
     /// The page, if it can be had without waiting.
     fn cached(&self, page: PageNo) -> Option<Bytes>;
 
-    fn read(&self, page: PageNo) -> BoxFuture<'_, Result<Bytes, Error>>;
+    /// A read in a class that blocks no statement may fail where another would wait.
+    fn read(&self, page: PageNo, class: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>>;
 
     /// Starts to bring pages into the cache, all at once, and returns without waiting. A `read` of one of them
     /// should join the fetch that is under way.

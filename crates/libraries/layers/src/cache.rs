@@ -1,7 +1,6 @@
 //! One bounded cache for everything read from the store, already checked and decoded.
 //!
 //! Keys name the database that reads, not the one that owns the object, so no two databases share a cached byte.
-//! Concurrent misses of one key make one request.
 
 use std::any::{Any, TypeId};
 use std::collections::VecDeque;
@@ -37,7 +36,13 @@ pub(crate) struct Key {
     pub offset: u32,
 }
 
-type TypedKey = (Key, TypeId);
+impl Key {
+    pub fn of<T: Cached>(self) -> TypedKey {
+        (self, TypeId::of::<T>())
+    }
+}
+
+pub(crate) type TypedKey = (Key, TypeId);
 /// A value and its weight.
 type Entry = (Arc<dyn Cached>, u64);
 
@@ -78,6 +83,10 @@ fn weighed<T: Cached>(value: Arc<T>) -> Entry {
 }
 
 fn typed<T: Cached>((value, _): Entry) -> Arc<T> {
+    downcast(value)
+}
+
+pub(crate) fn downcast<T: Cached>(value: Arc<dyn Cached>) -> Arc<T> {
     let value: Arc<dyn Any + Send + Sync> = value;
     value.downcast().expect("the key names the type")
 }
@@ -101,42 +110,47 @@ impl Cache {
         self.entries.weight()
     }
 
+    pub fn capacity(&self) -> u64 {
+        self.entries.capacity()
+    }
+
     pub fn resize(&self, bytes: u64) {
         self.entries.set_capacity(bytes);
     }
 
     pub fn get<T: Cached>(&self, key: Key) -> Option<Arc<T>> {
-        self.entries.get(&(key, TypeId::of::<T>())).map(typed)
+        self.entries.get(&key.of::<T>()).map(typed)
     }
 
     /// Doesn't count as a use.
     pub fn has<T: Cached>(&self, key: Key) -> bool {
-        self.entries.contains_key(&(key, TypeId::of::<T>()))
+        self.entries.contains_key(&key.of::<T>())
     }
 
     pub fn insert<T: Cached>(&self, key: Key, value: Arc<T>) {
-        self.entries.insert((key, TypeId::of::<T>()), weighed(value));
+        self.entries.insert(key.of::<T>(), weighed(value));
     }
 
     pub fn remove<T: Cached>(&self, key: Key) {
-        self.entries.remove(&(key, TypeId::of::<T>()));
+        self.entries.remove(&key.of::<T>());
     }
 
-    pub async fn get_or_load<T: Cached>(
+    /// For a value that is made from stored pieces, and may be large. Concurrent misses make it once.
+    pub async fn get_or_make<T: Cached>(
         &self,
         key: Key,
-        load: impl Future<Output = Result<T>>,
+        make: impl Future<Output = Result<T>>,
     ) -> Result<Arc<T>> {
-        let key = (key, TypeId::of::<T>());
+        let key = key.of::<T>();
         match self.entries.get_value_or_guard_async(&key).await {
             Ok(value) => Ok(typed(value)),
             Err(guard) => {
                 if let Some(entry) = self.use_outsized(key) {
                     return Ok(typed(entry));
                 }
-                let value = Arc::new(Box::pin(load).await?);
+                let value = Arc::new(Box::pin(make).await?);
                 let shard_bytes = self.entries.capacity() / self.entries.num_shards() as u64;
-                if value.bytes() as u64 > shard_bytes / 2 && !value.stays_while_held() {
+                if value.bytes() as u64 > shard_bytes / 2 {
                     let mut outsized = self.outsized.lock();
                     outsized.truncate(OUTSIZED_MAX - 1);
                     outsized.push_front((key, weighed(value.clone())));

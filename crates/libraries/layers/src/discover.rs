@@ -19,7 +19,7 @@ use crate::{Error, Head, Point, Result, Store};
 pub const ROOT: &str = "db/";
 const OBJECTS_IN_FLIGHT: usize = 8;
 
-fn database_of(key: &str) -> Option<DatabaseId> {
+pub(crate) fn database_of(key: &str) -> Option<DatabaseId> {
     key.strip_prefix(ROOT)?.split_once('/')?.0.parse().ok()
 }
 

@@ -1,19 +1,20 @@
 //! Failures, sorted by the caller's next move.
 
 use std::fmt::{self, Display};
+use std::sync::Arc;
 
 use tidewell_core::{FormatError, PageNo, Position, Timestamp};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// Try again later.
     #[error("the object store is unavailable: {0}")]
     Unavailable(String),
     /// Try again once there is room.
     #[error("a scratch file failed: {0}")]
-    Scratch(#[from] std::io::Error),
+    Scratch(Arc<std::io::Error>),
     /// Load the head again. If it still names the object, this is damage.
     #[error("{0} is missing")]
     Missing(ObjectName),
@@ -29,7 +30,7 @@ pub enum Error {
 
 /// An object as an error names it. Tenants read errors, so this is its name among its database's objects, and not its
 /// key in the store.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ObjectName(String);
 
 impl ObjectName {
@@ -45,7 +46,17 @@ impl Display for ObjectName {
     }
 }
 
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Scratch(error.into())
+    }
+}
+
 impl Error {
+    pub(crate) fn stopping() -> Self {
+        Self::Unavailable("the process is stopping".into())
+    }
+
     pub(crate) fn damaged(what: impl Display, cause: impl Display) -> Self {
         Self::Damaged { what: what.to_string(), cause: cause.to_string() }
     }

@@ -14,23 +14,24 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
-    DatabaseId, Format, FormatError, HeadRef, PageNo, PageSize, Position, Record, Signposts, Timestamp,
-    checksum,
+    DatabaseId, Format, FormatError, HeadRef, ObjectRef, PageNo, PageSize, Position, Record, Signposts,
+    Timestamp, checksum,
 };
 
 use crate::block::word;
 use crate::cache::{Cached, Key};
-use crate::doorway::Place;
 use crate::ledger::Ledger;
 use crate::object::{Extent, ObjectId, in_object};
 use crate::reader::Reader;
 use crate::records::Records;
 use crate::snapshot::Snapshot;
+use crate::transfers::Transfer;
 use crate::view::Span;
 use crate::{Error, Result, Store, View, blocking};
 
 /// Records up to this size are indexed without leaving the task.
 const INLINE_DECODE_BYTES: u64 = 256 << 10;
+const OTHER_HEAD: FormatError = FormatError::Magic("head that the catalog recorded");
 
 /// A position, with what is known of the database there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,30 +120,19 @@ impl Shelf {
     pub async fn reader(&self, snapshot: Option<Extent>) -> Result<Reader> {
         let snapshot = match snapshot {
             None => Arc::new(Snapshot::empty(self.page_size)),
-            Some(extent) => {
-                let mut place = None;
-                let fetch = async {
-                    place = Some(self.store.doorway().enter(extent.length.into()).await);
-                    extent
-                        .fetch_by_disk(&self.store, self.database, async {}, || false, Snapshot::decode)
-                        .await
-                };
-                let snapshot = self.store.cache().get_or_load(extent.cache_key(self.database), fetch).await?;
-                if let Some(mut place) = place {
-                    place.keep_for(&snapshot);
-                }
-                snapshot
-            }
+            Some(extent) => extent.load(&self.store, self.database, Snapshot::decode).await?,
         };
         Ok(Reader { store: self.store.clone(), database: self.database, snapshot })
     }
 
     pub async fn chunks(&self, epoch: &Epoch) -> Result<Vec<Bytes>> {
         let chunk = |extent: Extent| async move {
-            match self.store.cache().get::<StoredChunk>(extent.cache_key(self.database)) {
-                Some(chunk) => Ok(chunk.0.clone()),
-                None => extent.fetch_by_disk(&self.store, self.database, async {}, || false, Ok).await,
+            let chunk = extent.load(&self.store, self.database, |bytes| Ok(StoredChunk(bytes))).await?;
+            // A large one is read once, and its records are then held in another form.
+            if chunk.0.len() as u64 > INLINE_DECODE_BYTES {
+                self.store.cache().remove::<StoredChunk>(extent.cache_key(self.database));
             }
+            Ok(chunk.0.clone())
         };
         let extents: Vec<_> = epoch.log.iter().map(|&(_, extent)| extent).collect();
         try_join_all(extents.into_iter().map(chunk)).await
@@ -175,9 +165,7 @@ impl Shelf {
     }
 
     async fn volume(&self, extent: Extent) -> Result<Arc<Ledger>> {
-        let key = extent.key(self.database);
-        let fetch = extent.fetch(&self.store, &key, |bytes| Ledger::decode(&bytes));
-        self.store.cache().get_or_load(extent.cache_key(self.database), fetch).await
+        extent.load(&self.store, self.database, |bytes| Ledger::decode(&bytes)).await
     }
 
     /// The records of an epoch that will get no more.
@@ -188,7 +176,7 @@ impl Shelf {
                 // Two epochs that overlap may end in the same chunk.
                 let mut key = last.cache_key(self.database);
                 key.object.nonce ^= epoch.start.position.0;
-                self.store.cache().get_or_load(key, self.records(epoch)).await
+                self.store.cache().get_or_make(key, self.records(epoch)).await
             }
         }
     }
@@ -206,18 +194,19 @@ pub struct Head {
 impl Head {
     pub async fn open(store: &Store, database: DatabaseId, reference: &HeadRef) -> Result<Self> {
         let key = &reference.object.key;
-        let other = || in_object(key)(FormatError::Magic("head that the catalog recorded"));
+        let other = || in_object(key)(OTHER_HEAD);
         let id = ObjectId::parse(database, key).ok_or_else(other)?;
-        let fetch = async {
-            let place = store.doorway().enter(reference.object.length).await;
-            let bytes = store.get_range(key, 0..reference.object.length).await?;
-            if checksum(&bytes) != reference.object.checksum {
-                return Err(other());
+        let begin = |transfer: Transfer| {
+            let ObjectRef { key, length, checksum: recorded } = reference.object.clone();
+            async move {
+                let bytes = transfer.get_range(&key, 0..length).await?;
+                let is_recorded = (checksum(&bytes) == recorded).then_some(()).ok_or(OTHER_HEAD);
+                is_recorded
+                    .and_then(|()| unpack(&transfer.store, database, id, &bytes))
+                    .map_err(in_object(&key))
             }
-            unpack(store, database, id, &bytes, place).map_err(in_object(key))
         };
-        let root: Arc<Root> =
-            store.cache().get_or_load(Key { database, object: id, offset: 0 }, fetch).await?;
+        let root: Arc<Root> = store.load(Key { database, object: id, offset: 0 }, begin).await?;
         if root.epoch.end().position != reference.position {
             return Err(other());
         }
@@ -228,6 +217,15 @@ impl Head {
     pub(crate) fn is_cached(store: &Store, database: DatabaseId, reference: &HeadRef) -> bool {
         ObjectId::parse(database, &reference.object.key)
             .is_some_and(|object| store.cache().has::<Root>(Key { database, object, offset: 0 }))
+    }
+
+    /// Whether a wake may open this head now. One that has begun always may, so that no work is thrown away.
+    pub fn is_admitted(store: &Store, database: DatabaseId, reference: &HeadRef) -> bool {
+        let is_on_its_way =
+            |object| store.transfers().is_demanded::<Root>(Key { database, object, offset: 0 });
+        store.admits_wake()
+            || ObjectId::parse(database, &reference.object.key).is_some_and(is_on_its_way)
+            || Self::is_cached(store, database, reference)
     }
 
     pub fn reference(&self) -> &HeadRef {
@@ -270,9 +268,7 @@ impl Head {
             let reader = self.shelf.reader(self.root.epoch.snapshot).await?;
             return Ok(Arc::new(Ledger::inherited(&self.root.epoch, &reader.snapshot, self.root.signposts)));
         }
-        let extent = self.ledger_extent();
-        let fetch = extent.fetch(store, &self.reference.object.key, |bytes| Ledger::decode(&bytes));
-        store.cache().get_or_load(extent.cache_key(*database), fetch).await
+        self.ledger_extent().load(store, *database, |bytes| Ledger::decode(&bytes)).await
     }
 
     /// Its ledger, with every volume unbound.
@@ -341,13 +337,7 @@ impl Head {
 }
 
 /// Decodes a head's root, and caches the pieces that came with it.
-fn unpack(
-    store: &Store,
-    database: DatabaseId,
-    id: ObjectId,
-    bytes: &Bytes,
-    mut place: Place,
-) -> Result<Root, FormatError> {
+fn unpack(store: &Store, database: DatabaseId, id: ObjectId, bytes: &Bytes) -> Result<Root, FormatError> {
     const SHORT: FormatError = FormatError::Length(Root::NAME);
     let end = bytes.len().checked_sub(4).ok_or(SHORT)?;
     let start = end.checked_sub(word(bytes, end) as usize).ok_or(SHORT)?;
@@ -361,7 +351,6 @@ fn unpack(
         let key = extent.cache_key(database);
         if root.epoch.snapshot == Some(extent) {
             let snapshot = Arc::new(Snapshot::decode(extent.unseal(bytes.slice(range))?)?);
-            place.keep_for(&snapshot);
             store.cache().insert(key, snapshot);
         } else {
             // Copied, so that a small chunk doesn't keep the snapshot's bytes alive.

@@ -121,8 +121,10 @@ impl Manifest {
     pub async fn image(&self, store: &Store, page: PageNo) -> Result<Option<Entry>> {
         match self.blocks.get(self.blocks.partition_point(|&(_, last, _)| last < page)) {
             Some(&(first, _, extent)) if first <= page => {
-                let fetch = async { extent.fetch(store, &self.key(&extent), Block::decode).await };
-                Ok(store.cache().get_or_load(extent.cache_key(self.database), fetch).await?.get(page))
+                let begin = |transfer| {
+                    extent.transfer(transfer, self.database, self.key(&extent), false, Block::decode)
+                };
+                Ok(store.load(extent.cache_key(self.database), begin).await?.get(page))
             }
             _ => Ok(None),
         }

@@ -12,6 +12,7 @@
 //! A page server drives a [`Timeline`]. Everything else reads through a [`View`]. `docs/storage.md` has the formats.
 
 mod block;
+mod budget;
 mod cache;
 mod checkpoint;
 #[cfg(test)]
@@ -19,7 +20,6 @@ mod decoder_tests;
 mod directory;
 mod discover;
 mod disk;
-mod doorway;
 mod draft;
 mod entry;
 mod error;
@@ -34,6 +34,7 @@ mod object;
 mod pack;
 mod reader;
 mod records;
+mod scheduler;
 mod signposts;
 mod snapshot;
 mod spool;
@@ -42,9 +43,11 @@ mod survey;
 mod sweep;
 mod table;
 mod timeline;
+mod transfers;
 mod view;
 mod wake_set;
 
+pub use budget::Share;
 pub use discover::{Candidate, Packs, ROOT, uploaded_under, written_by};
 pub use disk::DiskCache;
 pub use error::{Error, ObjectName, Result};
@@ -52,6 +55,7 @@ pub use fork::Import;
 pub use head::{Head, Point};
 pub use large::LargeWriter;
 pub use ledger::Retention;
+pub use scheduler::{Load, Tenant};
 pub use signposts::SignpostWriter;
 pub use spool::Spool;
 pub use store::{Store, StoreOptions};
@@ -68,6 +72,6 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + '
 fn joined<T>(outcome: Result<Result<T>, tokio::task::JoinError>) -> Result<T> {
     outcome.unwrap_or_else(|error| match error.try_into_panic() {
         Ok(panic) => std::panic::resume_unwind(panic),
-        Err(_) => Err(Error::Unavailable("the process is stopping".into())),
+        Err(_) => Err(Error::stopping()),
     })
 }

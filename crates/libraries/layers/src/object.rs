@@ -5,13 +5,15 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, FormatError, Generation, PinId, checksum};
 
-use crate::cache::Key;
+use crate::cache::{Cached, Key};
+use crate::transfers::Transfer;
 use crate::{Error, ObjectName, Result, Store};
 
 /// `| the object's nonce: u64 | the piece's offset: u32 | CRC-32C of all before it: u32 |`
@@ -120,36 +122,50 @@ impl Extent {
         Key { database, object: self.object, offset: self.offset }
     }
 
-    pub async fn fetch<T>(&self, store: &Store, key: &str, decode: impl Decode<T>) -> Result<T> {
-        let sealed = store.get_range(key, self.range()).await?;
-        self.unseal(sealed).and_then(decode).map_err(in_object(key))
+    /// Reads it past the caches.
+    pub async fn fetch<T>(&self, store: &Store, database: DatabaseId, decode: impl Decode<T>) -> Result<T> {
+        let key = self.key(database);
+        let sealed = store.get_range(&key, self.range()).await?;
+        self.unseal(sealed).and_then(decode).map_err(in_object(&key))
     }
 
-    /// The same by way of the disk's cache, which keeps the piece if `keep` says so, or if memory has lately lost it.
-    /// A request to the store first waits for `turn`.
-    pub async fn fetch_by_disk<T>(
-        &self,
+    /// Reads it through the caches.
+    pub async fn load<T: Cached>(
+        self,
         store: &Store,
         database: DatabaseId,
-        turn: impl Future,
-        keep: impl FnOnce() -> bool,
-        decode: impl Decode<T>,
+        decode: Decoder<T>,
+    ) -> Result<Arc<T>> {
+        let begin = |transfer| self.transfer(transfer, database, self.key(database), false, decode);
+        store.load(self.cache_key(database), begin).await
+    }
+
+    /// Reads it from the disk's cache, or else from the object at `key`. The disk then keeps it if `keep` says so, or
+    /// if memory has lately lost it.
+    pub async fn transfer<T>(
+        self,
+        transfer: Transfer,
+        database: DatabaseId,
+        key: String,
+        keep: bool,
+        decode: Decoder<T>,
     ) -> Result<T> {
-        let (key, place) = (self.key(database), self.cache_key(database));
-        if let Some(disk) = store.disk()
-            && let Some(piece) = disk.get(database, *self).await
+        let (disk, place) = (transfer.store.disk(), self.cache_key(database));
+        if let Some(disk) = disk
+            && let Some(piece) = disk.get(database, self).await
         {
             return decode(piece).map_err(in_object(&key));
         }
-        let _turn = turn.await;
-        let sealed = store.get_range(&key, self.range()).await?;
+        let sealed = transfer.get_range(&key, self.range()).await?;
         let decoded = self.unseal(sealed.clone()).and_then(decode).map_err(in_object(&key))?;
-        if let Some(disk) = store.disk().filter(|disk| keep() || disk.is_repeat(place)) {
+        if let Some(disk) = disk.filter(|disk| keep || disk.is_repeat(place)) {
             disk.keep(place, sealed);
         }
         Ok(decoded)
     }
 }
+
+type Decoder<T> = fn(Bytes) -> Result<T, FormatError>;
 
 pub(crate) trait Decode<T>: Fn(Bytes) -> Result<T, FormatError> {}
 impl<T, F: Fn(Bytes) -> Result<T, FormatError>> Decode<T> for F {}

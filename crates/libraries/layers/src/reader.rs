@@ -10,8 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tidewell_core::{DatabaseId, PageNo, PageSize};
-use tokio::sync::Semaphore;
+use tidewell_core::{DatabaseId, PageNo, PageSize, ReadClass};
 
 use crate::block::Block;
 use crate::directory::Sheet;
@@ -32,8 +31,6 @@ const STRETCH_REQUESTS_MAX: usize = 3;
 /// A scan of rows that overflow reads one bucket after another. One long row spans a few, and is no scan.
 const BUCKET_STEPS_BEFORE_TRUST: u32 = 2;
 const BUCKETS_AHEAD_MAX: u32 = 48;
-/// Of one snapshot's blocks. A batch of inserts into a large index asks for thousands of groups at once.
-const FETCHING_BYTES_MAX: u32 = 96 << 20;
 
 /// What a snapshot's reads have been, since it was loaded.
 #[derive(Default)]
@@ -41,21 +38,11 @@ pub(crate) struct Habits {
     /// The newest first, each with its children in ascending order.
     recent_leaders: Mutex<VecDeque<(GroupKey, Vec<PageNo>)>>,
     fetches: AtomicU32,
-    room: Room,
     stretches: AtomicU32,
     /// Held while a stretch is on its way.
     stretching: tokio::sync::Mutex<()>,
     /// The last bucket read, and how many ascending steps led to it.
     buckets: Mutex<(u32, u32)>,
-}
-
-/// The bytes that may yet be on their way from the store.
-struct Room(Semaphore);
-
-impl Default for Room {
-    fn default() -> Self {
-        Self(Semaphore::new(FETCHING_BYTES_MAX as usize))
-    }
 }
 
 impl Habits {
@@ -153,8 +140,7 @@ impl Reader {
     }
 
     pub async fn sheet(&self, extent: Extent) -> Result<Arc<Sheet>> {
-        let fetch = async { extent.fetch(&self.store, &extent.key(self.database), Sheet::decode).await };
-        self.store.cache().get_or_load(extent.cache_key(self.database), fetch).await
+        extent.load(&self.store, self.database, Sheet::decode).await
     }
 
     fn extents(&self, group: GroupKey) -> impl Iterator<Item = Extent> {
@@ -162,11 +148,11 @@ impl Reader {
     }
 
     async fn block(&self, extent: Extent) -> Result<Arc<Block>> {
-        let Habits { room, fetches, .. } = &self.snapshot.habits;
-        let turn = room.0.acquire_many(extent.length.min(FETCHING_BYTES_MAX));
-        let is_awake = || fetches.fetch_add(1, Relaxed) >= FETCHES_BEFORE_DISK;
-        let fetch = extent.fetch_by_disk(&self.store, self.database, turn, is_awake, Block::decode);
-        self.store.cache().get_or_load(extent.cache_key(self.database), fetch).await
+        let begin = |transfer| {
+            let is_awake = self.snapshot.habits.fetches.fetch_add(1, Relaxed) >= FETCHES_BEFORE_DISK;
+            extent.transfer(transfer, self.database, extent.key(self.database), is_awake, Block::decode)
+        };
+        self.store.load(extent.cache_key(self.database), begin).await
     }
 
     /// The blocks of the buckets among a group's leaves, if they are worth fetching beside it.
@@ -219,7 +205,7 @@ impl Reader {
             (1..=(steps * 4).min(BUCKETS_AHEAD_MAX)).map(|ahead| GroupKey(bucket.0.saturating_add(ahead)));
         for extent in ahead.flat_map(|bucket| self.extents(bucket)) {
             if !self.store.cache().has::<Block>(extent.cache_key(self.database)) {
-                let reader = Self { store: self.store.background(), ..self.clone() };
+                let reader = Self { store: self.store.in_class(ReadClass::Prefetch), ..self.clone() };
                 tokio::spawn(async move { reader.block(extent).await.ok() });
             }
         }
@@ -230,7 +216,7 @@ impl Reader {
         if entries.last().is_none_or(|entry| entry.kind == Kind::Gone) {
             return Ok(None);
         }
-        if group.leader().is_none() && !self.store.is_background() {
+        if group.leader().is_none() && self.store.class() != ReadClass::Background {
             self.read_ahead(group);
         }
         Entry::fold(entries.iter(), self.size()).map(Some).map_err(Error::in_page(page))

@@ -86,14 +86,13 @@ impl Head {
                     offset,
                     length: BUCKET_BYTES,
                 };
-                let key = extent.key(database);
                 // Held from its arrival, since a busy cache may not keep it until the bucket's.
                 let reader = async {
                     let head = Self::open(store, database, head).await?;
                     head.shelf.reader(head.root.epoch.snapshot).await
                 };
                 let (pages, reader) =
-                    tokio::try_join!(extent.fetch(store, &key, |bucket| search(&bucket, clue)), reader)?;
+                    tokio::try_join!(extent.fetch(store, database, |bucket| search(&bucket, clue)), reader)?;
                 join_all(pages.into_iter().map(|page| reader.prefetch(page))).await;
                 Result::<()>::Ok(())
             };

@@ -17,7 +17,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_core::{
-    Body, DatabaseId, Generation, HeadRef, PageNo, PageSize, PinId, Position, Record, Timestamp, TreeShape,
+    Body, DatabaseId, Generation, HeadRef, PageNo, PageSize, PinId, Position, ReadClass, Record, Timestamp,
+    TreeShape,
 };
 
 use crate::block::Block;
@@ -156,6 +157,7 @@ impl State {
 }
 
 impl Timeline {
+    /// The store's class is only that of the reads which open it.
     pub async fn open(
         store: &Store,
         database: DatabaseId,
@@ -163,17 +165,19 @@ impl Timeline {
         head: Option<&HeadRef>,
     ) -> Result<Self> {
         let shelf = Shelf { store: store.clone(), database, page_size: size };
+        let usual = Shelf { store: store.in_class(ReadClass::Demand), ..shelf };
         let (head, records) = match head {
             None => (None, Records::new(Point::default())),
             Some(reference) => {
-                let head = Head::open(store, database, reference).await?;
+                let mut head = Head::open(store, database, reference).await?;
                 let epoch = &head.root.epoch;
                 let (_, records) = tokio::try_join!(shelf.reader(epoch.snapshot), shelf.records(epoch))?;
+                head.shelf = usual.clone();
                 (Some(head), records)
             }
         };
         let state = State { head, open: Arc::new(records), ..State::default() };
-        Ok(Self { shelf, state: Mutex::new(state) })
+        Ok(Self { shelf: usual, state: Mutex::new(state) })
     }
 
     pub fn head(&self) -> Option<Head> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_core::{PageNo, PageSize, Position};
+use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 
 use crate::block::{Block, flatten};
 use crate::entry::{Entry, Kind};
@@ -58,6 +58,13 @@ impl View {
         self.point
     }
 
+    /// The same view, whose reads are made in this class.
+    #[must_use]
+    pub fn in_class(mut self, class: ReadClass) -> Self {
+        self.reader.store = self.reader.store.in_class(class);
+        self
+    }
+
     pub fn page_count(&self) -> u32 {
         self.point.page_count
     }
@@ -81,7 +88,9 @@ impl View {
             newest_first.extend(match span {
                 Span::Records(records) => records.entry(page, self.point.position, self.page_size())?,
                 Span::Large(_, manifest) => Box::pin(manifest.image(&self.reader.store, page)).await?,
-                Span::Restore(_, target) => Some(Box::pin(target.image(page)).await?),
+                Span::Restore(_, target) => {
+                    Some(Box::pin(Self::clone(target).in_class(self.reader.store.class()).image(page)).await?)
+                }
             });
             if newest_first.last().is_some_and(|entry| entry.kind == Kind::Image) {
                 break;

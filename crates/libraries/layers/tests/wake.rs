@@ -9,6 +9,7 @@ use rand::prelude::*;
 use shop::{ID, SHAPE, Shop, TICK};
 use tidewell_core::{DatabaseId, PageNo, PageSize, Position, Timestamp};
 use tidewell_layers::{Depth, Error, Head, Import, Spool};
+use tokio::time::{Instant, timeout};
 
 const TABLE: u32 = 2;
 const INDEX: u32 = 3;
@@ -142,5 +143,24 @@ async fn reads_all_over_a_database_have_only_so_many_bytes_on_their_way() {
     };
     let one_in_each_bucket = join_all((100..view.page_count()).step_by(128).rev().map(read));
     let (first_round, _) = tokio::join!(first_round, one_in_each_bucket);
-    assert!((90 << 20..=96 << 20).contains(&first_round), "{first_round}");
+    assert!((58 << 20..=64 << 20).contains(&first_round), "{first_round}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_outlives_its_caller_unless_its_database_is_evicted() {
+    let mut shop = Shop::new(1024, Some(SHAPE), true);
+    shop.write(5000, 0);
+    shop.import().await;
+    let store = shop.store.with_own_cache();
+    let open = || Head::open(&store, ID, shop.head.as_ref().unwrap());
+    let requests = || store.counters().requests.load(Relaxed);
+    let (before, began) = (requests(), Instant::now());
+    while timeout(TICK / 5, open()).await.is_err() {}
+    assert_eq!((began.elapsed(), requests() - before), (TICK, 1));
+
+    store.evict(ID);
+    assert!(timeout(TICK / 5, open()).await.is_err());
+    store.evict(ID);
+    tokio::time::sleep(TICK).await;
+    assert_eq!(store.cached_bytes(), 0);
 }

@@ -36,7 +36,8 @@ pub fn send_clues<'a>(context: &Context, target: &Target, statements: impl Itera
         && let clues = tidewell_engine::clues(statements)
         && !clues.is_empty()
     {
-        let notice = Clues { database: target.database, head: head.clone(), clues };
+        let notice =
+            Clues { database: target.database, team: placement.row.team.clone(), head: head.clone(), clues };
         context.page_link(&placement.page_server).notify(&notice);
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_core::{DatabaseId, PageNo, Position, Timestamp};
+use tidewell_core::{DatabaseId, PageNo, Position, ReadClass, Timestamp};
 use tidewell_layers::Timeline;
 use tidewell_log_client::Follower;
 use tidewell_wire::page::PageError;
@@ -144,14 +144,23 @@ impl Database {
     }
 
     async fn load(&self, server: &Server) -> tidewell_layers::Result<Loaded> {
-        let _turn = tokio::select! {
-            biased;
-            () = self.load_is_awaited.notified() => None,
-            turn = server.unawaited_loads.acquire() => turn.ok(),
+        let open = async |class| {
+            let (row, _loading) = (self.row(), server.metrics.begin_load());
+            let store = server.store_for(row.team.as_deref()).in_class(class);
+            Timeline::open(&store, self.id, row.page_size, row.head.as_ref())
+                .await
+                .map(|it| (row, Arc::new(it)))
         };
-        let (row, _loading) = (self.row(), server.metrics.begin_load());
-        let timeline =
-            Arc::new(Timeline::open(&server.store, self.id, row.page_size, row.head.as_ref()).await?);
+        let unawaited = async {
+            let _turn = server.unawaited_loads.acquire().await;
+            Box::pin(open(ReadClass::Background)).await
+        };
+        // Whatever the first has begun to fetch, the second joins or finds in the cache.
+        let (row, timeline) = tokio::select! {
+            biased;
+            () = self.load_is_awaited.notified() => open(ReadClass::Demand).await,
+            opened = unawaited => opened,
+        }?;
         let applied = timeline.applied().position;
         let loaded = Loaded { follower: server.log.follow(Row::clone(&row), applied), timeline };
         self.share.set(&loaded.timeline.backlog());
@@ -163,6 +172,10 @@ impl Database {
 
     pub fn row(&self) -> Arc<Row> {
         self.row.borrow().clone()
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.progress.borrow().loaded.is_some()
     }
 
     pub fn row_changed(&self, row: Row) {

@@ -12,6 +12,7 @@ pub mod keeper;
 mod lessons;
 mod memory;
 mod metrics;
+mod pages;
 mod reads;
 pub mod schedule;
 mod server;
@@ -27,13 +28,13 @@ use crate::server::Server;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// Memory for heads and layers read from the store
+    /// Memory for heads and layers read from the store. With --ingest-mb, this is the server's budget
     #[arg(long, value_name = "MB", default_value_t = 768, value_parser = clap::value_parser!(u64).range(16..))]
     pub cache_mb: u64,
     /// Disk for the layers of busy databases
     #[arg(long, value_name = "MB", default_value_t = 2048)]
     pub disk_cache_mb: u64,
-    /// Memory for records that no checkpoint holds yet. Large checkpoints use up to half as much again
+    /// Memory for records that no checkpoint holds yet. Large checkpoints borrow from both
     #[arg(long, value_name = "MB", default_value_t = 640, value_parser = clap::value_parser!(u64).range(4..))]
     pub ingest_mb: u64,
     /// About how long a commit waits for its upload when nothing hurries it

@@ -1,7 +1,7 @@
 //! One budget for the records that all databases hold in memory.
 //!
-//! Past half of it, the largest holders are told to make checkpoints, and the cache gives up as much room as the
-//! records take beyond that. If checkpoints can't keep up, ingest stops, and the
+//! Past half of it, the largest holders are told to make checkpoints, and the cache makes way for
+//! the records. If checkpoints can't keep up, ingest stops, and the
 //! records wait on the log nodes, which in turn slow the writers. The last quarter is kept for databases whose
 //! readers are waiting, and no database may take more than half.
 
@@ -11,10 +11,13 @@ use std::time::Duration;
 
 use tidewell_layers::Backlog;
 use tokio::sync::Notify;
+use tokio::time::timeout;
 
 use crate::server::Server;
 
 const RECLAIM_PAUSE: Duration = Duration::from_millis(250);
+/// How often the cache is told what the records take, while that is under half.
+const SHARE_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Memory(Arc<Totals>);
 
@@ -96,11 +99,12 @@ impl Drop for Share {
 /// Keeps the total near half the budget, for as long as the process runs.
 pub async fn reclaim(server: &Server) -> ! {
     let totals = &server.memory.0;
+    let mut share = server.store.share();
     loop {
         let mut excess = server.memory.held_bytes().saturating_sub(totals.budget / 2);
-        server.store.lend_cache(excess as u64);
+        share.set(server.memory.held_bytes() as u64);
         if excess == 0 {
-            totals.over_half.notified().await;
+            timeout(SHARE_PAUSE, totals.over_half.notified()).await.ok();
             continue;
         }
         let mut databases = server.all_attached();

@@ -15,6 +15,8 @@ pub struct Metrics {
     pub databases: Gauge,
     pub loading: Gauge,
     pub pages: Counter,
+    pub pages_under_way: Gauge,
+    pub wakes_refused: Counter,
     pub read_seconds: Histogram,
     pub records: Counter,
     pub record_bytes: Counter,
@@ -23,6 +25,9 @@ pub struct Metrics {
     pub uploads_waiting: Gauge,
     pub objects_deleted: Counter,
     pub loads: RecentTimes,
+    window_bytes: Gauge,
+    in_flight_bytes: Gauge,
+    reads_waiting: Gauge,
     cache_bytes: Gauge,
     disk_cache_bytes: Gauge,
     ingest_bytes: Gauge,
@@ -39,6 +44,17 @@ impl Metrics {
             databases: registry.gauge("page_databases", "Databases assigned to this server"),
             loading: registry.gauge("page_loading", "Databases whose head is being fetched"),
             pages: registry.counter("page_pages", "Pages asked for"),
+            pages_under_way: registry.gauge("page_pages_under_way", "Pages that are being read"),
+            wakes_refused: registry.counter(
+                "page_wakes_refused",
+                "Wakes' reads refused because too many bytes wait for the store",
+            ),
+            window_bytes: registry
+                .gauge("page_store_window_bytes", "Bytes that may be on their way from the store"),
+            in_flight_bytes: registry
+                .gauge("page_store_in_flight_bytes", "Bytes on their way from the store"),
+            reads_waiting: registry
+                .gauge("page_store_reads_waiting", "Reads of the store that wait for their turn"),
             read_seconds: registry.seconds("page_read_seconds", "Time to answer a read of pages"),
             records: registry.counter("page_records", "Records applied"),
             record_bytes: registry.counter("page_record_bytes", "Bytes of records applied"),
@@ -74,6 +90,10 @@ impl Metrics {
 
     /// Copies the figures that others keep.
     pub fn sample(&self, store: &Store, memory: &Memory) {
+        let load = store.load_now();
+        self.window_bytes.set(load.window_bytes as i64);
+        self.in_flight_bytes.set(load.in_flight_bytes as i64);
+        self.reads_waiting.set(load.waiting as i64);
         self.cache_bytes.set(store.cached_bytes() as i64);
         self.disk_cache_bytes.set(store.disk_cached_bytes() as i64);
         self.ingest_bytes.set(memory.held_bytes() as i64);

@@ -1,16 +1,15 @@
-//! The calls that computes and gateways make.
+//! The calls that computes and gateways make about a database's positions.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use tidewell_core::{PageNo, Position};
+use tidewell_core::Position;
 use tidewell_layers::{Error, Point, View};
-use tidewell_wire::page::{Describe, Description, Flush, IsWorking, Newest, PageError, Pages, ReadPages};
+use tidewell_wire::page::{Describe, Description, Flush, IsWorking, Newest, PageError};
 use tidewell_wire::row::Row;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::damage;
 use crate::database::{Database, Loaded};
@@ -33,19 +32,17 @@ pub fn page_error(error: Error) -> PageError {
     }
 }
 
-async fn patiently<T>(
+pub async fn within<T>(
+    patience: Duration,
     server: &Server,
     work: impl Future<Output = Result<T, PageError>>,
 ) -> Result<T, PageError> {
-    let unavailable = |cause: &str| PageError::Unavailable(format!("{} {cause}", server.node.info.name));
-    let _permit = server.reads.try_acquire().map_err(|_| unavailable("has too many reads under way"))?;
-    timeout(PATIENCE, work)
-        .await
-        .unwrap_or_else(|_| Err(unavailable("is still waiting for the log or the store")))
+    let late = |_| format!("{} is still waiting for the log or the store", server.node.info.name);
+    timeout(patience, work).await.map_err(late).map_err(PageError::Unavailable)?
 }
 
 /// Runs a read on the database at some position in a range.
-async fn with_view<T, F: Future<Output = Result<T, Error>>>(
+pub async fn with_view<T, F: Future<Output = Result<T, Error>>>(
     server: &Arc<Server>,
     database: &Database,
     positions: RangeInclusive<Position>,
@@ -62,30 +59,6 @@ async fn with_view<T, F: Future<Output = Result<T, Error>>>(
     }
 }
 
-pub async fn read_pages(server: Arc<Server>, request: ReadPages) -> Result<Pages, PageError> {
-    let began = Instant::now();
-    let work = async {
-        let database = server.find(request.database).await?;
-        database.touch(request.pages.iter().map(|&(page, _)| page), &server.lessons);
-        let (server, database) = (&server, &*database);
-        let read = |(page, position): (PageNo, Position)| async move {
-            let positions = position..=request.unchanged_until.max(position);
-            let image =
-                with_view(server, database, positions, |view| async move { view.read(page).await }).await?;
-            Ok((page, position, image))
-        };
-        let reads: Vec<_> = request.pages.iter().copied().map(read).collect();
-        Ok(Pages { database: database.id, pages: try_join_all(reads).await? })
-    };
-    let pages = patiently(&server, work).await;
-    server.metrics.pages.inc_by(request.pages.len() as u64);
-    server.metrics.read_seconds.observe(began.elapsed().as_secs_f64());
-    if let Err(PageError::Damaged(error)) = &pages {
-        tracing::error!(database = %request.database, error, "a read found damage");
-    }
-    pages
-}
-
 fn description(point: Point) -> Description {
     Description { page_count: point.page_count, timestamp: point.timestamp }
 }
@@ -96,7 +69,7 @@ pub async fn describe(server: Arc<Server>, request: Describe) -> Result<Descript
         let describe = |view: View| async move { Ok(description(view.point())) };
         with_view(&server, &database, request.position..=request.position, describe).await
     };
-    patiently(&server, work).await
+    within(PATIENCE, &server, work).await
 }
 
 pub async fn newest(server: Arc<Server>, request: Newest) -> Result<(Position, Description), PageError> {
@@ -106,7 +79,7 @@ pub async fn newest(server: Arc<Server>, request: Newest) -> Result<(Position, D
         database.hold(point.position);
         Ok((point.position, description(point)))
     };
-    patiently(&server, work).await
+    within(PATIENCE, &server, work).await
 }
 
 pub async fn flush(server: Arc<Server>, request: Flush) -> Result<Row, PageError> {
@@ -131,7 +104,7 @@ pub async fn flush(server: Arc<Server>, request: Flush) -> Result<Row, PageError
             ended.and(Err(PageError::NotHere))
         }
     };
-    let outcome = patiently(&server, work).await;
+    let outcome = within(PATIENCE, &server, work).await;
     let Err(PageError::Unavailable(_)) = outcome else { return outcome };
     let loaded = database.progress.borrow().loaded.clone();
     match (server.turns.outage().map(PageError::Unavailable).or(database.upload_failure()), loaded) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use tidewell_core::{DatabaseId, Timestamp, TreeShape};
-use tidewell_layers::{DiskCache, Head, Store, StoreOptions};
+use tidewell_layers::{DiskCache, Head, Store, StoreOptions, Tenant};
 use tidewell_log_client::LogClient;
 use tidewell_net::Router;
 use tidewell_node::Node;
@@ -23,13 +23,11 @@ use crate::lessons::Lessons;
 use crate::memory::Memory;
 use crate::metrics::Metrics;
 use crate::turns::Turns;
-use crate::{Options, reads, schedule};
+use crate::{Options, pages, reads, schedule};
 
 const RELEASES_REMEMBERED: usize = 8192;
 /// Loads of heads that nobody waits for. A dead server leaves thousands, and all at once they would hold up wakes.
 const UNAWAITED_LOADS_AT_ONCE: usize = 16;
-/// Past this many reads under way, more are refused.
-const READS_AT_ONCE: usize = 16_384;
 
 pub struct Server {
     pub node: Arc<Node>,
@@ -42,7 +40,6 @@ pub struct Server {
     pub metrics: Metrics,
     pub turns: Turns,
     pub unawaited_loads: Semaphore,
-    pub reads: Semaphore,
     databases: RwLock<HashMap<DatabaseId, Arc<Database>>>,
     /// The row versions that lately took databases away, so that an older row that arrives late brings none back.
     released: Cache<DatabaseId, u64>,
@@ -53,6 +50,7 @@ impl Server {
         let ingest_bytes = options.ingest_mb << 20;
         let limits = StoreOptions {
             hedge: !options.no_hedge,
+            memory_bytes: (options.cache_mb << 20) + ingest_bytes,
             cache_bytes: options.cache_mb << 20,
             work_bytes: ingest_bytes / 2,
             ..StoreOptions::default()
@@ -66,7 +64,6 @@ impl Server {
             metrics: Metrics::new(&node.metrics),
             turns: Turns::new(),
             unawaited_loads: Semaphore::new(UNAWAITED_LOADS_AT_ONCE),
-            reads: Semaphore::new(READS_AT_ONCE),
             databases: RwLock::default(),
             released: Cache::new(RELEASES_REMEMBERED),
             node,
@@ -76,10 +73,10 @@ impl Server {
     }
 
     pub fn routes(self: &Arc<Self>) -> Router {
-        let (prepared, told, pressed) = (self.clone(), self.clone(), self.clone());
+        let [read, prepared, told, pressed] = [(); 4].map(|()| self.clone());
         self.log
             .routes(Router::new())
-            .call(self.handler(reads::read_pages))
+            .stream(move |request, replies| pages::read_pages(read.clone(), request, replies))
             .call(self.handler(reads::describe))
             .call(self.handler(reads::newest))
             .call(self.handler(reads::flush))
@@ -207,23 +204,33 @@ impl Server {
         self.attached(id).filter(|database| !database.row().deleted).ok_or(PageError::NotHere)
     }
 
-    /// Fetches a head into the cache, so that the catalog's work on a wake hides behind the store's latency.
-    fn prepare(self: &Arc<Self>, row: Row) {
-        let server = self.clone();
-        tokio::spawn(async move {
-            let _permit = server.reads.try_acquire().ok()?;
-            Head::open(&server.store, row.id, &row.head?).await.ok().map(drop)
-        });
+    pub fn store_for(&self, team: Option<&str>) -> Store {
+        self.store.for_tenant(Tenant::of(team))
     }
 
-    fn follow(self: &Arc<Self>, Clues { database, head, clues }: Clues) {
-        if let Some(fetches) = Head::follow(&self.store, database, head, &clues) {
-            let server = self.clone();
-            tokio::spawn(async move {
-                if let Ok(_permit) = server.reads.try_acquire() {
-                    fetches.await;
-                }
-            });
+    /// Whether this database's wake may go ahead.
+    pub fn admits(&self, row: &Row) -> bool {
+        row.head
+            .as_ref()
+            .is_none_or(|head| Head::is_admitted(&self.store_for(row.team.as_deref()), row.id, head))
+    }
+
+    /// Fetches a head into the cache, so that the catalog's work on a wake hides behind the store's latency.
+    fn prepare(&self, row: Row) {
+        if self.admits(&row)
+            && let Some(head) = row.head
+        {
+            let store = self.store_for(row.team.as_deref());
+            tokio::spawn(async move { Head::open(&store, row.id, &head).await.ok().map(drop) });
+        }
+    }
+
+    fn follow(&self, Clues { database, team, head, clues }: Clues) {
+        let store = self.store_for(team.as_deref());
+        if Head::is_admitted(&store, database, &head)
+            && let Some(fetches) = Head::follow(&store, database, head, &clues)
+        {
+            tokio::spawn(fetches);
         }
     }
 

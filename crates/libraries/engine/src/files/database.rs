@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_core::{PageNo, PageSize, Position};
+use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_hrana::{Error, code};
 
 use super::write_buffer::WriteBuffer;
@@ -182,11 +182,14 @@ impl DatabaseFile {
             Some(image) => image,
             None => {
                 // The statement has failed already, and each further read could take as long to fail.
-                let is_unread = |it: &&Error| [code::UNAVAILABLE, code::DAMAGED].contains(&it.code.as_str());
+                let is_unread = |it: &&Error| {
+                    [code::UNAVAILABLE, code::OVERLOADED, code::DAMAGED].contains(&it.code.as_str())
+                };
                 if let Some(failure) = self.failure.as_ref().filter(is_unread) {
                     return Err(failure.clone());
                 }
-                let mut read = snapshot.read(PageNo(page));
+                let class = if self.holds_write_lock() { ReadClass::LockHolder } else { ReadClass::Demand };
+                let mut read = snapshot.read(PageNo(page), class);
                 if let Some(lock) = &self.write_lock
                     && self.lookout.is_some()
                     && !self.read_ahead.expects(page)

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
-use tidewell_core::{PageNo, PageSize, Position};
+use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_hrana::{Error, code};
 
 use super::branch::{Branch, INDEX_LEAF, TABLE_BRANCH, TABLE_LEAF, long_varint, read_varint};
@@ -161,10 +161,10 @@ impl Snapshot for Pretence {
         Some(first.into())
     }
 
-    fn read(&self, page: PageNo) -> BoxFuture<'_, Result<Bytes, Error>> {
+    fn read(&self, page: PageNo, class: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>> {
         match self.kind {
             Some(kind) => ready(self.make_up(page, kind).ok_or_else(stop)).boxed(),
-            None => self.real.read(page),
+            None => self.real.read(page, class),
         }
     }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidewell_core::PageNo;
+use tidewell_core::{PageNo, ReadClass};
 use tidewell_hrana::{Batch, Error, Step, Stmt, StreamRequest};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -189,7 +189,7 @@ async fn explore(
         for page in fiber::run(&budget, &mut cpu, pass).await.ok()? {
             if asked.insert(page) {
                 let real = real.clone();
-                arriving.push(async move { real.read(page).await.ok() });
+                arriving.push(async move { real.read(page, ReadClass::Prefetch).await.ok() });
             }
         }
         let is_eager = cpu < EAGER_TIME;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tidewell_core::{PageNo, PageSize, Position};
+use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_engine::*;
 use tidewell_hrana::*;
 use tokio::time::Instant;
@@ -68,13 +68,13 @@ impl Snapshot for Conditioned<Arc<dyn Snapshot>> {
         self.0.cached(page).filter(|_| has_arrived || conditions.latency.is_none())
     }
 
-    fn read(&self, page: PageNo) -> BoxFuture<'_, Result<Bytes, Error>> {
+    fn read(&self, page: PageNo, class: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>> {
         async move {
             injected(self.1.lock().fails_reads)?;
             self.prefetch(&[page]);
             let arrival = self.1.lock().arrivals.get(&page).copied();
             tokio::time::sleep_until(arrival.unwrap_or_else(Instant::now)).await;
-            self.0.read(page).await
+            self.0.read(page, class).await
         }
         .boxed()
     }

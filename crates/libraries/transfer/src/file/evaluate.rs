@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
-use tidewell_core::{PageNo, PageSize, Position};
+use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_engine::{Access, Config, Database, SessionState, Snapshot, Storage, WriteLock, quoted, tokens};
 use tidewell_hrana::{self as hrana, Batch, CursorEntry, Step, Stmt, code};
 use tidewell_layers::Spool;
@@ -212,7 +212,7 @@ impl Snapshot for File {
         Pages::read(&*self.0, page).ok()
     }
 
-    fn read(&self, page: PageNo) -> BoxFuture<'_, Result<Bytes, hrana::Error>> {
+    fn read(&self, page: PageNo, _: ReadClass) -> BoxFuture<'_, Result<Bytes, hrana::Error>> {
         let image = Pages::read(&*self.0, page);
         Box::pin(ready(image.map_err(|error| hrana::Error::new(code::UNAVAILABLE, error.to_string()))))
     }

@@ -9,27 +9,25 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tidewell_core::PageNo;
-use tidewell_wire::compute::ComputeError;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::fetch::Fetch;
 
 /// Twice what a scan reads ahead.
 const BYTES_MAX: usize = 4 << 20;
 /// For all snapshots together. It is outside the cache's budget, but as a rule these are the cache's own images.
 pub const ALL_BYTES_MAX: usize = 64 << 20;
 
-pub type Fetch = Arc<SetOnce<Result<Vec<Bytes>, ComputeError>>>;
-
 #[derive(Default)]
 pub struct Ahead {
-    /// Each page's fetch, and its index there.
-    pages: FxHashMap<PageNo, (Fetch, usize)>,
+    pages: FxHashMap<PageNo, Arc<Fetch>>,
     oldest_first: VecDeque<PageNo>,
     room: Option<OwnedSemaphorePermit>,
 }
 
 impl Ahead {
     /// Takes room from `all`, which counts bytes, or else from its own oldest page.
-    pub fn keep(&mut self, page: PageNo, fetch: (Fetch, usize), page_bytes: usize, all: &Arc<Semaphore>) {
+    pub fn keep(&mut self, page: PageNo, fetch: Arc<Fetch>, page_bytes: usize, all: &Arc<Semaphore>) {
         if self.pages.insert(page, fetch).is_some() {
             return;
         }
@@ -45,8 +43,7 @@ impl Ahead {
 
     /// The page, if it has arrived.
     pub fn get(&self, page: PageNo) -> Option<Bytes> {
-        let (fetch, index) = self.pages.get(&page)?;
-        Some(fetch.get()?.as_ref().ok()?[*index].clone())
+        self.pages.get(&page)?.image.get()?.clone().ok()
     }
 }
 
@@ -57,11 +54,12 @@ mod tests {
     #[test]
     fn it_keeps_the_latest_pages_within_its_own_limit_and_everyones() {
         const PAGE_BYTES: usize = 1 << 20;
-        let (all, fetch) = (Arc::new(Semaphore::new(6 * PAGE_BYTES)), Fetch::default());
+        let (all, fetch) =
+            (Arc::new(Semaphore::new(6 * PAGE_BYTES)), [(); 6].map(|()| Arc::<Fetch>::default()));
         let ask = || {
             let mut ahead = Ahead::default();
             for index in [0, 1, 1, 2, 3, 4, 5] {
-                ahead.keep(PageNo(index), (fetch.clone(), index as usize), PAGE_BYTES, &all);
+                ahead.keep(PageNo(index), fetch[index as usize].clone(), PAGE_BYTES, &all);
             }
             ahead
         };
@@ -69,7 +67,7 @@ mod tests {
             |ahead: &Ahead| (0..6).filter_map(|page| Some(ahead.get(PageNo(page))?[0])).collect::<Vec<_>>();
         let snapshots = [ask(), ask(), ask()];
         assert!(kept(&snapshots[0]).is_empty(), "nothing has arrived");
-        fetch.set(Ok((0..6).map(|index| vec![index].into()).collect())).unwrap();
+        (0..6).zip(&fetch).for_each(|(index, fetch)| fetch.image.set(Ok(vec![index].into())).unwrap());
         assert_eq!(snapshots.each_ref().map(kept), [vec![2, 3, 4, 5], vec![4, 5], vec![]]);
         drop(snapshots);
         assert_eq!(all.available_permits(), 6 * PAGE_BYTES);

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod cache;
+mod fetch;
 mod reader;
 mod resident;
 pub mod server;

@@ -13,11 +13,13 @@ use crate::failure;
 
 /// How long a read may go without an answer.
 const PATIENCE: Duration = Duration::from_secs(25);
+const REASON_TIME: Duration = Duration::from_secs(1);
 /// Longer than the store should take. The call stays open meanwhile.
 const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
-pub async fn ask<T, C>(claim: &Claim, request: &C) -> Result<T, PageError>
+/// `request` is told how long the server has, so that it answers with its reason before this gives up.
+pub async fn ask<T, C>(claim: &Claim, request: impl Fn(Duration) -> C) -> Result<T, PageError>
 where
     C: Call<Reply = Result<T, PageError>>,
 {
@@ -25,7 +27,8 @@ where
     let attempts = async {
         let (started, mut rows) = (Instant::now(), claim.watch_row());
         loop {
-            let row = claim.row();
+            let (row, request) =
+                (claim.row(), &request((PATIENCE - REASON_TIME).saturating_sub(started.elapsed())));
             let attempt = async {
                 match &row.page_server {
                     Some(server) => match ask_one(claim, server, request).await {
@@ -80,13 +83,14 @@ where
 }
 
 pub async fn describe(claim: &Claim, position: Position) -> Result<Description, ComputeError> {
-    ask(claim, &Describe { database: claim.database(), position }).await.map_err(refusal)
+    ask(claim, |_| Describe { database: claim.database(), position }).await.map_err(refusal)
 }
 
 pub fn refusal(error: PageError) -> ComputeError {
     match error {
         PageError::NotHere => ComputeError::NotHere,
         PageError::TooOld { .. } => failure::unavailable(format_args!("the snapshot has expired: {error}")),
+        PageError::Overloaded => failure::overloaded(error),
         PageError::Unavailable(reason) => failure::unavailable(reason),
         PageError::Damaged(cause) => ComputeError::Damaged(cause),
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tidewell_core::{Body, ObjectRef, PageNo, PinId, Position, Record};
+use tidewell_core::{Body, ObjectRef, PageNo, PinId, Position, ReadClass, Record};
 use tidewell_engine::{ChangedPage, Commit};
 use tidewell_hrana::Error;
 use tidewell_layers::LargeWriter;
@@ -189,7 +189,7 @@ impl tidewell_engine::Snapshot for Undecided {
         None
     }
 
-    fn read(&self, _: PageNo) -> BoxFuture<'_, Result<Bytes, Error>> {
+    fn read(&self, _: PageNo, _: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(std::future::ready(Err(failure::for_statement(ComputeError::OutcomeUnknown))))
     }
 

@@ -1,0 +1,123 @@
+//! Serves pages. Each is sent as soon as it is ready, so none waits for another's trip to the store.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidewell_core::{PageNo, Position};
+use tidewell_layers::View;
+use tidewell_net::Replies;
+use tidewell_node::metrics::Gauge;
+use tidewell_wire::page::{PageError, Pages, ReadPages};
+use tokio::time::{Instant, sleep};
+
+use crate::database::Database;
+use crate::reads::{with_view, within};
+use crate::server::Server;
+
+/// One reply's worth. Other requests get the thread between two.
+const REPLY_BYTES_MAX: usize = 128 << 10;
+/// A page that waits takes a few KB. So a request has this many under way, and more only while the server has few.
+const UNDER_WAY_MIN: usize = 32;
+const UNDER_WAY_MAX: usize = 1024;
+const ALL_UNDER_WAY_MAX: i64 = 16_384;
+/// Prefetches pause while a compute has this much unread, so that a page which a statement needs isn't behind it.
+const UNSENT_BYTES_MAX: usize = 1 << 20;
+const UNSENT_PAUSE: Duration = Duration::from_millis(1);
+
+/// Counts a page for as long as it is being read.
+struct UnderWay<'a>(&'a Gauge);
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
+pub async fn read_pages(server: Arc<Server>, request: ReadPages, replies: Replies<ReadPages>) {
+    let began = Instant::now();
+    if let Err(error) = serve(&server, &request, &replies).await {
+        if let PageError::Damaged(error) = &error {
+            tracing::error!(database = %request.database, error, "a read found damage");
+        }
+        replies.send(&Err(error));
+    }
+    server.metrics.pages.inc_by(request.pages.len() as u64);
+    server.metrics.read_seconds.observe(began.elapsed().as_secs_f64());
+}
+
+async fn serve(
+    server: &Arc<Server>,
+    request: &ReadPages,
+    replies: &Replies<ReadPages>,
+) -> Result<(), PageError> {
+    let database = within(request.patience, server, server.find(request.database)).await?;
+    if !database.is_loaded() && !server.admits(&database.row()) {
+        server.metrics.wakes_refused.inc();
+        return Err(PageError::Overloaded);
+    }
+    database.touch(request.pages.iter().map(|&(page, _)| page), &server.lessons);
+
+    let all_under_way = server.metrics.pages_under_way.inner();
+    let pages_a_reply = REPLY_BYTES_MAX / database.row().page_size.bytes();
+    let (mut wanted, mut under_way) = (request.pages.iter(), FuturesUnordered::new());
+    let mut unsent = request.pages.len();
+    while unsent > 0 && !replies.link.is_closed() {
+        let is_held_up =
+            !request.class.blocks_a_statement() && replies.link.queued_bytes() > UNSENT_BYTES_MAX;
+        let mut pages = Vec::new();
+        let gather = poll_fn(|task| {
+            while pages.len() < pages_a_reply {
+                let next = under_way.poll_next_unpin(task)?;
+                let room = if all_under_way.load(Relaxed) < ALL_UNDER_WAY_MAX {
+                    UNDER_WAY_MAX
+                } else {
+                    UNDER_WAY_MIN
+                };
+                if let Poll::Ready(Some(page)) = next {
+                    pages.push(page);
+                } else if !is_held_up
+                    && under_way.len() < room
+                    && let Some(&(page, position)) = wanted.next()
+                {
+                    under_way.push(read(server, &database, request, page, position));
+                } else if next.is_pending() && pages.is_empty() {
+                    return Poll::Pending;
+                } else {
+                    break;
+                }
+            }
+            Poll::Ready(Ok(()))
+        });
+        within(request.patience, server, gather).await?;
+        if pages.is_empty() {
+            sleep(UNSENT_PAUSE).await;
+            continue;
+        }
+        unsent -= pages.len();
+        replies.send(&Ok(Pages { database: database.id, pages }));
+        if unsent > 0 {
+            tokio::task::yield_now().await;
+        }
+    }
+    Ok(())
+}
+
+async fn read(
+    server: &Arc<Server>,
+    database: &Database,
+    request: &ReadPages,
+    page: PageNo,
+    position: Position,
+) -> Result<(PageNo, Position, Bytes), PageError> {
+    server.metrics.pages_under_way.inc();
+    let _counted = UnderWay(&server.metrics.pages_under_way);
+    let positions = position..=request.unchanged_until.max(position);
+    let image = |view: View| async move { view.in_class(request.class).read(page).await };
+    Ok((page, position, with_view(server, database, positions, image).await?))
+}
