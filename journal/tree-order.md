@@ -7,7 +7,7 @@ So the goals are counts of rounds: two for a row by key, three through an index.
 
 ## Page order against tree order
 
-Both are in the code, since a database with no `TreeShape` falls back to page order. `cargo run --release -p tidewell-layers --example layouts` counts rounds on a paused clock, so the counts don't depend on the machine.
+Both are in the code, since a database with no `TreeShape` falls back to page order. `cargo run --release -p tidewell-layer-writer --example layouts` counts rounds on a paused clock, so the counts don't depend on the machine.
 The database is 1 GB with one random index. "Written to" is after 40 checkpoints of 4,000 inserts and 4,000 updates each. Means of 300 cold reads, with one copy of each request, at commit f2d320a:
 
 | layout | by key: rounds, requests, KiB | by index: rounds, requests, KiB | MiB written by the 40 checkpoints, with their log |

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
-use tidewell_layers::Store;
+use tidewell_layer_reader::Store;
 use tidewell_wire::catalog::CatalogError;
 use tidewell_wire::fleet::{Fleet, NodeInfo};
 use tidewell_wire::row::Process;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use object_store::memory::InMemory;
 use rand::{RngExt, SeedableRng};
 use tidewell_core::{DatabaseId, PageNo, PageSize, Position};
-use tidewell_layers::{Head, Store, StoreOptions, View};
+use tidewell_layer_reader::{Head, Store, StoreOptions, View};
 use tidewell_wire::row::Row;
 
 use crate::env::Rng;
@@ -60,7 +60,7 @@ pub async fn check_view(
     database: DatabaseId,
     at: Position,
     view: View,
-) -> tidewell_layers::Result<()> {
+) -> tidewell_layer_format::Result<()> {
     assert_eq!(view.point().position, at, "a view is of another position");
     for (page, serial) in (1..).map(PageNo).zip(oracle.contents(database, at)) {
         if let Some(serial) = serial {
@@ -81,7 +81,7 @@ pub fn check_cold(store: &Store, oracle: &Oracle, row: &Row, positions: &[Positi
         for &at in positions {
             check_view(oracle, row.id, at, head.view(at).await?).await?;
         }
-        Ok::<_, tidewell_layers::Error>(())
+        Ok::<_, tidewell_layer_format::Error>(())
     });
     read.unwrap_or_else(|error| panic!("stored history is lost: {positions:?} of {}: {error}", row.id));
 }

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use tidewell_core::{DatabaseId, HeadRef, PageNo, Position};
-use tidewell_layers::{Head, Spool, Store};
+use tidewell_layer_reader::{Head, Store};
+use tidewell_layer_writer::{Spool, to_spool};
 
 use crate::file::{Pages, Verified, empty_database, normalize};
 use crate::{Error, verify, work};
@@ -42,7 +43,7 @@ async fn rebuild(
     if view.page_count() == 0 {
         return Ok(None);
     }
-    let spool = view.to_spool(temp_dir).await?;
+    let spool = to_spool(&view, temp_dir).await?;
     Ok(Some(Rebuilt { spool, page_bytes: view.page_size().bytes(), page_count: view.page_count() }))
 }
 

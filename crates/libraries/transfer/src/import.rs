@@ -9,7 +9,8 @@ use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt};
 use tidewell_core::{DatabaseId, HeadRef, PageNo, PageSize};
 use tidewell_engine::TREE_SHAPE;
-use tidewell_layers::{Import, Spool, Store};
+use tidewell_layer_reader::Store;
+use tidewell_layer_writer::{Import, Spool};
 use tokio::task::JoinSet;
 
 use crate::file::{HEADER_BYTES, Header, Pages, normalize};
@@ -44,7 +45,7 @@ pub async fn import(
     let (store, temp_dir) = (store.clone(), temp_dir.to_owned());
     tokio::spawn(async move {
         let remove = async || {
-            if let Err(error) = tidewell_layers::delete_database(&store, database).await {
+            if let Err(error) = tidewell_layer_writer::delete_database(&store, database).await {
                 tracing::warn!(%database, %error, "an unfinished import's objects were not deleted");
             }
         };

@@ -14,7 +14,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use tidewell_core::PageNo;
-use tidewell_layers::Spool;
+use tidewell_layer_writer::Spool;
 use tokio::runtime::Handle;
 
 pub use export::{Export, check, export};
@@ -35,7 +35,7 @@ pub enum Error {
     #[error("the upload broke off: {0}")]
     Body(std::io::Error),
     #[error(transparent)]
-    Layers(#[from] tidewell_layers::Error),
+    Layers(#[from] tidewell_layer_format::Error),
 }
 
 /// Runs CPU-bound work on the transfers' own threads, so that it holds up no request.

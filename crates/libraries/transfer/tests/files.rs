@@ -7,7 +7,7 @@ use futures::{TryStreamExt, stream};
 use rand::prelude::*;
 use rusqlite::Connection;
 use tidewell_core::{DatabaseId, Position};
-use tidewell_layers::Store;
+use tidewell_layer_reader::Store;
 use tidewell_transfer::{Error, check, export, import};
 
 const CONTENT: &str = "

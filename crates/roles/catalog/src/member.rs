@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::RwLock;
-use tidewell_layers::{Store, StoreOptions};
+use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::Node;
 use tidewell_node::metrics::{Counter, Family, Gauge};
 use tidewell_wire::catalog::{Answer, CatalogError};

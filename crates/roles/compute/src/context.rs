@@ -7,7 +7,7 @@ use anyhow::Context as _;
 use tidewell_core::NodeName;
 use tidewell_engine::Config;
 use tidewell_executor::Executor;
-use tidewell_layers::{Store, StoreOptions};
+use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_log_client::LogClient;
 use tidewell_net::{Link, Network, Router};
 use tidewell_node::Node;

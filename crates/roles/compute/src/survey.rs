@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_core::Signposts;
-use tidewell_layers::Head;
 use tidewell_wire::compute::{ComputeError, Survey};
 use tidewell_wire::row::Row;
 use tokio::time::sleep;
@@ -20,7 +19,7 @@ pub async fn run(context: Arc<Context>, request: Survey) -> Result<Option<Signpo
     let _uploading = context.node.catalog.uploading(database);
     let survey = async {
         let _turn = context.surveys.acquire().await;
-        let trees = Head::trees(&context.store.with_own_cache(), database, &head).await?;
+        let trees = tidewell_layer_writer::trees(&context.store.with_own_cache(), database, &head).await?;
         tidewell_transfer::survey(trees, generation, &context.node.args.data_dir).await
     };
     let unwanted = async {

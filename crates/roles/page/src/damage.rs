@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use tidewell_core::ObjectRef;
-use tidewell_layers::{Error, Head};
+use tidewell_layer_format::Error;
+use tidewell_layer_reader::Head;
 use tidewell_wire::page::PageError;
 
 use crate::database::Database;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, PageNo, Position, ReadClass, Timestamp};
-use tidewell_layers::Timeline;
+use tidewell_layer_writer::Timeline;
 use tidewell_log_client::Follower;
 use tidewell_wire::page::PageError;
 use tidewell_wire::row::Row;
@@ -143,7 +143,7 @@ impl Database {
         }
     }
 
-    async fn load(&self, server: &Server) -> tidewell_layers::Result<Loaded> {
+    async fn load(&self, server: &Server) -> tidewell_layer_format::Result<Loaded> {
         let open = async |class| {
             let (row, _loading) = (self.row(), server.metrics.begin_load());
             let store = server.store_for(row.team.as_deref()).in_class(class);

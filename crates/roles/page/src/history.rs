@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewell_core::{HeadRef, Position};
-use tidewell_layers::Head;
+use tidewell_layer_reader::Head;
 use tidewell_wire::page::{Branch, FindTime, PageError};
 
 use crate::reads::page_error;
@@ -17,5 +17,5 @@ pub async fn find_time(server: Arc<Server>, request: FindTime) -> Result<Option<
 pub async fn branch(server: Arc<Server>, request: Branch) -> Result<HeadRef, PageError> {
     let head = Head::open(&server.store, request.database, &request.head).await.map_err(page_error)?;
     let _uploading = server.node.catalog.uploading(request.child);
-    head.branch(request.position, request.child).await.map_err(page_error)
+    tidewell_layer_writer::branch(&head, request.position, request.child).await.map_err(page_error)
 }

@@ -35,7 +35,7 @@ pub async fn run(server: Arc<Server>, database: Arc<Database>, Loaded { timeline
         for record in &records {
             while let (head, Err(error)) = (timeline.head(), timeline.apply(record).await) {
                 tracing::warn!(database = %database.id, %error, "can't apply a record");
-                let lasting = matches!(error, tidewell_layers::Error::Damaged { .. });
+                let lasting = matches!(error, tidewell_layer_format::Error::Damaged { .. });
                 let failure = damage::judge(&server, &database, damage::object_of(head), error).await;
                 database.progress.send_modify(|progress| {
                     (progress.applied, progress.failure) = (timeline.applied().position, Some(failure));

@@ -16,7 +16,11 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures::future::{Either, select};
 use tidewell_core::{Generation, HeadRef, NodeName, PageNo, Position, Signposts, Timestamp, TreeShape};
-use tidewell_layers::{Backlog, Depth, Head, Listing, Retention, Store, Timeline, Upload, delete_database};
+use tidewell_layer_format::Retention;
+use tidewell_layer_reader::{Head, Store};
+use tidewell_layer_writer::{
+    Backlog, Depth, Listing, Timeline, Upload, delete_database, wants_survey, with_signposts,
+};
 use tidewell_wire::catalog::{Answer, Applied, Command, Premises};
 use tidewell_wire::page::PageError;
 use tidewell_wire::row::{Pin, Row};
@@ -234,7 +238,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         let sweep_at =
             station.demands().sweep_at.or(sweep_soon.then_some(Timestamp(now + retention.grace_ms)));
         sweep_at.inspect(|&time| head.due_by(time));
-        if depth == Depth::Settle && head.wants_survey() {
+        if depth == Depth::Settle && wants_survey(&head) {
             head.due_by(HeadRef::DUE_AT_ONCE);
         }
         let (before, (answer, bytes)) = (timeline.backlog(), self.swap(row, head, premises).await?);
@@ -303,7 +307,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         survey: (Option<Signposts>, u64),
     ) -> anyhow::Result<()> {
         let (retention, premises) = self.retention(&self.pins().await?);
-        let mut head = head.with_signposts(survey.0, survey.1, row.generation, &retention).await?;
+        let mut head = with_signposts(head, survey.0, survey.1, row.generation, &retention).await?;
         // The rest of the tidying is still to do.
         head.due_by(HeadRef::DUE_AT_ONCE);
         self.station.learn(Some(self.swap(row, head, premises).await?.0));
@@ -312,7 +316,7 @@ impl<'a, S: Station> Keeper<'a, S> {
 
     async fn tidy(&self, row: &Row) -> anyhow::Result<()> {
         let Self { station, timeline, .. } = *self;
-        if let Some(head) = timeline.head().filter(|head| head.wants_survey() && timeline.backlog().settled) {
+        if let Some(head) = timeline.head().filter(|head| wants_survey(head) && timeline.backlog().settled) {
             // A survey can take minutes, and other chores don't wait for it.
             tokio::select! {
                 biased;
@@ -344,7 +348,7 @@ impl<'a, S: Station> Keeper<'a, S> {
 }
 
 fn chore_error(error: anyhow::Error) -> PageError {
-    use tidewell_layers::Error::{Damaged, Missing};
+    use tidewell_layer_format::Error::{Damaged, Missing};
     match error.downcast_ref() {
         Some(Missing(_) | Damaged { .. }) => PageError::Damaged(format!("{error:#}")),
         _ => PageError::Unavailable(format!("{error:#}")),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use tidewell_layers::Backlog;
+use tidewell_layer_writer::Backlog;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 

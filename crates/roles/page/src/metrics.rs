@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use tidewell_layers::Store;
+use tidewell_layer_reader::Store;
 use tidewell_node::metrics::{self, Counter, Gauge, Histogram, RecentTimes};
 
 use crate::memory::Memory;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewell_core::{PageNo, Position};
-use tidewell_layers::View;
+use tidewell_layer_reader::View;
 use tidewell_net::Replies;
 use tidewell_node::metrics::Gauge;
 use tidewell_wire::page::{PageError, Pages, ReadPages};

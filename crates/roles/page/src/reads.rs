@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewell_core::Position;
-use tidewell_layers::{Error, Point, View};
+use tidewell_layer_format::{Error, Point};
+use tidewell_layer_reader::View;
+use tidewell_layer_writer::wants_survey;
 use tidewell_wire::page::{Describe, Description, Flush, IsWorking, Newest, PageError};
 use tidewell_wire::row::Row;
 use tokio::time::{sleep, timeout};
@@ -121,7 +123,7 @@ pub async fn is_working(server: Arc<Server>, IsWorking(id): IsWorking) -> bool {
     let Some(Loaded { timeline, .. }) = database.progress.borrow().loaded.clone() else { return false };
     let backlog = timeline.backlog();
     if backlog.checkpoint_waiting.is_none() {
-        return backlog.settled && timeline.head().is_some_and(|head| head.wants_survey());
+        return backlog.settled && timeline.head().is_some_and(|head| wants_survey(&head));
     }
     let counters = server.store.counters();
     let moved = || counters.bytes_read.load(Relaxed) + counters.bytes_written.load(Relaxed);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewell_core::{Generation, HeadRef, NodeName, ObjectRef, PinId, Position, Timestamp};
-use tidewell_layers::{Backlog, CHUNKS_MAX, Depth};
+use tidewell_layer_writer::{Backlog, CHUNKS_MAX, Depth};
 use tidewell_wire::catalog::{Command, Premises};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use tidewell_core::{DatabaseId, Timestamp, TreeShape};
-use tidewell_layers::{DiskCache, Head, Store, StoreOptions, Tenant};
+use tidewell_layer_reader::{DiskCache, Head, Store, StoreOptions, Tenant};
 use tidewell_log_client::LogClient;
 use tidewell_net::Router;
 use tidewell_node::Node;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_core::{PageNo, Position, Signposts, Timestamp};
-use tidewell_layers::Head;
+use tidewell_layer_reader::Head;
 use tidewell_wire::catalog::{Answer, Applied, Command, ReadPins};
 use tidewell_wire::row::{Pin, Row};
 use tokio::time::{sleep, timeout};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use rand::seq::IteratorRandom;
 use tidewell_core::Signposts;
-use tidewell_layers::Head;
+use tidewell_layer_reader::Head;
 use tidewell_wire::compute::Survey;
 use tidewell_wire::fleet::Role;
 use tidewell_wire::row::Row;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_core::NodeName;
-use tidewell_layers::Store;
+use tidewell_layer_reader::Store;
 use tidewell_node::metrics::Counter;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};

@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::json;
 use tidewell_core::{DatabaseId, HeadRef};
-use tidewell_layers::{ROOT, Store, StoreOptions};
+use tidewell_layer_format::ROOT;
+use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::{Credentials, StoreArgs};
 
 use super::Target;

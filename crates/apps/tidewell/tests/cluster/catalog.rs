@@ -12,7 +12,9 @@ use object_store::path::Path as Key;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::{Value, json};
 use tidewell_core::{Body, Generation, Position, Record, Term, Timestamp};
-use tidewell_layers::{Depth, Head, Retention, Store, StoreOptions, Timeline, Upload, written_by};
+use tidewell_layer_format::{Retention, written_by};
+use tidewell_layer_reader::{Head, Store, StoreOptions};
+use tidewell_layer_writer::{Depth, Timeline, Upload, discover};
 use tidewell_testkit::{Api, Cluster, eventually};
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
@@ -348,7 +350,7 @@ async fn a_rebuild_passes_over_a_head_that_gives_up_a_branchs_packs() {
 async fn upload_a_head_that_knows_no_pins(cluster: &Cluster, after: &str) -> String {
     let store = Store::new(Arc::new(cluster.store().bucket()), StoreOptions::default());
     let (database, _) = written_by(after).unwrap();
-    let head = Head::discover(&store, database, after, Position(0)).await.unwrap().unwrap();
+    let head = discover(&store, database, after, Position(0)).await.unwrap().unwrap();
     let page_size = Head::open(&store, database, &head).await.unwrap().page_size();
     let timeline = Timeline::open(&store, database, page_size, Some(&head)).await.unwrap();
     let (now, position, page_count) = (Timestamp::now(), head.position.next(), head.page_count);

@@ -15,7 +15,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tidewell_core::{NodeName, PageNo, Position, Timestamp};
-use tidewell_layers::Store;
+use tidewell_layer_reader::Store;
 use tidewell_page::keeper::{Deletion, Event, Station, Terms};
 use tidewell_page::schedule::Demands;
 use tidewell_wire::catalog::{Answer, Applied, Command, Refusal};
@@ -203,7 +203,10 @@ impl Station for Desk {
     }
 
     /// No simulated database is large enough to want one.
-    async fn survey(&self, _: &tidewell_layers::Head) -> Option<(Option<tidewell_core::Signposts>, u64)> {
+    async fn survey(
+        &self,
+        _: &tidewell_layer_reader::Head,
+    ) -> Option<(Option<tidewell_core::Signposts>, u64)> {
         None
     }
 

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use tidewell_core::{DatabaseId, PinId, Position, Timestamp};
-use tidewell_layers::{Head, delete_database};
+use tidewell_layer_reader::Head;
+use tidewell_layer_writer::{branch, copy_to, delete_database};
 use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 
@@ -53,7 +54,7 @@ impl GatewayHost {
         let written = finish(async {
             let reference = source.head.as_ref().expect("a head is never taken away");
             let head = Head::open(&io.env.store.with_own_cache(), source.id, reference).await?;
-            if is_copy { head.copy_to(position, child).await } else { head.branch(position, child).await }
+            if is_copy { copy_to(&head, position, child).await } else { branch(&head, position, child).await }
         });
         let Ok(mut head) = written else { return end(io, &fork, false) };
         // These calls read the real clock for "due now".

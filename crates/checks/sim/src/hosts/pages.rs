@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidewell_core::{DatabaseId, Position, Timestamp};
-use tidewell_layers::{Store, Timeline};
+use tidewell_layer_reader::Store;
+use tidewell_layer_writer::Timeline;
 use tidewell_page::keeper::{self, Keeper, Station};
 use tidewell_page::schedule;
 use tidewell_wire::catalog::Applied;

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use rand::RngExt;
 use tidewell_core::{Body, NodeName, PageChange, PageNo, PinId, Position, Record};
-use tidewell_layers::LargeWriter;
+use tidewell_layer_writer::LargeWriter;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::row::{Pin, PinPurpose, Row, Usage};
 use tidewell_writer::{Start, Status, Writer};

@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, ready};
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_engine::{Access, Config, Database, SessionState, Snapshot, Storage, WriteLock, quoted, tokens};
 use tidewell_hrana::{self as hrana, Batch, CursorEntry, Step, Stmt, code};
-use tidewell_layers::Spool;
+use tidewell_layer_writer::Spool;
 
 use super::index::hash_entry;
 use super::record::Value;
@@ -110,7 +110,7 @@ impl Judge {
         let cause = match (&outcome, verdict.as_ref().and_then(hrana::Value::as_text)) {
             (Ok(()), Some("ok") | None) => return Ok(()),
             (Err(error), _) if error.code == code::UNAVAILABLE => {
-                return Err(tidewell_layers::Error::Unavailable(error.message.clone()).into());
+                return Err(tidewell_layer_format::Error::Unavailable(error.message.clone()).into());
             }
             (Err(error), _) if [code::SQLITE_NOMEM, code::SQLITE_INTERRUPT].contains(&&*error.code) => {
                 let (table, cause) = (&doubts.table, &error.message);

@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewell_core::{Clue, Generation, PageNo, Signposts};
 use tidewell_engine::{KeyPart, clue};
-use tidewell_layers::{SignpostWriter, Trees};
+use tidewell_layer_writer::{SignpostWriter, Trees};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::indexes::{Index, Table};

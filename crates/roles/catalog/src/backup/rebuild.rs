@@ -12,7 +12,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_catalog_state::backup::{drop_intentions, ids, revive, unfound};
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
 use tidewell_core::{DatabaseId, Format, HeadRef, PinId, Position, Timestamp};
-use tidewell_layers::{Head, ROOT, uploaded_under, written_by};
+use tidewell_layer_format::{ROOT, uploaded_under, written_by};
+use tidewell_layer_reader::Head;
+use tidewell_layer_writer::{discover, is_undercut};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::log::ListHeld;
@@ -259,8 +261,10 @@ async fn newest_head(
     let mut newest: Option<HeadRef> = None;
     for key in keys {
         let store = &member.store.with_own_cache();
-        let head = match Head::discover(store, row.id, &key, floor).await {
-            Err(tidewell_layers::Error::Missing(_) | tidewell_layers::Error::Damaged { .. }) => None,
+        let head = match discover(store, row.id, &key, floor).await {
+            Err(tidewell_layer_format::Error::Missing(_) | tidewell_layer_format::Error::Damaged { .. }) => {
+                None
+            }
             head => head?,
         };
         if let Some(head) = &head
@@ -269,7 +273,7 @@ async fn newest_head(
             continue;
         }
         if let (Some(earlier), Some(later), false) = (&row.head, &head, branches.is_empty())
-            && Head::is_undercut(store, row.id, [earlier, later], &branches).await?
+            && is_undercut(store, row.id, [earlier, later], &branches).await?
         {
             continue;
         }

@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use tidewell_core::{Body, ObjectRef, PageNo, PinId, Position, ReadClass, Record};
 use tidewell_engine::{ChangedPage, Commit};
 use tidewell_hrana::Error;
-use tidewell_layers::LargeWriter;
+use tidewell_layer_writer::LargeWriter;
 use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::compute::{ComputeError, OUTSIDE_HISTORY};
 use tidewell_wire::row::{Pin, PinPurpose};
@@ -123,7 +123,9 @@ fn keep(pages: &Pages, position: Position, mut commit: Commit) -> io::Result<()>
     commit.try_for_each(|it| it.map(|it| pages.versions().fetched(it.page, position, position, &it.new)))
 }
 
-async fn unless_stuck<T>(step: impl Future<Output = tidewell_layers::Result<T>>) -> Result<T, ComputeError> {
+async fn unless_stuck<T>(
+    step: impl Future<Output = tidewell_layer_format::Result<T>>,
+) -> Result<T, ComputeError> {
     let why = match timeout(STEP_TIME_MAX, step).await {
         Ok(Ok(value)) => return Ok(value),
         Ok(Err(error)) => format!("which failed: {error}"),

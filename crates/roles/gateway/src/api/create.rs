@@ -9,7 +9,8 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use tidewell_core::{DatabaseId, Generation, HeadRef, Position};
 use tidewell_hrana::code;
-use tidewell_layers::Head;
+use tidewell_layer_reader::Head;
+use tidewell_layer_writer::copy_to;
 use tidewell_node::Uploading;
 use tidewell_wire::catalog::{Command, Lookup, Refusal};
 use tidewell_wire::page::Branch;
@@ -126,7 +127,11 @@ impl Gateway {
                 return Ok(made);
             }
             let head = Head::open(&pinned.store, parent.id, head).await?;
-            if copy { head.copy_to(position, row.id).await } else { head.branch(position, row.id).await }
+            if copy {
+                copy_to(&head, position, row.id).await
+            } else {
+                tidewell_layer_writer::branch(&head, position, row.id).await
+            }
         };
         let read = Row { head: Some(head.clone()), ..parent.clone() };
         let head = self.read_stored(&read, make).await.inspect_err(|_| self.abandon_objects(row.id))?;
@@ -186,7 +191,7 @@ impl Gateway {
         // This frees a branch's pins now, and leaves the tombstone its visit.
         let purge = Command::Purge { database, generation: Generation(0), again_ms: self.options.abandon_ms };
         self.tasks.spawn(async move {
-            match tidewell_layers::delete_database(&store, database).await {
+            match tidewell_layer_writer::delete_database(&store, database).await {
                 Ok(_) => drop(catalog.call(&purge).await),
                 Err(error) => {
                     tracing::warn!(%database, %error, "the objects of a database that was never created remain");

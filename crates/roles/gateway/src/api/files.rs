@@ -11,7 +11,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use serde::Deserialize;
-use tidewell_layers::{Store, StoreOptions};
+use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::Node;
 use tidewell_transfer as transfer;
 use tidewell_wire::row::Row;
@@ -146,9 +146,9 @@ impl From<transfer::Error> for Failure {
 }
 
 /// A missing object may only have been replaced. [`Gateway::read_stored`] finds out.
-impl From<tidewell_layers::Error> for Failure {
-    fn from(error: tidewell_layers::Error) -> Self {
-        use tidewell_layers::Error;
+impl From<tidewell_layer_format::Error> for Failure {
+    fn from(error: tidewell_layer_format::Error) -> Self {
+        use tidewell_layer_format::Error;
         match error {
             Error::Unavailable(_) | Error::Scratch(_) | Error::Missing(_) => Self::unavailable(error),
             Error::OutsideHistory { .. } | Error::BeforeHistory { .. } => Self::outside_history(error),

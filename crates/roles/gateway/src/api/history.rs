@@ -10,7 +10,7 @@ use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, PinId, Position, Timestamp};
-use tidewell_layers::{Head, Store};
+use tidewell_layer_reader::{Head, Store};
 use tidewell_transfer as transfer;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, Refusal};
@@ -145,7 +145,7 @@ impl Gateway {
     ) -> Result<T> {
         let object = |row: &Row| row.head.as_ref().map(|head| head.object.clone());
         match work.await.map_err(Into::into) {
-            Err(transfer::Error::Layers(error @ tidewell_layers::Error::Missing(_)))
+            Err(transfer::Error::Layers(error @ tidewell_layer_format::Error::Missing(_)))
                 if object(&self.reread(row).await?) == object(row) =>
             {
                 Err(Failure::damaged(error))

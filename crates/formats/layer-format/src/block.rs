@@ -1,0 +1,111 @@
+//! A block: entries for some pages, searched in place.
+//!
+//! ```text
+//! | "TWb1" | count: u32 | count × (page: u32, end: u32, checksum: u32, tag: u8) | the entries' bytes |
+//! ```
+//!
+//! Pages ascend. `end` is where an entry's bytes stop, counted from where the first one's start.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidewell_core::{FormatError, PageNo, PageSize};
+
+use crate::{Entry, Error, Kind, Result};
+
+const MAGIC: &[u8; 4] = b"TWb1";
+const HEADER_BYTES: usize = 8;
+pub const SLOT_BYTES: usize = 13;
+
+#[derive(Clone, Debug)]
+pub struct Block {
+    slots: Bytes,
+    body: Bytes,
+}
+
+/// The little-endian `u32` at `offset`.
+pub fn word(bytes: &[u8], offset: usize) -> u32 {
+    u32::from_le_bytes(*bytes[offset..].first_chunk().expect("the length was checked"))
+}
+
+impl Block {
+    pub fn encode(entries: &BTreeMap<PageNo, Entry>) -> Vec<u8> {
+        let body_bytes: usize = entries.values().map(|entry| entry.bytes.len()).sum();
+        // The spare bytes are for the seal.
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + entries.len() * SLOT_BYTES + body_bytes + 16);
+        bytes.extend_from_slice(MAGIC);
+        bytes.extend_from_slice(&(entries.len() as u32).to_le_bytes());
+        let mut end = 0;
+        for (page, entry) in entries {
+            end += entry.bytes.len() as u32;
+            bytes.extend([page.0, end, entry.checksum].map(u32::to_le_bytes).as_flattened());
+            bytes.push(entry.tag());
+        }
+        entries.values().for_each(|entry| bytes.extend_from_slice(&entry.bytes));
+        bytes
+    }
+
+    pub fn decode(mut bytes: Bytes) -> Result<Self, FormatError> {
+        const MALFORMED: FormatError = FormatError::Malformed("block");
+        if bytes.len() < HEADER_BYTES || !bytes.starts_with(MAGIC) {
+            return Err(FormatError::Magic("block"));
+        }
+        let slot_bytes = word(&bytes.split_to(HEADER_BYTES), 4) as usize * SLOT_BYTES;
+        if slot_bytes > bytes.len() {
+            return Err(MALFORMED);
+        }
+        let block = Self { slots: bytes.split_to(slot_bytes), body: bytes };
+        let (mut page, mut end) = (0, 0);
+        for slot in block.slots() {
+            if word(slot, 0) <= page || word(slot, 4) < end {
+                return Err(MALFORMED);
+            }
+            Entry::tagged(slot[12], 0, Bytes::new())?;
+            (page, end) = (word(slot, 0), word(slot, 4));
+        }
+        if end as usize == block.body.len() { Ok(block) } else { Err(MALFORMED) }
+    }
+
+    fn slots(&self) -> &[[u8; SLOT_BYTES]] {
+        self.slots.as_chunks().0
+    }
+
+    fn at(&self, index: usize) -> (PageNo, Entry) {
+        let slot = &self.slots()[index];
+        let start = index.checked_sub(1).map_or(0, |before| word(&self.slots()[before], 4));
+        let bytes = self.body.slice(start as usize..word(slot, 4) as usize);
+        (PageNo(word(slot, 0)), Entry::tagged(slot[12], word(slot, 8), bytes).expect("the tags were checked"))
+    }
+
+    pub fn get(&self, page: PageNo) -> Option<Entry> {
+        self.slots().binary_search_by_key(&page.0, |slot| word(slot, 0)).ok().map(|index| self.at(index).1)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.slots.len() + self.body.len()
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = (PageNo, Entry)> {
+        (0..self.slots().len()).map(|index| self.at(index))
+    }
+}
+
+/// Folds a stack of entries, oldest first, into one entry for each page. `whole` says that nothing lies below.
+pub fn flatten(
+    stack: impl Iterator<Item = (PageNo, Entry)>,
+    whole: bool,
+    size: PageSize,
+) -> Result<BTreeMap<PageNo, Entry>> {
+    let mut stack: Vec<_> = stack.collect();
+    stack.sort_by_key(|&(page, _)| page);
+    let mut flat = BTreeMap::new();
+    for versions in stack.chunk_by(|a, b| a.0 == b.0) {
+        let page = versions[0].0;
+        let entry =
+            Entry::fold(versions.iter().map(|(_, entry)| entry), size).map_err(Error::in_page(page))?;
+        if !(whole && entry.kind == Kind::Gone) {
+            flat.insert(page, entry);
+        }
+    }
+    Ok(flat)
+}

@@ -1,0 +1,142 @@
+//! Seeded property tests of each decoder: what was encoded comes back, and damage never causes a panic.
+//!
+//! The damage goes in under the checksums, where it can, since those would otherwise stop all of it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use proptest::collection::{btree_map, vec};
+use proptest::prelude::*;
+use proptest::sample::Index;
+use proptest::test_runner::RngSeed;
+use tidewell_core::{DatabaseId, Format, Generation, PageNo, PageSize, Position, checksum, diff};
+
+use crate::{
+    Block, Chunk, Entry, Epoch, Extent, GroupKey, Kind, LargeManifest, Ledger, Manifest, ObjectId, Pack,
+    Point, Records, Root, Row, Sheet, Table,
+};
+
+const OBJECT: ObjectId = ObjectId { generation: Generation(3), nonce: 7 };
+
+type Damage = (Vec<(Index, u8)>, Option<Index>);
+
+fn size() -> PageSize {
+    PageSize::try_from(512).unwrap()
+}
+
+fn page() -> impl Strategy<Value = Vec<u8>> {
+    vec(0u8..3, 512)
+}
+
+fn entries() -> impl Strategy<Value = BTreeMap<PageNo, Entry>> {
+    let entry = prop_oneof![Just(Entry::GONE), page().prop_map(|page| Entry::image(page.into()).pack())];
+    btree_map((1u32..99).prop_map(PageNo), entry, 0..4)
+}
+
+fn damage() -> impl Strategy<Value = Damage> {
+    (vec(any::<(Index, u8)>(), 1..4), proptest::option::weighted(0.2, any::<Index>()))
+}
+
+fn damaged(mut bytes: Vec<u8>, (changes, cut): &Damage) -> Vec<u8> {
+    changes.iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = *byte);
+    bytes.truncate(cut.map_or(usize::MAX, |cut| cut.index(bytes.len())));
+    bytes
+}
+
+/// An envelope that is sound, around any payload.
+fn envelope<T: Format>(payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_le_bytes();
+    let bytes = [&T::MAGIC[..], &T::VERSION.to_le_bytes(), &length, payload].concat();
+    [&bytes[..], &checksum(&bytes).to_le_bytes()].concat()
+}
+
+fn damaged_inside<T: Format>(value: &T, damage: &Damage) -> Vec<u8> {
+    let bytes = value.encode();
+    envelope::<T>(&damaged(bytes[10..bytes.len() - 4].to_vec(), damage))
+}
+
+fn read_all(block: &Block) {
+    for (page, entry) in block.entries() {
+        assert_eq!(block.get(page).as_ref(), Some(&entry));
+        _ = (entry.page(size()), entry.touches(0, size()), Entry::fold([&entry, &entry].into_iter(), size()));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn blocks(entries in entries(), damage in damage()) {
+        let bytes = Block::encode(&entries);
+        prop_assert!(Block::decode(bytes.clone().into()).unwrap().entries().eq(entries));
+        _ = Block::decode(damaged(bytes, &damage).into()).inspect(read_all);
+    }
+
+    #[test]
+    fn snapshots(entries in entries(), groups in vec(0u32..9, 0..9), damage in damage()) {
+        let mut outline = Manifest::empty(size()).outline;
+        outline.packs.push(Pack { owner: None, id: OBJECT, length: 9 });
+        let row = |&group| Row { group: GroupKey(group), offset: 0, length: 9, object: 0, members: 1 };
+        let snapshot = Manifest::assemble(&outline, &Table::encode(groups.iter().map(row)), &entries);
+        prop_assert_eq!(snapshot.groups().into_values().flatten().count(), groups.len());
+        if let Ok(snapshot) = Manifest::decode(damaged(snapshot.encoded.into(), &damage).into()) {
+            _ = (snapshot.groups(), snapshot.sheet_extents());
+            read_all(&snapshot.wake_set);
+        }
+    }
+
+    #[test]
+    fn sheets(damage in damage()) {
+        let bytes = Sheet::blank().encode();
+        prop_assert!(Sheet::decode(bytes.clone().into()).unwrap().is_blank());
+        _ = Sheet::decode(damaged(bytes, &damage).into()).map(|sheet| sheet.home(PageNo(16_383), size()));
+    }
+
+    #[test]
+    fn buckets_of_signposts(clue: u64, page in 1u32.., damage in damage()) {
+        let bucket = [b"TWg1", &clue.to_le_bytes()[2..4], &page.to_le_bytes()].concat();
+        let search = |bucket: Vec<u8>| crate::signposts::search(&bucket.into(), tidewell_core::Clue(clue));
+        prop_assert_eq!(search(bucket.clone()).unwrap(), [PageNo(page)]);
+        _ = search(damaged(bucket, &damage));
+    }
+
+    #[test]
+    fn heads_ledgers_chunks_and_manifests(damage in damage(), noise in vec(any::<u8>(), 0..80)) {
+        let (extent, _) = Extent::seal(Vec::new(), OBJECT, 0);
+        let epoch = Epoch { start: Point::default(), snapshot: Some(extent), log: vec![(Point::default(), extent)] };
+        let mut ledger = Ledger::inherited(&epoch, &Manifest::empty(size()), None);
+        ledger.close(epoch.clone(), [].into_iter(), Point::default());
+        let root = Root { author: DatabaseId(1), id: OBJECT, page_size: size(), epoch, ledger_length: 0, signposts: None, images: 0, images_surveyed: 0 };
+        prop_assert_eq!(&Root::decode(&root.encode()).unwrap().epoch, &root.epoch);
+        prop_assert!(Ledger::decode(&ledger.encode()).unwrap().epochs().eq([&root.epoch]));
+        _ = Root::decode(&damaged_inside(&root, &damage));
+        _ = Ledger::decode(&damaged_inside(&ledger, &damage));
+        _ = LargeManifest::decode(&envelope::<LargeManifest>(&noise));
+        let chunk = Chunk { author: DatabaseId(1), first: Position(1), records: vec![noise.into()] };
+        _ = Records::new(Point::default()).push_chunk(&damaged_inside(&chunk, &damage));
+    }
+
+    #[test]
+    fn a_seal_refuses_any_change_and_any_other_place(piece in page(), damage in damage()) {
+        let (extent, sealed) = Extent::seal(piece.clone(), OBJECT, 5);
+        prop_assert_eq!(extent.unseal(sealed.clone()).unwrap(), piece);
+        for elsewhere in [Extent { offset: 6, ..extent }, Extent { object: ObjectId { nonce: 8, ..OBJECT }, ..extent }] {
+            prop_assert!(elsewhere.unseal(sealed.clone()).is_err());
+        }
+        let bad = Bytes::from(damaged(sealed.to_vec(), &damage));
+        prop_assert!(bad == sealed || extent.unseal(bad).is_err());
+    }
+
+    #[test]
+    fn folded_differences_equal_their_replay(first in page(), edits in vec(vec(any::<(Index, u8)>(), 1..40), 2..6)) {
+        let (mut last, mut diffs) = (first.clone(), Vec::new());
+        for edit in edits {
+            let next = damaged(last.clone(), &(edit, None));
+            let bytes = diff::between(&last, &next).into();
+            diffs.push(Entry { kind: Kind::Diff, packed: false, checksum: checksum(&next), bytes }.pack());
+            last = next;
+        }
+        let stack = [Entry::image(first.into()), Entry::fold(diffs.iter(), size()).unwrap().pack()];
+        prop_assert_eq!(Entry::fold(stack.iter(), size()).unwrap().page(size()).unwrap(), last);
+    }
+}

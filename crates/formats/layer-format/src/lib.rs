@@ -1,0 +1,42 @@
+//! A database's pages as objects in a store, laid out so that a cold read takes two requests in series.
+//!
+//! - A *head* names a *snapshot*, which is every page at one position, and the log records since. For an idle
+//!   database one object holds the head, those records, the snapshot's manifest and its *wake set* of pages.
+//! - A snapshot keeps pages in *groups*: a branch page with all that is below it, or else a bucket of page numbers.
+//!   A group is a short stack of *blocks*, an image layer under delta layers, all fetched in one round.
+//! - *Signposts* lead from a value that is sought to its group, and are read beside the head.
+//! - A *checkpoint* folds records into a new snapshot. It places pages, and merges the stacks that need it.
+//! - A head's *ledger* lists earlier snapshots and their records, which are the history, and every object that the
+//!   database owns. No wake reads it.
+//!
+//! Nothing here does I/O. `docs/storage.md` draws the formats.
+
+mod block;
+#[cfg(test)]
+mod decoder_tests;
+mod directory;
+mod entry;
+mod error;
+mod head;
+mod large;
+mod ledger;
+mod manifest;
+mod object;
+mod records;
+pub mod signposts;
+mod table;
+
+pub use block::{Block, SLOT_BYTES, flatten, word};
+pub use directory::{Directory, Sheet};
+pub use entry::{Entry, Kind};
+pub use error::{Error, ObjectName, Result};
+pub use head::{Epoch, Point, Root};
+pub use large::LargeManifest;
+pub use ledger::{Ledger, Retention, Volume};
+pub use manifest::{Crown, Manifest, Outline, Pack};
+pub use object::{
+    Extent, ObjectId, ROOT, database_of, in_object, prefix, upload_pin, upload_prefix, uploaded_under,
+    written_by,
+};
+pub use records::{Chunk, Records};
+pub use table::{GroupKey, Layer, Row, Table};

@@ -1,0 +1,136 @@
+//! A snapshot is every page at one position. Its manifest says where each is.
+//!
+//! ```text
+//! | outline's length: u32 | table's length: u32 | outline | table of groups | wake set: a block |
+//! ```
+//!
+//! Each page lives in exactly one group. The wake set holds copies.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewell_core::{DatabaseId, Format, FormatError, PageNo, PageSize, TreeShape};
+
+use crate::{Block, Entry, Extent, GroupKey, Layer, ObjectId, Result, Row, Table, word};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pack {
+    /// The ancestor that owns it, if it isn't the database's own.
+    pub owner: Option<DatabaseId>,
+    pub id: ObjectId,
+    pub length: u64,
+}
+
+/// What a snapshot knows of the trees above its groups.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crown {
+    /// Ascending, like the next two.
+    pub roots: Vec<PageNo>,
+    /// Branch pages whose children are branch pages.
+    pub upper: Vec<PageNo>,
+    /// Lowest branch pages with too many bytes below them to make one group.
+    pub wide: Vec<PageNo>,
+    /// By leader: the first and last page of a stretch of the file where its leaves lie thinly. What lies between
+    /// them is often their overflow.
+    pub stretches: Vec<(PageNo, PageNo, PageNo)>,
+    /// Pages that earlier wakes needed, the latest first.
+    pub learned: Vec<PageNo>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outline {
+    pub page_size: PageSize,
+    pub page_count: u32,
+    pub shape: Option<TreeShape>,
+    pub packs: Vec<Pack>,
+    /// By number: the index in `packs`, the offset and the length.
+    pub sheets: BTreeMap<u32, (u16, u32, u32)>,
+    pub crown: Crown,
+    /// How many pages have ever been written whole, which new pages are.
+    pub images: u64,
+}
+
+impl Format for Outline {
+    const NAME: &'static str = "snapshot";
+    const MAGIC: [u8; 4] = *b"TWsn";
+    const VERSION: u16 = 3;
+}
+
+pub struct Manifest {
+    pub outline: Outline,
+    pub table: Table,
+    pub wake_set: Block,
+    /// The stored form, which `table` and `wake_set` point into.
+    pub encoded: Bytes,
+}
+
+impl Manifest {
+    pub fn empty(page_size: PageSize) -> Self {
+        let (packs, sheets, crown) = Default::default();
+        let outline = Outline { page_size, page_count: 0, shape: None, packs, sheets, crown, images: 0 };
+        Self::assemble(&outline, &Table::default(), &BTreeMap::new())
+    }
+
+    pub fn assemble(outline: &Outline, table: &Table, wake_set: &BTreeMap<PageNo, Entry>) -> Self {
+        let outline = outline.encode();
+        let lengths = [outline.len(), table.bytes().len()].map(|length| (length as u32).to_le_bytes());
+        let encoded = [lengths.as_flattened(), &outline, table.bytes(), &Block::encode(wake_set)].concat();
+        Self::decode(encoded.into()).expect("it was just encoded")
+    }
+
+    pub fn decode(encoded: Bytes) -> Result<Self, FormatError> {
+        if encoded.len() < 8 || word(&encoded, 0) as usize + word(&encoded, 4) as usize > encoded.len() - 8 {
+            return Err(FormatError::Length(Outline::NAME));
+        }
+        let mut rest = encoded.slice(8..);
+        let outline = Outline::decode(&rest.split_to(word(&encoded, 0) as usize))?;
+        if outline.sheets.values().any(|&(pack, ..)| usize::from(pack) >= outline.packs.len()) {
+            return Err(FormatError::Malformed(Outline::NAME));
+        }
+        let table = Table::decode(rest.split_to(word(&encoded, 4) as usize), outline.packs.len())?;
+        Ok(Self { outline, table, wake_set: Block::decode(rest)?, encoded })
+    }
+
+    /// The same snapshot, with each pack's owner changed.
+    pub fn reowned(&self, owner: impl Fn(Option<DatabaseId>) -> Option<DatabaseId>) -> Self {
+        let mut outline = self.outline.clone();
+        outline.packs.iter_mut().for_each(|pack| pack.owner = owner(pack.owner));
+        Self::assemble(&outline, &self.table, &self.wake_set.entries().collect())
+    }
+
+    pub fn own_packs(&self) -> impl Iterator<Item = &Pack> {
+        self.outline.packs.iter().filter(|pack| pack.owner.is_none())
+    }
+
+    fn extent(&self, (pack, offset, length): (u16, u32, u32)) -> Extent {
+        let Pack { owner, id, .. } = self.outline.packs[usize::from(pack)];
+        Extent { owner, object: id, offset, length }
+    }
+
+    pub fn layer(&self, row: Row) -> Layer {
+        Layer { extent: self.extent((row.object, row.offset, row.length)), members: row.members }
+    }
+
+    pub fn groups(&self) -> BTreeMap<GroupKey, Vec<Layer>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        self.table.rows().for_each(|row| groups.entry(row.group).or_default().push(self.layer(row)));
+        groups
+    }
+
+    /// The blocks that a later snapshot no longer has.
+    pub fn superseded_by(&self, later: &Self) -> impl Iterator<Item = Extent> {
+        let kept = |row: &Row| {
+            later.table.stack(row.group).any(|other| later.layer(other).extent == self.layer(*row).extent)
+        };
+        self.table.rows().filter(move |row| !kept(row)).map(|row| self.layer(row).extent)
+    }
+
+    pub fn sheet_extents(&self) -> BTreeMap<u32, Extent> {
+        self.outline.sheets.iter().map(|(&number, &place)| (number, self.extent(place))).collect()
+    }
+
+    pub fn sheet_extent(&self, number: u32) -> Option<Extent> {
+        self.outline.sheets.get(&number).map(|&place| self.extent(place))
+    }
+}

@@ -1,0 +1,136 @@
+//! Names for objects and for the pieces inside them.
+//!
+//! Nothing stored names its own database. The catalog's row vouches for the head, and the head for every piece,
+//! so a copy of a database is a byte-for-byte copy of its objects under another prefix.
+
+use std::fmt;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewell_core::{DatabaseId, FormatError, Generation, PinId, checksum};
+
+use crate::{Error, ObjectName, Result};
+
+/// `| the object's nonce: u64 | the piece's offset: u32 | CRC-32C of all before it: u32 |`
+const SEAL_BYTES: usize = 16;
+
+/// Names an object under a database's prefix. The generation says who wrote it, for sweeping.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId {
+    pub generation: Generation,
+    pub nonce: u64,
+}
+
+impl ObjectId {
+    pub fn new(generation: Generation) -> Self {
+        Self { generation, nonce: rand::random() }
+    }
+
+    pub fn key(self, database: DatabaseId) -> String {
+        format!("{}{self}", prefix(database))
+    }
+
+    /// The inverse of [`Self::key`].
+    pub fn parse(database: DatabaseId, key: &str) -> Option<Self> {
+        let (generation, nonce) = key.strip_prefix(&prefix(database))?.split_once('-')?;
+        Some(Self {
+            generation: Generation(generation.parse().ok()?),
+            nonce: u64::from_str_radix(nonce, 16).ok()?,
+        })
+    }
+}
+
+impl fmt::Display for ObjectId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:016x}", self.generation, self.nonce)
+    }
+}
+
+pub fn prefix(database: DatabaseId) -> String {
+    format!("{ROOT}{database}/")
+}
+
+/// Where a large transaction's uploads go.
+pub fn upload_prefix(database: DatabaseId, pin: PinId) -> String {
+    format!("{}large/{pin}/", prefix(database))
+}
+
+/// The inverse of [`upload_prefix`], for any key under it.
+pub fn upload_pin(database: DatabaseId, key: &str) -> Option<PinId> {
+    key.strip_prefix(&prefix(database))?.strip_prefix("large/")?.split_once('/')?.0.parse().ok()
+}
+
+/// A sealed piece of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Extent {
+    /// The ancestor that owns the object, if it isn't the database's own.
+    pub owner: Option<DatabaseId>,
+    pub object: ObjectId,
+    pub offset: u32,
+    pub length: u32,
+}
+
+impl Extent {
+    /// Binds a piece to the place where it will be stored, so that it is refused anywhere else.
+    pub fn seal(mut piece: Vec<u8>, object: ObjectId, offset: u32) -> (Self, Bytes) {
+        piece.reserve_exact(SEAL_BYTES);
+        piece.extend_from_slice(&object.nonce.to_le_bytes());
+        piece.extend_from_slice(&offset.to_le_bytes());
+        piece.extend_from_slice(&checksum(&piece).to_le_bytes());
+        let length = u32::try_from(piece.len()).expect("a piece is under 4 GiB");
+        (Self { owner: None, object, offset, length }, piece.into())
+    }
+
+    pub fn sealed_length(piece: &[u8]) -> u32 {
+        (piece.len() + SEAL_BYTES) as u32
+    }
+
+    /// The piece inside bytes that this process has just sealed.
+    pub fn inside(sealed: &Bytes) -> Bytes {
+        sealed.slice(..sealed.len() - SEAL_BYTES)
+    }
+
+    pub fn unseal(&self, sealed: Bytes) -> Result<Bytes, FormatError> {
+        const NAME: &str = "stored piece";
+        let (_, seal) = sealed.split_last_chunk::<SEAL_BYTES>().ok_or(FormatError::Length(NAME))?;
+        if seal[12..] != checksum(&sealed[..sealed.len() - 4]).to_le_bytes() {
+            return Err(FormatError::Checksum(NAME));
+        }
+        if seal[..8] != self.object.nonce.to_le_bytes() || seal[8..12] != self.offset.to_le_bytes() {
+            return Err(FormatError::Magic("piece of this object"));
+        }
+        Ok(Self::inside(&sealed))
+    }
+
+    pub fn range(&self) -> Range<u64> {
+        u64::from(self.offset)..u64::from(self.offset) + u64::from(self.length)
+    }
+
+    pub fn key(&self, database: DatabaseId) -> String {
+        self.object.key(self.owner.unwrap_or(database))
+    }
+}
+
+pub fn in_object(key: &str) -> impl Fn(FormatError) -> Error {
+    move |cause| Error::damaged(ObjectName::of(key), cause)
+}
+
+/// The prefix of every database's objects.
+pub const ROOT: &str = "db/";
+
+pub fn database_of(key: &str) -> Option<DatabaseId> {
+    key.strip_prefix(ROOT)?.split_once('/')?.0.parse().ok()
+}
+
+/// The database that a head or a pack belongs to, and the generation that wrote it.
+pub fn written_by(key: &str) -> Option<(DatabaseId, Generation)> {
+    let database = database_of(key)?;
+    Some((database, ObjectId::parse(database, key)?.generation))
+}
+
+/// The database and the pin that a large transaction's object belongs to.
+pub fn uploaded_under(key: &str) -> Option<(DatabaseId, PinId)> {
+    let database = database_of(key)?;
+    Some((database, upload_pin(database, key)?))
+}

@@ -1,0 +1,210 @@
+//! One bounded cache for everything read from the store, already checked and decoded.
+//!
+//! Keys name the database that reads, not the one that owns the object, so no two databases share a cached byte.
+
+use std::any::{Any, TypeId};
+use std::collections::VecDeque;
+use std::future::Future;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewell_core::DatabaseId;
+use tidewell_layer_format::{Block, Ledger, ObjectId, Records, Result, Sheet};
+
+const ENTRY_OVERHEAD_BYTES: u64 = 256;
+/// A shard can't hold an entry larger than itself, and a stretch of history can be tens of megabytes.
+const SHARD_BYTES_MIN: u64 = 128 << 20;
+/// A smaller cache keeps this many such entries beside it. An old snapshot would otherwise load one for each page.
+const OUTSIZED_MAX: usize = 4;
+
+pub trait Cached: Any + Send + Sync {
+    fn bytes(&self) -> usize;
+
+    /// Whether it stays for as long as a read holds it. Evicting it then would free nothing.
+    fn stays_while_held(&self) -> bool {
+        false
+    }
+}
+
+macro_rules! cached {
+    ($($stored:ty),*) => {$(
+        impl Cached for $stored {
+            fn bytes(&self) -> usize {
+                self.memory_bytes()
+            }
+        }
+    )*};
+}
+
+cached!(Block, Ledger, Records, Sheet);
+
+/// Where a value was read from.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Key {
+    pub database: DatabaseId,
+    pub object: ObjectId,
+    pub offset: u32,
+}
+
+impl Key {
+    pub fn of<T: Cached>(self) -> TypedKey {
+        (self, TypeId::of::<T>())
+    }
+}
+
+pub type TypedKey = (Key, TypeId);
+/// A value and its weight.
+type Entry = (Arc<dyn Cached>, u64);
+
+#[derive(Clone)]
+struct Weigh;
+
+impl quick_cache::Weighter<TypedKey, Entry> for Weigh {
+    fn weight(&self, _: &TypedKey, (_, bytes): &Entry) -> u64 {
+        bytes + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+#[derive(Clone, Default)]
+struct Hold;
+
+impl quick_cache::Lifecycle<TypedKey, Entry> for Hold {
+    type RequestState = Vec<Arc<dyn Cached>>;
+
+    fn is_pinned(&self, _: &TypedKey, (value, _): &Entry) -> bool {
+        value.stays_while_held() && Arc::strong_count(value) > 1
+    }
+
+    /// Frees it once the shard is unlocked.
+    fn on_evict(&self, evicted: &mut Self::RequestState, _: TypedKey, (value, _): Entry) {
+        evicted.push(value);
+    }
+}
+
+pub struct Cache {
+    entries: quick_cache::sync::Cache<TypedKey, Entry, Weigh, quick_cache::DefaultHashBuilder, Hold>,
+    /// The last used is first.
+    outsized: Mutex<VecDeque<(TypedKey, Entry)>>,
+}
+
+fn weighed<T: Cached>(value: Arc<T>) -> Entry {
+    let bytes = value.bytes() as u64;
+    (value, bytes)
+}
+
+fn typed<T: Cached>((value, _): Entry) -> Arc<T> {
+    downcast(value)
+}
+
+pub fn downcast<T: Cached>(value: Arc<dyn Cached>) -> Arc<T> {
+    let value: Arc<dyn Any + Send + Sync> = value;
+    value.downcast().expect("the key names the type")
+}
+
+impl Cache {
+    pub fn new(bytes: u64) -> Self {
+        let options = quick_cache::OptionsBuilder::new()
+            .weight_capacity(bytes)
+            .estimated_items_capacity((bytes >> 16).max(64) as usize)
+            .shards(1 << (bytes / SHARD_BYTES_MIN).clamp(1, 16).ilog2())
+            // A wake reads a block twice within milliseconds, so new entries need room while old ones are hot.
+            .hot_allocation(0.7)
+            .build()
+            .expect("the options are valid");
+        let entries =
+            quick_cache::sync::Cache::with_options(options, Weigh, Default::default(), Default::default());
+        Self { entries, outsized: Mutex::default() }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.entries.weight()
+    }
+
+    pub fn capacity(&self) -> u64 {
+        self.entries.capacity()
+    }
+
+    pub fn resize(&self, bytes: u64) {
+        self.entries.set_capacity(bytes);
+    }
+
+    pub fn get<T: Cached>(&self, key: Key) -> Option<Arc<T>> {
+        self.entries.get(&key.of::<T>()).map(typed)
+    }
+
+    /// Doesn't count as a use.
+    pub fn has<T: Cached>(&self, key: Key) -> bool {
+        self.entries.contains_key(&key.of::<T>())
+    }
+
+    pub fn insert<T: Cached>(&self, key: Key, value: Arc<T>) {
+        self.entries.insert(key.of::<T>(), weighed(value));
+    }
+
+    pub fn remove<T: Cached>(&self, key: Key) {
+        self.entries.remove(&key.of::<T>());
+    }
+
+    /// For a value that is made from stored pieces, and may be large. Concurrent misses make it once.
+    pub async fn get_or_make<T: Cached>(
+        &self,
+        key: Key,
+        make: impl Future<Output = Result<T>>,
+    ) -> Result<Arc<T>> {
+        let key = key.of::<T>();
+        match self.entries.get_value_or_guard_async(&key).await {
+            Ok(value) => Ok(typed(value)),
+            Err(guard) => {
+                if let Some(entry) = self.use_outsized(key) {
+                    return Ok(typed(entry));
+                }
+                let value = Arc::new(Box::pin(make).await?);
+                let shard_bytes = self.entries.capacity() / self.entries.num_shards() as u64;
+                if value.bytes() as u64 > shard_bytes / 2 {
+                    let mut outsized = self.outsized.lock();
+                    outsized.truncate(OUTSIZED_MAX - 1);
+                    outsized.push_front((key, weighed(value.clone())));
+                }
+                let _evicted_meanwhile = guard.insert(weighed(value.clone()));
+                Ok(value)
+            }
+        }
+    }
+
+    fn use_outsized(&self, key: TypedKey) -> Option<Entry> {
+        let mut outsized = self.outsized.lock();
+        let at = outsized.iter().position(|(other, _)| *other == key)?;
+        outsized.make_contiguous()[..=at].rotate_right(1);
+        Some(outsized[0].1.clone())
+    }
+
+    pub fn evict(&self, database: DatabaseId) {
+        self.outsized.lock().retain(|((key, _), _)| key.database != database);
+        self.entries.retain(|(key, _), _| key.database != database);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use tidewell_core::{Generation, PageSize};
+    use tidewell_layer_format::Manifest;
+
+    use super::*;
+    use crate::{Snapshot, StoredChunk};
+
+    #[test]
+    fn a_snapshot_that_a_read_holds_outlasts_a_flood() {
+        let (cache, object) = (Cache::new(1 << 20), ObjectId::new(Generation(0)));
+        let key = |offset| Key { database: DatabaseId(1), object, offset };
+        let held = Arc::new(Snapshot::from(Manifest::empty(PageSize::DEFAULT)));
+        cache.insert(key(0), held.clone());
+        cache.insert(key(1), Arc::new(Snapshot::from(Manifest::empty(PageSize::DEFAULT))));
+        for offset in 2..2000 {
+            cache.insert(key(offset), Arc::new(StoredChunk(Bytes::from(vec![0; 20_000]))));
+            cache.get::<StoredChunk>(key(offset));
+        }
+        assert!(cache.has::<Snapshot>(key(0)) && !cache.has::<Snapshot>(key(1)));
+        assert!(cache.bytes() <= 1 << 20);
+    }
+}

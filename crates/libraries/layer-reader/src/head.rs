@@ -1,0 +1,306 @@
+//! Opens a head, and finds the snapshot and the records of any position in its history.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tidewell_core::{
+    DatabaseId, Format, FormatError, HeadRef, ObjectRef, PageNo, PageSize, Position, Timestamp, checksum,
+};
+use tidewell_layer_format::{
+    Epoch, Error, Extent, Ledger, Manifest, ObjectId, Point, Records, Result, Root, in_object, word,
+};
+
+use crate::pieces::load_piece;
+use crate::transfers::Transfer;
+use crate::{CacheKey, Cached, Key, Reader, Snapshot, Span, Store, View, blocking};
+
+/// Records up to this size are indexed without leaving the task.
+const INLINE_DECODE_BYTES: u64 = 256 << 10;
+const OTHER_HEAD: FormatError = FormatError::Magic("head that the catalog recorded");
+
+impl Cached for Root {
+    fn bytes(&self) -> usize {
+        self.epoch.log.len() * size_of::<(Point, Extent)>()
+    }
+}
+
+/// A chunk of records, still encoded.
+pub struct StoredChunk(pub Bytes);
+
+impl Cached for StoredChunk {
+    fn bytes(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// Reads one database's pieces through the cache.
+#[derive(Clone)]
+pub struct Shelf {
+    pub store: Store,
+    pub database: DatabaseId,
+    pub page_size: PageSize,
+}
+
+impl Shelf {
+    pub async fn reader(&self, snapshot: Option<Extent>) -> Result<Reader> {
+        let snapshot = match snapshot {
+            None => Arc::new(Manifest::empty(self.page_size).into()),
+            Some(extent) => {
+                load_piece(extent, &self.store, self.database, |bytes| {
+                    Manifest::decode(bytes).map(Snapshot::from)
+                })
+                .await?
+            }
+        };
+        Ok(Reader { store: self.store.clone(), database: self.database, snapshot })
+    }
+
+    pub async fn chunks(&self, epoch: &Epoch) -> Result<Vec<Bytes>> {
+        let chunk = |extent: Extent| async move {
+            let chunk =
+                load_piece(extent, &self.store, self.database, |bytes| Ok(StoredChunk(bytes))).await?;
+            // A large one is read once, and its records are then held in another form.
+            if chunk.0.len() as u64 > INLINE_DECODE_BYTES {
+                self.store.cache().remove::<StoredChunk>(extent.cache_key(self.database));
+            }
+            Ok(chunk.0.clone())
+        };
+        let extents: Vec<_> = epoch.log.iter().map(|&(_, extent)| extent).collect();
+        try_join_all(extents.into_iter().map(chunk)).await
+    }
+
+    pub async fn records(&self, epoch: &Epoch) -> Result<Records> {
+        let chunks = self.chunks(epoch).await?;
+        let (database, start, log) = (self.database, epoch.start, epoch.log.clone());
+        let index = move || {
+            let records = Records::new(start);
+            for (chunk, (end, extent)) in chunks.iter().zip(log) {
+                let whole =
+                    |()| (records.end() == end).then_some(()).ok_or(FormatError::Length("chunk of records"));
+                records
+                    .push_chunk(chunk)
+                    .and_then(whole)
+                    .map_err(|cause| in_object(&extent.key(database))(cause))?;
+            }
+            Ok(records)
+        };
+        if epoch.log_bytes() <= INLINE_DECODE_BYTES { index() } else { blocking(index).await }
+    }
+
+    /// Takes some volumes back into a ledger.
+    pub async fn unbind(&self, ledger: &mut Ledger, volumes: usize) -> Result<()> {
+        let loads: Vec<_> =
+            ledger.volumes()[..volumes].iter().map(|volume| self.volume(volume.extent)).collect();
+        ledger.unbind(&try_join_all(loads).await?);
+        Ok(())
+    }
+
+    async fn volume(&self, extent: Extent) -> Result<Arc<Ledger>> {
+        load_piece(extent, &self.store, self.database, |bytes| Ledger::decode(&bytes)).await
+    }
+
+    /// The records of an epoch that will get no more.
+    async fn shared_records(&self, epoch: &Epoch) -> Result<Arc<Records>> {
+        match epoch.log.last() {
+            None => Ok(Arc::new(Records::new(epoch.start))),
+            Some((_, last)) => {
+                // Two epochs that overlap may end in the same chunk.
+                let mut key = last.cache_key(self.database);
+                key.object.nonce ^= epoch.start.position.0;
+                self.store.cache().get_or_make(key, self.records(epoch)).await
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Head {
+    pub shelf: Shelf,
+    pub root: Arc<Root>,
+    pub reference: HeadRef,
+    /// Its checkpoint left stacks too deep for a database at rest. Only the head's maker knows.
+    pub is_deep: bool,
+}
+
+impl Head {
+    pub async fn open(store: &Store, database: DatabaseId, reference: &HeadRef) -> Result<Self> {
+        let key = &reference.object.key;
+        let other = || in_object(key)(OTHER_HEAD);
+        let id = ObjectId::parse(database, key).ok_or_else(other)?;
+        let begin = |transfer: Transfer| {
+            let ObjectRef { key, length, checksum: recorded } = reference.object.clone();
+            async move {
+                let bytes = transfer.get_range(&key, 0..length).await?;
+                let is_recorded = (checksum(&bytes) == recorded).then_some(()).ok_or(OTHER_HEAD);
+                is_recorded
+                    .and_then(|()| unpack(&transfer.store, database, id, &bytes))
+                    .map_err(in_object(&key))
+            }
+        };
+        let root: Arc<Root> = store.load(Key { database, object: id, offset: 0 }, begin).await?;
+        if root.epoch.end().position != reference.position {
+            return Err(other());
+        }
+        let shelf = Shelf { store: store.clone(), database, page_size: root.page_size };
+        Ok(Self { shelf, root, reference: reference.clone(), is_deep: false })
+    }
+
+    pub fn is_cached(store: &Store, database: DatabaseId, reference: &HeadRef) -> bool {
+        ObjectId::parse(database, &reference.object.key)
+            .is_some_and(|object| store.cache().has::<Root>(Key { database, object, offset: 0 }))
+    }
+
+    /// Whether a wake may open this head now. One that has begun always may, so that no work is thrown away.
+    pub fn is_admitted(store: &Store, database: DatabaseId, reference: &HeadRef) -> bool {
+        let is_on_its_way =
+            |object| store.transfers().is_demanded::<Root>(Key { database, object, offset: 0 });
+        store.admits_wake()
+            || ObjectId::parse(database, &reference.object.key).is_some_and(is_on_its_way)
+            || Self::is_cached(store, database, reference)
+    }
+
+    pub fn reference(&self) -> &HeadRef {
+        &self.reference
+    }
+
+    /// Brings the due time forward, before the head is recorded.
+    pub fn due_by(&mut self, time: Timestamp) {
+        self.reference.due = Some(self.reference.due.map_or(time, |due| due.min(time)));
+    }
+
+    pub fn page_size(&self) -> PageSize {
+        self.root.page_size
+    }
+
+    /// Whether any of a wake's first pages cost it a request, as they would the next.
+    pub async fn lacks_any(&self, touched: &[PageNo]) -> Result<bool> {
+        let snapshot = self.shelf.reader(self.root.epoch.snapshot).await?.snapshot;
+        Ok(touched
+            .iter()
+            .any(|&page| page.0 <= snapshot.outline.page_count && snapshot.wake_set.get(page).is_none()))
+    }
+
+    pub fn is_settled(&self) -> bool {
+        !self.is_deep && self.root.epoch.extents().all(|extent| extent.object == self.root.id)
+    }
+
+    pub fn object_bytes(&self) -> u64 {
+        self.reference.object.length + u64::from(self.root.ledger_length)
+    }
+
+    fn ledger_extent(&self) -> Extent {
+        let offset = self.reference.object.length as u32;
+        Extent { owner: None, object: self.root.id, offset, length: self.root.ledger_length }
+    }
+
+    pub async fn ledger(&self) -> Result<Arc<Ledger>> {
+        let Shelf { store, database, .. } = &self.shelf;
+        if self.root.author != *database {
+            let reader = self.shelf.reader(self.root.epoch.snapshot).await?;
+            return Ok(Arc::new(Ledger::inherited(&self.root.epoch, &reader.snapshot, self.root.signposts)));
+        }
+        load_piece(self.ledger_extent(), store, *database, |bytes| Ledger::decode(&bytes)).await
+    }
+
+    /// Its ledger, with every volume unbound.
+    pub async fn whole_ledger(&self) -> Result<Ledger> {
+        let mut ledger = Ledger::clone(&*self.ledger().await?);
+        let volumes = ledger.volumes().len();
+        self.shelf.unbind(&mut ledger, volumes).await?;
+        Ok(ledger)
+    }
+
+    /// The latest epoch whose start passes a test which earlier starts all pass.
+    async fn last_epoch(&self, test: impl Fn(&Point) -> bool) -> Result<Option<Epoch>> {
+        if test(&self.root.epoch.start) {
+            return Ok(Some(self.root.epoch.clone()));
+        }
+        let ledger = self.ledger().await?;
+        let bound = match ledger.volumes().iter().rfind(|volume| test(&volume.start)) {
+            Some(volume) => Some(self.shelf.volume(volume.extent).await?),
+            None => None,
+        };
+        let latest = |ledger: &Ledger| ledger.latest(&test).map(|(number, epoch)| (number, epoch.clone()));
+        Ok(bound
+            .as_deref()
+            .and_then(latest)
+            .into_iter()
+            .chain(latest(&ledger))
+            .max_by_key(|found| found.0)
+            .map(|found| found.1))
+    }
+
+    /// A position below the floor is still there if it was pinned when the floor passed it.
+    pub async fn epoch_at(&self, position: Position) -> Result<Epoch> {
+        let HeadRef { floor, position: newest, .. } = self.reference;
+        let epoch = self.last_epoch(|start| start.position <= position).await?;
+        epoch.filter(|epoch| position <= epoch.end().position).ok_or(Error::OutsideHistory {
+            position,
+            floor,
+            newest,
+        })
+    }
+
+    /// The database at a position, which must be pinned or held for as long as the view is in use.
+    pub async fn view(&self, position: Position) -> Result<View> {
+        let epoch = self.epoch_at(position).await?;
+        let (reader, records) =
+            tokio::try_join!(self.shelf.reader(epoch.snapshot), self.shelf.shared_records(&epoch))?;
+        let point = records.last_point(|point| point.position <= position);
+        Ok(View { reader, spans: vec![Span::Records(records)], point })
+    }
+
+    /// The position to start from for a time, if the history reaches back that far.
+    pub async fn find_time(&self, time: Timestamp) -> Result<Option<Position>> {
+        match self.position_at(time).await {
+            Err(Error::BeforeHistory { .. }) => Ok(None),
+            position => position.map(Some),
+        }
+    }
+
+    /// How many page images its snapshots have taken in, which dates a survey.
+    pub fn images_written(&self) -> u64 {
+        self.root.images
+    }
+
+    /// The last position committed at or before a time.
+    pub async fn position_at(&self, time: Timestamp) -> Result<Position> {
+        let floor = self.reference.floor;
+        let by_then = |point: &Point| point.timestamp <= time;
+        if by_then(&self.root.epoch.end()) {
+            return Ok(self.reference.position);
+        }
+        if let Some(epoch) = self.last_epoch(by_then).await? {
+            let position = self.shelf.shared_records(&epoch).await?.last_point(by_then).position;
+            if position >= floor {
+                return Ok(position);
+            }
+        }
+        Err(Error::BeforeHistory { floor, since: self.view(floor).await?.point.timestamp })
+    }
+}
+
+/// Decodes a head's root, and caches the pieces that came with it.
+fn unpack(store: &Store, database: DatabaseId, id: ObjectId, bytes: &Bytes) -> Result<Root, FormatError> {
+    const SHORT: FormatError = FormatError::Length(Root::NAME);
+    let end = bytes.len().checked_sub(4).ok_or(SHORT)?;
+    let start = end.checked_sub(word(bytes, end) as usize).ok_or(SHORT)?;
+    let root = Root::decode(&bytes[start..end])?;
+    if root.id != id {
+        return Err(FormatError::Magic("head of this name"));
+    }
+    for extent in root.epoch.extents().filter(|extent| extent.object == id) {
+        let range = extent.range().start as usize..extent.range().end as usize;
+        let sealed = bytes[..start].get(range.clone()).ok_or(SHORT)?;
+        let key = extent.cache_key(database);
+        if root.epoch.snapshot == Some(extent) {
+            let snapshot = Arc::new(Snapshot::from(Manifest::decode(extent.unseal(bytes.slice(range))?)?));
+            store.cache().insert(key, snapshot);
+        } else {
+            // Copied, so that a small chunk doesn't keep the snapshot's bytes alive.
+            store.cache().insert(key, Arc::new(StoredChunk(extent.unseal(Bytes::copy_from_slice(sealed))?)));
+        }
+    }
+    Ok(root)
+}

@@ -1,0 +1,37 @@
+//! Reads a large transaction in place, until a checkpoint has been made of it.
+
+use tidewell_core::{DatabaseId, Format, FormatError, ObjectRef, PageNo, checksum};
+use tidewell_layer_format::{Block, Entry, LargeManifest, Result, in_object};
+
+use crate::pieces::transfer_piece;
+use crate::{CacheKey, Store};
+
+pub async fn load(store: &Store, database: DatabaseId, reference: &ObjectRef) -> Result<LargeManifest> {
+    let bytes = store.get_range(&reference.key, 0..reference.length).await?;
+    let ours =
+        |manifest: &LargeManifest| checksum(&bytes) == reference.checksum && manifest.database == database;
+    let other = FormatError::Magic("manifest of this transaction");
+    LargeManifest::decode(&bytes)
+        .and_then(|found| Some(found).filter(ours).ok_or(other))
+        .map_err(in_object(&reference.key))
+}
+
+/// The page's new image, if the transaction changed it.
+pub async fn image(manifest: &LargeManifest, store: &Store, page: PageNo) -> Result<Option<Entry>> {
+    match manifest.blocks.get(manifest.blocks.partition_point(|&(_, last, _)| last < page)) {
+        Some(&(first, _, extent)) if first <= page => {
+            let begin = |transfer| {
+                transfer_piece(
+                    extent,
+                    transfer,
+                    manifest.database,
+                    manifest.key(&extent),
+                    false,
+                    Block::decode,
+                )
+            };
+            Ok(store.load(extent.cache_key(manifest.database), begin).await?.get(page))
+        }
+        _ => Ok(None),
+    }
+}

@@ -1,0 +1,41 @@
+//! The read path: a database's pages at a position, from its layers in the store.
+//!
+//! A [`Head`] gives a [`View`], which finds each page's group. Its blocks come from the caches, or else by a transfer
+//! that waits its turn in the process's one scheduler. Nothing here writes layers.
+
+mod budget;
+mod cache;
+mod disk;
+mod head;
+pub mod large;
+mod pieces;
+mod reader;
+mod scheduler;
+mod signposts;
+mod store;
+mod transfers;
+mod view;
+
+pub use budget::Share;
+pub use cache::{Cache, Cached, Key};
+pub use disk::DiskCache;
+pub use head::{Head, Shelf, StoredChunk};
+pub use pieces::{CacheKey, fetch_many};
+pub use reader::{Reader, Snapshot};
+pub use scheduler::{Load, Tenant};
+pub use store::{Store, StoreOptions};
+use tidewell_layer_format::{Error, Result};
+
+pub use view::{Span, View};
+
+/// Runs work that would hold up other tasks: compression, and reads of a spool.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    joined(tokio::task::spawn_blocking(work).await)
+}
+
+pub fn joined<T>(outcome: Result<Result<T>, tokio::task::JoinError>) -> Result<T> {
+    outcome.unwrap_or_else(|error| match error.try_into_panic() {
+        Ok(panic) => std::panic::resume_unwind(panic),
+        Err(_) => Err(Error::stopping()),
+    })
+}

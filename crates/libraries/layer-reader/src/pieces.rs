@@ -1,0 +1,124 @@
+//! Reads sealed pieces of objects: one through the caches, or many past them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tidewell_core::{DatabaseId, FormatError};
+use tidewell_layer_format::{Extent, Result, in_object};
+
+use crate::transfers::Transfer;
+use crate::{Cached, Key, Store};
+
+/// Pieces this close together are fetched in one request, up to `RUN_BYTES_MAX`.
+const GAP_BYTES_MAX: u64 = 256 << 10;
+const RUN_BYTES_MAX: u64 = 8 << 20;
+
+type Decoder<T> = fn(Bytes) -> Result<T, FormatError>;
+
+pub trait Decode<T>: Fn(Bytes) -> Result<T, FormatError> {}
+impl<T, F: Fn(Bytes) -> Result<T, FormatError>> Decode<T> for F {}
+
+/// A piece's place in the caches.
+pub trait CacheKey {
+    fn cache_key(&self, database: DatabaseId) -> Key;
+}
+
+impl CacheKey for Extent {
+    fn cache_key(&self, database: DatabaseId) -> Key {
+        Key { database, object: self.object, offset: self.offset }
+    }
+}
+
+/// Reads it past the caches.
+pub async fn fetch_piece<T>(
+    extent: Extent,
+    store: &Store,
+    database: DatabaseId,
+    decode: impl Decode<T>,
+) -> Result<T> {
+    let key = extent.key(database);
+    let sealed = store.get_range(&key, extent.range()).await?;
+    extent.unseal(sealed).and_then(decode).map_err(in_object(&key))
+}
+
+/// Reads it through the caches.
+pub async fn load_piece<T: Cached>(
+    extent: Extent,
+    store: &Store,
+    database: DatabaseId,
+    decode: Decoder<T>,
+) -> Result<Arc<T>> {
+    let begin = |transfer| transfer_piece(extent, transfer, database, extent.key(database), false, decode);
+    store.load(extent.cache_key(database), begin).await
+}
+
+/// Reads it from the disk's cache, or else from the object at `key`. The disk then keeps it if `keep` says so, or
+/// if memory has lately lost it.
+pub async fn transfer_piece<T>(
+    extent: Extent,
+    transfer: Transfer,
+    database: DatabaseId,
+    key: String,
+    keep: bool,
+    decode: Decoder<T>,
+) -> Result<T> {
+    let (disk, place) = (transfer.store.disk(), extent.cache_key(database));
+    if let Some(disk) = disk
+        && let Some(piece) = disk.get(database, extent).await
+    {
+        return decode(piece).map_err(in_object(&key));
+    }
+    let sealed = transfer.get_range(&key, extent.range()).await?;
+    let decoded = extent.unseal(sealed.clone()).and_then(decode).map_err(in_object(&key))?;
+    if let Some(disk) = disk.filter(|disk| keep || disk.is_repeat(place)) {
+        disk.keep(place, sealed);
+    }
+    Ok(decoded)
+}
+
+/// Gathers pieces into ranges that are each worth one request.
+fn runs(mut extents: Vec<Extent>) -> Vec<(Range<u64>, Vec<Extent>)> {
+    extents.sort_unstable();
+    let mut runs: Vec<(Range<u64>, Vec<Extent>)> = Vec::new();
+    for extent in extents {
+        let Range { start, end } = extent.range();
+        match runs.last_mut() {
+            Some((run, members))
+                if members[0].object == extent.object
+                    && start <= run.end + GAP_BYTES_MAX
+                    && end - run.start <= RUN_BYTES_MAX =>
+            {
+                run.end = run.end.max(end);
+                members.push(extent);
+            }
+            _ => runs.push((start..end, vec![extent])),
+        }
+    }
+    runs
+}
+
+pub fn requests_for(extents: &[Extent]) -> usize {
+    runs(extents.to_vec()).len()
+}
+
+/// Fetches many pieces past the cache, neighbours in one request. Gives them in their extents' order.
+pub async fn fetch_many<T>(
+    store: &Store,
+    extents: Vec<Extent>,
+    key: impl Fn(&Extent) -> String,
+    decode: impl Decode<T>,
+) -> Result<Vec<(Extent, T)>> {
+    let (key, decode) = (&key, &decode);
+    let fetches = runs(extents).into_iter().map(|(run, members)| async move {
+        let key = key(&members[0]);
+        let bytes = store.get_range(&key, run.clone()).await?;
+        let piece = |extent: Extent| {
+            let start = (u64::from(extent.offset) - run.start) as usize;
+            Ok((extent, decode(extent.unseal(bytes.slice(start..start + extent.length as usize))?)?))
+        };
+        members.into_iter().map(piece).collect::<Result<Vec<_>, _>>().map_err(in_object(&key))
+    });
+    Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
+}

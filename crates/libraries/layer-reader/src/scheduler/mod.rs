@@ -1,0 +1,252 @@
+//! Decides which read of the store goes next, for the whole process.
+//!
+//! Reads go at once while the [`window`] of bytes in flight has room. Beyond that they wait, and take turns by bytes at
+//! three levels: teams, then the classes of one team's reads, then its databases. So a team's backlog delays only that
+//! team, and its own urgent reads overtake it. A read leaves the queue when its caller's deadline drops its [`Ticket`].
+//!
+//! The length of the queue also decides whether a wake is admitted. Refusing a wake before its first byte is what keeps
+//! every admitted byte useful under overload.
+
+mod fair_queue;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewell_core::{DatabaseId, ReadClass, checksum};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use self::fair_queue::{FairQueue, Flow, Line, Number};
+use self::window::Window;
+use crate::Share;
+use crate::budget::Budget;
+
+/// A connection's buffers, which also keeps a flood of tiny reads to a few thousand connections.
+const TRANSFER_OVERHEAD_BYTES: u64 = 32 << 10;
+/// What a new wake is taken to need, beside its team's reads that are waiting already.
+const WAKE_BYTES: u64 = 256 << 10;
+/// A burst may queue for this many round trips, since no client retries by itself.
+const BURST_WINDOWS: u64 = 16;
+/// A queue that has stood for this long is overload, and a long one would only make every wake late.
+const BURST_TIME: Duration = Duration::from_secs(4);
+const OVERLOAD_WINDOWS: u64 = 2;
+
+/// Whose turn a read takes: a team, or the databases that have none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Tenant(u32);
+
+impl Tenant {
+    pub fn of(team: Option<&str>) -> Self {
+        team.map_or(Self::default(), |team| Self(checksum(team.as_bytes())))
+    }
+}
+
+impl Flow for Tenant {}
+
+impl Flow for DatabaseId {}
+
+impl Flow for ReadClass {
+    /// No class starves another: a checkpoint's reads free the memory and the log that writers wait for.
+    fn price(self) -> u64 {
+        match self {
+            Self::LockHolder => 1,
+            Self::Demand => 4,
+            Self::Prefetch => 16,
+            Self::Background => 64,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub tenant: Tenant,
+    pub class: ReadClass,
+    pub database: DatabaseId,
+    pub bytes: u64,
+}
+
+/// What the scheduler has in hand.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub window_bytes: u64,
+    pub in_flight_bytes: u64,
+    pub waiting: usize,
+}
+
+pub struct Scheduler(Mutex<State>);
+
+struct State {
+    window: Window,
+    in_flight_bytes: u64,
+    /// The part of the process's memory that those bytes will take.
+    memory: Share,
+    queue: FairQueue<Tenant, FairQueue<ReadClass, FairQueue<DatabaseId, VecDeque<Number>>>>,
+    waiting: BTreeMap<Number, (Request, oneshot::Sender<()>)>,
+    last_number: Number,
+    /// The waiting bytes that statements are blocked on, and since when there have been any.
+    blocked_bytes: BTreeMap<Tenant, u64>,
+    blocked_since: Instant,
+}
+
+/// A place in the queue, which becomes room in the window. Dropping it gives up either.
+pub struct Ticket {
+    scheduler: Arc<Scheduler>,
+    number: Number,
+    bytes: u64,
+    call: Option<oneshot::Receiver<()>>,
+}
+
+impl Scheduler {
+    pub fn new(budget: &Arc<Budget>) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(State {
+            window: Window::new(budget.transfer_bytes_max()),
+            in_flight_bytes: 0,
+            memory: budget.share(),
+            queue: FairQueue::default(),
+            waiting: BTreeMap::new(),
+            last_number: 0,
+            blocked_bytes: BTreeMap::new(),
+            blocked_since: Instant::now(),
+        })))
+    }
+
+    pub fn join(self: &Arc<Self>, request: Request) -> Ticket {
+        let bytes = request.bytes + TRANSFER_OVERHEAD_BYTES;
+        let (number, call) = self.update(|state| {
+            state.last_number += 1;
+            if state.in_flight_bytes == 0 {
+                state.window.rest();
+            }
+            if state.has_room() {
+                state.in_flight_bytes += bytes;
+                return (state.last_number, None);
+            }
+            let (caller, call) = oneshot::channel();
+            state.enter(state.last_number, Request { bytes, ..request }, caller);
+            (state.last_number, Some(call))
+        });
+        Ticket { scheduler: self.clone(), number, bytes, call }
+    }
+
+    /// Whether a wake of this tenant's would get its pages in good time.
+    pub fn admits(&self, tenant: Tenant) -> bool {
+        let state = self.0.lock();
+        let own = state.blocked_bytes.get(&tenant).unwrap_or(&0) + WAKE_BYTES;
+        // Turns are even, so of each tenant's bytes only as many as its own go first.
+        let ahead: u64 = state.blocked_bytes.values().map(|&theirs| theirs.min(own)).sum();
+        let windows =
+            if state.blocked_since.elapsed() < BURST_TIME { BURST_WINDOWS } else { OVERLOAD_WINDOWS };
+        ahead <= windows * state.window.bytes()
+    }
+
+    /// Whether the window could carry a second copy of everything in it.
+    pub fn has_spare(&self) -> bool {
+        let state = self.0.lock();
+        2 * state.in_flight_bytes <= state.window.bytes()
+    }
+
+    pub fn load(&self) -> Load {
+        let state = self.0.lock();
+        Load {
+            window_bytes: state.window.bytes(),
+            in_flight_bytes: state.in_flight_bytes,
+            waiting: state.waiting.len(),
+        }
+    }
+
+    fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let state = &mut *self.0.lock();
+        let result = change(state);
+        state.call_waiters();
+        state.memory.set(state.in_flight_bytes);
+        result
+    }
+}
+
+impl State {
+    /// The last transfer may overshoot, so a large one is never passed over.
+    fn has_room(&self) -> bool {
+        self.in_flight_bytes < self.window.bytes()
+    }
+
+    fn enter(&mut self, number: Number, request: Request, caller: oneshot::Sender<()>) {
+        let Request { tenant, class, database, bytes } = request;
+        if class.blocks_a_statement() {
+            if self.blocked_bytes.is_empty() {
+                self.blocked_since = Instant::now();
+            }
+            *self.blocked_bytes.entry(tenant).or_default() += bytes;
+        }
+        self.queue.push((tenant, (class, (database, ()))), number);
+        self.waiting.insert(number, (request, caller));
+    }
+
+    /// Its number stays in the queue, and is passed over there.
+    fn leave(&mut self, number: Number) -> Option<(Request, oneshot::Sender<()>)> {
+        let (request, caller) = self.waiting.remove(&number)?;
+        if request.class.blocks_a_statement() {
+            let blocked = self.blocked_bytes.get_mut(&request.tenant).expect("it was counted");
+            *blocked -= request.bytes;
+            if *blocked == 0 {
+                self.blocked_bytes.remove(&request.tenant);
+            }
+        }
+        Some((request, caller))
+    }
+
+    fn call_waiters(&mut self) {
+        let mut queue = std::mem::take(&mut self.queue);
+        while self.has_room()
+            && let Some(bytes) = queue.pop(&mut |number| {
+                let (request, caller) = self.leave(number)?;
+                caller.send(()).ok();
+                Some(request.bytes)
+            })
+        {
+            self.in_flight_bytes += bytes;
+        }
+        self.queue = queue;
+    }
+}
+
+impl Ticket {
+    /// Returns once the transfer may start.
+    pub async fn called(&mut self) {
+        if let Some(call) = &mut self.call {
+            call.await.expect("a waiter stays in the queue until it is called");
+            self.call = None;
+        }
+    }
+
+    /// Moves it up to a more urgent class, if it is still waiting.
+    pub fn promote(&self, class: ReadClass) {
+        self.scheduler.update(|state| {
+            if state.waiting.get(&self.number).is_some_and(|(request, _)| class < request.class)
+                && let Some((request, caller)) = state.leave(self.number)
+            {
+                state.enter(self.number, Request { class, ..request }, caller);
+            }
+        });
+    }
+
+    /// Ends a transfer whose body took this long.
+    pub fn finish(self, body_time: Duration) {
+        let state = &mut *self.scheduler.0.lock();
+        state.window.note(self.bytes, body_time, state.in_flight_bytes);
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.scheduler.update(|state| {
+            if state.leave(self.number).is_none() {
+                state.in_flight_bytes -= self.bytes;
+            }
+        });
+    }
+}

@@ -1,0 +1,116 @@
+use futures::FutureExt;
+use tokio::time::advance;
+
+use super::*;
+use crate::budget::Budget;
+use crate::scheduler::{Request, Scheduler, Ticket};
+use crate::{Cache, Tenant};
+
+const WINDOW_BYTES: u64 = 4 << 20;
+const QUIET: Tenant = Tenant(1);
+const NOISY: Tenant = Tenant(2);
+
+fn scheduler(window_bytes: u64) -> Arc<Scheduler> {
+    Scheduler::new(&Budget::new(window_bytes * 6, Arc::new(Cache::new(1 << 20))))
+}
+
+fn request(tenant: Tenant, class: ReadClass, database: u128, bytes: u64) -> Request {
+    Request { tenant, class, database: DatabaseId(database), bytes: bytes - TRANSFER_OVERHEAD_BYTES }
+}
+
+/// A scheduler with room for one more transfer at a time, once the second ticket is dropped.
+fn full() -> (Arc<Scheduler>, [Ticket; 2]) {
+    let scheduler = scheduler(WINDOW_BYTES);
+    let fill = |bytes| scheduler.join(request(Tenant(0), ReadClass::Demand, 0, bytes));
+    let fillers = [fill(WINDOW_BYTES - 1), fill(WINDOW_BYTES)];
+    (scheduler, fillers)
+}
+
+/// Lets transfers finish one by one, and gives their labels in the order in which they ran.
+fn order<T>(mut tickets: Vec<(T, Ticket)>) -> Vec<T> {
+    let next = || {
+        let called = tickets.iter_mut().position(|(_, it)| it.called().now_or_never().is_some())?;
+        Some(tickets.remove(called).0)
+    };
+    std::iter::from_fn(next).collect()
+}
+
+#[test]
+fn a_quiet_team_waits_for_one_transfer_of_a_noisy_one() {
+    let (scheduler, [_filler, gate]) = full();
+    let join = |tenant, class, database| (tenant, scheduler.join(request(tenant, class, database, 1 << 18)));
+    let mut tickets: Vec<_> = (0..100).map(|database| join(NOISY, ReadClass::LockHolder, database)).collect();
+    tickets.push(join(QUIET, ReadClass::Prefetch, 100));
+    drop(gate);
+    let order = order(tickets);
+    assert_eq!((order.len(), &order[..3]), (101, &[NOISY, QUIET, NOISY][..]));
+}
+
+#[test]
+fn teams_share_bytes_and_not_requests() {
+    let (scheduler, [_filler, gate]) = full();
+    let join = |tenant, bytes| (tenant, scheduler.join(request(tenant, ReadClass::Demand, 1, bytes)));
+    let tickets = (0..40).flat_map(|_| [join(NOISY, 1 << 20), join(QUIET, 1 << 17)]).collect();
+    drop(gate);
+    assert_eq!(order(tickets)[..45].iter().filter(|&&tenant| tenant == NOISY).count(), 5);
+}
+
+#[test]
+fn urgent_classes_go_first_and_none_starves() {
+    use ReadClass::*;
+    let (scheduler, [_filler, gate]) = full();
+    let join = |class| (0..200).map(move |_| class);
+    let classes = [Background, Prefetch, Demand, LockHolder];
+    let tickets = classes.into_iter().flat_map(join);
+    let tickets = tickets.map(|class| (class, scheduler.join(request(NOISY, class, 1, 1 << 16)))).collect();
+    drop(gate);
+    let order = order(tickets);
+    let turns = classes.map(|class| order[..170].iter().filter(|&&it| it == class).count());
+    assert_eq!(turns, [2, 8, 32, 128]);
+}
+
+#[test]
+fn a_promoted_read_overtakes_and_runs_once_and_an_abandoned_one_never() {
+    let (scheduler, [filler, gate]) = full();
+    let join = |label| (label, scheduler.join(request(NOISY, ReadClass::Prefetch, 1, 1 << 16)));
+    let mut tickets: Vec<_> = (0..5).map(join).collect();
+    tickets[4].1.promote(ReadClass::Demand);
+    drop((tickets.remove(2), gate));
+    assert_eq!(order(tickets), [0, 4, 1, 3]);
+    drop(filler);
+    assert_eq!((scheduler.load().in_flight_bytes, scheduler.load().waiting), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_may_queue_and_lasting_overload_refuses_only_the_team_that_causes_it() {
+    let (scheduler, _fillers) = full();
+    let join = |class, bytes| scheduler.join(request(NOISY, class, 1, bytes));
+    let _guesses = join(ReadClass::Prefetch, 100 * WINDOW_BYTES);
+    let burst = join(ReadClass::Demand, 8 * WINDOW_BYTES);
+    assert!(scheduler.admits(NOISY));
+    let flood = join(ReadClass::Demand, 9 * WINDOW_BYTES);
+    assert!(!scheduler.admits(NOISY) && scheduler.admits(QUIET));
+    drop(flood);
+    advance(BURST_TIME).await;
+    assert!(!scheduler.admits(NOISY) && scheduler.admits(QUIET));
+    drop(burst);
+    assert!(scheduler.admits(NOISY));
+}
+
+/// The store takes 175 ms to answer, and whatever the link can't carry in that time delays every body.
+#[test]
+fn the_window_follows_the_link_down_and_up() {
+    const LATENCY_S: f64 = 0.175;
+    let mut window = Window::new(256 << 20);
+    for link_bytes_per_s in [1e9, 8e6, 100e6, 16e6, 1e9] {
+        let mut elapsed_s = 0.0;
+        while elapsed_s < 60.0 {
+            let round_s = (window.bytes() as f64 / link_bytes_per_s).max(LATENCY_S);
+            let body_time = Duration::from_secs_f64(round_s - LATENCY_S + 0.002);
+            window.note(200_000, body_time, window.bytes());
+            elapsed_s += round_s * 200e3 / window.bytes() as f64;
+        }
+        let round_s = window.bytes() as f64 / link_bytes_per_s;
+        assert!((LATENCY_S..LATENCY_S + 0.1).contains(&round_s), "{link_bytes_per_s}: {round_s}");
+    }
+}

@@ -1,0 +1,279 @@
+//! The object store as the read path uses it: behind one scheduler, one budget of memory and two caches.
+//!
+//! A [`Store`] is a handle on those, and says for whom and how urgently its reads are made.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewell_core::{DatabaseId, ReadClass};
+use tidewell_layer_format::{Error, ObjectName, Result, database_of};
+use tidewell_store_client::{self as client, Client, Counters, Urgency};
+use tokio::sync::Semaphore;
+
+use crate::budget::Budget;
+use crate::scheduler::{Request, Scheduler, Ticket};
+use crate::transfers::Transfers;
+use crate::{Cache, DiskCache, Load, Share, Tenant};
+
+/// Uploads, listings and deletions that nobody waits for.
+const BACKGROUND_CALLS: usize = 256;
+/// For one checkpoint or bulk load.
+const PACKS_IN_FLIGHT_MAX: usize = 14;
+
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// Whether reads that someone waits for may be hedged.
+    pub hedge: bool,
+    /// For the cache, transfers, checkpoints and every [`Store::share`] together.
+    pub memory_bytes: u64,
+    /// The most of that which the cache takes.
+    pub cache_bytes: u64,
+    /// The most of it that large checkpoints take.
+    pub work_bytes: u64,
+    /// How many chunks and snapshots of history make a volume of a ledger.
+    pub volume_entries: usize,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            hedge: true,
+            memory_bytes: 768 << 20,
+            cache_bytes: 64 << 20,
+            work_bytes: 512 << 20,
+            volume_entries: 128,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Store {
+    shared: Arc<Shared>,
+    caches: Arc<Caches>,
+    tenant: Tenant,
+    class: ReadClass,
+    pub packs_in_flight: usize,
+}
+
+struct Shared {
+    client: Client,
+    options: StoreOptions,
+    scheduler: Arc<Scheduler>,
+    budget: Arc<Budget>,
+    background: Semaphore,
+    work_mib: Semaphore,
+}
+
+struct Caches {
+    memory: Arc<Cache>,
+    disk: Option<Arc<DiskCache>>,
+    transfers: Transfers,
+}
+
+impl Caches {
+    fn new(memory: Arc<Cache>, disk: Option<DiskCache>) -> Arc<Self> {
+        Arc::new(Self { memory, disk: disk.map(Arc::new), transfers: Transfers::default() })
+    }
+}
+
+impl Store {
+    pub fn in_memory() -> Self {
+        Self::new(Client::in_memory(), StoreOptions::default())
+    }
+
+    pub fn new(client: impl Into<Client>, options: StoreOptions) -> Self {
+        let cache = Arc::new(Cache::new(options.cache_bytes));
+        let budget = Budget::new(options.memory_bytes, cache.clone());
+        let shared = Shared {
+            client: client.into(),
+            scheduler: Scheduler::new(&budget),
+            budget,
+            background: Semaphore::new(BACKGROUND_CALLS),
+            work_mib: Semaphore::new((options.work_bytes >> 20) as usize),
+            options,
+        };
+        Self {
+            shared: Arc::new(shared),
+            caches: Caches::new(cache, None),
+            tenant: Tenant::default(),
+            class: ReadClass::Demand,
+            packs_in_flight: PACKS_IN_FLIGHT_MAX,
+        }
+    }
+
+    #[must_use]
+    pub fn for_tenant(&self, tenant: Tenant) -> Self {
+        Self { tenant, ..self.clone() }
+    }
+
+    #[must_use]
+    pub fn in_class(&self, class: ReadClass) -> Self {
+        Self { class, ..self.clone() }
+    }
+
+    /// The same store and cache, for work that nobody is waiting for.
+    #[must_use]
+    pub fn background(&self) -> Self {
+        self.in_class(ReadClass::Background)
+    }
+
+    /// The same store with an empty cache, which lasts only as long as the result and its clones.
+    #[must_use]
+    pub fn with_own_cache(&self) -> Self {
+        Self { caches: Caches::new(Cache::new(self.shared.options.cache_bytes).into(), None), ..self.clone() }
+    }
+
+    pub fn with_packs_in_flight(self, packs: usize) -> Self {
+        Self { packs_in_flight: packs.clamp(1, PACKS_IN_FLIGHT_MAX), ..self }
+    }
+
+    #[must_use]
+    pub fn with_disk_cache(self, disk: DiskCache) -> Self {
+        Self { caches: Caches::new(self.caches.memory.clone(), Some(disk)), ..self }
+    }
+
+    /// A part of the budget for memory that the caller holds. The cache makes way for it.
+    pub fn share(&self) -> Share {
+        self.shared.budget.share()
+    }
+
+    pub fn load_now(&self) -> Load {
+        self.shared.scheduler.load()
+    }
+
+    /// Whether a new wake of this tenant's would get its pages in good time.
+    pub fn admits_wake(&self) -> bool {
+        self.shared.scheduler.admits(self.tenant)
+    }
+
+    pub fn disk(&self) -> Option<&Arc<DiskCache>> {
+        self.caches.disk.as_ref()
+    }
+
+    pub fn disk_cached_bytes(&self) -> u64 {
+        self.disk().map_or(0, |disk| disk.bytes())
+    }
+
+    pub fn volume_entries(&self) -> usize {
+        self.shared.options.volume_entries
+    }
+
+    pub fn class(&self) -> ReadClass {
+        self.class
+    }
+
+    pub fn counters(&self) -> &Counters {
+        self.client().counters()
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.shared.client
+    }
+
+    pub fn cached_bytes(&self) -> u64 {
+        self.cache().bytes()
+    }
+
+    /// Drops all that is cached of a database.
+    pub fn evict(&self, database: DatabaseId) {
+        self.transfers().disown(database);
+        self.cache().evict(database);
+        self.disk().inspect(|disk| disk.evict(database));
+    }
+
+    pub fn cache(&self) -> &Cache {
+        &self.caches.memory
+    }
+
+    pub fn transfers(&self) -> &Transfers {
+        &self.caches.transfers
+    }
+
+    /// Waits for a share of the memory for large checkpoints.
+    pub async fn reserve_work(&self, bytes: u64) -> impl Sized {
+        let mib = bytes.min(self.shared.options.work_bytes) >> 20;
+        let turn = self.shared.work_mib.acquire_many(mib as u32).await;
+        let mut share = self.share();
+        share.set(mib << 20);
+        (turn, share)
+    }
+
+    /// Makes a call about `key` that the scheduler has no say in.
+    pub async fn call<T>(&self, key: &str, call: impl Future<Output = client::Result<T>>) -> Result<T> {
+        let _turn = match self.class {
+            ReadClass::Background => Some(self.shared.background.acquire().await),
+            _ => None,
+        };
+        call.await.map_err(about(key))
+    }
+
+    /// Reads an object of unknown length, outside the scheduler.
+    pub async fn get(&self, key: &str) -> Result<Bytes> {
+        self.call(key, self.client().get(key, Urgency::Background)).await
+    }
+
+    /// Reads exactly this range past the cache.
+    pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        let mut ticket = self.join(self.class, database_of(key).unwrap_or(DatabaseId(0)), &range);
+        ticket.called().await;
+        self.read_with(ticket, self.class, key, range).await
+    }
+
+    pub fn join(&self, class: ReadClass, database: DatabaseId, range: &Range<u64>) -> Ticket {
+        let bytes = range.end - range.start;
+        self.shared.scheduler.join(Request { tenant: self.tenant, class, database, bytes })
+    }
+
+    /// The ticket must have been called.
+    pub async fn read_with(
+        &self,
+        ticket: Ticket,
+        class: ReadClass,
+        key: &str,
+        range: Range<u64>,
+    ) -> Result<Bytes> {
+        let Shared { client, options, scheduler, .. } = &*self.shared;
+        let may_hedge = options.hedge && class != ReadClass::Background && scheduler.has_spare();
+        let urgency = if may_hedge { Urgency::Awaited } else { Urgency::Background };
+        let answer = client.get_range(key, range, urgency).await.map_err(about(key))?;
+        ticket.finish(answer.body_time);
+        Ok(answer.bytes)
+    }
+
+    pub async fn length(&self, key: &str) -> Result<u64> {
+        self.call(key, self.client().head(key)).await
+    }
+
+    pub async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
+        self.put_pieces(key, vec![bytes]).await
+    }
+
+    pub async fn put_pieces(&self, key: &str, pieces: Vec<Bytes>) -> Result<()> {
+        self.call(key, self.client().put(key, pieces)).await
+    }
+
+    pub async fn copy(&self, from: &str, to: &str) -> Result<()> {
+        self.call(from, self.client().copy(from, to)).await
+    }
+
+    /// The keys under a prefix that ends at a `/`, in order.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
+        self.call(prefix, self.client().list(prefix)).await
+    }
+
+    /// Deletes objects, whether or not they still exist.
+    pub async fn delete(&self, keys: Vec<String>) -> Result<()> {
+        let Some(first) = keys.first() else { return Ok(()) };
+        self.call(first, self.client().delete(&keys)).await
+    }
+}
+
+fn about(key: &str) -> impl Fn(client::Error) -> Error {
+    move |error| match error {
+        client::Error::Missing => Error::Missing(ObjectName::of(key)),
+        client::Error::CutShort => Error::damaged(ObjectName::of(key), "it is cut short"),
+        client::Error::Throttled => Error::Unavailable("it is limiting requests".into()),
+        client::Error::Unavailable => Error::Unavailable("its requests are failing".into()),
+    }
+}

@@ -1,0 +1,133 @@
+//! Reads of the store that fill the cache.
+//!
+//! Everyone who wants one piece shares one transfer, at the class of the most urgent of them. It leaves the scheduler's
+//! queue if they all give up. Once its request is sent it runs to its end and lands in the cache whoever still waits,
+//! so a caller that times out and asks again never pays for the same bytes twice.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewell_core::{DatabaseId, ReadClass};
+use tidewell_layer_format::{Error, Result};
+use tokio::sync::{Notify, watch};
+
+use crate::cache::{TypedKey, downcast};
+use crate::{Cached, Key, Store};
+
+#[derive(Default)]
+pub struct Transfers(Mutex<Listed>);
+
+type Listed = HashMap<TypedKey, Arc<Shared>>;
+
+struct Shared {
+    class: Mutex<ReadClass>,
+    promoted: Notify,
+    /// Each waiter holds a receiver.
+    outcome: watch::Sender<Option<Result<Arc<dyn Cached>>>>,
+}
+
+/// The right to read one piece from the store, for all who wait for it.
+pub struct Transfer {
+    pub store: Store,
+    place: TypedKey,
+    shared: Arc<Shared>,
+}
+
+impl Transfers {
+    /// Has the database's transfers that are under way leave nothing in the cache.
+    pub fn disown(&self, database: DatabaseId) {
+        self.0.lock().retain(|(place, _), _| place.database != database);
+    }
+
+    /// Whether a statement is waiting for this piece already.
+    pub fn is_demanded<T: Cached>(&self, place: Key) -> bool {
+        self.0.lock().get(&place.of::<T>()).is_some_and(|shared| shared.class.lock().blocks_a_statement())
+    }
+
+    /// Gives false if somebody has joined it meanwhile.
+    fn abandon(&self, place: TypedKey, shared: &Arc<Shared>) -> bool {
+        let mut listed = self.0.lock();
+        let is_unwanted = shared.outcome.is_closed();
+        if is_unwanted {
+            unlist(&mut listed, place, shared);
+        }
+        is_unwanted
+    }
+}
+
+/// Gives whether it was still listed.
+fn unlist(listed: &mut Listed, place: TypedKey, shared: &Arc<Shared>) -> bool {
+    listed.get(&place).is_some_and(|it| Arc::ptr_eq(it, shared)) && listed.remove(&place).is_some()
+}
+
+impl Store {
+    /// The value at `place`: from the cache, from a transfer that is under way, or else from the one that `begin` makes.
+    pub async fn load<T: Cached, F>(&self, place: Key, begin: impl FnOnce(Transfer) -> F) -> Result<Arc<T>>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        if let Some(value) = self.cache().get(place) {
+            return Ok(value);
+        }
+        let (mut outcome, new) = {
+            let mut listed = self.transfers().0.lock();
+            if let Some(shared) = listed.get(&place.of::<T>()) {
+                let mut class = shared.class.lock();
+                if self.class() < *class {
+                    *class = self.class();
+                    shared.promoted.notify_one();
+                }
+                (shared.outcome.subscribe(), None)
+            } else if let Some(just_landed) = self.cache().get(place) {
+                return Ok(just_landed);
+            } else {
+                let (outcome, waiter) = watch::channel(None);
+                let shared =
+                    Arc::new(Shared { class: self.class().into(), promoted: Notify::new(), outcome });
+                listed.insert(place.of::<T>(), shared.clone());
+                (waiter, Some(shared))
+            }
+        };
+        if let Some(shared) = new {
+            let transfer = Transfer { store: self.clone(), place: place.of::<T>(), shared: shared.clone() };
+            tokio::spawn(self.clone().land(place, shared, begin(transfer)));
+        }
+        let landed = outcome.wait_for(Option::is_some).await.ok().and_then(|outcome| outcome.clone());
+        landed.unwrap_or(Err(Error::stopping())).map(downcast)
+    }
+
+    async fn land<T: Cached>(self, place: Key, shared: Arc<Shared>, read: impl Future<Output = Result<T>>) {
+        let outcome = read.await.map(Arc::new);
+        if let Ok(value) = &outcome {
+            self.cache().insert(place, value.clone());
+        }
+        let is_disowned = !unlist(&mut self.transfers().0.lock(), place.of::<T>(), &shared);
+        if is_disowned && outcome.is_ok() {
+            self.evict(place.database);
+        }
+        shared.outcome.send_replace(Some(outcome.map(|value| value as _)));
+    }
+}
+
+impl Transfer {
+    pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        let Self { store, place, shared } = self;
+        let class = || *shared.class.lock();
+        let mut ticket = store.join(class(), place.0.database, &range);
+        loop {
+            tokio::select! {
+                biased;
+                () = ticket.called() => return store.read_with(ticket, class(), key, range).await,
+                () = shared.promoted.notified() => ticket.promote(class()),
+                () = shared.outcome.closed() => {
+                    if store.transfers().abandon(*place, shared) {
+                        return Err(Error::Unavailable("nobody waits for the read any longer".into()));
+                    }
+                }
+            }
+        }
+    }
+}

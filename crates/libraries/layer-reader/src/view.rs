@@ -1,0 +1,100 @@
+//! A database at one position: a snapshot, with whatever has been committed since laid over it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewell_core::{PageNo, PageSize, Position, ReadClass};
+use tidewell_layer_format::{Entry, Error, Kind, LargeManifest, Point, Records, Result};
+
+use crate::{Reader, large};
+
+/// A stretch of commits that no snapshot holds yet.
+#[derive(Clone)]
+pub enum Span {
+    Records(Arc<Records>),
+    Large(Point, Arc<LargeManifest>),
+    Restore(Point, Arc<View>),
+}
+
+impl Span {
+    pub fn end(&self) -> Point {
+        match self {
+            Self::Records(records) => records.end(),
+            Self::Large(point, _) | Self::Restore(point, _) => *point,
+        }
+    }
+
+    pub fn first(&self) -> Position {
+        match self {
+            Self::Records(records) => records.after.position.next(),
+            Self::Large(point, _) | Self::Restore(point, _) => point.position,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct View {
+    pub reader: Reader,
+    /// Oldest first. A head's view has just one, of records.
+    pub spans: Vec<Span>,
+    pub point: Point,
+}
+
+impl View {
+    pub fn point(&self) -> Point {
+        self.point
+    }
+
+    /// The same view, whose reads are made in this class.
+    #[must_use]
+    pub fn in_class(mut self, class: ReadClass) -> Self {
+        self.reader.store = self.reader.store.in_class(class);
+        self
+    }
+
+    pub fn page_count(&self) -> u32 {
+        self.point.page_count
+    }
+
+    pub fn page_size(&self) -> PageSize {
+        self.reader.size()
+    }
+
+    pub async fn read(&self, page: PageNo) -> Result<Bytes> {
+        if !(1..=self.page_count()).contains(&page.0) {
+            return Err(Error::NoSuchPage { page, page_count: self.page_count() });
+        }
+        let image = self.image(page).await?.page(self.page_size()).map_err(Error::in_page(page))?;
+        self.reader.remember(page, &image);
+        Ok(image)
+    }
+
+    async fn image(&self, page: PageNo) -> Result<Entry> {
+        let mut newest_first = Vec::new();
+        for span in self.spans.iter().rev() {
+            newest_first.extend(match span {
+                Span::Records(records) => records.entry(page, self.point.position, self.page_size())?,
+                Span::Large(_, manifest) => {
+                    Box::pin(large::image(manifest, &self.reader.store, page)).await?
+                }
+                Span::Restore(_, target) => {
+                    Some(Box::pin(Self::clone(target).in_class(self.reader.store.class()).image(page)).await?)
+                }
+            });
+            if newest_first.last().is_some_and(|entry| entry.kind == Kind::Image) {
+                break;
+            }
+        }
+        if newest_first.last().is_none_or(|entry| entry.kind != Kind::Image) {
+            newest_first.push(self.reader.image(page).await?);
+        }
+        Entry::fold(newest_first.iter().rev(), self.page_size()).map_err(Error::in_page(page))
+    }
+
+    pub fn records(&self) -> Arc<Records> {
+        match &self.spans[..] {
+            [Span::Records(records)] => records.clone(),
+            _ => panic!("only a head's view is read whole"),
+        }
+    }
+}

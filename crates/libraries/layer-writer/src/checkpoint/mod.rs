@@ -1,0 +1,219 @@
+//! Makes a new snapshot from an old one and some changes. Imports, compaction and restores all come through here.
+//!
+//! 1. Find the changed branch pages, and let [`layout`] place pages in groups.
+//! 2. Give each group with traffic a new block, merged with as much of its stack as [`crate::merge`] says.
+//! 3. Store the directory sheets that changed, and gather the wake set.
+
+mod changes;
+mod rewrite;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_core::{Generation, PageNo, TreeShape};
+use tidewell_layer_format::{
+    Directory, Entry, Error, Extent, GroupKey, Kind, Layer, Manifest, ObjectId, Outline, Pack, Result, Row,
+    Sheet, Table,
+};
+use tidewell_layer_reader::{CacheKey, Reader, Snapshot, blocking, fetch_many};
+
+pub(crate) use self::changes::Changes;
+use crate::layout::{self, Changed, Layout};
+use crate::wake_set;
+
+const READS_IN_FLIGHT: usize = 32;
+
+pub(crate) struct Checkpoint {
+    pub base: Reader,
+    pub changes: Changes,
+    pub page_count: u32,
+    pub shape: Option<TreeShape>,
+    pub generation: Generation,
+    /// The most blocks that a stack may be left with.
+    pub blocks_max: usize,
+    /// Every root, if the changes are a whole database and the caller knows them.
+    pub roots: Option<Vec<PageNo>>,
+    /// Pages for the wake set, in place of those that the base has learned.
+    pub learned: Vec<PageNo>,
+}
+
+/// Where everything in a snapshot is.
+struct Contents {
+    groups: BTreeMap<GroupKey, Vec<Layer>>,
+    sheets: BTreeMap<u32, Extent>,
+    /// The lengths of the objects that this checkpoint wrote.
+    written: BTreeMap<ObjectId, u64>,
+}
+
+impl Checkpoint {
+    /// Uploads the new snapshot's packs. The snapshot itself goes into a head.
+    pub async fn run(self) -> Result<Snapshot> {
+        let this = Arc::new(self);
+        let Layout { directory, traffic, mut crown } = this.clone().place().await?;
+        crown.learned.clone_from(&this.learned);
+        if let Some(roots) = &this.roots {
+            crown.roots = roots.iter().copied().collect::<BTreeSet<_>>().into_iter().collect();
+        }
+        let contents = rewrite::rewrite(&this, traffic, directory).await?;
+
+        let old: BTreeMap<_, _> =
+            this.base.snapshot.outline.packs.iter().map(|pack| (pack.id, pack.length)).collect();
+        let (mut packs, mut numbers) = (Vec::new(), BTreeMap::new());
+        let mut number = |extent: &Extent| {
+            *numbers.entry(extent.object).or_insert_with(|| {
+                let length =
+                    contents.written.get(&extent.object).copied().unwrap_or_else(|| old[&extent.object]);
+                packs.push(Pack { owner: extent.owner, id: extent.object, length });
+                u16::try_from(packs.len() - 1).expect("small packs are emptied before there are so many")
+            })
+        };
+        let layers =
+            contents.groups.iter().flat_map(|(&group, stack)| stack.iter().map(move |layer| (group, layer)));
+        let table = Table::encode(layers.map(|(group, Layer { extent, members })| Row {
+            group,
+            offset: extent.offset,
+            length: extent.length,
+            object: number(extent),
+            members: *members,
+        }));
+        let sheets =
+            contents.sheets.iter().map(|(&sheet, at)| (sheet, (number(at), at.offset, at.length))).collect();
+        let images = this.changes.pages().into_iter().filter(|&page| this.changes.is_image(page)).count();
+        let outline = Outline {
+            page_size: this.base.size(),
+            page_count: this.page_count,
+            shape: this.shape,
+            packs,
+            sheets,
+            crown,
+            images: this.base.snapshot.outline.images + images as u64,
+        };
+        let wake_set = wake_set::gather(&outline, |page| this.image(page)).await?;
+        let snapshot = Snapshot::from(Manifest::assemble(&outline, &table, &wake_set));
+        snapshot.habits.go_on_from(&this.base.snapshot.habits);
+        Ok(snapshot)
+    }
+
+    /// A page's image after the changes.
+    async fn image(&self, page: PageNo) -> Result<Entry> {
+        match self.changes.entry(page)? {
+            Some(image) if image.kind == Kind::Image => Ok(image),
+            diff => {
+                let old = self.base.image(page).await?;
+                Entry::fold([old].iter().chain(&diff), self.base.size()).map_err(Error::in_page(page))
+            }
+        }
+    }
+
+    async fn images(&self, pages: Vec<PageNo>) -> Result<BTreeMap<PageNo, Entry>> {
+        let read = |page| async move { Ok((page, self.image(page).await?.detached())) };
+        stream::iter(pages).map(read).buffer_unordered(READS_IN_FLIGHT).try_collect().await
+    }
+
+    async fn place(self: Arc<Self>) -> Result<Layout> {
+        let old_count = self.base.snapshot.outline.page_count;
+        let mut pages = self.changes.pages();
+        pages.retain(|page| page.0 <= self.page_count);
+        let mut added = (old_count..self.page_count).map(|before| PageNo(before + 1));
+        if let Some(page) = added.find(|&page| !self.changes.is_image(page)) {
+            return Err(Error::never_written(page));
+        }
+
+        let mut directory = Directory { size: self.base.size(), sheets: BTreeMap::new() };
+        let cut_off = (self.page_count..old_count).map(|before| PageNo(before + 1));
+        self.load_sheets(&mut directory, sheets_of(pages.iter().copied().chain(cut_off))).await?;
+        let mut branches = self.branches(&directory).await?;
+        if let Some(roots) = &self.roots {
+            layout::keep_reachable(&mut branches, roots);
+        }
+        let exists = |page: &PageNo| (1..=self.page_count).contains(&page.0);
+        let mut read = BTreeSet::new();
+        loop {
+            branches.retain(|page, children| exists(page) && children.iter().all(exists));
+            self.load_sheets(&mut directory, sheets_of(branches.values().flatten().copied())).await?;
+            let unread = &layout::unread_branches(&self.base.snapshot, &directory, &pages, &branches) - &read;
+            if unread.is_empty() {
+                break;
+            }
+            read.extend(&unread);
+            branches.extend(self.children_of(unread.into_iter().collect()).await?);
+        }
+
+        blocking(move || {
+            let is_image = &|page| self.changes.is_image(page);
+            let changed =
+                Changed { page_count: self.page_count, pages: &pages, is_image, branches: &branches };
+            let mut layout = layout::place(&self.base.snapshot, &directory, &changed);
+            layout.directory.sheets.retain(|number, sheet| !Arc::ptr_eq(sheet, &directory.sheets[number]));
+            Ok(layout)
+        })
+        .await
+    }
+
+    async fn load_sheets(&self, directory: &mut Directory, numbers: BTreeSet<u32>) -> Result<()> {
+        let Reader { store, database, snapshot } = &self.base;
+        let mut missing = BTreeMap::new();
+        let blank = Arc::new(Sheet::blank());
+        for number in numbers {
+            directory.sheets.entry(number).or_insert_with(|| {
+                let Some(extent) = snapshot.sheet_extent(number) else { return blank.clone() };
+                store.cache().get(extent.cache_key(*database)).unwrap_or_else(|| {
+                    missing.insert(extent, number);
+                    blank.clone()
+                })
+            });
+        }
+        let extents = missing.keys().copied().collect();
+        for (extent, sheet) in
+            fetch_many(store, extents, |extent| extent.key(*database), Sheet::decode).await?
+        {
+            let sheet = Arc::new(sheet);
+            store.cache().insert(extent.cache_key(*database), sheet.clone());
+            directory.sheets.insert(missing[&extent], sheet);
+        }
+        Ok(())
+    }
+
+    /// The changed branch pages. A difference is replayed only if its page was one, or has changed its kind.
+    async fn branches(&self, directory: &Directory) -> Result<BTreeMap<PageNo, Vec<PageNo>>> {
+        let (entries, among_images, shape) = match (&self.changes, self.shape) {
+            (Changes::Spool(spool), _) => return Ok(spool.branches()),
+            (Changes::Memory(entries, branches), Some(shape)) => (entries, branches, shape),
+            (Changes::Memory(..), None) => return Ok(BTreeMap::new()),
+        };
+        let size = self.base.size();
+        let mut candidates = Vec::new();
+        for (&page, entry) in entries.iter().filter(|(_, entry)| entry.kind != Kind::Image) {
+            if layout::is_branch(&self.base.snapshot.outline.crown, directory, page)
+                || entry.touches(shape.kind_offset(page), size).map_err(Error::in_page(page))?
+            {
+                candidates.push(page);
+            }
+        }
+        let mut branches = self.children_of(candidates).await?;
+        branches.extend(among_images.clone());
+        Ok(branches)
+    }
+
+    /// The children of those of these pages that have any.
+    async fn children_of(&self, pages: Vec<PageNo>) -> Result<BTreeMap<PageNo, Vec<PageNo>>> {
+        let (Some(shape), size) = (self.shape, self.base.size()) else { return Ok(BTreeMap::new()) };
+        let images = self.images(pages).await?;
+        blocking(move || {
+            let mut branches = BTreeMap::new();
+            for (page, image) in images {
+                let children = shape.children(page, &image.page(size).map_err(Error::in_page(page))?);
+                branches.extend(children.map(|children| (page, children)));
+            }
+            Ok(branches)
+        })
+        .await
+    }
+}
+
+fn sheets_of(pages: impl Iterator<Item = PageNo>) -> BTreeSet<u32> {
+    let mut numbers = BTreeSet::new();
+    numbers.extend(pages.map(Sheet::number));
+    numbers
+}

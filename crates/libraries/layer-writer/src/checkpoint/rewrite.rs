@@ -1,0 +1,245 @@
+//! Writes a checkpoint's blocks and directory sheets, a few batches of groups at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_core::PageNo;
+use tidewell_layer_format::{
+    Block, Directory, Entry, Error, Extent, GroupKey, Layer, Result, SLOT_BYTES, Sheet, flatten, prefix,
+};
+use tidewell_layer_reader::{CacheKey, Reader, blocking, fetch_many, joined};
+
+use super::{Changes, Checkpoint, Contents};
+use crate::layout::Traffic;
+use crate::merge;
+use crate::pack::Packer;
+
+const BATCH_BYTES: u64 = 8 << 20;
+const BATCHES_IN_FLIGHT: usize = 6;
+/// A checkpoint smaller than this makes one object. A larger one keeps deltas, which die young, apart from images,
+/// and waits for a share of the memory.
+const SMALL_BYTES: u64 = 2 << 20;
+const MEMORY_BYTES_MAX: u64 = 160 << 20;
+
+/// One group's new block.
+struct Job {
+    group: GroupKey,
+    traffic: Traffic,
+    members: usize,
+    /// The blocks that stay under the new one.
+    kept: Vec<Layer>,
+    /// The blocks that it replaces and has to read.
+    merged: Vec<Layer>,
+    incoming_bytes: u64,
+}
+
+impl Job {
+    fn plan(checkpoint: &Checkpoint, group: GroupKey, traffic: Traffic, mut stack: Vec<Layer>) -> Self {
+        let changes = &checkpoint.changes;
+        let members = stack.last().map_or(0, |top| usize::from(top.members)) + traffic.arrived.len();
+        let members = members.checked_sub(traffic.left.len()).expect("only a group's members leave it");
+        let guess = checkpoint.base.size().bytes() / 2;
+        let bytes = |&page| changes.entry_bytes(page).unwrap_or(guess) + SLOT_BYTES;
+        let incoming_bytes = traffic.changed.iter().chain(&traffic.arrived).map(bytes).sum::<usize>() as u64;
+        if traffic.arrived.len() + traffic.changed.iter().filter(|&&page| changes.is_image(page)).count()
+            == members
+        {
+            stack.clear();
+        }
+        let merged = stack.split_off(merge::blocks_kept(
+            group,
+            &stack,
+            incoming_bytes,
+            members,
+            checkpoint.blocks_max,
+        ));
+        Self { group, traffic, members, kept: stack, merged, incoming_bytes }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.incoming_bytes + self.merged.iter().map(|layer| u64::from(layer.extent.length)).sum::<u64>()
+    }
+
+    /// A group that was cached stays whole in the caches, so that its next read waits for nothing.
+    async fn replace_in_caches(&self, base: &Reader, extent: Extent, sealed: Bytes) {
+        let (cache, key) = (base.store.cache(), |layer: &Layer| layer.extent.cache_key(base.database));
+        let bottom = self.kept.first().or(self.merged.first()).map(key);
+        let disk = base.store.disk().filter(|disk| bottom.is_some_and(|bottom| disk.has(bottom)));
+        if bottom.is_none_or(|bottom| cache.has::<Block>(bottom)) {
+            let block = Block::decode(Extent::inside(&sealed)).expect("it was just encoded");
+            cache.insert(extent.cache_key(base.database), Arc::new(block));
+        }
+        if let Some(disk) = disk {
+            disk.keep_in_turn(extent.cache_key(base.database), sealed).await;
+        }
+    }
+
+    fn build(&self, checkpoint: &Checkpoint, inputs: &Inputs) -> Result<Vec<u8>> {
+        let mut stack: Vec<_> =
+            self.merged.iter().flat_map(|layer| inputs.blocks[&layer.extent].entries()).collect();
+        stack.extend(self.traffic.left.iter().map(|&page| (page, Entry::GONE)));
+        for &page in self.traffic.changed.iter().chain(&self.traffic.arrived) {
+            let entry = match inputs.moved.get(&page) {
+                Some(image) => Some(image.clone()),
+                None => checkpoint.changes.entry(page)?,
+            };
+            stack.push((page, entry.expect("a page that didn't move has changed")));
+        }
+        // Only what the merge itself expands is compressed here. The rest has had its chance.
+        let seen: BTreeSet<_> = stack.iter().map(|(page, entry)| (*page, entry.bytes.as_ptr())).collect();
+        let mut entries = flatten(stack.iter().cloned(), self.kept.is_empty(), checkpoint.base.size())?;
+        for (page, entry) in &mut entries {
+            if !seen.contains(&(*page, entry.bytes.as_ptr())) || inputs.moved.contains_key(page) {
+                *entry = entry.clone().pack();
+            }
+        }
+        if self.kept.is_empty() && entries.len() != self.members {
+            return Err(Error::damaged(
+                format_args!("group {}", self.group.0),
+                "it has gained or lost pages",
+            ));
+        }
+        Ok(Block::encode(&entries))
+    }
+}
+
+struct Inputs {
+    blocks: BTreeMap<Extent, Block>,
+    /// The images of pages that change group without having been rewritten.
+    moved: BTreeMap<PageNo, Entry>,
+}
+
+async fn build_batch(checkpoint: Arc<Checkpoint>, jobs: Vec<Job>) -> Result<Vec<(Job, Vec<u8>)>> {
+    let (store, database) = (&checkpoint.base.store, checkpoint.base.database);
+    let (mut blocks, mut missing) = (BTreeMap::new(), Vec::new());
+    let merged: Vec<_> = jobs.iter().flat_map(|job| &job.merged).map(|layer| layer.extent).collect();
+    for extent in &merged {
+        let mut block =
+            store.cache().get::<Block>(extent.cache_key(database)).map(|block| Block::clone(&block));
+        if let Some(disk) = store.disk().filter(|_| block.is_none()) {
+            block = disk.get(database, *extent).await.and_then(|piece| Block::decode(piece).ok());
+        }
+        match block {
+            Some(block) => drop(blocks.insert(*extent, block)),
+            None => missing.push(*extent),
+        }
+    }
+    let arrived = jobs.iter().flat_map(|job| &job.traffic.arrived);
+    let moved = arrived.copied().filter(|&page| !checkpoint.changes.is_image(page)).collect();
+    let fetch = fetch_many(store, missing, |extent| extent.key(database), Block::decode);
+    let (fetched, moved) = tokio::try_join!(fetch, checkpoint.images(moved))?;
+    blocks.extend(fetched);
+    let inputs = Inputs { blocks, moved };
+    blocking(move || {
+        jobs.into_iter().map(|job| job.build(&checkpoint, &inputs).map(|block| (job, block))).collect()
+    })
+    .await
+}
+
+/// Plans a job for each group that has traffic, is too deep, or has a block in a pack that is to be emptied.
+/// `contents` is left with the other groups. Also gives the sheets that have to move.
+fn plan(
+    checkpoint: &Checkpoint,
+    mut traffic: BTreeMap<GroupKey, Traffic>,
+    contents: &mut Contents,
+) -> (BTreeMap<GroupKey, Job>, BTreeSet<u32>) {
+    for (&group, _) in contents.groups.iter().filter(|(_, stack)| stack.len() > checkpoint.blocks_max) {
+        traffic.entry(group).or_default();
+    }
+    let mut jobs = BTreeMap::new();
+    for (group, traffic) in traffic {
+        let job = Job::plan(checkpoint, group, traffic, contents.groups.remove(&group).unwrap_or_default());
+        if job.members > 0 {
+            jobs.insert(group, job);
+        }
+    }
+
+    let layers = contents.groups.values().chain(jobs.values().map(|job| &job.kept)).flatten();
+    let live = layers.map(|layer| layer.extent).chain(contents.sheets.values().copied());
+    let incoming = jobs.values().map(Job::bytes).sum();
+    let emptied = merge::packs_to_empty(&checkpoint.base.snapshot.outline.packs, live, incoming);
+    let must_move = |layer: &Layer| emptied.contains(&layer.extent.object);
+    for (group, stack) in contents.groups.extract_if(.., |_, stack| stack.iter().any(must_move)) {
+        jobs.insert(group, Job::plan(checkpoint, group, Traffic::default(), stack));
+    }
+    for job in jobs.values_mut() {
+        if let Some(lowest) = job.kept.iter().position(must_move) {
+            job.merged.splice(0..0, job.kept.split_off(lowest));
+        }
+    }
+    let sheets = contents.sheets.iter().filter(|(_, extent)| emptied.contains(&extent.object));
+    (jobs, sheets.map(|(&number, _)| number).collect())
+}
+
+/// `directory` holds the sheets that have changed.
+pub(super) async fn rewrite(
+    checkpoint: &Arc<Checkpoint>,
+    traffic: BTreeMap<GroupKey, Traffic>,
+    mut directory: Directory,
+) -> Result<Contents> {
+    let (store, database) = (&checkpoint.base.store, checkpoint.base.database);
+    let planner = checkpoint.clone();
+    let (mut contents, (jobs, moving_sheets)) = blocking(move || {
+        let base = &planner.base.snapshot;
+        let mut contents =
+            Contents { groups: base.groups(), sheets: base.sheet_extents(), written: BTreeMap::new() };
+        let plan = plan(&planner, traffic, &mut contents);
+        Ok((contents, plan))
+    })
+    .await?;
+    checkpoint.load_sheets(&mut directory, moving_sheets).await?;
+
+    let total_bytes: u64 = jobs.values().map(Job::bytes).sum();
+    let small = total_bytes < SMALL_BYTES;
+    let _memory =
+        if small { None } else { Some(store.reserve_work((total_bytes * 2).min(MEMORY_BYTES_MAX)).await) };
+    let bulk = matches!(checkpoint.changes, Changes::Spool(_));
+    let packer = |large_objects| Packer::new(store, prefix(database), checkpoint.generation, large_objects);
+    let (mut images, mut deltas) = (packer(bulk), packer(false));
+
+    let (mut batches, mut room) = (Vec::<Vec<Job>>::new(), 0);
+    for job in jobs.into_values() {
+        if room == 0 {
+            batches.push(Vec::new());
+            room = BATCH_BYTES;
+        }
+        room = room.saturating_sub(job.bytes());
+        batches.last_mut().expect("there is a batch").push(job);
+    }
+    // Splits in a random index change sheets all over the file.
+    let sheets = tokio::task::spawn_blocking(move || {
+        let encode = |(number, sheet): (u32, Arc<Sheet>)| {
+            let encoded = (!sheet.is_blank()).then(|| sheet.encode());
+            (number, sheet, encoded)
+        };
+        Ok(directory.sheets.into_iter().map(encode).collect::<Vec<_>>())
+    });
+    let build = |jobs| tokio::spawn(build_batch(checkpoint.clone(), jobs));
+    let mut built = stream::iter(batches).map(build).buffered(BATCHES_IN_FLIGHT).map(joined).boxed();
+    while let Some(batch) = built.try_next().await? {
+        for (job, block) in batch {
+            let packer = if small || job.kept.is_empty() { &mut images } else { &mut deltas };
+            let (extent, block) = packer.append(block).await?;
+            if !bulk {
+                job.replace_in_caches(&checkpoint.base, extent, block).await;
+            }
+            let members = u16::try_from(job.members).expect("a full group takes no more pages");
+            contents.groups.insert(job.group, [job.kept, vec![Layer { extent, members }]].concat());
+        }
+    }
+    for (number, sheet, encoded) in joined(sheets.await)? {
+        contents.sheets.remove(&number);
+        if let Some(encoded) = encoded {
+            let (extent, _) = images.append(encoded).await?;
+            contents.sheets.insert(number, extent);
+            if !bulk {
+                store.cache().insert(extent.cache_key(database), sheet);
+            }
+        }
+    }
+    let (images, deltas) = tokio::try_join!(images.finish(), deltas.finish())?;
+    contents.written = images.into_iter().chain(deltas).collect();
+    Ok(contents)
+}

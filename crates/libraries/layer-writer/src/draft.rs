@@ -1,0 +1,202 @@
+//! Assembles a new head and uploads it. It counts for nothing until the catalog has recorded it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_core::{Format, Generation, HeadRef, ObjectRef, Position, Signposts, Timestamp, checksum};
+use tidewell_layer_format::{Epoch, Extent, Ledger, Manifest, ObjectId, Point, Result, Retention, Root};
+use tidewell_layer_reader::{CacheKey, Head, Key, Shelf, Snapshot, StoredChunk};
+
+use crate::merge::BLOCKS_AT_REST;
+
+/// The most log that a settled head carries, since every wake has to index it.
+pub(crate) const INLINE_LOG_BYTES: u64 = 128 << 10;
+const PUTS_IN_FLIGHT: usize = 16;
+
+pub(crate) struct Draft {
+    shelf: Shelf,
+    id: ObjectId,
+    body: Vec<u8>,
+    epoch: Epoch,
+    snapshot: Arc<Snapshot>,
+    ledger: Ledger,
+    floor: Position,
+    closed_an_epoch: bool,
+    signposts: Option<Signposts>,
+    images_surveyed: u64,
+    /// Volumes, and chunks too large for the head, each an object of its own, not yet uploaded.
+    apart: Vec<(ObjectId, Bytes)>,
+    inline_chunks: Vec<(Extent, Bytes)>,
+}
+
+impl Draft {
+    /// A database's first head. History starts at `floor`.
+    pub fn first(shelf: Shelf, generation: Generation, start: Point, floor: Position) -> Self {
+        Self {
+            id: ObjectId::new(generation),
+            body: Vec::new(),
+            epoch: Epoch { start, ..Epoch::default() },
+            snapshot: Arc::new(Manifest::empty(shelf.page_size).into()),
+            ledger: Ledger::default(),
+            floor,
+            closed_an_epoch: false,
+            signposts: None,
+            images_surveyed: 0,
+            apart: Vec::new(),
+            inline_chunks: Vec::new(),
+            shelf,
+        }
+    }
+
+    /// The successor of a recorded head, whose garbage has been deleted up to `deleted_through`.
+    pub async fn after(head: &Head, generation: Generation, deleted_through: Timestamp) -> Result<Self> {
+        let epoch = head.root.epoch.clone();
+        let (ledger, reader) = tokio::try_join!(head.ledger(), head.shelf.reader(epoch.snapshot))?;
+        let mut ledger = Ledger::clone(&ledger);
+        ledger.forget_deleted(deleted_through);
+        ledger.own(head.root.id, head.object_bytes());
+        let blank = Self::first(head.shelf.clone(), generation, epoch.start, head.reference.floor);
+        let Root { signposts, images_surveyed, .. } = *head.root;
+        Ok(Self { epoch, snapshot: reader.snapshot, ledger, signposts, images_surveyed, ..blank })
+    }
+
+    /// Replaces the signposts with those of a survey that was made at this count of images.
+    pub fn signpost(&mut self, signposts: Option<Signposts>, images_surveyed: u64) {
+        (self.signposts, self.images_surveyed) = (signposts, images_surveyed);
+    }
+
+    fn inline(&mut self, piece: &[u8]) -> Extent {
+        let (extent, sealed) = Extent::seal(piece.to_vec(), self.id, self.body.len() as u32);
+        self.body.extend_from_slice(&sealed);
+        self.ledger.own(self.id, 0);
+        extent
+    }
+
+    /// Stores the epoch's snapshot in this head: the same pages at the same position, perhaps with another wake set.
+    pub fn restate(&mut self, snapshot: Arc<Snapshot>) {
+        snapshot.own_packs().for_each(|pack| self.ledger.own(pack.id, pack.length));
+        self.epoch.snapshot = Some(self.inline(&snapshot.encoded));
+        self.snapshot = snapshot;
+    }
+
+    /// Moves the epoch's records into this head.
+    pub async fn gather_log(&mut self) -> Result<()> {
+        let chunks = self.shelf.chunks(&self.epoch).await?;
+        for ((end, _), chunk) in std::mem::take(&mut self.epoch.log).into_iter().zip(chunks) {
+            self.push_inline(end, chunk);
+        }
+        Ok(())
+    }
+
+    pub fn push_inline(&mut self, end: Point, chunk: Bytes) {
+        let extent = self.inline(&chunk);
+        self.inline_chunks.push((extent, chunk));
+        self.epoch.log.push((end, extent));
+    }
+
+    pub fn push_chunk(&mut self, end: Point, chunk: Vec<u8>) {
+        if chunk.len() as u64 <= INLINE_LOG_BYTES {
+            return self.push_inline(end, chunk.into());
+        }
+        let (extent, sealed) = Extent::seal(chunk, ObjectId::new(self.id.generation), 0);
+        self.ledger.own(extent.object, extent.length.into());
+        self.apart.push((extent.object, sealed));
+        self.epoch.log.push((end, extent));
+    }
+
+    /// Makes the epoch history, and starts the next at a checkpoint.
+    ///
+    /// Chunks that ran past the checkpoint belong to both. A branch made there from an earlier head uses the old
+    /// snapshot, so its pin must hold the old epoch too.
+    pub fn begin_epoch(&mut self, start: Point, snapshot: Arc<Snapshot>) {
+        let log: Vec<_> =
+            self.epoch.log.iter().filter(|(end, _)| end.position > start.position).copied().collect();
+        let until = log.last().map_or(start, |&(end, _)| end);
+        let closed = std::mem::replace(&mut self.epoch, Epoch { start, snapshot: None, log });
+        self.ledger.close(closed, self.snapshot.own_packs().map(|pack| pack.id), until);
+        self.closed_an_epoch = true;
+        self.inline_chunks.clear();
+        self.restate(snapshot);
+    }
+
+    /// A restore uses old packs again, and the ledger must have each one's whole story in one place.
+    pub async fn unbind_all(&mut self) -> Result<()> {
+        let volumes = self.ledger.volumes().len();
+        self.shelf.unbind(&mut self.ledger, volumes).await?;
+        self.ledger.rebind();
+        Ok(())
+    }
+
+    /// Uploads the large chunks so far. [`Self::finish`] does that too; this lets it overlap other work.
+    pub async fn upload_chunks(&mut self) -> Result<()> {
+        let (store, database) = (self.shelf.store.background(), self.shelf.database);
+        let put = |(id, bytes): (ObjectId, Bytes)| {
+            let store = &store;
+            async move { store.put(&id.key(database), bytes).await }
+        };
+        stream::iter(std::mem::take(&mut self.apart))
+            .map(put)
+            .buffer_unordered(PUTS_IN_FLIGHT)
+            .try_collect()
+            .await
+    }
+
+    pub async fn finish(mut self, retention: &Retention) -> Result<Head> {
+        let Shelf { store, database, page_size } = self.shelf.clone();
+        let expiring =
+            self.ledger.volumes().partition_point(|volume| volume.start.timestamp <= retention.cutoff());
+        self.shelf.unbind(&mut self.ledger, expiring).await?;
+        let floor = self.ledger.expire(&self.epoch, self.floor, self.closed_an_epoch, retention);
+        let packs =
+            self.snapshot.own_packs().map(|pack| pack.id).chain(self.ledger.own_signposts(self.signposts));
+        let used: BTreeSet<_> =
+            packs.chain(self.epoch.extents().map(|piece| piece.object)).chain([self.id]).collect();
+        self.ledger.discard_unused(&used, Timestamp(retention.now.0 + retention.grace_ms));
+        let (id, entries_min) = (ObjectId::new(self.id.generation), store.volume_entries());
+        self.apart
+            .extend(self.ledger.bind(id, entries_min, &used, floor, retention).map(|volume| (id, volume)));
+
+        let ledger = self.ledger.encode();
+        let ledger_length = Extent::sealed_length(&ledger);
+        let root = Arc::new(Root {
+            author: database,
+            id: self.id,
+            page_size,
+            epoch: self.epoch.clone(),
+            ledger_length,
+            signposts: self.signposts,
+            images: self.snapshot.outline.images,
+            images_surveyed: self.images_surveyed,
+        });
+        let (mut body, encoded) = (std::mem::take(&mut self.body), root.encode());
+        body.extend_from_slice(&encoded);
+        body.extend_from_slice(&(encoded.len() as u32).to_le_bytes());
+        let (ledger_extent, ledger) = Extent::seal(ledger, self.id, body.len() as u32);
+        let object =
+            ObjectRef { key: self.id.key(database), length: body.len() as u64, checksum: checksum(&body) };
+        let uploader = store.background();
+        tokio::try_join!(self.upload_chunks(), uploader.put_pieces(&object.key, vec![body.into(), ledger]))?;
+
+        let Point { position, page_count, .. } = self.epoch.end();
+        let stored_bytes = self.ledger.needed_bytes() + object.length + u64::from(ledger_length);
+        let due = self.ledger.due(Timestamp(0), retention);
+        let reference =
+            HeadRef { object, position, floor, page_count, stored_bytes, due, signposts: self.signposts };
+        let is_deep = self.closed_an_epoch && self.snapshot.table.deeper_than(BLOCKS_AT_REST);
+        let mut head = Head { shelf: self.shelf, root: root.clone(), reference, is_deep };
+        if !head.is_settled() {
+            head.reference.due = Some(HeadRef::DUE_AT_ONCE);
+        }
+
+        let cache = store.cache();
+        cache.insert(Key { database, object: self.id, offset: 0 }, root);
+        cache.insert(ledger_extent.cache_key(database), Arc::new(self.ledger));
+        self.epoch.snapshot.inspect(|extent| cache.insert(extent.cache_key(database), self.snapshot));
+        for (extent, chunk) in self.inline_chunks {
+            cache.insert(extent.cache_key(database), Arc::new(StoredChunk(chunk)));
+        }
+        Ok(head)
+    }
+}

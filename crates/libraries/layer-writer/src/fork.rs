@@ -1,0 +1,163 @@
+//! The ways in which a database starts with pages: an import, a copy and a branch.
+//!
+//! Each gives a head for the new row. If that row is never made, [`crate::delete_database`] clears up.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_core::{
+    DatabaseId, Format, Generation, HeadRef, ObjectRef, PageNo, Position, Signposts, Timestamp,
+};
+use tidewell_layer_format::{
+    Chunk, Epoch, Ledger, ObjectId, Outline, Point, Records, Result, Retention, in_object, signposts,
+};
+use tidewell_layer_reader::{Head, Reader, Shelf, Store};
+
+use crate::checkpoint::{Changes, Checkpoint};
+use crate::draft::Draft;
+use crate::merge::BLOCKS_AT_REST;
+use crate::survey::Source;
+use crate::{Spool, Trees};
+
+/// Objects written before there is a row carry the generation that the row starts with.
+const GENERATION: Generation = Generation(0);
+const COPIES_IN_FLIGHT: usize = 32;
+
+async fn finish(draft: Draft) -> Result<HeadRef> {
+    let keep_all = Retention { now: Timestamp::now(), history_ms: 0, grace_ms: 0, hold: None, pins: None };
+    Ok(draft.finish(&keep_all).await?.reference)
+}
+
+/// A spool of every page, stored as a database at position 0, which still lacks its head.
+pub struct Import(Trees);
+
+impl Import {
+    /// `roots` are the root pages of all its trees.
+    pub async fn begin(
+        store: &Store,
+        database: DatabaseId,
+        spool: Arc<Spool>,
+        roots: Vec<PageNo>,
+    ) -> Result<Self> {
+        let base =
+            Shelf { store: store.clone(), database, page_size: spool.page_size() }.reader(None).await?;
+        let checkpoint = Checkpoint {
+            base: base.clone(),
+            page_count: spool.page_count(),
+            shape: spool.shape(),
+            changes: Changes::Spool(spool.clone()),
+            generation: GENERATION,
+            blocks_max: BLOCKS_AT_REST,
+            roots: Some(roots),
+            learned: Vec::new(),
+        };
+        let reader = Reader { snapshot: Arc::new(checkpoint.run().await?), ..base };
+        Ok(Self(Trees { reader, source: Source::Import(spool) }))
+    }
+
+    /// What a survey needs.
+    pub fn trees(&self) -> (Trees, Generation) {
+        (self.0.clone(), GENERATION)
+    }
+
+    pub async fn finish(self, signposts: Option<Signposts>) -> Result<HeadRef> {
+        let Reader { store, database, snapshot } = self.0.reader;
+        let Outline { page_size, page_count, images, .. } = snapshot.outline;
+        let start = Point { position: Position(0), timestamp: Timestamp::now(), page_count };
+        let shelf = Shelf { store: store.clone(), database, page_size };
+        let mut draft = Draft::first(shelf, GENERATION, start, start.position);
+        draft.restate(snapshot);
+        draft.signpost(signposts, images);
+        let head = finish(draft).await;
+        store.evict(database);
+        head
+    }
+}
+
+/// Makes `target` an independent copy at a position, which must be pinned meanwhile.
+pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Result<HeadRef> {
+    let Shelf { store, database, .. } = &head.shelf;
+    let epoch = &head.epoch_at(position).await?;
+    let snapshot = head.shelf.reader(epoch.snapshot).await?.snapshot;
+    // No pin holds an ancestor's signposts, so a branch's copy goes without until it is next written.
+    let signposts = head.root.signposts.filter(|signposts| signposts.owner.is_none());
+    // Where it can, the store copies the head too.
+    let new_head = position != head.reference.position
+        || signposts != head.root.signposts
+        || snapshot.outline.packs.iter().any(|pack| pack.owner.is_some());
+    // No pin holds a superseded head or signposts, so those go first, well within their grace time.
+    let heads: BTreeSet<_> = epoch.extents().map(|extent| extent.object).chain([head.root.id]).collect();
+    let heads = heads
+        .into_iter()
+        .filter(|_| !new_head)
+        .chain(signposts.as_ref().map(signposts::object))
+        .map(|id| (id, None));
+    let objects: Vec<_> =
+        heads.chain(snapshot.outline.packs.iter().map(|pack| (pack.id, pack.owner))).collect();
+    let copy = |(id, owner): (ObjectId, Option<DatabaseId>)| async move {
+        store.copy(&id.key(owner.unwrap_or(*database)), &id.key(target)).await
+    };
+    let copies = stream::iter(objects).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect::<()>();
+    if new_head {
+        return Ok(tokio::try_join!(fork(head, epoch, position, target, signposts, |_| None), copies)?.0);
+    }
+    copies.await?;
+    let mut ledger = Ledger::inherited(epoch, &snapshot, signposts);
+    ledger.own(head.root.id, head.object_bytes());
+    Ok(HeadRef {
+        object: ObjectRef { key: head.root.id.key(target), ..head.reference.object },
+        floor: position,
+        stored_bytes: ledger.needed_bytes(),
+        due: (!head.is_settled()).then_some(HeadRef::DUE_AT_ONCE),
+        ..head.reference
+    })
+}
+
+/// Makes `child` a branch that uses this database's packs in place.
+///
+/// `position` must be pinned for the child's life, and this head must have been read no earlier than the pin
+/// was made.
+pub async fn branch(head: &Head, position: Position, child: DatabaseId) -> Result<HeadRef> {
+    let parent = head.shelf.database;
+    fork(head, &head.epoch_at(position).await?, position, child, head.root.signposts, |owner| {
+        owner.or(Some(parent))
+    })
+    .await
+}
+
+async fn fork(
+    head: &Head,
+    epoch: &Epoch,
+    position: Position,
+    child: DatabaseId,
+    signposts: Option<Signposts>,
+    owner: impl Fn(Option<DatabaseId>) -> Option<DatabaseId>,
+) -> Result<HeadRef> {
+    let mut epoch = epoch.clone();
+    let whole_chunks = epoch.log.partition_point(|(end, _)| end.position <= position);
+    let reached = epoch.log[..whole_chunks].last().map_or(epoch.start, |&(end, _)| end);
+    epoch.log.truncate(whole_chunks + usize::from(reached.position < position));
+    let (reader, chunks) = tokio::try_join!(head.shelf.reader(epoch.snapshot), head.shelf.chunks(&epoch))?;
+
+    // Nothing of the child stays cached here, where its eviction wouldn't look.
+    let shelf = Shelf { database: child, store: head.shelf.store.with_own_cache(), ..head.shelf };
+    let mut draft = Draft::first(shelf, GENERATION, epoch.start, position);
+    draft.restate(Arc::new(reader.snapshot.reowned(&owner).into()));
+    let surveyed = if signposts == head.root.signposts { head.root.images_surveyed } else { 0 };
+    draft.signpost(signposts.map(|it| Signposts { owner: owner(it.owner), ..it }), surveyed);
+    for (&(end, extent), chunk) in epoch.log.iter().zip(chunks) {
+        if end.position <= position {
+            draft.push_chunk(end, chunk.into());
+            continue;
+        }
+        let cut = Chunk::decode(&chunk).and_then(|mut chunk| {
+            chunk.records.truncate((position.0 - reached.position.0) as usize);
+            let (cut, records) = (chunk.encode(), Records::new(reached));
+            records.push_chunk(&cut).map(|()| (records.end(), cut))
+        });
+        let (end, cut) = cut.map_err(in_object(&extent.key(head.shelf.database)))?;
+        draft.push_chunk(end, cut);
+    }
+    finish(draft).await
+}

@@ -1,0 +1,110 @@
+//! Uploads a transaction that is too large for the log, and reads it back for its checkpoint.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_core::{
+    DatabaseId, Format, Generation, ObjectRef, PageNo, PageSize, PinId, TreeShape, checksum,
+};
+use tidewell_layer_format::{Block, Entry, LargeManifest, Result, upload_prefix};
+use tidewell_layer_reader::{Store, blocking, fetch_many, joined};
+use tokio::task::JoinHandle;
+
+use crate::Spool;
+use crate::pack::Packer;
+
+const BLOCK_BYTES: usize = 1 << 20;
+const BLOCKS_COMPRESSING: usize = 4;
+const BLOCKS_A_FETCH: usize = 8;
+const FETCHES_IN_FLIGHT: usize = 8;
+
+type Compression = JoinHandle<Result<Vec<u8>>>;
+
+/// Uploads a large transaction's pages in bounded memory. The pin must be recorded first.
+pub struct LargeWriter {
+    store: Store,
+    size: PageSize,
+    packer: Packer,
+    manifest: LargeManifest,
+    last: PageNo,
+    pages: Vec<(PageNo, Bytes)>,
+    compressing: VecDeque<(PageNo, PageNo, Compression)>,
+}
+
+impl LargeWriter {
+    pub fn new(store: &Store, database: DatabaseId, pin: PinId, size: PageSize) -> Self {
+        Self {
+            store: store.clone(),
+            size,
+            packer: Packer::new(store, upload_prefix(database, pin), Generation(0), false),
+            manifest: LargeManifest { database, pin, blocks: Vec::new() },
+            last: PageNo(0),
+            pages: Vec::new(),
+            compressing: VecDeque::new(),
+        }
+    }
+
+    /// Adds a page's new image. Pages must ascend.
+    pub async fn push(&mut self, page: PageNo, image: Bytes) -> Result<()> {
+        assert!(page > self.last && image.len() == self.size.bytes(), "whole pages, in ascending order");
+        self.last = page;
+        self.pages.push((page, image));
+        if self.pages.len() * self.size.bytes() >= BLOCK_BYTES {
+            self.end_block(BLOCKS_COMPRESSING).await?;
+        }
+        Ok(())
+    }
+
+    async fn end_block(&mut self, leave_compressing: usize) -> Result<()> {
+        let pages = std::mem::take(&mut self.pages);
+        if let Some(&(first, _)) = pages.first() {
+            let block = tokio::task::spawn_blocking(|| {
+                let entries = pages.into_iter().map(|(page, image)| (page, Entry::image(image).pack()));
+                Ok(Block::encode(&entries.collect::<BTreeMap<_, _>>()))
+            });
+            self.compressing.push_back((first, self.last, block));
+        }
+        while self.compressing.len() > leave_compressing {
+            let (first, last, block) = self.compressing.pop_front().expect("the queue isn't empty");
+            self.manifest.blocks.push((first, last, self.packer.append(joined(block.await)?).await?.0));
+        }
+        Ok(())
+    }
+
+    /// Makes everything durable, and gives the manifest for `Body::Stored`.
+    pub async fn finish(mut self) -> Result<ObjectRef> {
+        self.end_block(0).await?;
+        let bytes = Bytes::from(self.manifest.encode());
+        let key = format!("{}manifest", upload_prefix(self.manifest.database, self.manifest.pin));
+        let reference = ObjectRef { key, length: bytes.len() as u64, checksum: checksum(&bytes) };
+        tokio::try_join!(self.packer.finish(), self.store.put(&reference.key, bytes))?;
+        Ok(reference)
+    }
+}
+
+pub(crate) async fn to_spool(
+    manifest: &LargeManifest,
+    store: &Store,
+    folder: &Path,
+    size: PageSize,
+    shape: Option<TreeShape>,
+) -> Result<Arc<Spool>> {
+    let spool = Arc::new(Spool::new(folder, size, shape)?);
+    let batches: Vec<Vec<_>> = manifest
+        .blocks
+        .chunks(BLOCKS_A_FETCH)
+        .map(|blocks| blocks.iter().map(|block| block.2).collect())
+        .collect();
+    let copy = |extents| {
+        let spool = spool.clone();
+        async move {
+            let blocks = fetch_many(store, extents, |extent| manifest.key(extent), Block::decode).await?;
+            blocking(move || spool.write_entries(blocks.iter().flat_map(|(_, block)| block.entries()))).await
+        }
+    };
+    stream::iter(batches).map(copy).buffer_unordered(FETCHES_IN_FLIGHT).try_collect::<()>().await?;
+    Ok(spool)
+}

@@ -1,0 +1,30 @@
+//! Makes and maintains layers: imports, uploads of records, checkpoints, copies, branches, surveys and deletion.
+//!
+//! A page server drives a [`Timeline`]. Everything that changes a snapshot is a *checkpoint*, and ends in a new head.
+
+mod checkpoint;
+mod discover;
+mod draft;
+mod fork;
+mod large;
+mod layout;
+mod merge;
+mod multipart;
+mod pack;
+mod scan;
+mod signposts;
+mod spool;
+mod survey;
+mod sweep;
+mod timeline;
+mod wake_set;
+
+pub use discover::{Candidate, Packs, discover, is_undercut};
+pub use fork::{Import, branch, copy_to};
+pub use large::LargeWriter;
+pub use scan::to_spool;
+pub use signposts::SignpostWriter;
+pub use spool::Spool;
+pub use survey::{Trees, trees, wants_survey, with_signposts};
+pub use sweep::{Listing, delete_database};
+pub use timeline::{Backlog, CHUNKS_MAX, Depth, Timeline, Upload};

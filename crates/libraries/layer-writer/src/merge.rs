@@ -1,0 +1,103 @@
+//! Decides how much of each group's stack a checkpoint rewrites, and which packs it empties. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_layer_format::{Extent, GroupKey, Layer, ObjectId, Pack};
+
+/// The most blocks in a stack while its database is being written, and once it is at rest. Fewer blocks mean
+/// fewer requests for a wake, and more bytes rewritten.
+pub(crate) const BLOCKS_ACTIVE: usize = 5;
+pub(crate) const BLOCKS_AT_REST: usize = 3;
+/// An object is worth this many dead bytes, since it lengthens every head and every copy.
+const OBJECT_COST_BYTES: u64 = 64 << 10;
+/// Dead bytes up to this much, plus a quarter of the live ones, are left alone.
+const SLACK_BYTES: u64 = 1 << 20;
+/// A snapshot numbers its packs with 16 bits. The rest of those are for the packs that one checkpoint adds.
+const PACKS_MAX: usize = 60_000;
+
+/// How many blocks at the bottom of a stack stay as they are. The rest are merged with `incoming` new bytes.
+pub(crate) fn blocks_kept(
+    group: GroupKey,
+    stack: &[Layer],
+    incoming: u64,
+    members: usize,
+    most: usize,
+) -> usize {
+    let Some((image, deltas)) = stack.split_first() else { return 0 };
+    let length = |layer: &Layer| u64::from(layer.extent.length);
+    let departed = u64::from(image.members).saturating_sub(members as u64);
+    let waste = deltas.iter().map(length).sum::<u64>()
+        + incoming
+        + departed * length(image) / u64::from(image.members.max(1));
+    // From 25% to 40%, by group: under even traffic they would otherwise all fall due in one checkpoint.
+    let percent = 25 + u64::from(group.0.wrapping_mul(0x9e37_79b9) >> 28);
+    if waste * 100 > length(image) * percent {
+        return 0;
+    }
+    let (mut kept, mut merged) = (stack.len(), incoming);
+    while kept > 1 && (kept >= most || merged * 2 >= length(&stack[kept - 1])) {
+        kept -= 1;
+        merged += length(&stack[kept]);
+    }
+    kept
+}
+
+/// The emptiest of a database's own packs, as many as must go to bring dead bytes within bounds. If too many would
+/// remain, also the smallest of the rest, whoever owns them.
+pub(crate) fn packs_to_empty(
+    packs: &[Pack],
+    live: impl Iterator<Item = Extent>,
+    incoming: u64,
+) -> BTreeSet<ObjectId> {
+    let mut live_bytes = BTreeMap::<_, u64>::new();
+    live.for_each(|extent| *live_bytes.entry(extent.object).or_default() += u64::from(extent.length));
+    let mut own: Vec<_> = packs
+        .iter()
+        .filter(|pack| pack.owner.is_none())
+        .filter_map(|pack| {
+            live_bytes.get(&pack.id).map(|&live| (pack.id, live, pack.length - live + OBJECT_COST_BYTES))
+        })
+        .collect();
+    own.sort_by_key(|&(_, live, dead)| live * 1024 / (live + dead));
+    let allowed = SLACK_BYTES + (incoming + own.iter().map(|pack| pack.1).sum::<u64>()) / 4;
+    let mut dead: u64 = own.iter().map(|pack| pack.2).sum();
+    let over = |&(_, _, freed): &(ObjectId, u64, u64)| {
+        dead -= freed;
+        dead + freed > allowed
+    };
+    let mut emptied: BTreeSet<_> = own.into_iter().take_while(over).map(|pack| pack.0).collect();
+
+    if let Some(excess) = (live_bytes.len() - emptied.len()).checked_sub(PACKS_MAX) {
+        let mut rest: Vec<_> = live_bytes.into_iter().filter(|(id, _)| !emptied.contains(id)).collect();
+        rest.sort_by_key(|&(_, live)| live);
+        emptied.extend(rest[..excess].iter().map(|&(id, _)| id));
+    }
+    emptied
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_core::{DatabaseId, Generation};
+
+    use super::*;
+
+    /// A database that is appended to in many small checkpoints leaves packs with no dead bytes at all.
+    #[test]
+    fn full_packs_are_emptied_before_a_snapshot_runs_out_of_numbers() {
+        for owner in [None, Some(DatabaseId(1))] {
+            let pack = |nonce| Pack {
+                owner,
+                id: ObjectId { generation: Generation(1), nonce },
+                length: (300 << 10) + nonce,
+            };
+            let whole =
+                |pack: &Pack| Extent { owner, object: pack.id, offset: 0, length: pack.length as u32 };
+            let packs: Vec<_> = (0..u64::from(u16::MAX)).rev().map(pack).collect();
+            let emptied = |packs: &[Pack]| packs_to_empty(packs, packs.iter().map(whole), 0);
+
+            assert!(emptied(&packs[..1000]).is_empty());
+            let smallest = (0..(packs.len() - PACKS_MAX) as u64).map(|nonce| pack(nonce).id);
+            assert!(emptied(&packs).into_iter().eq(smallest));
+        }
+    }
+}

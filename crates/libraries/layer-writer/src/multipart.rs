@@ -1,0 +1,76 @@
+//! No listing shows an unfinished multipart upload, so a small object, its *marker*, stands for it from before it has
+//! any bytes. Whoever deletes the marker aborts the upload.
+//!
+//! The upload's id is the marker's content. It can't be in the key: MinIO's ids are long, and it allows 255 bytes
+//! between two slashes.
+
+use bytes::Bytes;
+use data_encoding::HEXLOWER;
+use tidewell_layer_format::{Error, Result};
+use tidewell_layer_reader::Store;
+use tidewell_store_client::Part;
+
+const SUFFIX: &str = ".parts";
+
+pub(crate) fn marker(key: &str) -> String {
+    format!("{key}{SUFFIX}")
+}
+
+/// The key that a marker stands for. The empty markers of earlier releases also give the id, which follows in hex.
+pub(crate) fn marked(marker: &str) -> Option<(&str, Option<Vec<u8>>)> {
+    match marker.split_once(SUFFIX)? {
+        (key, "") => Some((key, None)),
+        (key, id) => Some((key, Some(HEXLOWER.decode(id.strip_prefix('-')?.as_bytes()).ok()?))),
+    }
+}
+
+/// Starts a multipart upload, with its marker. [`delete_listed`] aborts one that is left behind.
+pub(crate) async fn begin_parts(store: &Store, key: &str) -> Result<String> {
+    let upload = store.call(key, store.client().create_multipart(key)).await?;
+    store.put(&marker(key), upload.clone().into()).await?;
+    Ok(upload)
+}
+
+pub(crate) async fn put_part(
+    store: &Store,
+    key: &str,
+    upload: &str,
+    n: usize,
+    part: Vec<Bytes>,
+) -> Result<Part> {
+    store.call(key, store.client().put_part(key, upload, n, part)).await
+}
+
+pub(crate) async fn end_parts(store: &Store, key: &str, upload: &str, parts: Vec<Part>) -> Result<()> {
+    store.call(key, store.client().complete_multipart(key, upload, parts)).await?;
+    store.delete(vec![marker(key)]).await
+}
+
+/// Deletes keys that a listing gave, and aborts the multipart uploads that any of them mark.
+pub(crate) async fn delete_listed(store: &Store, keys: Vec<String>) -> Result<()> {
+    for marker in &keys {
+        let Some((key, upload)) = marked(marker) else { continue };
+        let upload = match upload {
+            Some(upload) => upload.into(),
+            None => match store.get(marker).await {
+                // The upload has ended since the listing.
+                Err(Error::Missing(_)) => continue,
+                upload => upload?,
+            },
+        };
+        store.call(key, store.client().abort_multipart(key, &String::from_utf8_lossy(&upload))).await?;
+    }
+    store.delete(keys).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn markers_of_both_forms_are_recognized() {
+        assert_eq!(marked(&marker("db/1/2-3")), Some(("db/1/2-3", None)));
+        assert_eq!(marked("db/1/2-3.parts-6964"), Some(("db/1/2-3", Some(b"id".to_vec()))));
+        assert_eq!(marked("db/1/2-3"), None);
+    }
+}

@@ -1,0 +1,138 @@
+//! A scratch file of compressed pages, written and read in any order.
+//!
+//! Tree order needs random access to pages that arrive as a stream, and a reader wants file order from pages that
+//! arrive in tree order. A spool stands between. It holds each page as a block will, so nothing is compressed twice.
+//!
+//! ```text
+//! each page: | tag: u8 | checksum: u32 | bytes |
+//! ```
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tidewell_core::{PageNo, PageSize, TreeShape};
+use tidewell_layer_format::{Entry, Error, Result, word};
+
+const HEADER_BYTES: usize = 5;
+const LENGTH_BITS: u32 = 17;
+const SPARE_CHILDREN: usize = 8 << 20;
+
+/// Its calls block, and several threads may make them at once. The file has no name, so it goes with the process.
+pub struct Spool {
+    file: File,
+    end: AtomicU64,
+    size: PageSize,
+    shape: Option<TreeShape>,
+    index: RwLock<Index>,
+}
+
+#[derive(Default)]
+struct Index {
+    /// By page number: the offset above the length, or zero.
+    places: Vec<u64>,
+    branches: BTreeMap<PageNo, Vec<PageNo>>,
+    /// The children ever noted. In real trees a page has one parent, so far more than the pages means a bad file.
+    children: usize,
+}
+
+impl Spool {
+    /// With no shape, a database made from the spool is laid out in page-number order.
+    pub fn new(folder: impl AsRef<Path>, size: PageSize, shape: Option<TreeShape>) -> Result<Self> {
+        let file = tempfile::tempfile_in(folder)?;
+        Ok(Self { file, end: AtomicU64::new(0), size, shape, index: RwLock::default() })
+    }
+
+    pub fn page_size(&self) -> PageSize {
+        self.size
+    }
+
+    /// The highest page written.
+    pub fn page_count(&self) -> u32 {
+        self.index.read().places.len().saturating_sub(1) as u32
+    }
+
+    /// Writes one or more consecutive pages, in place of any written before.
+    pub fn write(&self, first: PageNo, pages: &[u8]) -> Result<()> {
+        assert!(first.0 > 0 && pages.len().is_multiple_of(self.size.bytes()), "whole pages, numbered from 1");
+        let entry = |page| Entry::image(Bytes::copy_from_slice(page));
+        self.write_entries((first.0..).map(PageNo).zip(pages.chunks(self.size.bytes()).map(entry)))
+    }
+
+    pub(crate) fn write_entries(&self, images: impl Iterator<Item = (PageNo, Entry)>) -> Result<()> {
+        let (mut bytes, mut written) = (Vec::new(), Vec::new());
+        for (page, entry) in images {
+            let children = match self.shape {
+                Some(shape) => shape.children(page, &entry.page(self.size).map_err(Error::in_page(page))?),
+                None => None,
+            };
+            let entry = entry.pack();
+            written.push((page, bytes.len() as u64, (HEADER_BYTES + entry.bytes.len()) as u64, children));
+            bytes.push(entry.tag());
+            bytes.extend_from_slice(&entry.checksum.to_le_bytes());
+            bytes.extend_from_slice(&entry.bytes);
+        }
+        let start = self.end.fetch_add(bytes.len() as u64, Relaxed);
+        self.file.write_all_at(&bytes, start)?;
+        let mut index = self.index.write();
+        for (page, offset, length, children) in written {
+            if index.places.len() <= page.0 as usize {
+                index.places.resize(page.0 as usize + 1, 0);
+            }
+            index.places[page.0 as usize] = (start + offset) << LENGTH_BITS | length;
+            index.children += children.as_ref().map_or(0, Vec::len);
+            let plausible = index.children <= index.places.len() * 2 + SPARE_CHILDREN;
+            match children.filter(|_| plausible) {
+                Some(children) => index.branches.insert(page, children),
+                None => index.branches.remove(&page),
+            };
+        }
+        Ok(())
+    }
+
+    /// Forgets the pages above `page_count`.
+    pub fn truncate(&self, page_count: u32) {
+        let mut index = self.index.write();
+        index.places.truncate(page_count as usize + 1);
+        index.branches.retain(|page, _| page.0 <= page_count);
+    }
+
+    pub fn read(&self, page: PageNo) -> Result<Option<Bytes>> {
+        self.entry(page)?.map(|entry| entry.page(self.size).map_err(Error::in_page(page))).transpose()
+    }
+
+    fn place(&self, page: PageNo) -> Option<(u64, usize)> {
+        let place = *self.index.read().places.get(page.0 as usize).filter(|&&place| place != 0)?;
+        Some((place >> LENGTH_BITS, (place % (1 << LENGTH_BITS)) as usize))
+    }
+
+    pub(crate) fn entry(&self, page: PageNo) -> Result<Option<Entry>> {
+        let Some((offset, length)) = self.place(page) else { return Ok(None) };
+        let mut bytes = vec![0; length];
+        self.file.read_exact_at(&mut bytes, offset)?;
+        let (tag, checksum) = (bytes[0], word(&bytes, 1));
+        let entry = Entry::tagged(tag, checksum, Bytes::from(bytes).slice(HEADER_BYTES..));
+        entry.map(Some).map_err(Error::in_page(page))
+    }
+
+    pub(crate) fn entry_bytes(&self, page: PageNo) -> Option<usize> {
+        self.place(page).map(|(_, length)| length - HEADER_BYTES)
+    }
+
+    pub(crate) fn pages(&self) -> Vec<PageNo> {
+        let index = self.index.read();
+        (0..).map(PageNo).zip(&index.places).filter(|&(_, &place)| place != 0).map(|(page, _)| page).collect()
+    }
+
+    pub(crate) fn shape(&self) -> Option<TreeShape> {
+        self.shape
+    }
+
+    pub(crate) fn branches(&self) -> BTreeMap<PageNo, Vec<PageNo>> {
+        self.index.read().branches.clone()
+    }
+}

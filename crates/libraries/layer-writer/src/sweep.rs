@@ -1,0 +1,52 @@
+//! Finds what no ledger lists: the uploads of zombies, of failed attempts and of finished large transactions.
+
+use tidewell_core::{DatabaseId, Generation, PinId};
+use tidewell_layer_format::{ObjectId, Result, prefix, upload_pin};
+use tidewell_layer_reader::{Head, Store};
+
+use crate::multipart::{delete_listed, marked};
+
+/// Deletes every object of a database that has no row, or whose tombstone nothing pins. Gives how many there were.
+pub async fn delete_database(store: &Store, database: DatabaseId) -> Result<usize> {
+    let Listing { store, keys, .. } = Listing::take(store, database).await?;
+    let count = keys.len();
+    delete_listed(&store, keys).await?;
+    store.evict(database);
+    Ok(count)
+}
+
+/// A database's keys at one moment.
+pub struct Listing {
+    store: Store,
+    database: DatabaseId,
+    keys: Vec<String>,
+}
+
+impl Listing {
+    pub async fn take(store: &Store, database: DatabaseId) -> Result<Self> {
+        let store = store.background();
+        Ok(Self { keys: store.list(&prefix(database)).await?, store, database })
+    }
+
+    /// Deletes the strays, and gives how many there were.
+    ///
+    /// `head` must have been the recorded head at some moment of `generation`: no head that an earlier generation
+    /// wrote can be recorded after that, and later heads use only what this one lists or what they add. `pins` must
+    /// have been read after the listing, so that they cover every upload in it that can still commit.
+    pub async fn sweep(self, head: Option<&Head>, generation: Generation, pins: &[PinId]) -> Result<usize> {
+        let known = match head {
+            Some(head) => Some((head.root.id, head.whole_ledger().await?)),
+            None => None,
+        };
+        let unknown = |id| known.as_ref().is_none_or(|(head, ledger)| id != *head && !ledger.knows(id));
+        let id = |key: &str| ObjectId::parse(self.database, marked(key).map_or(key, |(object, _)| object));
+        let stray = |key: &String| match (id(key), upload_pin(self.database, key)) {
+            (Some(id), _) => id.generation < generation && unknown(id),
+            (None, pin) => pin.is_some_and(|pin| !pins.contains(&pin)),
+        };
+        let strays: Vec<_> = self.keys.into_iter().filter(stray).collect();
+        let count = strays.len();
+        delete_listed(&self.store, strays).await?;
+        Ok(count)
+    }
+}

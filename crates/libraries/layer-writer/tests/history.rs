@@ -1,0 +1,149 @@
+//! Stories of history that random runs seldom tell: each ends in a read of packs that a simpler rule would have deleted.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use object_store::memory::InMemory;
+use tidewell_core::*;
+use tidewell_layer_format::Retention;
+use tidewell_layer_reader::*;
+use tidewell_layer_writer::*;
+
+const DATABASE: DatabaseId = DatabaseId(1);
+const PAGES: u32 = 4;
+const HISTORY_MS: u64 = 100;
+
+struct Story {
+    store: Store,
+    timeline: Timeline,
+    now: Timestamp,
+    pins: Vec<Position>,
+}
+
+fn image(fill: u8) -> Bytes {
+    vec![fill; PageSize::DEFAULT.bytes()].into()
+}
+
+impl Story {
+    async fn begin(volume_entries: usize) -> Self {
+        Self::with(StoreOptions { volume_entries, ..StoreOptions::default() }).await
+    }
+
+    async fn with(options: StoreOptions) -> Self {
+        let store = Store::new(Arc::new(InMemory::new()), options);
+        let timeline = Timeline::open(&store, DATABASE, PageSize::DEFAULT, None).await.unwrap();
+        Self { store, timeline, now: Timestamp(1000), pins: Vec::new() }
+    }
+
+    async fn commit(&self, body: Body) -> Position {
+        let position = self.timeline.applied().position.next();
+        let record = Record {
+            database: DATABASE,
+            term: Term(1),
+            position,
+            timestamp: self.now,
+            page_count: PAGES,
+            body,
+        };
+        self.timeline.apply(&record.encode()).await.unwrap();
+        position
+    }
+
+    /// Rewrites every page, so that the next checkpoint uses none of the last one's packs.
+    async fn fill(&self, fill: u8) -> Position {
+        let change = |page| PageChange::between(PageNo(page), None, &image(fill)).unwrap();
+        self.commit(Body::Pages((1..=PAGES).map(change).collect())).await
+    }
+
+    async fn upload(&self, depth: Depth) {
+        let pins = Some(self.pins.clone());
+        let retention = &Retention { now: self.now, history_ms: HISTORY_MS, grace_ms: 0, hold: None, pins };
+        let (generation, scratch) = (Generation(1), &std::env::temp_dir());
+        let upload = Upload {
+            depth,
+            log_bytes_max: usize::MAX,
+            generation,
+            retention,
+            shape: None,
+            touched: &[],
+            scratch,
+        };
+        self.timeline.recorded(self.timeline.upload(upload).await.unwrap());
+    }
+
+    /// Expires what it can, and deletes it.
+    async fn pass(&mut self, ms: u64) {
+        self.now.0 += ms;
+        self.upload(Depth::Log).await;
+        assert!(self.timeline.delete_garbage(self.now).await.unwrap() > 0);
+    }
+
+    async fn assert_stored(&self, database: DatabaseId, head: &HeadRef, position: Position, fill: u8) {
+        let head = Head::open(&self.store.with_own_cache(), database, head).await.unwrap();
+        let spool = to_spool(&head.view(position).await.unwrap(), std::env::temp_dir()).await.unwrap();
+        let pages: Vec<_> = (1..=spool.page_count()).map(|page| spool.read(PageNo(page)).unwrap()).collect();
+        assert_eq!(pages, vec![Some(image(fill)); PAGES as usize]);
+    }
+}
+
+#[tokio::test]
+async fn a_branch_made_past_an_unfinished_checkpoint_keeps_the_snapshot_before_it() {
+    let mut story = Story::begin(128).await;
+    story.fill(1).await;
+    story.upload(Depth::Checkpoint).await;
+    story.fill(2).await;
+    story.timeline.close_span();
+    let past = story.fill(3).await;
+    story.upload(Depth::Log).await;
+    story.pins.push(past);
+    let branch = branch(&story.timeline.head().unwrap(), past, DatabaseId(2)).await.unwrap();
+
+    story.upload(Depth::Checkpoint).await;
+    for fill in [4, 5] {
+        story.fill(fill).await;
+        story.upload(Depth::Checkpoint).await;
+    }
+    story.pass(2 * HISTORY_MS).await;
+    story.assert_stored(DatabaseId(2), &branch, past, 3).await;
+}
+
+#[tokio::test]
+async fn a_pack_that_a_restore_uses_again_outlives_the_volume_of_its_first_use() {
+    let mut story = Story::begin(1).await;
+    let target = story.fill(1).await;
+    story.upload(Depth::Checkpoint).await;
+    story.fill(2).await;
+    story.upload(Depth::Checkpoint).await;
+
+    story.now.0 += HISTORY_MS / 2;
+    let restored = story.commit(Body::Restore { target, pin: PinId(1) }).await;
+    story.upload(Depth::Checkpoint).await;
+    story.fill(3).await;
+    story.upload(Depth::Checkpoint).await;
+    story.pass(HISTORY_MS * 3 / 4).await;
+    let head = story.timeline.head().unwrap().reference().clone();
+    assert!(head.floor > target);
+    story.assert_stored(DATABASE, &head, restored, 1).await;
+}
+
+#[tokio::test]
+async fn an_old_position_is_loaded_once_though_its_records_outweigh_the_cache() {
+    let story =
+        Story::with(StoreOptions { cache_bytes: 256 << 10, hedge: false, ..StoreOptions::default() }).await;
+    for fill in 1..=100 {
+        story.fill(fill).await;
+    }
+    story.upload(Depth::Checkpoint).await;
+    let requests_for = async |position: u8| {
+        let (requests, at) = (&story.store.counters().requests, Position(position.into()));
+        let before = requests.load(Relaxed);
+        let view = story.timeline.view(at..=at).await.unwrap();
+        assert_eq!(view.read(PageNo(1)).await.unwrap(), image(position));
+        requests.load(Relaxed) - before
+    };
+    assert!(requests_for(50).await > 0);
+    assert_eq!((requests_for(50).await, requests_for(70).await), (0, 0));
+    story.store.evict(DATABASE);
+    assert!(requests_for(50).await > 0);
+}

@@ -1,0 +1,371 @@
+//! Random commits, uploads, crashes, branches, restores and deletions, checked against plain copies of every page.
+//!
+//! The "trees" are nonsense on purpose: branch pages name random children, with cycles and double claims. No answer
+//! may depend on layout. `SEED=n` replays one run, and `SEEDS=n` makes more.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::memory::InMemory;
+use rand::prelude::*;
+use tidewell_core::*;
+use tidewell_layer_format::Retention;
+use tidewell_layer_reader::*;
+use tidewell_layer_writer::*;
+
+const SHAPE: TreeShape = TreeShape {
+    first_page_header_offset: 16,
+    branch_kinds: [2, 5],
+    count_offset: 1,
+    last_child_offset: 3,
+    pointers_offset: 7,
+};
+const PAGE_BYTES: usize = 512;
+const HISTORY_MS: u64 = 20_000;
+const GRACE_MS: u64 = 3_000;
+
+fn size() -> PageSize {
+    PageSize::try_from(PAGE_BYTES as u32).unwrap()
+}
+
+struct Database {
+    id: DatabaseId,
+    timeline: Timeline,
+    generation: Generation,
+    head: Option<HeadRef>,
+    states: BTreeMap<Position, (Timestamp, Arc<Vec<Bytes>>)>,
+    /// The log above the uploaded position.
+    log: BTreeMap<Position, Bytes>,
+    /// Each pin's position, and the commit that it waits to see uploaded, if it ever goes.
+    pins: Vec<(Position, Option<Position>)>,
+    uploads: Vec<(PinId, Position)>,
+}
+
+impl Database {
+    fn newest(&self) -> (Position, Arc<Vec<Bytes>>) {
+        self.states.last_key_value().map(|(&position, (_, pages))| (position, pages.clone())).unwrap()
+    }
+}
+
+struct World {
+    rng: StdRng,
+    store: Store,
+    now: Timestamp,
+    databases: Vec<Database>,
+}
+
+impl World {
+    fn page(&mut self, page: usize, page_count: usize) -> Bytes {
+        let mut bytes = vec![0; PAGE_BYTES];
+        let filled = self.rng.random_range(0..=PAGE_BYTES);
+        self.rng.fill(&mut bytes[..filled]);
+        let header = SHAPE.kind_offset(PageNo(page as u32));
+        bytes[header] = 13;
+        if self.rng.random_ratio(1, 25) {
+            let cells = self.rng.random_range(0..40usize);
+            bytes[header..header + 3].copy_from_slice(&[5, 0, cells as u8]);
+            for cell in 0..=cells {
+                let at = if cell == cells { header + 3 } else { 200 + cell * 4 };
+                let child = self.rng.random_range(1..=page_count as u32);
+                bytes[at..at + 4].copy_from_slice(&child.to_be_bytes());
+                bytes[header + 7 + cell * 2..][..2].copy_from_slice(&(at as u16).to_be_bytes());
+            }
+        }
+        bytes.into()
+    }
+
+    async fn add(&mut self, id: DatabaseId, head: Option<HeadRef>, state: (Timestamp, Arc<Vec<Bytes>>)) {
+        let timeline = Timeline::open(&self.store, id, size(), head.as_ref()).await.unwrap();
+        let states = BTreeMap::from([(timeline.applied().position, state)]);
+        let (log, pins, uploads) = Default::default();
+        self.databases.push(Database {
+            id,
+            timeline,
+            generation: Generation(1),
+            head,
+            states,
+            log,
+            pins,
+            uploads,
+        });
+    }
+
+    async fn start(&mut self) {
+        let id = DatabaseId(self.rng.random());
+        let Some(&count) = [0, 0, 300, 3000, 17_000].choose(&mut self.rng).filter(|&&count| count > 0) else {
+            return self.add(id, None, Default::default()).await;
+        };
+        let pages: Vec<_> = (1..=count).map(|page| self.page(page, count)).collect();
+        let spool = Spool::new(std::env::temp_dir(), size(), Some(SHAPE)).unwrap();
+        spool.write(PageNo(1), &pages.concat()).unwrap();
+        let roots = (1..=count as u32).step_by(2).map(PageNo).collect();
+        let head =
+            Import::begin(&self.store, id, spool.into(), roots).await.unwrap().finish(None).await.unwrap();
+        // An import takes its time from the real clock.
+        self.now = Timestamp::now();
+        self.add(id, Some(head), (self.now, pages.into())).await;
+    }
+
+    async fn append(&mut self, at: usize, body: Body, pages: Arc<Vec<Bytes>>) {
+        let database = &mut self.databases[at];
+        let (position, page_count) = (database.newest().0.next(), pages.len() as u32);
+        let record =
+            Record { database: database.id, term: Term(1), position, timestamp: self.now, page_count, body };
+        database.timeline.apply(&record.encode()).await.unwrap();
+        database.log.insert(position, record.encode());
+        database.states.insert(position, (self.now, pages));
+    }
+
+    async fn commit(&mut self, at: usize, large: bool) {
+        let (position, old) = self.databases[at].newest();
+        let count = match self.rng.random_range(0..30) {
+            0 => old.len() - self.rng.random_range(0..=old.len() / 3),
+            1 => old.len() + self.rng.random_range(0..1500),
+            2..10 => old.len() + self.rng.random_range(0..8),
+            _ => old.len(),
+        }
+        .max(1);
+        let mut new = BTreeMap::new();
+        let (touches, reach) = *[(2, 4), (5, count), (5, count), (400, count), (count.min(4000), count)]
+            .choose(&mut self.rng)
+            .unwrap();
+        for _ in 0..touches {
+            let page = self.rng.random_range(1..=reach.min(count));
+            let image = match old.get(page - 1).filter(|_| self.rng.random_ratio(4, 5)) {
+                Some(old) => {
+                    let (mut image, from) = (old.to_vec(), self.rng.random_range(0..PAGE_BYTES - 8));
+                    self.rng.fill(&mut image[from..from + 8]);
+                    image.into()
+                }
+                None => self.page(page, count),
+            };
+            new.insert(page, image);
+        }
+        new.extend((old.len() + 1..=count).map(|page| (page, self.page(page, count))));
+        let pages: Vec<_> =
+            (1..=count).map(|page| new.get(&page).unwrap_or_else(|| &old[page - 1]).clone()).collect();
+        let body = if large {
+            let pin = PinId(self.rng.random());
+            self.databases[at].uploads.push((pin, position.next()));
+            let mut writer = LargeWriter::new(&self.store, self.databases[at].id, pin, size());
+            for (page, image) in new {
+                writer.push(PageNo(page as u32), image).await.unwrap();
+            }
+            Body::Stored { manifest: writer.finish().await.unwrap(), pin }
+        } else {
+            let change = |(&page, image): (&usize, _)| {
+                PageChange::between(PageNo(page as u32), old.get(page - 1).map(|old| &old[..]), image)
+            };
+            Body::Pages(new.iter().filter_map(change).collect())
+        };
+        self.append(at, body, pages.into()).await;
+    }
+
+    fn retention(&self, at: usize) -> Retention {
+        let pins = Some(self.databases[at].pins.iter().map(|pin| pin.0).collect());
+        Retention { now: self.now, history_ms: HISTORY_MS, grace_ms: GRACE_MS, hold: None, pins }
+    }
+
+    async fn upload(&mut self, at: usize, depth: Depth, recorded: bool) {
+        let retention = &self.retention(at);
+        let touched = &[PageNo(self.rng.random_range(1..3000))];
+        let database = &mut self.databases[at];
+        let (generation, scratch) = (database.generation, &std::env::temp_dir());
+        let log_bytes_max = *[1, 20_000, usize::MAX].choose(&mut self.rng).unwrap();
+        let upload = |depth| Upload {
+            depth,
+            log_bytes_max,
+            generation,
+            retention,
+            shape: Some(SHAPE),
+            touched,
+            scratch,
+        };
+        if depth == Depth::Checkpoint && self.rng.random() {
+            // Records may run past a closed span, before its checkpoint is made and after.
+            database.timeline.close_span();
+            if self.rng.random() {
+                database.timeline.checkpoint(upload(depth)).await.unwrap();
+            }
+            return;
+        }
+        let head = database.timeline.upload(upload(depth)).await.unwrap();
+        if recorded {
+            let uploaded = head.reference().position;
+            database.log.retain(|&position, _| position > uploaded);
+            let spent =
+                database.pins.extract_if(.., |pin| pin.1.is_some_and(|until| until <= uploaded)).count();
+            database.uploads.retain(|upload| upload.1 > uploaded);
+            database.head = Some(head.reference().clone());
+            database.timeline.recorded(head);
+            assert_eq!(database.timeline.spent_pins().len(), spent);
+        }
+    }
+
+    async fn crash(&mut self, at: usize) {
+        let database = &mut self.databases[at];
+        self.store.evict(database.id);
+        database.generation = database.generation.next();
+        database.timeline =
+            Timeline::open(&self.store, database.id, size(), database.head.as_ref()).await.unwrap();
+        for record in database.log.values() {
+            database.timeline.apply(record).await.unwrap();
+        }
+    }
+
+    async fn collect(&mut self, at: usize) {
+        let database = &self.databases[at];
+        database.timeline.delete_garbage(self.now).await.unwrap();
+        let pins: Vec<_> = database.uploads.iter().map(|upload| upload.0).collect();
+        let listing = Listing::take(&self.store, database.id).await.unwrap();
+        listing.sweep(database.timeline.head().as_ref(), database.generation, &pins).await.unwrap();
+    }
+
+    /// A position that the catalog would let anyone pin.
+    fn pinnable(&mut self, at: usize) -> Option<Position> {
+        let database = &self.databases[at];
+        let head = database.head.as_ref()?;
+        let any = Position(self.rng.random_range(head.floor.0..=head.position.0));
+        let pinned = database.pins.choose(&mut self.rng).map_or(any, |pin| pin.0);
+        [any, any, head.floor, head.position, pinned].choose(&mut self.rng).copied()
+    }
+
+    async fn head(&self, at: usize) -> Head {
+        let database = &self.databases[at];
+        Head::open(&self.store.with_own_cache(), database.id, database.head.as_ref().unwrap()).await.unwrap()
+    }
+
+    async fn fork(&mut self, at: usize, position: Position) {
+        let (id, head) = (DatabaseId(self.rng.random()), self.head(at).await);
+        let child = if self.rng.random() {
+            self.databases[at].pins.push((position, None));
+            branch(&head, position, id).await
+        } else {
+            copy_to(&head, position, id).await
+        };
+        self.add(id, Some(child.unwrap()), self.databases[at].states[&position].clone()).await;
+    }
+
+    async fn check_some(&mut self, at: usize, position: Position) {
+        let database = &self.databases[at];
+        let (view, pages) =
+            (database.timeline.view(position..=position).await.unwrap(), &database.states[&position].1);
+        assert_eq!(view.page_count() as usize, pages.len());
+        for (number, page) in (1..).zip(pages.iter()).sample(&mut self.rng, 40) {
+            assert_eq!(view.read(PageNo(number)).await.unwrap(), page, "page {number} at {position}");
+        }
+    }
+
+    /// Reads everything from the store alone.
+    async fn check_all(&self, at: usize, position: Position) {
+        let (head, states) = (self.head(at).await, &self.databases[at].states);
+        let (time, pages) = &states[&position];
+        let spool = to_spool(&head.view(position).await.unwrap(), std::env::temp_dir()).await.unwrap();
+        let scanned = (1..=spool.page_count()).map(|page| spool.read(PageNo(page)).unwrap());
+        assert!(scanned.eq(pages.iter().cloned().map(Some)), "the scan at {position}");
+        if position >= head.reference().floor {
+            let by_then = states.range(..=head.reference().position).rfind(|(_, state)| state.0 <= *time);
+            assert_eq!(head.position_at(*time).await.unwrap(), *by_then.unwrap().0);
+        }
+    }
+
+    async fn step(&mut self) {
+        let at = self.rng.random_range(0..self.databases.len());
+        self.now.0 += self.rng.random_range(0..700);
+        let (newest, _) = self.databases[at].newest();
+        match (self.rng.random_range(0..100), self.pinnable(at)) {
+            (0..2, Some(target)) => {
+                self.databases[at].pins.push((target, Some(newest.next())));
+                let pages = self.databases[at].states[&target].1.clone();
+                self.append(at, Body::Restore { target, pin: PinId(0) }, pages).await;
+            }
+            (2..4, Some(position)) if self.databases.len() < 4 => self.fork(at, position).await,
+            (4..8, Some(position)) => self.check_all(at, position).await,
+            (8..14, Some(position)) => self.check_some(at, position).await,
+            (14..22, _) => {
+                let uploaded = self.databases[at].timeline.backlog().uploaded;
+                let position = Position(self.rng.random_range(uploaded.0..=newest.0));
+                self.check_some(at, position).await;
+            }
+            (22..25, _) => self.crash(at).await,
+            (25..33, _) => self.collect(at).await,
+            (33..60, _) => {
+                let depth = *[Depth::Log, Depth::Log, Depth::Checkpoint, Depth::Checkpoint, Depth::Settle]
+                    .choose(&mut self.rng)
+                    .unwrap();
+                let recorded = self.rng.random_ratio(9, 10);
+                self.upload(at, depth, recorded).await;
+            }
+            (60..62, _) => self.commit(at, true).await,
+            _ => self.commit(at, false).await,
+        }
+    }
+
+    /// Lets every database go idle, follows its due times to their end, and checks what is left.
+    async fn drain(&mut self) {
+        for at in 0..self.databases.len() {
+            self.upload(at, Depth::Settle, true).await;
+            while !self.databases[at].log.is_empty() {
+                self.upload(at, Depth::Settle, true).await;
+            }
+            for visit in 0.. {
+                assert!(visit < 12, "the due work never ends");
+                self.crash(at).await;
+                self.collect(at).await;
+                match self.databases[at].timeline.retimed(&self.retention(at)).await.unwrap() {
+                    None => self.upload(at, Depth::Settle, true).await,
+                    Some(head) => match head.reference().due {
+                        Some(due) => self.now = due,
+                        None => break,
+                    },
+                }
+            }
+        }
+        for (at, database) in self.databases.iter().enumerate() {
+            self.check_all(at, database.newest().0).await;
+            let mut stored = 0;
+            for key in self.store.list(&format!("db/{}/", database.id)).await.unwrap() {
+                stored += self.store.get(&key).await.unwrap().len() as u64;
+            }
+            let reported = database.head.as_ref().unwrap().stored_bytes;
+            assert!(
+                stored.abs_diff(reported) < 64 << 10,
+                "{stored} bytes are stored, and {reported} reported"
+            );
+        }
+    }
+}
+
+#[test]
+fn every_kept_position_reads_right_and_nothing_leaks() {
+    let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
+    let seeds: Vec<_> =
+        number("SEED").map_or_else(|| (0..number("SEEDS").unwrap_or(16)).collect(), |seed| vec![seed]);
+    let run = |seed| async move {
+        let options = StoreOptions {
+            cache_bytes: [256 << 10, 64 << 20][seed as usize % 2],
+            volume_entries: [1, 4, 128][seed as usize % 3],
+            ..StoreOptions::default()
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::new(Arc::new(InMemory::new()), options)
+            .with_disk_cache(DiskCache::new(folder.path(), 8 << 20).unwrap());
+        let mut world =
+            World { rng: StdRng::seed_from_u64(seed), store, now: Timestamp(1), databases: Vec::new() };
+        world.start().await;
+        for _ in 0..300 {
+            world.step().await;
+        }
+        world.drain().await;
+    };
+    for seeds in seeds.chunks(8) {
+        std::thread::scope(|scope| {
+            for &seed in seeds {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+                let thread = std::thread::Builder::new().name(format!("seed {seed}"));
+                thread.spawn_scoped(scope, move || runtime.block_on(run(seed))).unwrap();
+            }
+        });
+    }
+}
