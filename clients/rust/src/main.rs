@@ -1,12 +1,7 @@
 use libsql::TransactionBehavior;
+use notes::pause;
 
 const INSERT: &str = "INSERT INTO notes (body) VALUES (?1)";
-
-/// Lets the test suspend the database or kill its compute, and returns when that is done.
-async fn pause() {
-    println!("pause");
-    tokio::task::spawn_blocking(|| std::io::stdin().lines().next()).await.unwrap();
-}
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {

@@ -34,7 +34,8 @@ pub struct Baton {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Transaction {
     None,
-    /// One is open, or a cursor that is still running may open one. If the connection is gone, it is `Aborted`.
+    /// One is open, or a cursor that is still running may open one. If the connection is gone, it was rolled back,
+    /// or else committed by a request whose answer was lost.
     Open,
     /// The server rolled it back. Statements fail until the client ends it.
     Aborted,
@@ -53,13 +54,24 @@ impl Baton {
         self.transaction != Transaction::None
     }
 
-    /// The baton to hand back when a request went unanswered. It never leads to the old connection, where that
-    /// request may have run.
+    /// The baton to hand back when a request failed as a whole. It never leads to the old connection, where that
+    /// request may have run, and even committed.
     #[must_use]
     pub fn abandoned(self) -> Self {
-        let transaction = if self.in_transaction() { Transaction::Aborted } else { Transaction::None };
-        Self { sequence: self.sequence + 1, held_by: None, transaction, ..self }
+        Self { held_by: None, ..self }
     }
+}
+
+/// With `OUTCOME_UNKNOWN`, the status by which a compute says that a transaction's baton has been used before.
+pub const REPLAYED: u16 = 409;
+
+/// From a compute to a gateway that has carried a transaction, over the gateway's own connection: whether it still
+/// takes clients' connections.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsServing;
+
+crate::calls! {
+    0x0480: IsServing => bool;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -117,10 +129,9 @@ mod tests {
     }
 
     #[test]
-    fn an_abandoned_transaction_stays_aborted() {
+    fn an_abandoned_baton_stays_in_its_transaction_and_leads_to_no_connection() {
         let baton = held(vec![1]).abandoned();
-        assert_eq!((baton.transaction, &baton.held_by), (Transaction::Aborted, &None));
-        assert_eq!(baton.abandoned().transaction, Transaction::Aborted);
+        assert_eq!((baton.in_transaction(), baton.held_by), (true, None));
     }
 
     proptest! {

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewell_hrana::{Error, code};
+use tidewell_hrana::{Error, StreamRequest, code};
+
+use crate::sql::{self, Kind};
 
 const STORED_TEXTS_MAX: usize = 256;
 const STORED_BYTES_MAX: usize = 1 << 20;
@@ -42,6 +44,40 @@ impl SessionState {
     /// A session made from such a state has lost them, and fails every statement.
     pub fn has_temp_objects(&self) -> bool {
         self.has_temp_objects
+    }
+
+    /// Whether the first thing that `requests` would do is to roll the whole transaction back.
+    pub fn starts_with_rollback(&self, requests: &[StreamRequest]) -> bool {
+        self.kinds(requests).first() == Some(&Kind::Rollback)
+    }
+
+    /// Whether `requests` hold statements, and none that could commit an open transaction.
+    pub fn only_continues(&self, requests: &[StreamRequest]) -> bool {
+        let kinds = self.kinds(requests);
+        !kinds.is_empty() && !kinds.iter().any(|kind| matches!(kind, Kind::Commit | Kind::Savepoint))
+    }
+
+    /// The kind of each statement that `requests` would run or describe, whatever its condition.
+    fn kinds(&self, requests: &[StreamRequest]) -> Vec<Kind> {
+        let (mut stored, mut kinds) = (self.stored_sql.clone(), Vec::new());
+        for request in requests {
+            let mut add = |text: &Option<String>, id: &Option<i32>| {
+                let text = text.as_deref().or_else(|| Some(stored.get(id.as_ref()?)?));
+                kinds.extend(sql::statements(text.unwrap_or_default()).map(Kind::of));
+            };
+            match request {
+                StreamRequest::Execute { stmt } => add(&stmt.sql, &stmt.sql_id),
+                StreamRequest::Batch { batch } => {
+                    batch.steps.iter().for_each(|step| add(&step.stmt.sql, &step.stmt.sql_id));
+                }
+                StreamRequest::Sequence { sql, sql_id } | StreamRequest::Describe { sql, sql_id } => {
+                    add(sql, sql_id)
+                }
+                StreamRequest::StoreSql { sql_id, sql } => drop(stored.insert(*sql_id, sql.as_str().into())),
+                _ => {}
+            }
+        }
+        kinds
     }
 
     pub(crate) fn store_sql(&mut self, id: i32, sql: &str) -> Result<(), Error> {

@@ -42,11 +42,12 @@ impl Database {
             Side::Replica(replica) => (replica.pages.clone(), replica.storage()),
         };
         let context = pages.claim.context.clone();
+        let position = pages.versions().tip().position;
         Arc::new(Self {
             side,
             pages,
             engine: tidewell_engine::Database::new(context.engine.clone(), storage),
-            streams: Streams::new(context),
+            streams: Streams::new(context, position),
             activity: Mutex::new(Activity::new()),
             suspend_asked: Notify::new(),
             inherit_until: Mutex::new(Instant::now() + LEASE),

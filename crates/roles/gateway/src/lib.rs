@@ -20,6 +20,7 @@ use std::path::PathBuf;
 
 use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs};
+use tidewell_wire::baton::IsServing;
 use tidewell_wire::fleet::Role;
 
 use crate::gateway::Gateway;
@@ -67,7 +68,8 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let node = Node::start(args, Role::Gateway).await?;
     let gateway = Gateway::new(node.clone(), options)?;
     let server = server::Server::bind(gateway.clone())?;
-    node.join(Router::new())?;
+    let stopping = gateway.stopping.clone();
+    node.join(Router::new().call(move |IsServing| std::future::ready(!stopping.is_cancelled())))?;
     node.report(move || gateway.vitals());
     server.run().await
 }

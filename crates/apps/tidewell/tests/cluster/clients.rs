@@ -3,6 +3,8 @@
 //! The applications run side by side. Each pauses three times: for a suspend, for a fail-over, and for another
 //! fail-over, through which some hold a transaction open. Each ends with six rows in its table `notes`.
 
+mod lost_gateway;
+
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
@@ -11,6 +13,7 @@ use serde_json::json;
 use tidewell_testkit::{Api, PATIENCE};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
+use tokio::sync::OnceCell;
 
 use crate::{start, succeeds};
 
@@ -38,6 +41,25 @@ async fn install(language: &str, lines: &[&str]) -> PathBuf {
     dir
 }
 
+/// The folders for Node.js, Python and Rust.
+async fn installed() -> &'static (PathBuf, PathBuf, PathBuf) {
+    static INSTALLED: OnceCell<(PathBuf, PathBuf, PathBuf)> = OnceCell::const_new();
+    INSTALLED.get_or_init(async || {
+    tokio::join!(
+        install(
+            "node",
+            &[
+                "npm install --ignore-scripts --no-audit --no-fund --prefer-offline",
+                // Generating needs no schema engine. Naming one keeps Prisma from downloading its own.
+                "env CHECKPOINT_DISABLE=1 PRISMA_SCHEMA_ENGINE_BINARY=/bin/false node_modules/.bin/prisma generate",
+            ]
+        ),
+        install("python", &["python3 -m venv .venv", ".venv/bin/pip install --quiet -r requirements.txt"]),
+        install("rust", &["cargo build --locked --target-dir ."]),
+    )
+}).await
+}
+
 struct Application {
     name: &'static str,
     child: Child,
@@ -46,7 +68,12 @@ struct Application {
 
 impl Application {
     async fn start(api: &Api, name: &'static str, scheme: &str, dir: &Path, line: &str) -> Self {
-        let url = api.create(name).await.url().replacen("http", scheme, 1);
+        api.create(name).await;
+        Self::on_existing(api, name, scheme, dir, line).await
+    }
+
+    async fn on_existing(api: &Api, name: &'static str, scheme: &str, dir: &Path, line: &str) -> Self {
+        let url = api.database(name).url().replacen("http", scheme, 1);
         let token = api.post(&format!("databases/{name}/tokens"), json!({"access": "read_write"})).await;
         let mut command = command(dir, line);
         command.env("DATABASE_URL", url).env("DATABASE_TOKEN", token["token"].as_str().unwrap());
@@ -66,29 +93,18 @@ impl Application {
 
 #[tokio::test]
 async fn every_client_works_across_a_suspend_and_a_fail_over() {
-    let (node, python, rust) = tokio::join!(
-        install(
-            "node",
-            &[
-                "npm install --ignore-scripts --no-audit --no-fund --prefer-offline",
-                // Generating needs no schema engine. Naming one keeps Prisma from downloading its own.
-                "env CHECKPOINT_DISABLE=1 PRISMA_SCHEMA_ENGINE_BINARY=/bin/false node_modules/.bin/prisma generate",
-            ]
-        ),
-        install("python", &["python3 -m venv .venv", ".venv/bin/pip install --quiet -r requirements.txt"]),
-        install("rust", &["cargo build --locked --target-dir ."]),
-    );
+    let (node, python, rust) = installed().await;
     let mut cluster = start(&["--idle-timeout-ms", "600000"]).await;
     let api = cluster.api();
     let mut applications = join_all([
-        Application::start(&api, "libsql-http", "http", &node, "node libsql.js"),
-        Application::start(&api, "libsql-websocket", "ws", &node, "node libsql.js"),
-        Application::start(&api, "serverless", "http", &node, "node serverless.js"),
-        Application::start(&api, "drizzle", "http", &node, "node drizzle.js"),
-        Application::start(&api, "prisma", "http", &node, "node prisma.js"),
-        Application::start(&api, "python", "http", &python, ".venv/bin/python -u with_libsql.py"),
-        Application::start(&api, "sqlalchemy", "http", &python, ".venv/bin/python -u with_sqlalchemy.py"),
-        Application::start(&api, "rust", "http", &rust, "debug/notes"),
+        Application::start(&api, "libsql-http", "http", node, "node libsql.js"),
+        Application::start(&api, "libsql-websocket", "ws", node, "node libsql.js"),
+        Application::start(&api, "serverless", "http", node, "node serverless.js"),
+        Application::start(&api, "drizzle", "http", node, "node drizzle.js"),
+        Application::start(&api, "prisma", "http", node, "node prisma.js"),
+        Application::start(&api, "python", "http", python, ".venv/bin/python -u with_libsql.py"),
+        Application::start(&api, "sqlalchemy", "http", python, ".venv/bin/python -u with_sqlalchemy.py"),
+        Application::start(&api, "rust", "http", rust, "debug/notes"),
     ])
     .await;
 

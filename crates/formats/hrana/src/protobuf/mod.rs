@@ -35,6 +35,13 @@ pub fn decode_client_message(bytes: &[u8]) -> Result<ClientMessage, Malformed> {
     decode::<requests::ClientMessage>(bytes)?.read()
 }
 
+/// The baton of a pipeline or cursor that is malformed or cut short, if it comes first.
+pub fn leading_baton(mut start: &[u8]) -> Option<&str> {
+    decode_key(&mut start).ok().filter(|key| *key == (1, WireType::LengthDelimited))?;
+    let length = decode_varint(&mut start).ok()?;
+    str::from_utf8(start.get(..length as usize)?).ok()
+}
+
 pub fn encode_pipeline(response: PipelineResponse) -> Vec<u8> {
     responses::Pipeline::from(response).encode_to_vec()
 }

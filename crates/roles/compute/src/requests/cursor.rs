@@ -155,6 +155,7 @@ impl Response<'_> {
             demanded = self.outlet.demanded() => if demanded { Ok(true) } else { Err(Stop::ClientGone) },
             () = database.streams.awaited(self.exchange.ticket.stream), if has_room => Ok(false),
             () = database.claim().ended() => Err(Stop::Failed(ComputeError::NotHere)),
+            () = self.exchange.gateway_lost() => Err(Stop::ClientGone),
             () = stalled => Err(Stop::ClientStalled),
         }
     }

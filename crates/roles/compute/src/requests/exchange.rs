@@ -14,10 +14,11 @@ use tidewell_wire::compute::{ComputeError, Sql};
 use tokio::time::timeout;
 
 use super::DURABLE_WAIT_MAX;
+use super::resume::{Resumed, resume};
 use crate::database::{Side, Visit};
 use crate::failure;
 use crate::host::Host;
-use crate::streams::Ticket;
+use crate::streams::{GATEWAY_LOST, Ticket};
 
 enum Confirmation {
     NotAsked,
@@ -59,9 +60,8 @@ impl Exchange {
         likely_to_commit: impl FnOnce(bool) -> bool,
     ) -> Result<(Self, Session), ComputeError> {
         let context = &host.context;
-        let bad_baton = |why: &dyn std::fmt::Display| failure::invalid(400, code::STREAM_EXPIRED, why);
         let baton = baton.map(|text| context.batons.open(text, sql.target.database)).transpose();
-        let baton = baton.map_err(|error| bad_baton(&error))?;
+        let baton = baton.map_err(|error| failure::invalid(400, code::STREAM_EXPIRED, error))?;
         // Even `COMMIT`, `ROLLBACK` or a PRAGMA would decide what becomes of a writer's transaction.
         let outranked = baton.as_ref().filter(|baton| baton.writable && sql.read_only);
         if outranked.is_some_and(|baton| baton.held_by.is_some()) {
@@ -85,29 +85,7 @@ impl Exchange {
             check_token()?;
         }
 
-        let mut resumed = None;
-        if let Some(&Baton { stream, sequence, .. }) = held {
-            let session = visit.streams.resume(Ticket { stream, sequence }).await?;
-            resumed = session.map(|session| (session, Ticket { stream, sequence: sequence + 1 }));
-        }
-        let listed = resumed.is_some();
-        let (session, ticket) = match (resumed, &baton) {
-            (Some(resumed), _) => resumed,
-            (None, None) => (visit.engine.session(SessionState::default()), new_ticket()),
-            (None, Some(baton)) => {
-                // A gateway gave up on this stream's connection, so nothing will end its transaction.
-                if (baton.in_transaction() || baton.temporary) && outranked.is_none() {
-                    visit.streams.discard(baton.stream);
-                }
-                let mut state: SessionState =
-                    postcard::from_bytes(&baton.session).map_err(|error| bad_baton(&error))?;
-                if baton.in_transaction() {
-                    state.assume_transaction();
-                }
-                (visit.engine.session(state), new_ticket())
-            }
-        };
-
+        let Resumed { session, ticket, listed } = resume(&visit, sql, baton.as_ref(), &gateway).await?;
         let was_in_transaction = session.state().in_transaction();
         let transaction_at = baton.filter(|_| was_in_transaction).map(|baton| baton.position);
         let confirmation = match visit.primary() {
@@ -156,6 +134,9 @@ impl Exchange {
     /// Waits until the session's last request may be answered, and gives the position to report.
     pub async fn conclude(&mut self, session: &mut Session) -> Result<Position, Cut> {
         let report = session.report();
+        if self.listed && report.commits > 0 {
+            self.visit.streams.note_commit(self.ticket.stream, report.seen);
+        }
         if matches!(self.confirmation, Confirmation::Inherited) && report.position.is_none() {
             // It took no other snapshot, so it shows nothing that the log nodes haven't vouched for.
             self.confirmation = Confirmation::Given;
@@ -192,6 +173,10 @@ impl Exchange {
         }
     }
 
+    pub fn gateway_lost(&self) -> impl Future<Output = ()> {
+        self.gateway.closed()
+    }
+
     pub fn is_listed(&self) -> bool {
         self.listed
     }
@@ -199,7 +184,7 @@ impl Exchange {
     /// Puts the stream in the database's table, if it isn't there.
     pub fn list(&mut self) -> Result<(), ComputeError> {
         if !self.listed {
-            self.visit.streams.reserve(self.ticket)?;
+            self.visit.streams.reserve(self.ticket, &self.gateway)?;
             self.listed = true;
         }
         Ok(())
@@ -219,7 +204,7 @@ impl Exchange {
     ) -> Result<Option<String>, ComputeError> {
         // Its baton can't reach the client, so nothing but a time-out would end its transaction.
         if session.holds_connection() && self.gateway.is_closed() {
-            session.abort("its gateway was lost");
+            session.abort(GATEWAY_LOST);
         }
         if session.holds_connection()
             && !session.is_closed()
@@ -277,9 +262,4 @@ impl Drop for Exchange {
     fn drop(&mut self) {
         self.unlist();
     }
-}
-
-/// A stream that carries on from its baton gets a new id, so that no older baton can reach its connection.
-fn new_ticket() -> Ticket {
-    Ticket { stream: rand::random(), sequence: 1 }
 }

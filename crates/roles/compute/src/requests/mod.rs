@@ -9,6 +9,7 @@ mod exchange;
 mod guess;
 mod parts;
 mod pipeline;
+mod resume;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -93,8 +93,13 @@ fn fail_after(results: &mut [StreamResult], kept: CommitMark, error: &Error) {
                 result.step_results[first_step..].fill(None);
                 result.step_errors[first_step..].fill(Some(error.clone()));
             }
+            // These describe the stream. A client that missed `get_autocommit` could leave out its next `BEGIN`.
             StreamResult::Ok {
-                response: StreamResponse::StoreSql | StreamResponse::CloseSql | StreamResponse::Close,
+                response:
+                    StreamResponse::StoreSql
+                    | StreamResponse::CloseSql
+                    | StreamResponse::GetAutocommit { .. }
+                    | StreamResponse::Close,
             } => {}
             _ if first_step > 0 => {}
             _ => *result = StreamResult::Error { error: error.clone() },

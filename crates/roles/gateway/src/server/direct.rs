@@ -107,12 +107,11 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
         let (gateway, place) = (self.gateway, self.place);
         let token = str::from_utf8(&bytes[token]).expect("it was read as text");
         let body = bytes.slice(body);
+        // Even if the client has gone, since its transaction must then be rolled back.
+        let grant = sql::admit(gateway, place, token).await.flatten();
         let mut outcome = tokio::select! {
             biased;
-            outcome = async {
-                let grant = sql::admit(gateway, place, token).await?;
-                sql::relay(gateway, &address, endpoint, grant, Ok(body), min_position).await
-            } => outcome,
+            outcome = sql::relay(gateway, &address, endpoint, grant, body, Ok(min_position)) => outcome,
             () = self.gone() => return None,
         };
         let is_kept = !is_stopping();

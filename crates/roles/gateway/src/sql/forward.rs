@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::Stream;
-use serde::Deserialize;
+use scopeguard::ScopeGuard;
 use tidewell_core::{NodeName, Position};
 use tidewell_hrana::{PipelineRequest, StreamRequest, to_json};
 use tidewell_wire::baton::Baton;
@@ -14,7 +14,6 @@ use tokio::time::timeout;
 
 use super::stranded;
 use crate::auth::Grant;
-use crate::body::chew;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::{Destination, Errand, Pending};
@@ -24,6 +23,8 @@ const MIN_POSITION_HOLD_TIME: Duration = Duration::from_secs(5);
 
 /// After this, a departed client's stream is left to the compute's own time-outs.
 const ABANDONED_WAIT_MAX: Duration = Duration::from_secs(60);
+/// By then, a writer that waits has had the transaction aborted anyway.
+const GIVE_UP_TIME_MAX: Duration = Duration::from_secs(10);
 
 pub struct Query<'a> {
     pub to: Destination<'a>,
@@ -57,15 +58,44 @@ impl Gateway {
     pub async fn forward(self: &Arc<Self>, query: Query<'_>) -> Result<Answer> {
         let started = Instant::now();
         let errand = Forwarding { gateway: self, query: &query, baton: OnceLock::new() };
+        // The client has gone, and can't know whether this ran. Its next request may be the start of another try.
+        let unheard =
+            scopeguard::guard((), |()| _ = errand.baton().inspect(|baton| self.give_up(query.to, baton)));
         let outcome = self.deliver(query.to, &errand).await;
+        ScopeGuard::into_inner(unheard);
         self.metrics.sql_seconds.observe(started.elapsed().as_secs_f64());
         match outcome {
             Ok((SqlAnswer { position, body, more }, compute)) => {
                 let rest = more.map(|token| Rest { gateway: self.clone(), compute, token });
                 Ok(Answer { position, first: Some(body), rest })
             }
-            Err(failure) => stranded::answer(self, errand.baton(), query.endpoint, &query.body, failure),
+            Err(failure) => stranded::answer(self, Some(query.to), query.endpoint, &query.body, failure),
         }
+    }
+
+    /// Has the baton's transaction rolled back, if it has a live one, without waiting. This is an ordinary request, so
+    /// it needs the same authority as the client's own `close`.
+    pub fn give_up(self: &Arc<Self>, to: Destination, baton: &Baton) {
+        if !baton.in_transaction() || !baton.held_by.as_ref().is_some_and(|it| self.peers.is_alive(&it.node))
+        {
+            return;
+        }
+        let (gateway, grant, name, replica) =
+            (self.clone(), to.grant.clone(), to.name.to_owned(), to.replica);
+        let body = self.closing(&baton.clone().abandoned());
+        tokio::spawn(timeout(GIVE_UP_TIME_MAX, async move {
+            let to = Destination { grant: &grant, name: &name, replica };
+            let query = &Query { to, endpoint: Endpoint::Pipeline, body, min_position: None };
+            gateway.deliver(to, &Forwarding { gateway: &gateway, query, baton: OnceLock::new() }).await.ok();
+        }));
+    }
+
+    fn closing(&self, baton: &Baton) -> Bytes {
+        to_json(&PipelineRequest {
+            baton: Some(self.batons.seal(baton)),
+            requests: vec![StreamRequest::Close],
+        })
+        .into()
     }
 }
 
@@ -87,13 +117,7 @@ impl Errand for Forwarding<'_> {
     }
 
     fn baton(&self) -> Option<&Baton> {
-        #[derive(Deserialize)]
-        struct OnlyBaton {
-            baton: Option<String>,
-        }
-        let body = &self.query.body;
-        let read = || chew(body.len(), || tidewell_hrana::from_json::<OnlyBaton>(body)).ok()?.baton;
-        self.baton.get_or_init(|| self.gateway.batons.read(&read()?)).as_ref()
+        self.baton.get_or_init(|| stranded::baton_in(self.gateway, &self.query.body)).as_ref()
     }
 
     /// Nobody will get the answer's baton, so a transaction that it leaves open would hold the write lock for nothing.
@@ -106,11 +130,7 @@ impl Errand for Forwarding<'_> {
             let rest = more.map(|token| Rest { gateway: gateway.clone(), compute: compute.clone(), token });
             drop(Answer { position, first: None, rest });
             let baton = stranded::leading_baton(&gateway, &body).filter(|baton| baton.held_by.is_some())?;
-            let close = PipelineRequest {
-                baton: Some(gateway.batons.seal(&baton)),
-                requests: vec![StreamRequest::Close],
-            };
-            gateway.peers.call(&compute, &Sql { body: to_json(&close).into(), ..like }).await.ok()
+            gateway.peers.call(&compute, &Sql { body: gateway.closing(&baton), ..like }).await.ok()
         }));
     }
 
@@ -136,6 +156,11 @@ pub fn trivial_query(target: Target) -> Sql {
 impl Answer {
     pub fn whole(position: Position, body: Bytes) -> Self {
         Self { position, first: Some(body), rest: None }
+    }
+
+    /// The first part, if it hasn't been taken.
+    pub fn start(&self) -> Option<Bytes> {
+        self.first.clone()
     }
 
     pub fn is_done(&self) -> bool {

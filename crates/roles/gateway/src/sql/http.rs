@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::request::Parts;
@@ -12,20 +13,25 @@ use futures::{Stream, TryStreamExt};
 use hyper::body::Incoming;
 use tidewell_core::Position;
 use tidewell_wire::compute;
+use tokio::time::timeout;
 
 use super::address::{Address, Endpoint};
 use super::forward::{Answer, Query};
 use super::translate::Translator;
-use super::{socket, stranded};
+use super::{protobuf, socket, stranded};
 use crate::auth::{Grant, bearer};
-use crate::body::{Allowance, Lingering, SQL_BYTES_MAX, Unread};
+use crate::body::{Allowance, Lingering, Payer, SMALL_BYTES, SQL_BYTES_MAX, Unread};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::routing::Destination;
 use crate::server::Place;
 
 pub const POSITION: HeaderName = HeaderName::from_static("tidewell-position");
 pub const MIN_POSITION: &str = "tidewell-min-position";
 pub const JSON: &str = "application/json";
+
+/// How long a request with a bad token gets to show its baton.
+const BATON_WAIT_MAX: Duration = Duration::from_secs(1);
 
 pub async fn answer(
     gateway: &Arc<Gateway>,
@@ -67,22 +73,53 @@ async fn post(
     head: &Parts,
     body: Lingering,
 ) -> Result<Response> {
-    let grant = admit(gateway, place, bearer(&head.headers)).await?;
-    let min_position = min_position(&head.headers)?;
-    let to = grant.as_ref().ok().and_then(|grant| address.destination(grant).ok());
-    let payer = to.map(|to| gateway.bodies.payer(to)).unwrap_or_default();
-    let body = gateway.bodies.read(payer, body, SQL_BYTES_MAX).await;
+    let (grant, body) = match admit(gateway, place, bearer(&head.headers)).await {
+        Ok(grant) => {
+            let to = grant.as_ref().ok().and_then(|grant| address.destination(grant).ok());
+            let payer = to.map(|to| gateway.bodies.payer(to)).unwrap_or_default();
+            (grant, gateway.bodies.read(payer, body, SQL_BYTES_MAX).await)
+        }
+        Err(failure) => {
+            let start =
+                timeout(BATON_WAIT_MAX, gateway.bodies.read(Payer::default(), body, SMALL_BYTES)).await;
+            (Err(failure), start.unwrap_or(Ok(Bytes::new())))
+        }
+    };
+    let (body, reading) = match body {
+        Ok(body) => (body, min_position(&head.headers)),
+        Err(Unread { failure, start }) => (start, Err(failure)),
+    };
     if let Some(endpoint) = address.endpoint.forwarded() {
-        return relay(gateway, address, endpoint, grant, body, min_position).await.map(pass_through);
+        return relay(gateway, address, endpoint, grant, body, reading).await.map(pass_through);
     }
-    let (grant, body) = (grant?, body.map_err(|unread| unread.failure)?);
-    let allowance = &Allowance::default();
-    let translator = Translator { gateway, to: address.destination(&grant)?, min_position, allowance };
-    Box::pin(translate(translator, address.endpoint, &body)).await
+    let to = destination(address, &grant);
+    let translated = async {
+        let allowance = &Allowance::default();
+        let translator = Translator { gateway, to: to.clone()?, min_position: reading?, allowance };
+        match address.endpoint {
+            Endpoint::ProtobufPipeline => protobuf::pipeline(translator, &body).await,
+            Endpoint::ProtobufCursor => protobuf::cursor(translator, &body).await,
+            Endpoint::V1Execute => translator.v1_execute(&body).await,
+            _ => translator.v1_batch(&body).await,
+        }
+    };
+    Box::pin(translated).await.or_else(|failure| match address.endpoint {
+        Endpoint::ProtobufPipeline => {
+            protobuf::stranded(gateway, to.ok(), compute::Endpoint::Pipeline, &body, failure)
+        }
+        Endpoint::ProtobufCursor => {
+            protobuf::stranded(gateway, to.ok(), compute::Endpoint::Cursor, &body, failure)
+        }
+        _ => Err(failure),
+    })
 }
 
-/// Fails at once for a bad token. The inner failure is one that may pass, which an open transaction must be told of
-/// in its own way: the team has too many connections, or its token's revocation can't be checked just now.
+fn destination<'a>(address: &'a Address, grant: &'a Result<Grant>) -> Result<Destination<'a>> {
+    address.destination(grant.as_ref().map_err(Failure::clone)?)
+}
+
+/// Fails for a bad token. The inner failure is one that may pass: the team has too many connections, or its token's
+/// revocation can't be checked just now.
 pub async fn admit(gateway: &Gateway, place: &Place, token: &str) -> Result<Result<Grant>> {
     match gateway.authority.authenticate(token).await {
         Err(failure) if failure.status == StatusCode::UNAUTHORIZED => Err(failure),
@@ -90,32 +127,20 @@ pub async fn admit(gateway: &Gateway, place: &Place, token: &str) -> Result<Resu
     }
 }
 
-/// Answers a request for an endpoint that computes speak.
+/// Answers a request for an endpoint that computes speak. `reading` is its minimum position, unless its headers or
+/// its whole body couldn't be read.
 pub async fn relay(
     gateway: &Arc<Gateway>,
     address: &Address,
     endpoint: compute::Endpoint,
     grant: Result<Grant>,
-    body: Result<Bytes, Unread>,
-    min_position: Option<Position>,
+    body: Bytes,
+    reading: Result<Option<Position>>,
 ) -> Result<Answer> {
-    match (grant, body) {
-        (Ok(grant), Ok(body)) => {
-            gateway.forward(Query { to: address.destination(&grant)?, endpoint, body, min_position }).await
-        }
-        (Err(failure), Ok(start)) | (_, Err(Unread { failure, start })) => {
-            let baton = stranded::leading_baton(gateway, &start);
-            stranded::answer(gateway, baton.as_ref(), endpoint, &start, failure)
-        }
-    }
-}
-
-async fn translate(translator: Translator<'_>, endpoint: Endpoint, body: &[u8]) -> Result<Response> {
-    match endpoint {
-        Endpoint::ProtobufPipeline => translator.protobuf_pipeline(body).await,
-        Endpoint::ProtobufCursor => translator.protobuf_cursor(body).await,
-        Endpoint::V1Execute => translator.v1_execute(body).await,
-        _ => translator.v1_batch(body).await,
+    match (destination(address, &grant), reading) {
+        (Ok(to), Ok(min_position)) => gateway.forward(Query { to, endpoint, body, min_position }).await,
+        (Ok(to), Err(failure)) => stranded::answer(gateway, Some(to), endpoint, &body, failure),
+        (Err(failure), _) => stranded::answer(gateway, None, endpoint, &body, failure),
     }
 }
 

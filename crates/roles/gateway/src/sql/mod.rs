@@ -6,6 +6,7 @@
 mod address;
 mod forward;
 mod http;
+mod protobuf;
 mod socket;
 mod stranded;
 mod translate;

@@ -13,19 +13,18 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::Position;
 use tidewell_hrana::{
     Batch, CursorEntry, CursorRequest, CursorResponse, PipelineRequest, PipelineResponse, Stmt,
-    StreamRequest, StreamResponse, code, from_json, protobuf, to_json,
+    StreamRequest, StreamResponse, code, from_json, to_json,
 };
 use tidewell_wire::compute::Endpoint;
 
 use super::forward::{Answer, Query};
-use super::http::{JSON, respond, streamed};
+use super::http::{JSON, respond};
 use super::stranded;
 use crate::body::{Allowance, Charge, Payer, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::Destination;
 
-const PROTOBUF: &str = "application/x-protobuf";
 /// For a request and for a pipeline's answer. Escapes can make a text six times as long, and a request must fit in a
 /// message between nodes.
 const JSON_BYTES_MAX: usize = 128 << 20;
@@ -54,12 +53,12 @@ pub struct Cursor {
     searched: usize,
 }
 
-fn parse_request<T, E: std::fmt::Display>(body: &[u8], parse: fn(&[u8]) -> Result<T, E>) -> Result<T> {
+pub fn parse_request<T, E: std::fmt::Display>(body: &[u8], parse: fn(&[u8]) -> Result<T, E>) -> Result<T> {
     chew(body.len(), || parse(body))
         .map_err(|error| Failure::violation(format_args!("the request is malformed: {error}")))
 }
 
-fn parse_answer<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
+pub fn parse_answer<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
     chew(json.len(), || from_json(json))
         .map_err(|error| Failure::outcome_unknown(format_args!("the answer is malformed: {error}")))
 }
@@ -70,8 +69,7 @@ impl Translator<'_> {
         let body = to_json(request);
         if body.len() > JSON_BYTES_MAX {
             let why = format_args!("the request is too large: as JSON it is over {JSON_BYTES_MAX} bytes");
-            let baton = stranded::leading_baton(gateway, &body);
-            return stranded::answer(gateway, baton.as_ref(), endpoint, &body, Failure::too_large(why));
+            return stranded::answer(gateway, Some(to), endpoint, &body, Failure::too_large(why));
         }
         gateway.forward(Query { to, endpoint, body: body.into(), min_position }).await
     }
@@ -81,7 +79,15 @@ impl Translator<'_> {
         request: &PipelineRequest,
         charge: &mut Charge,
     ) -> Result<(Position, PipelineResponse)> {
-        let mut answer = self.forward(Endpoint::Pipeline, request).await?;
+        let answer = self.forward(Endpoint::Pipeline, request).await?;
+        let start = answer.start().unwrap_or_default();
+        // Nobody will get its baton.
+        let give_up =
+            || stranded::leading_baton(self.gateway, &start).map(|it| self.gateway.give_up(self.to, &it));
+        self.read(answer, charge).await.inspect_err(|_| _ = give_up())
+    }
+
+    async fn read(self, mut answer: Answer, charge: &mut Charge) -> Result<(Position, PipelineResponse)> {
         let (bodies, mut bytes) = (&self.gateway.bodies, 0);
         let mut pay = |part: &[u8]| {
             bytes += part.len();
@@ -116,28 +122,6 @@ impl Translator<'_> {
         };
         let start = cursor.line(true, &mut Charge::default()).await?.unwrap_or_default();
         Ok((parse_answer(&start)?, cursor))
-    }
-
-    pub async fn protobuf_pipeline(self, body: &[u8]) -> Result<Response> {
-        let (request, mut charge) = (parse_request(body, protobuf::decode_pipeline)?, Charge::default());
-        let (position, response) = self.pipeline(&request, &mut charge).await?;
-        Ok(respond(position, PROTOBUF, charge.attach(protobuf::encode_pipeline(response)).into()))
-    }
-
-    pub async fn protobuf_cursor(self, body: &[u8]) -> Result<Response> {
-        let (start, cursor) = self.cursor(&parse_request(body, protobuf::decode_cursor)?).await?;
-        let position = cursor.answer.position;
-        let start = Some(protobuf::encode_cursor_start(start));
-        let parts = futures::stream::try_unfold((start, cursor), async |(start, mut cursor)| {
-            let (mut part, mut charge) = (start.unwrap_or_default(), Charge::default());
-            if part.is_empty() {
-                for entry in cursor.fetch(usize::MAX, &mut charge).await? {
-                    protobuf::append_cursor_entry(entry, &mut part);
-                }
-            }
-            Ok((!part.is_empty()).then(|| (charge.attach(part), (None, cursor))))
-        });
-        Ok(respond(position, PROTOBUF, streamed(parts)))
     }
 
     pub async fn v1_execute(self, body: &[u8]) -> Result<Response> {
@@ -193,6 +177,10 @@ impl Cursor {
             entries.push(parse_answer(&line)?);
         }
         Ok(entries)
+    }
+
+    pub fn position(&self) -> Position {
+        self.answer.position
     }
 
     pub fn is_done(&self) -> bool {

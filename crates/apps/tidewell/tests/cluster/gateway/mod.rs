@@ -7,6 +7,7 @@ mod fail_over;
 mod history;
 mod operations;
 mod quotas;
+mod transactions;
 mod usage;
 mod wakes;
 
@@ -28,6 +29,7 @@ async fn script(name: &str, source: &str, cluster: &Cluster) -> Command {
         let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join("gateway");
         std::fs::create_dir_all(&dir).unwrap();
         std::fs::write(dir.join("package.json"), include_str!("package.json")).unwrap();
+        std::fs::write(dir.join("sockets.js"), include_str!("sockets.js")).unwrap();
         let arguments = ["install", "--no-audit", "--no-fund", "--prefer-offline"];
         succeeds(Command::new("npm").args(arguments).current_dir(&dir)).await;
         dir

@@ -14,7 +14,7 @@ use super::intake::Intake;
 use super::stored::StoredSql;
 use super::stream::{Job, Stream, Work, no_cursor};
 use super::{Share, Socket};
-use crate::body::{Payer, SMALL_BYTES};
+use crate::body::{Charge, Payer, SMALL_BYTES};
 
 const STREAMS_MAX: usize = 1024;
 /// Requests in flight hold at most this much, and reading stops until some are answered. The rest of a
@@ -158,14 +158,12 @@ impl Connection {
             Sorted::Answered(result) => self.answer(request_id, result).await,
             Sorted::Queued { stream, work, inlined_bytes } => {
                 let bytes = bytes + inlined_bytes;
-                let charge = match (bytes > SMALL_BYTES)
-                    .then(|| self.socket.gateway.bodies.charge(payer, bytes))
-                    .transpose()
-                {
-                    Ok(charge) => charge.unwrap_or_default(),
+                let charge = (bytes > SMALL_BYTES).then(|| self.socket.gateway.bodies.charge(payer, bytes));
+                let (work, charge) = match charge.transpose() {
+                    Ok(charge) => (work, charge.unwrap_or_default()),
                     Err(failure) => {
-                        self.answer(request_id, Err(failure.into())).await;
-                        return Ok(());
+                        drop(work);
+                        (Work::Refuse(failure.into()), Charge::default())
                     }
                 };
                 let allowed = self
@@ -242,9 +240,10 @@ impl Connection {
         let stream = self.streams.get(&stream_id);
         let stream =
             stream.ok_or_else(|| Closing::violation(format_args!("stream {stream_id} is not open")))?;
-        Ok(match inlined {
-            Ok(inlined_bytes) => Sorted::Queued { stream: stream.clone(), work, inlined_bytes },
-            Err(error) => Sorted::Answered(Err(error)),
-        })
+        let (work, inlined_bytes) = match inlined {
+            Ok(bytes) => (work, bytes),
+            Err(error) => (Work::Refuse(error), 0),
+        };
+        Ok(Sorted::Queued { stream: stream.clone(), work, inlined_bytes })
     }
 }

@@ -24,10 +24,21 @@ pub struct Job {
 
 pub enum Work {
     Run(StreamRequest),
-    OpenCursor { cursor_id: i32, batch: Batch },
-    FetchCursor { cursor_id: i32, max_count: u32 },
-    CloseCursor { cursor_id: i32 },
+    OpenCursor {
+        cursor_id: i32,
+        batch: Batch,
+    },
+    FetchCursor {
+        cursor_id: i32,
+        max_count: u32,
+    },
+    CloseCursor {
+        cursor_id: i32,
+    },
     Close,
+    /// A request that the gateway won't run. It keeps its place in the order, since it aborts the transaction that is
+    /// open by then.
+    Refuse(Error),
 }
 
 pub struct Stream {
@@ -78,8 +89,9 @@ impl Stream {
     ) -> Result<SocketResponse, Error> {
         match work {
             Work::Run(_) | Work::OpenCursor { .. } if self.cursor.is_some() => {
-                Err(Error::new(code::PROTOCOL_ERROR, "the stream has a cursor open"))
+                Err(self.refused(Error::new(code::PROTOCOL_ERROR, "the stream has a cursor open")))
             }
+            Work::Refuse(error) => Err(self.refused(error)),
             Work::Run(request) => {
                 // Clients send a close right behind a lone statement, and this saves it a round trip.
                 let requests = [request].into_iter().chain(is_last.then_some(StreamRequest::Close)).collect();
@@ -143,14 +155,33 @@ impl Stream {
         translator(&self.socket, self.grant.insert(grant))
     }
 
-    /// After a request that may have run, the baton must not lead back to the connection where it did.
+    /// As under the token of the last request that was sent on.
+    fn last_translator(&self) -> Option<Translator<'_>> {
+        translator(&self.socket, self.grant.as_ref()?).ok()
+    }
+
     fn failed(&mut self, failure: Failure) -> Error {
-        let gateway = &self.socket.gateway;
-        gateway.metrics.failed(&failure);
-        if let Some(baton) = self.read_baton().filter(|_| failure.code == code::OUTCOME_UNKNOWN) {
-            self.baton = Some(gateway.batons.seal(&baton.abandoned()));
+        self.socket.gateway.metrics.failed(&failure);
+        // After a request that may have run, the baton must not lead back to the connection where it did.
+        if failure.code == code::OUTCOME_UNKNOWN {
+            self.abandon();
         }
-        failure.into()
+        self.refused(failure.into())
+    }
+
+    /// The rest of a transaction must not commit without a request that was refused.
+    fn refused(&mut self, error: Error) -> Error {
+        if self.read_baton().is_some_and(|baton| baton.in_transaction()) {
+            self.abandon();
+        }
+        error
+    }
+
+    fn abandon(&mut self) {
+        let Some(baton) = self.read_baton() else { return };
+        let gateway = &self.socket.gateway;
+        self.last_translator().inspect(|translator| gateway.give_up(translator.to, &baton));
+        self.baton = Some(gateway.batons.seal(&baton.abandoned()));
     }
 
     fn read_baton(&self) -> Option<Baton> {
@@ -162,9 +193,7 @@ impl Stream {
         self.cursor = None;
         let is_held = self.read_baton().is_some_and(|baton| baton.held_by.is_some());
         let request = PipelineRequest { baton: self.baton.take(), requests: vec![StreamRequest::Close] };
-        if let Some(Ok(translator)) =
-            self.grant.as_ref().filter(|_| is_held).map(|it| translator(&self.socket, it))
-        {
+        if let Some(translator) = self.last_translator().filter(|_| is_held) {
             translator.pipeline(&request, &mut Charge::default()).await.ok();
         }
     }

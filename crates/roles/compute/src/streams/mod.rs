@@ -1,16 +1,23 @@
 //! The streams of one database that hold a connection between requests. All others live only in their batons.
 
+mod carriers;
+mod endings;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tidewell_core::Position;
 use tidewell_engine::Session;
-use tidewell_hrana::code;
+use tidewell_net::Link;
 use tidewell_wire::compute::ComputeError;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use self::carriers::Carriers;
+use self::endings::Endings;
+pub use self::endings::Fate;
 use crate::context::Context;
 use crate::failure;
 
@@ -24,8 +31,10 @@ const PROCESS_STREAMS_MAX: usize = 16_384;
 /// A database that holds fewer gets another even when the process is at its limit.
 const STREAMS_FEW: usize = 8;
 
+pub const GATEWAY_LOST: &str = "a gateway that carried it was lost";
+
 /// Names a held stream, and the one baton that may continue it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Ticket {
     pub stream: u64,
     pub sequence: u64,
@@ -37,13 +46,19 @@ struct Held {
     parked: Option<(Session, Instant)>,
     /// The next request waits for the running one, which can only be a cursor.
     awaited: bool,
-    /// Its transaction has timed out since the last request.
+    /// Its transaction has been rolled back since the last request.
     aborted: bool,
+    /// It is to be dropped once its running request has ended.
+    given_up: bool,
+    carriers: Carriers,
 }
 
-#[derive(Default)]
+/// The baton has been used before.
+pub struct Replayed;
+
 struct Table {
     held: FxHashMap<u64, Held>,
+    endings: Endings,
     /// [`Streams::expire`] will run again without being asked.
     watched: bool,
 }
@@ -62,8 +77,10 @@ pub struct Census {
 }
 
 impl Streams {
-    pub fn new(context: Arc<Context>) -> Self {
-        Self { context, table: Mutex::default(), changed: Notify::new(), needs_watching: Notify::new() }
+    /// For a database that woke at `position`.
+    pub fn new(context: Arc<Context>, position: Position) -> Self {
+        let table = Table { held: FxHashMap::default(), endings: Endings::new(position), watched: false };
+        Self { context, table: Mutex::new(table), changed: Notify::new(), needs_watching: Notify::new() }
     }
 
     pub fn holds(&self, stream: u64) -> bool {
@@ -71,21 +88,25 @@ impl Streams {
     }
 
     /// Takes a stream's session for one request, and moves it on to the next sequence. `None` if it is gone.
-    pub async fn resume(&self, ticket: Ticket) -> Result<Option<Session>, ComputeError> {
-        loop {
+    /// Its transaction is aborted if a request may have been lost with a gateway since the last.
+    pub async fn resume(&self, ticket: Ticket, gateway: &Link) -> Result<Option<Session>, Replayed> {
+        let (mut session, suspects) = loop {
             let changed = {
                 let mut table = self.table.lock();
                 let Some(held) = table.held.get_mut(&ticket.stream) else { return Ok(None) };
                 if held.sequence != ticket.sequence {
-                    return Err(failure::invalid(
-                        400,
-                        code::PROTOCOL_ERROR,
-                        "the baton has already been used",
-                    ));
+                    return Err(Replayed);
                 }
                 if let Some((session, _)) = held.parked.take() {
+                    let is_live = session.state().in_transaction() && !held.aborted;
+                    let is_sound = held.carriers.is_only(gateway) && !gateway.is_closed();
+                    let suspects = (is_live && !is_sound).then(|| held.carriers.clone());
+                    held.carriers.add(gateway);
+                    if !is_live {
+                        held.carriers.forget_earlier();
+                    }
                     (held.sequence, held.awaited, held.aborted) = (ticket.sequence + 1, false, false);
-                    return Ok(Some(session));
+                    break (session, suspects);
                 }
                 if !std::mem::replace(&mut held.awaited, true) {
                     self.changed.notify_waiters();
@@ -93,7 +114,14 @@ impl Streams {
                 self.changed.notified()
             };
             changed.await;
+        };
+        if let Some(carriers) = suspects
+            && (carriers.any_has_ended() || !Box::pin(carriers.others_answer(gateway)).await)
+        {
+            session.abort(GATEWAY_LOST);
+            self.context.metrics.aborted_transactions.inc();
         }
+        Ok(Some(session))
     }
 
     /// Resolves once a request waits for the one that is running on the stream.
@@ -108,7 +136,7 @@ impl Streams {
     }
 
     /// Lists a new stream, as running.
-    pub fn reserve(&self, ticket: Ticket) -> Result<(), ComputeError> {
+    pub fn reserve(&self, ticket: Ticket, gateway: &Link) -> Result<(), ComputeError> {
         let mut table = self.table.lock();
         let spent = self.context.metrics.held_streams.get() as usize >= PROCESS_STREAMS_MAX;
         if table.held.len() >= if spent { STREAMS_FEW } else { STREAMS_MAX } {
@@ -119,7 +147,14 @@ impl Streams {
         }
         table.held.insert(
             ticket.stream,
-            Held { sequence: ticket.sequence, parked: None, awaited: false, aborted: false },
+            Held {
+                sequence: ticket.sequence,
+                parked: None,
+                awaited: false,
+                aborted: false,
+                given_up: false,
+                carriers: Carriers::new(gateway),
+            },
         );
         self.context.metrics.held_streams.inc();
         if !std::mem::replace(&mut table.watched, true) {
@@ -128,25 +163,56 @@ impl Streams {
         Ok(())
     }
 
-    /// Keeps a running stream's session for `ticket`, unless the stream was discarded meanwhile.
+    /// Keeps a running stream's session for `ticket`, unless the stream was given up or discarded meanwhile.
     pub fn park(&self, ticket: Ticket, session: Session) {
-        if let Some(held) = self.table.lock().held.get_mut(&ticket.stream) {
-            (held.sequence, held.parked) = (ticket.sequence, Some((session, Instant::now())));
-            if held.awaited {
-                self.changed.notify_waiters();
-            }
+        let mut table = self.table.lock();
+        let Some(held) = table.held.get_mut(&ticket.stream) else { return };
+        if held.given_up {
+            drop(table);
+            return self.discard(ticket.stream);
         }
+        (held.sequence, held.parked) = (ticket.sequence, Some((session, Instant::now())));
+        if held.awaited {
+            self.changed.notify_waiters();
+        }
+    }
+
+    /// Call it before the stream is parked or discarded.
+    pub fn note_commit(&self, stream: u64, position: Position) {
+        self.table.lock().endings.note_commit(stream, position);
+    }
+
+    /// Rolls back whatever is left of a stream whose baton no longer leads to it, and tells how its transaction ended.
+    /// `seen` is that baton's position.
+    pub fn give_up(&self, ticket: Ticket, seen: Position) -> Fate {
+        let mut table = self.table.lock();
+        let running = table.held.get_mut(&ticket.stream).filter(|held| held.parked.is_none());
+        if let Some(held) = running {
+            held.given_up = true;
+            return Fate::Committing;
+        }
+        let removed = self.remove(&mut table, ticket.stream);
+        if let Some(Held { sequence, .. }) = removed {
+            table.endings.note_rollback(Ticket { sequence, ..ticket });
+        }
+        let fate = table.endings.fate(ticket, seen);
+        drop(table);
+        fate
     }
 
     /// Forgets a stream, which rolls back its transaction.
     pub fn discard(&self, stream: u64) {
-        let held = self.table.lock().held.remove(&stream);
-        if let Some(held) = held {
-            self.context.metrics.held_streams.dec();
-            if held.awaited {
-                self.changed.notify_waiters();
-            }
+        let _held = self.remove(&mut self.table.lock(), stream);
+    }
+
+    /// The caller drops the stream, once it has let go of the table.
+    fn remove(&self, table: &mut Table, stream: u64) -> Option<Held> {
+        let held = table.held.remove(&stream)?;
+        self.context.metrics.held_streams.dec();
+        if held.awaited {
+            self.changed.notify_waiters();
         }
+        Some(held)
     }
 
     pub fn discard_all(&self) {
@@ -155,12 +221,13 @@ impl Streams {
         self.changed.notify_waiters();
     }
 
-    /// Rolls back the transactions that have sat idle for too long. If any stream is left, call it again soon;
-    /// otherwise, after [`Streams::needs_watching`].
+    /// Rolls back the transactions that have sat idle for too long, or lost a gateway. If any stream is left, call it
+    /// again soon; otherwise, after [`Streams::needs_watching`].
     pub fn expire(&self, writer_waits: bool) -> Census {
         let mut table = self.table.lock();
         let (before, mut transactions) = (table.held.len(), 0);
-        table.held.retain(|_, held| {
+        let Table { held: streams, endings, .. } = &mut *table;
+        streams.retain(|&stream, held| {
             let Some((session, since)) = &mut held.parked else { return true };
             if !session.state().in_transaction() || held.aborted {
                 return since.elapsed() < STREAM_IDLE_MAX;
@@ -169,9 +236,15 @@ impl Streams {
                 true => (BLOCKING_IDLE_MAX, " while another writer waited"),
                 false => (TRANSACTION_IDLE_MAX, ""),
             };
-            held.aborted = since.elapsed() >= limit;
-            if held.aborted {
-                session.abort(&format!("it sat idle for {} s{blocking}", limit.as_secs()));
+            let reason = match held.carriers.any_has_ended() {
+                true => Some(GATEWAY_LOST.to_owned()),
+                false => (since.elapsed() >= limit)
+                    .then(|| format!("it sat idle for {} s{blocking}", limit.as_secs())),
+            };
+            if let Some(reason) = reason {
+                held.aborted = true;
+                session.abort(&reason);
+                endings.note_rollback(Ticket { stream, sequence: held.sequence });
                 self.context.metrics.aborted_transactions.inc();
             } else {
                 transactions += 1;
