@@ -10,11 +10,22 @@ gateway holds no state, so that its death can't matter to a transaction. It hold
 | option | outcome |
 | --- | --- |
 | Abort when the connection of a gateway that carried the transaction closes | Chosen. It ends the fault above, and frees the write lock in at most 250 ms instead of 10 s. It doesn't see a gateway that is paused, cut off, or still draining after SIGTERM |
-| When a request comes through another gateway, ask the earlier ones whether they serve | Chosen for those three. A transaction on one gateway pays nothing; one that has moved pays a round trip for each request. MEASURED |
+| When a request comes through another gateway, ask the earlier ones whether they serve | Chosen for those three. A transaction on one gateway pays nothing |
 | Pin a transaction to its first gateway | Not built. A baton must work on every gateway, for balancers without stickiness |
 | Use the catalog's list of live nodes | Not built. It lags by seconds, and would abort the transactions of a gateway that is cut off only from the catalog |
 | Abort when any gateway dies | Not built. It would also cover a gateway that never carried the transaction, but each restart would abort every transaction in the cluster |
 | Abort when the client's TCP connection closes | Not built, though it alone would see a proxy's restart. Some clients and proxies use a connection for each request, and the Rust family closes one whenever it drops a cursor unread |
+
+Asking for each request costs a round trip while the write lock is held, behind any balancer without stickiness. So a gateway now
+promises to serve for 100 ms, waits that long after SIGTERM, and each compute shares one answer among its databases. The table gives
+the median time of a statement in a transaction that alternates between two gateways, over that of one that stays on the first.
+It is from the development build, on loopback and a busy machine, with 1,000 transactions of each kind in each run.
+
+| design | each run's ratio |
+| --- | --- |
+| no question | 1.26, 1.31, 1.32, 1.44, 1.71 |
+| a question for each request ("End a transaction at any sign of a lost request") | 1.76, 1.82 |
+| a promise of 100 ms | 1.28, 1.33, 1.36 |
 
 ## A baton that is sent again
 

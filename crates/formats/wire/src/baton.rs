@@ -4,6 +4,8 @@
 //! client costs nothing, and its stream outlives any suspend or fail-over. Computes issue batons. A gateway opens
 //! one only to find a replica's stream, or to answer for a compute that didn't.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, Position};
@@ -65,10 +67,13 @@ impl Baton {
 /// With `OUTCOME_UNKNOWN`, the status by which a compute says that a transaction's baton has been used before.
 pub const REPLAYED: u16 = 409;
 
-/// From a compute to a gateway that has carried a transaction, over the gateway's own connection: whether it still
-/// takes clients' connections.
+/// From a compute to a gateway that has carried a transaction, over the gateway's own connection: whether it will take
+/// clients' connections for [`SERVING_NOTICE`] more.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IsServing;
+
+/// Too short for any client to give up on a gateway that has fallen silent, and long enough that computes seldom ask.
+pub const SERVING_NOTICE: Duration = Duration::from_millis(100);
 
 crate::calls! {
     0x0480: IsServing => bool;

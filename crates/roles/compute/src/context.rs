@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 use crate::Options;
 use crate::pages::Cache;
 use crate::requests::Parts;
+use crate::streams::Gateways;
 
 const SURVEYS_AT_ONCE: usize = 4;
 
@@ -33,6 +34,7 @@ pub struct Context {
     pub wakes: Network,
     pub engine: Arc<Config>,
     pub batons: BatonKey,
+    pub gateways: Gateways,
     pub parts: Parts,
     /// Large requests in progress and answers not yet read, in all databases.
     pub buffered_bytes: AtomicUsize,
@@ -57,6 +59,7 @@ impl Context {
             cache: Cache::new(options.cache_mb << 20),
             engine: Arc::new(engine.with_threads(node.args.thread_count()?)),
             batons: BatonKey::new(node.credentials.secret.as_bytes()),
+            gateways: Gateways::default(),
             parts: Parts::default(),
             buffered_bytes: AtomicUsize::new(0),
             metrics: Metrics::new(&node.metrics),

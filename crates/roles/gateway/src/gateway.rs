@@ -27,6 +27,8 @@ pub struct Gateway {
     pub transfers: Transfers,
     pub metrics: Arc<Metrics>,
     /// The process has been told to stop.
+    pub leaving: CancellationToken,
+    /// A moment later, it takes no more connections.
     pub stopping: CancellationToken,
     /// The work that a stop waits for.
     pub tasks: TaskTracker,
@@ -42,6 +44,7 @@ impl Gateway {
             routes: Routes::new(node.clone(), &options, metrics.clone()),
             peers: Peers::new(node.clone(), metrics.clone()),
             transfers: Transfers::new(&node)?,
+            leaving: CancellationToken::new(),
             stopping: CancellationToken::new(),
             tasks: TaskTracker::new(),
             metrics,
@@ -57,7 +60,7 @@ impl Gateway {
 
     /// Whether a load balancer should send new clients elsewhere.
     pub fn is_draining(&self) -> bool {
-        self.stopping.is_cancelled()
+        self.leaving.is_cancelled()
             || self.node.fleet().nodes.get(&self.node.info.name).is_some_and(|node| node.draining)
     }
 

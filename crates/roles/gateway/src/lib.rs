@@ -68,8 +68,8 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let node = Node::start(args, Role::Gateway).await?;
     let gateway = Gateway::new(node.clone(), options)?;
     let server = server::Server::bind(gateway.clone())?;
-    let stopping = gateway.stopping.clone();
-    node.join(Router::new().call(move |IsServing| std::future::ready(!stopping.is_cancelled())))?;
+    let leaving = gateway.leaving.clone();
+    node.join(Router::new().call(move |IsServing| std::future::ready(!leaving.is_cancelled())))?;
     node.report(move || gateway.vitals());
     server.run().await
 }

@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use self::carriers::Carriers;
+pub use self::carriers::Gateways;
 use self::endings::Endings;
 pub use self::endings::Fate;
 use crate::context::Context;
@@ -116,7 +117,8 @@ impl Streams {
             changed.await;
         };
         if let Some(carriers) = suspects
-            && (carriers.any_has_ended() || !Box::pin(carriers.others_answer(gateway)).await)
+            && (carriers.any_has_ended()
+                || !Box::pin(carriers.others_answer(gateway, &self.context.gateways)).await)
         {
             session.abort(GATEWAY_LOST);
             self.context.metrics.aborted_transactions.inc();

@@ -22,6 +22,7 @@ use hyper_util::service::TowerToHyperService;
 use nix::sys::resource::{Resource, getrlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tidewell_wire::baton::SERVING_NOTICE;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::signal::unix::{SignalKind, signal};
@@ -75,6 +76,8 @@ impl Server {
         let accepting = tokio::spawn(self.accept());
         terminate.recv().await;
         tracing::info!("stopping once the requests in hand are answered");
+        gateway.leaving.cancel();
+        tokio::time::sleep(SERVING_NOTICE).await;
         accepting.abort();
         gateway.stopping.cancel();
         gateway.tasks.close();
