@@ -87,7 +87,7 @@ impl Session {
         let stream = Stream {
             aborted: state
                 .in_transaction
-                .then(|| "it timed out, or its database was suspended or moved".to_owned()),
+                .then(|| "it timed out, lost a request, or its database was suspended or moved".to_owned()),
             has_lost_temp_objects: state.has_temp_objects,
             database,
             state,
