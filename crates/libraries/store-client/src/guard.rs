@@ -7,12 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::{Method, StatusCode};
-use object_store::ClientOptions;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-};
 use tokio::sync::SetOnce;
+
+use crate::backend::{Attempt, Fault};
 
 /// How long one attempt waits for the guard to be lifted.
 const WAIT: Duration = Duration::from_millis(250);
@@ -38,45 +35,8 @@ impl Guard {
         self.0.wait().await;
     }
 
-    pub(crate) fn around<S>(self, service: S) -> Guarded<S> {
-        Guarded { guard: self, service }
-    }
-
-    async fn pass(&self) -> Result<(), HttpError> {
-        tokio::time::timeout(WAIT, self.until_lifted()).await.map_err(|_| {
-            HttpError::new_boxed(
-                HttpErrorKind::Connect,
-                "the store is not yet known to be the cluster's".into(),
-            )
-        })
-    }
-}
-
-#[derive(Clone, Debug)]
-pub(crate) struct Guarded<S> {
-    guard: Guard,
-    service: S,
-}
-
-impl<S: HttpService + Clone> HttpConnector for Guarded<S> {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.clone()))
-    }
-}
-
-#[async_trait::async_trait]
-impl<S: HttpService> HttpService for Guarded<S> {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if self.guard.is_lifted() {
-            return self.service.call(request).await;
-        }
-        if !matches!(*request.method(), Method::GET | Method::HEAD) || request.uri().query().is_some() {
-            self.guard.pass().await?;
-        }
-        let response = self.service.call(request).await?;
-        if response.status() == StatusCode::NOT_FOUND {
-            self.guard.pass().await?;
-        }
-        Ok(response)
+    pub(crate) async fn pass(&self) -> Attempt<()> {
+        let lifted = tokio::time::timeout(WAIT, self.until_lifted()).await;
+        lifted.map_err(|_| Fault::Failed("the store is not yet known to be the cluster's".into()))
     }
 }

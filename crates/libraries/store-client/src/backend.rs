@@ -1,0 +1,138 @@
+//! One attempt at each call, and the ways in which it can fail.
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tidewell_core::Timestamp;
+use tokio::sync::OnceCell;
+
+use crate::Error;
+
+pub(crate) type Attempt<T> = Result<T, Fault>;
+
+/// Its text is for the operator alone.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error("it answered that there is no such object, upload or bucket")]
+    Missing,
+    #[error("it answered that the object ends before the range")]
+    CutShort,
+    #[error("it answered 503 SlowDown or 429")]
+    Throttled,
+    #[error("it fell silent")]
+    Silent,
+    /// The store won't do this, or answers in a way that S3 doesn't.
+    #[error("{0}")]
+    Refused(String),
+    /// The store or the way to it is out of order.
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl Fault {
+    /// Whether the store has given its word, which another attempt would only repeat.
+    pub fn is_answer(&self) -> bool {
+        matches!(self, Self::Missing | Self::CutShort)
+    }
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+impl From<&Fault> for Error {
+    fn from(fault: &Fault) -> Self {
+        match fault {
+            Fault::Missing => Self::Missing,
+            Fault::CutShort => Self::CutShort,
+            Fault::Throttled => Self::Throttled,
+            Fault::Silent | Fault::Refused(_) | Fault::Failed(_) => Self::Unavailable,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    pub key: String,
+    pub length: u64,
+    /// By the store's clock, and on S3 in whole seconds.
+    pub modified: Timestamp,
+}
+
+/// The store's receipt for one part of a multipart upload.
+#[derive(Clone, Debug)]
+pub struct Part(pub(crate) String);
+
+/// Where a page of a listing starts.
+#[derive(Clone)]
+pub(crate) enum Cursor {
+    Start,
+    After(String),
+    Token(String),
+}
+
+pub(crate) struct Page {
+    pub objects: Vec<Listed>,
+    pub next: Option<Cursor>,
+}
+
+/// What a write sends, with room for a hash that all its attempts share.
+#[derive(Default)]
+pub(crate) struct Payload {
+    pub pieces: Vec<Bytes>,
+    pub hash: OnceCell<String>,
+}
+
+impl Payload {
+    pub fn new(pieces: Vec<Bytes>) -> Self {
+        Self { pieces, hash: OnceCell::new() }
+    }
+
+    pub fn length(&self) -> u64 {
+        self.pieces.iter().map(|piece| piece.len() as u64).sum()
+    }
+}
+
+/// An attempt fails once it has made no progress for `patience`.
+#[async_trait]
+pub(crate) trait Backend: Send + Sync {
+    /// Returns as soon as the answer begins.
+    async fn get(&self, key: &str, range: Option<Range<u64>>, patience: Duration) -> Attempt<Box<dyn Body>>;
+    async fn head(&self, key: &str, patience: Duration) -> Attempt<u64>;
+    async fn put(&self, key: &str, payload: &Payload, patience: Duration) -> Attempt<()>;
+    async fn create_multipart(&self, key: &str, patience: Duration) -> Attempt<String>;
+    async fn put_part(
+        &self,
+        key: &str,
+        upload: &str,
+        index: usize,
+        payload: &Payload,
+        patience: Duration,
+    ) -> Attempt<Part>;
+    async fn complete_multipart(
+        &self,
+        key: &str,
+        upload: &str,
+        parts: &[Part],
+        patience: Duration,
+    ) -> Attempt<()>;
+    async fn abort_multipart(&self, key: &str, upload: &str, patience: Duration) -> Attempt<()>;
+    async fn copy(&self, from: &str, to: &str, patience: Duration) -> Attempt<()>;
+    async fn list(&self, prefix: &str, cursor: &Cursor, patience: Duration) -> Attempt<Page>;
+    /// At most 1,000 keys.
+    async fn delete(&self, keys: &[String], patience: Duration) -> Attempt<()>;
+}
+
+/// An object's bytes, still to be received. Dropping it costs its connection.
+#[async_trait]
+pub(crate) trait Body: Send {
+    /// What arrived before a failure stays in `bytes`.
+    async fn append_to(self: Box<Self>, bytes: &mut Vec<u8>) -> Attempt<()>;
+    /// Throws the bytes away, and keeps the connection if that is worth receiving them.
+    async fn discard(self: Box<Self>);
+}

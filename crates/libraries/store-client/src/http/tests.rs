@@ -1,0 +1,95 @@
+use tokio::net::{TcpListener, TcpStream};
+
+use super::*;
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+async fn listen() -> (TcpListener, Arc<Pool>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    // By name, whose first address may be one of IPv6 where nothing listens.
+    let pool = Pool::new("localhost", listener.local_addr().unwrap().port(), false).unwrap();
+    (listener, pool)
+}
+
+/// The request is one byte.
+async fn answer(socket: &mut TcpStream, pieces: impl IntoIterator<Item = &[u8]>, gap: Duration) {
+    socket.set_nodelay(true).unwrap();
+    socket.read_u8().await.unwrap();
+    for piece in pieces {
+        socket.write_all(piece).await.unwrap();
+        tokio::time::sleep(gap).await;
+    }
+}
+
+async fn fetch(pool: &Arc<Pool>) -> Attempt<Vec<u8>> {
+    send(pool, "?", &[], PATIENCE).await?.bytes().await
+}
+
+#[tokio::test]
+async fn every_framing_is_read_however_it_is_split_and_only_a_clean_connection_is_kept() {
+    let (listener, pool) = listen().await;
+    let mut kept = None;
+    for (text, stays_open) in [
+        ("HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nhello", true),
+        (
+            "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2;x\r\nhe\r\n3\r\nllo\r\n0\r\nlate: 1\r\n\r\n",
+            true,
+        ),
+        ("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\ncontent-length: 5\r\n\r\nhello", true),
+        ("HTTP/1.1 200 OK\r\nConnection: Close\r\ncontent-length: 5\r\n\r\nhello", false),
+        ("HTTP/1.0 200 OK\r\n\r\nhello", false),
+    ] {
+        for split in [1, 7, 1000] {
+            let serve = async {
+                let mut socket = match kept.take() {
+                    Some(socket) => socket,
+                    None => listener.accept().await.unwrap().0,
+                };
+                answer(&mut socket, text.as_bytes().chunks(split), Duration::from_millis(1)).await;
+                kept = stays_open.then_some(socket);
+            };
+            assert_eq!(tokio::join!(fetch(&pool), serve).0.unwrap(), b"hello", "{text}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_slow_answer_is_waited_for_and_a_silent_or_broken_one_is_not() {
+    let outcome = async |text: String, gap_ms, hangs_up: bool| {
+        let (listener, pool) = listen().await;
+        let serve = async {
+            let mut socket = listener.accept().await.unwrap().0;
+            answer(&mut socket, text.as_bytes().chunks(1), Duration::from_millis(gap_ms)).await;
+            (!hangs_up).then_some(socket)
+        };
+        tokio::join!(fetch(&pool), serve).0
+    };
+    let start = |bytes| format!("HTTP/1.1 200 OK\r\ncontent-length: 200\r\n\r\n{}", "x".repeat(bytes));
+    let (slow, mute, stalled, cut, cut_chunks) = tokio::join!(
+        outcome(start(200), 20, false),
+        outcome(String::new(), 0, false),
+        outcome(start(9), 0, false),
+        outcome(start(9), 0, true),
+        outcome("HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n1\r\nx\r\n".into(), 0, true),
+    );
+    assert_eq!(slow.unwrap().len(), 200);
+    assert!(matches!([mute, stalled], [Err(Fault::Silent), Err(Fault::Silent)]));
+    assert!(matches!([cut, cut_chunks], [Err(Fault::Failed(_)), Err(Fault::Failed(_))]));
+}
+
+#[tokio::test]
+async fn a_discarded_body_leaves_its_connection_fit_for_the_next_request() {
+    let (listener, pool) = listen().await;
+    let serve = async {
+        let mut socket = listener.accept().await.unwrap().0;
+        let long = [&b"HTTP/1.1 200 OK\r\ncontent-length: 700001\r\n\r\n"[..], &[7; 700_001]];
+        answer(&mut socket, long, Duration::ZERO).await;
+        answer(&mut socket, [&b"HTTP/1.1 200 OK\r\ncontent-length: 4\r\n\r\nnext"[..]], Duration::ZERO).await;
+        socket
+    };
+    let ask = async {
+        Box::new(send(&pool, "?", &[], PATIENCE).await.unwrap()).discard().await;
+        fetch(&pool).await.unwrap()
+    };
+    assert_eq!(tokio::join!(ask, serve).0, b"next");
+}

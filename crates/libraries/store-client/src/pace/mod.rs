@@ -1,0 +1,145 @@
+//! Decides whether an attempt is sent, when, and how long it may be silent.
+
+mod budget;
+mod congestion;
+mod latency;
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use self::budget::{Budget, Held};
+use self::congestion::Congestion;
+use self::latency::Latencies;
+use crate::backend::{Attempt, Fault};
+
+/// Attempts that were held back count too, so a call on a store that fails at once ends after about a second.
+const ATTEMPTS: u32 = 8;
+/// Doubles with each attempt. Most errors are isolated, so the first retry comes at once.
+const BACKOFF: Duration = Duration::from_millis(10);
+/// The least that an attempt may be silent. It is doubled once, and then the call fails.
+const PATIENCE_MIN: Duration = Duration::from_secs(30);
+
+/// Totals since the start. Retries and both copies of a hedged read count.
+#[derive(Default)]
+pub struct Counters {
+    pub requests: AtomicU64,
+    pub errors: AtomicU64,
+    /// What callers were given, which leaves out a hedge's loser.
+    pub bytes_read: AtomicU64,
+    pub bytes_written: AtomicU64,
+}
+
+/// Stores limit reads and writes apart, and often fail only one of the two.
+#[derive(Clone, Copy)]
+pub(crate) enum Access {
+    Read,
+    Write,
+}
+
+/// What one client has seen of its store.
+#[derive(Default)]
+pub(crate) struct Pace {
+    pub counters: Counters,
+    pub latencies: Latencies,
+    pub congestion: Congestion,
+    budgets: [Budget; 2],
+}
+
+impl Pace {
+    /// When to send the second copy of a read that somebody waits for, if at all.
+    pub fn hedge_delay(&self) -> Option<Duration> {
+        let is_affordable =
+            self.budgets[Access::Read as usize].allows_hedges() && !self.congestion.is_heavy();
+        self.latencies.timing().hedge.filter(|_| is_affordable)
+    }
+
+    /// Makes an attempt, and takes note of its outcome.
+    pub async fn attempt<T>(&self, access: Access, attempt: impl Future<Output = Attempt<T>>) -> Attempt<T> {
+        self.counters.requests.fetch_add(1, Relaxed);
+        let outcome = attempt.await;
+        let fault = outcome.as_ref().err();
+        self.budgets[access as usize].note(fault);
+        if fault.is_some_and(|fault| !fault.is_answer()) {
+            self.counters.errors.fetch_add(1, Relaxed);
+        }
+        outcome
+    }
+
+    /// Makes attempts, one at a time, until one succeeds or the call must fail. Each is given its patience.
+    pub async fn retry<T, F: Future<Output = Attempt<T>>>(
+        &self,
+        access: Access,
+        attempt: impl Fn(Duration) -> F,
+    ) -> Attempt<T> {
+        let mut tries = Tries::new(self, access);
+        loop {
+            tries.take_turn().await?;
+            match self.attempt(access, attempt(tries.patience())).await {
+                Ok(answer) => return Ok(answer),
+                Err(fault) => tries.failed(fault)?,
+            }
+        }
+    }
+}
+
+/// The attempts of one call.
+pub(crate) struct Tries<'a> {
+    pace: &'a Pace,
+    access: Access,
+    turns: u32,
+    was_silent: bool,
+    last: Option<Fault>,
+}
+
+impl<'a> Tries<'a> {
+    pub fn new(pace: &'a Pace, access: Access) -> Self {
+        Self { pace, access, turns: 0, was_silent: false, last: None }
+    }
+
+    pub fn patience(&self) -> Duration {
+        PATIENCE_MIN.max(4 * self.pace.latencies.timing().overdue) * (1 + u32::from(self.was_silent))
+    }
+
+    fn budget(&self) -> &Budget {
+        &self.pace.budgets[self.access as usize]
+    }
+
+    /// Waits until the next attempt may be sent, or gives the call's last word.
+    pub async fn take_turn(&mut self) -> Attempt<()> {
+        let mut is_throttled = false;
+        while self.turns < ATTEMPTS {
+            if self.turns > 1 {
+                let backoff = BACKOFF * (1 << (self.turns - 1));
+                tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.5))).await;
+            }
+            self.turns += 1;
+            match self.budget().admit(self.last.is_some()) {
+                Ok(()) => return Ok(()),
+                Err(Held::Throttled) => is_throttled = true,
+                Err(Held::NoRetries) => {}
+            }
+        }
+        Err(self.last.take().filter(|_| !is_throttled).unwrap_or(Fault::Throttled))
+    }
+
+    /// Whether one more copy may be sent beside a request that is still under way. It counts as a retry.
+    pub fn may_repeat(&self) -> bool {
+        self.budget().admit(true).is_ok()
+    }
+
+    /// Gives the fault back if it ends the call.
+    pub fn failed(&mut self, fault: Fault) -> Attempt<()> {
+        if fault.is_answer()
+            || matches!(fault, Fault::Silent) && std::mem::replace(&mut self.was_silent, true)
+        {
+            return Err(fault);
+        }
+        self.last = Some(fault);
+        Ok(())
+    }
+
+    /// An attempt failed, but brought the call nearer to its end.
+    pub fn progressed(&mut self) {
+        (self.turns, self.was_silent) = (1, false);
+    }
+}

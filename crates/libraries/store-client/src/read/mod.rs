@@ -1,0 +1,132 @@
+//! A read, as a race between at most two copies of its request.
+//!
+//! The older copy is never given up for being late, only for long silence. The younger is a hedge, or is sent because
+//! the older is overdue, and is replaced when it is overdue itself. So a slow store is waited for, and a dead connection
+//! is not. A range whose answer breaks off goes on from where it broke.
+
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, FutureExt, OptionFuture, TryFutureExt};
+use tokio::time::{Instant, sleep};
+
+use crate::backend::{Attempt, Body};
+use crate::pace::{Access, Pace, Tries};
+use crate::{Fetched, Urgency};
+
+type Begun = Attempt<Box<dyn Body>>;
+
+/// Sends one copy of the request for a range, with its patience.
+pub(crate) trait Source: Fn(Option<Range<u64>>, Duration) -> BoxFuture<'static, Begun> {}
+impl<F: Fn(Option<Range<u64>>, Duration) -> BoxFuture<'static, Begun>> Source for F {}
+
+struct Read<'a, S> {
+    pace: &'a Arc<Pace>,
+    source: S,
+    /// What is still to come.
+    range: Option<Range<u64>>,
+    urgency: Urgency,
+    tries: Tries<'a>,
+}
+
+/// Gives fewer bytes than `range` has if the object ends within it.
+pub(crate) async fn read(
+    pace: &Arc<Pace>,
+    source: impl Source,
+    range: Option<Range<u64>>,
+    urgency: Urgency,
+) -> Attempt<Fetched> {
+    let mut read = Read { pace, source, range, urgency, tries: Tries::new(pace, Access::Read) };
+    let (mut bytes, mut body_time) = (Vec::new(), Duration::ZERO);
+    loop {
+        read.tries.take_turn().await?;
+        let Some(body) = pace.congestion.watch(read.race()).await? else { continue };
+        let (began, before) = (Instant::now(), bytes.len());
+        let outcome = body.append_to(&mut bytes).await;
+        body_time += began.elapsed();
+        let Err(fault) = outcome else { break };
+        pace.counters.errors.fetch_add(1, Relaxed);
+        match &mut read.range {
+            Some(range) if bytes.len() > before => {
+                range.start += (bytes.len() - before) as u64;
+                read.tries.progressed();
+            }
+            Some(_) => {}
+            // Only the objects that are read by range are known never to be written twice.
+            None => bytes.clear(),
+        }
+        if read.range.as_ref().is_some_and(Range::is_empty) {
+            break;
+        }
+        read.tries.failed(fault)?;
+        // The race's loser may still be in flight.
+        read.urgency = Urgency::Background;
+    }
+    if urgency == Urgency::Awaited {
+        pace.congestion.note_body(body_time, bytes.len());
+    }
+    pace.counters.bytes_read.fetch_add(bytes.len() as u64, Relaxed);
+    bytes.shrink_to_fit();
+    Ok(Fetched { bytes: bytes.into(), body_time })
+}
+
+impl<S: Source> Read<'_, S> {
+    fn send(&self) -> BoxFuture<'static, Begun> {
+        let (pace, began) = (self.pace.clone(), Instant::now());
+        let request = (self.source)(self.range.clone(), self.tries.patience());
+        Box::pin(async move {
+            pace.attempt(Access::Read, request).await.inspect(|_| pace.latencies.note(began.elapsed()))
+        })
+    }
+
+    fn hedge_delay(&self) -> Option<Duration> {
+        (self.urgency == Urgency::Awaited).then(|| self.pace.hedge_delay()).flatten()
+    }
+
+    /// Gives the first answer to begin, or nothing if every copy has failed and the read may be tried again.
+    async fn race(&mut self) -> Attempt<Option<Box<dyn Body>>> {
+        let (mut older, mut younger) = (self.send(), None);
+        let (mut hedge, mut overdue) = (self.hedge_delay(), self.pace.latencies.timing().overdue);
+        let mut has_failed = false;
+        loop {
+            let wait = hedge.unwrap_or(overdue);
+            let outcome = tokio::select! {
+                biased;
+                outcome = &mut older => match younger.take() {
+                    Some(survivor) => {
+                        older = survivor;
+                        outcome
+                    }
+                    None => return outcome.map(Some).or_else(|fault| self.tries.failed(fault).map(|()| None)),
+                },
+                Some(outcome) = OptionFuture::from(younger.as_mut()) => {
+                    younger = None;
+                    outcome
+                }
+                // Even a timer of no length would take a millisecond.
+                _ = OptionFuture::from((!wait.is_zero()).then(|| sleep(wait))) => {
+                    let is_hedge = hedge.take().is_some();
+                    if is_hedge && !has_failed || self.tries.may_repeat() {
+                        younger = Some(self.send());
+                    }
+                    overdue *= if is_hedge { 1 } else { 2 };
+                    continue;
+                }
+            };
+            match outcome {
+                Ok(body) => {
+                    tokio::spawn(older.and_then(|loser| loser.discard().map(Ok)));
+                    return Ok(Some(body));
+                }
+                Err(fault) => self.tries.failed(fault)?,
+            }
+            // The first copy to fail is hedged afresh. After that the survivor is left to itself until it is overdue.
+            hedge = self.hedge_delay().filter(|_| !std::mem::replace(&mut has_failed, true));
+        }
+    }
+}

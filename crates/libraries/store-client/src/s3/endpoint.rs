@@ -1,0 +1,68 @@
+//! Where a bucket is.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+
+use crate::http::Pool;
+
+pub(super) struct Endpoint {
+    pub pool: Arc<Pool>,
+    /// As the `Host` header has it.
+    pub host: String,
+    /// What comes before the bucket in a path.
+    pub path: String,
+    /// An object's own checksums find damage only after the log has let go of it. So an upload's hash is signed, and
+    /// the store refuses one that arrives changed. TLS is no excuse, since it often ends at a proxy. The exception is
+    /// plain HTTP within one machine.
+    pub signs_uploads: bool,
+}
+
+impl Endpoint {
+    pub fn new(url: &str) -> anyhow::Result<Self> {
+        let uri: http::Uri = url.trim().parse().with_context(|| format!("--store-url {url} is not a URL"))?;
+        let is_https = match uri.scheme_str().map(str::to_ascii_lowercase).as_deref() {
+            Some("https") => true,
+            Some("http") => false,
+            _ => bail!("--store-url must start with https:// or http://"),
+        };
+        let name = uri.host().context("--store-url needs a host")?.to_ascii_lowercase();
+        let usual_port = if is_https { 443 } else { 80 };
+        let (bare, port) = (name.trim_matches(['[', ']']), uri.port_u16().unwrap_or(usual_port));
+        let is_loopback = bare.parse().map_or(bare == "localhost", |ip: IpAddr| ip.is_loopback());
+        Ok(Self {
+            pool: Pool::new(bare, port, is_https)?,
+            host: if port == usual_port { name.clone() } else { format!("{name}:{port}") },
+            path: uri.path().trim_end_matches('/').into(),
+            signs_uploads: is_https || !is_loopback,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_plain_http_on_loopback_excuses_an_upload_from_its_hash() {
+        let urls = [
+            "https://s3.example",
+            "https://127.0.0.1",
+            "http://s3.example:83",
+            "http://127.0.0.1:9",
+            "http://[::1]:9",
+        ];
+        assert_eq!(
+            urls.map(|url| Endpoint::new(url).unwrap().signs_uploads),
+            [true, true, true, false, false]
+        );
+    }
+
+    #[test]
+    fn a_url_may_have_a_path_a_slash_and_its_usual_port() {
+        let endpoint = Endpoint::new("HTTP://S3.example:80/storage/s3/").unwrap();
+        assert_eq!([endpoint.host, endpoint.path], ["s3.example", "/storage/s3"]);
+        assert!(Endpoint::new("s3.example:9000").is_err());
+    }
+}

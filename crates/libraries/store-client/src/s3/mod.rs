@@ -1,0 +1,314 @@
+//! S3's calls, in path style.
+//!
+//! Databases can be spread over several stand-in stores, since one process can't play S3 for a large fleet. A request
+//! then goes to the endpoint that its database's id picks.
+
+mod endpoint;
+mod sign;
+mod xml;
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use data_encoding::{BASE64, HEXLOWER};
+use futures::future::try_join_all;
+use md5::Md5;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode as encode};
+use sha2::{Digest, Sha256};
+use tidewell_core::{DatabaseId, Timestamp, checksum};
+
+use self::endpoint::Endpoint;
+use self::sign::{Signed, Signer};
+use self::xml::Document;
+use crate::Guard;
+use crate::backend::{Attempt, Backend, Body, Cursor, Fault, Listed, Page, Part, Payload};
+use crate::http::{self, Answer};
+
+const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
+const USER_AGENT: &str = concat!("user-agent: tidewell/", env!("CARGO_PKG_VERSION"), "\r\n");
+const HASH_OF_NOTHING: &str = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+/// Hashing more would hold up other tasks.
+const HASH_IN_PLACE_BYTES_MAX: u64 = 128 << 10;
+/// A store may move a gigabyte before it answers a copy or a completion.
+const MOVE_TIME_MAX: Duration = Duration::from_secs(600);
+
+/// Where a bucket is, and the keys to it. They are always explicit: no cloud's metadata service is ever asked.
+pub struct Bucket<'a> {
+    /// One endpoint, or several stand-in stores that share the databases out.
+    pub urls: &'a [String],
+    pub name: &'a str,
+    pub region: &'a str,
+    pub access_key: &'a str,
+    pub secret_key: &'a str,
+}
+
+pub(crate) struct S3 {
+    endpoints: Vec<Endpoint>,
+    bucket: String,
+    signer: Signer,
+    guard: Guard,
+}
+
+#[derive(Default)]
+struct Request<'a> {
+    method: &'a str,
+    /// Empty for a call on the bucket.
+    key: &'a str,
+    /// A key or a prefix that picks the endpoint, for a call on the bucket.
+    about: &'a str,
+    /// Sorted by name.
+    query: &'a [(&'a str, &'a str)],
+    copy_source: Option<&'a str>,
+    /// One that isn't signed, with its CRLF.
+    header: &'a str,
+    payload: Option<&'a Payload>,
+}
+
+fn lacks(what: &str) -> Fault {
+    Fault::Refused(format!("it answered with success, but without {what}"))
+}
+
+async fn hash(payload: &Payload) -> Attempt<&str> {
+    let pieces = payload.pieces.clone();
+    let hash = move || HEXLOWER.encode(&pieces.iter().fold(Sha256::new(), Digest::chain_update).finalize());
+    let hash = async || match payload.length() {
+        ..=HASH_IN_PLACE_BYTES_MAX => Ok(hash()),
+        _ => tokio::task::spawn_blocking(hash).await.map_err(|error| Fault::Failed(error.to_string())),
+    };
+    Ok(payload.hash.get_or_try_init(hash).await?)
+}
+
+impl S3 {
+    pub fn new(bucket: &Bucket, guard: Guard) -> anyhow::Result<Self> {
+        anyhow::ensure!(!bucket.urls.is_empty(), "--store-url is needed");
+        let in_header = |text: &str| text.bytes().all(|byte| byte.is_ascii_graphic());
+        anyhow::ensure!(
+            in_header(bucket.access_key),
+            "the store's access key has a space or an unusual character"
+        );
+        anyhow::ensure!(in_header(bucket.region), "--store-region has a space or an unusual character");
+        Ok(Self {
+            endpoints: bucket.urls.iter().map(|url| Endpoint::new(url)).collect::<anyhow::Result<_>>()?,
+            bucket: encode(bucket.name, IN_PATH).to_string(),
+            signer: Signer::new(bucket.access_key, bucket.secret_key, bucket.region),
+            guard,
+        })
+    }
+
+    /// All that belongs to no database is on the first endpoint.
+    fn shard(&self, key: &str) -> usize {
+        let id = key.strip_prefix("db/").and_then(|rest| rest.get(..2 * size_of::<DatabaseId>()));
+        id.map_or(0, |id| checksum(id.as_bytes()) as usize % self.endpoints.len())
+    }
+
+    /// Gives an answer whose status says success.
+    async fn send(&self, request: Request<'_>, patience: Duration) -> Attempt<Answer> {
+        let Request { method, key, about, query, copy_source, header, payload } = request;
+        let endpoint = &self.endpoints[self.shard(if key.is_empty() { about } else { key })];
+        let is_read = matches!(method, "GET" | "HEAD") && !key.is_empty();
+        if !is_read {
+            self.guard.pass().await?;
+        }
+        let payload_hash = match payload {
+            None => HASH_OF_NOTHING,
+            Some(payload) if endpoint.signs_uploads => hash(payload).await?,
+            Some(_) => "UNSIGNED-PAYLOAD",
+        };
+        let slash = if key.is_empty() { "" } else { "/" };
+        let path = &format!("{}/{}{slash}{}", endpoint.path, self.bucket, encode(key, IN_PATH));
+        let query: Vec<_> =
+            query.iter().map(|(name, value)| format!("{name}={}", encode(value, IN_QUERY))).collect();
+        let signed =
+            Signed { method, host: &endpoint.host, path, query: &query.join("&"), payload_hash, copy_source };
+        let mut head = self.signer.head(&signed, jiff::Timestamp::now());
+        if matches!(method, "PUT" | "POST") {
+            _ = write!(head, "content-length: {}\r\n", payload.map_or(0, Payload::length));
+        }
+        head.extend([USER_AGENT, header, "\r\n"]);
+
+        let body = payload.map_or(&[][..], |payload| &payload.pieces);
+        let answer = http::send(&endpoint.pool, &head, body, patience).await?;
+        let status = answer.status;
+        if status < 300 {
+            return Ok(answer);
+        }
+        let body = if method == "HEAD" {
+            answer.end();
+            Ok(Vec::new())
+        } else {
+            answer.bytes().await
+        };
+        let error = match body.ok().as_deref().and_then(Document::parse) {
+            Some(Document::Error(error)) => error,
+            _ => xml::Error::default(),
+        };
+        match error.fault(status) {
+            // A missing object means damage, and this doesn't.
+            Fault::Missing if error.code == "NoSuchBucket" && (is_read || copy_source.is_some()) => {
+                Err(Fault::Refused("it has no such bucket".into()))
+            }
+            Fault::Missing => self.guard.pass().await.and(Err(Fault::Missing)),
+            fault => Err(fault),
+        }
+    }
+
+    async fn document(&self, request: Request<'_>, patience: Duration) -> Attempt<Option<Document>> {
+        match Document::parse(&self.send(request, patience).await?.bytes().await?) {
+            Some(Document::Error(error)) => Err(error.fault(200)),
+            document => Ok(document),
+        }
+    }
+
+    /// Gives the tag of what was written.
+    async fn write(&self, request: Request<'_>, patience: Duration) -> Attempt<String> {
+        let mut answer = self.send(request, patience).await?;
+        let tag = answer.etag.take().ok_or_else(|| lacks("an ETag"));
+        Box::new(answer).discard().await;
+        tag
+    }
+
+    async fn delete_in_one_place(&self, keys: Vec<&String>, patience: Duration) -> Attempt<()> {
+        let xml = xml::deletion(&keys);
+        let header = &format!("content-md5: {}\r\n", BASE64.encode(&Md5::digest(&xml)));
+        let payload = Some(&Payload::new(vec![xml.into()]));
+        let request = Request {
+            method: "POST",
+            about: keys[0],
+            query: &[("delete", "")],
+            header,
+            payload,
+            ..Request::default()
+        };
+        let Some(Document::Deleted { error: errors }) = self.document(request, patience).await? else {
+            return Err(lacks("the deletion's result"));
+        };
+        let fault = |error: &xml::Error| error.fault(if error.code == "AccessDenied" { 403 } else { 200 });
+        errors.iter().map(fault).find(|fault| !matches!(fault, Fault::Missing)).map_or(Ok(()), Err)
+    }
+}
+
+#[async_trait]
+impl Backend for S3 {
+    async fn get(&self, key: &str, range: Option<Range<u64>>, patience: Duration) -> Attempt<Box<dyn Body>> {
+        let header =
+            range.as_ref().map(|range| format!("range: bytes={}-{}\r\n", range.start, range.end - 1));
+        let request =
+            Request { method: "GET", key, header: header.as_deref().unwrap_or(""), ..Request::default() };
+        let answer = self.send(request, patience).await?;
+        let Range { start, end } = range.unwrap_or(0..u64::MAX);
+        let starts_at = if answer.status == 200 { Some(0) } else { answer.range_start };
+        if starts_at != Some(start) || answer.content_length.is_some_and(|length| length as u64 > end - start)
+        {
+            return Err(lacks("the range that was asked for"));
+        }
+        if !answer.is_framed() {
+            return Err(lacks("a length"));
+        }
+        Ok(Box::new(answer))
+    }
+
+    async fn head(&self, key: &str, patience: Duration) -> Attempt<u64> {
+        let answer = self.send(Request { method: "HEAD", key, ..Request::default() }, patience).await?;
+        let length = answer.content_length.ok_or_else(|| lacks("a length"))?;
+        answer.end();
+        Ok(length as u64)
+    }
+
+    async fn put(&self, key: &str, payload: &Payload, patience: Duration) -> Attempt<()> {
+        let request = Request { method: "PUT", key, payload: Some(payload), ..Request::default() };
+        self.write(request, patience).await.map(drop)
+    }
+
+    async fn create_multipart(&self, key: &str, patience: Duration) -> Attempt<String> {
+        let request = Request { method: "POST", key, query: &[("uploads", "")], ..Request::default() };
+        match self.document(request, patience).await? {
+            Some(Document::Created { upload_id }) => Ok(upload_id),
+            _ => Err(lacks("the upload's id")),
+        }
+    }
+
+    async fn put_part(
+        &self,
+        key: &str,
+        upload: &str,
+        index: usize,
+        payload: &Payload,
+        patience: Duration,
+    ) -> Attempt<Part> {
+        let query = &[("partNumber", &*(index + 1).to_string()), ("uploadId", upload)];
+        let request = Request { method: "PUT", key, query, payload: Some(payload), ..Request::default() };
+        self.write(request, patience).await.map(Part)
+    }
+
+    async fn complete_multipart(
+        &self,
+        key: &str,
+        upload: &str,
+        parts: &[Part],
+        patience: Duration,
+    ) -> Attempt<()> {
+        let payload = Some(&Payload::new(vec![xml::completion(parts).into()]));
+        let request =
+            Request { method: "POST", key, query: &[("uploadId", upload)], payload, ..Request::default() };
+        match self.document(request, patience.max(MOVE_TIME_MAX)).await? {
+            Some(Document::Completed {}) => Ok(()),
+            _ => Err(lacks("the upload's result")),
+        }
+    }
+
+    async fn abort_multipart(&self, key: &str, upload: &str, patience: Duration) -> Attempt<()> {
+        let request = Request { method: "DELETE", key, query: &[("uploadId", upload)], ..Request::default() };
+        self.send(request, patience).await?.bytes().await.map(drop)
+    }
+
+    async fn copy(&self, from: &str, to: &str, patience: Duration) -> Attempt<()> {
+        let source = format!("{}/{}", self.bucket, encode(from, IN_PATH));
+        let request = Request { method: "PUT", key: to, copy_source: Some(&source), ..Request::default() };
+        match self.document(request, patience.max(MOVE_TIME_MAX)).await? {
+            Some(Document::Copied {}) => Ok(()),
+            _ => Err(lacks("the copy's result")),
+        }
+    }
+
+    async fn list(&self, prefix: &str, cursor: &Cursor, patience: Duration) -> Attempt<Page> {
+        let mut query = vec![("list-type", "2"), ("prefix", prefix)];
+        match cursor {
+            // SeaweedFS lists nothing if it is told to start after a key that lacks the prefix.
+            Cursor::Start => {}
+            Cursor::After(key) => query.push(("start-after", key)),
+            Cursor::Token(token) => query.insert(0, ("continuation-token", token)),
+        }
+        let request = Request { method: "GET", about: prefix, query: &query, ..Request::default() };
+        let Some(Document::Listed { contents, is_truncated, next_continuation_token: token }) =
+            self.document(request, patience).await?
+        else {
+            return Err(lacks("a listing"));
+        };
+        let next = token.filter(|token| !token.is_empty()).map(Cursor::Token);
+        if is_truncated && next.is_none() {
+            return Err(lacks("a token for the rest of the listing"));
+        }
+        let listed = |object: xml::Object| {
+            let time: jiff::Timestamp =
+                object.last_modified.parse().map_err(|_| lacks("an object's time"))?;
+            Ok(Listed {
+                key: object.key,
+                length: object.size,
+                modified: Timestamp(time.as_millisecond() as u64),
+            })
+        };
+        Ok(Page { objects: contents.into_iter().map(listed).collect::<Attempt<_>>()?, next })
+    }
+
+    async fn delete(&self, keys: &[String], patience: Duration) -> Attempt<()> {
+        let mut places = BTreeMap::<_, Vec<_>>::new();
+        keys.iter().for_each(|key| places.entry(self.shard(key)).or_default().push(key));
+        try_join_all(places.into_values().map(|keys| self.delete_in_one_place(keys, patience)))
+            .await
+            .map(drop)
+    }
+}
