@@ -32,6 +32,8 @@ pub struct Faults {
     /// Beyond these rates the answer is 503 SlowDown. `None` leaves it to the profile.
     pub reads_per_s: Option<u64>,
     pub writes_per_s: Option<u64>,
+    /// A call that gets 501, such as `CopyObject`.
+    pub lacks: Option<String>,
     /// A listing that starts after a key without its prefix is empty.
     pub lists_as_seaweedfs: bool,
 }
@@ -49,6 +51,7 @@ impl Default for Faults {
             request_bytes_per_s: Some(100_000_000),
             reads_per_s: None,
             writes_per_s: None,
+            lacks: None,
             lists_as_seaweedfs: false,
         }
     }
@@ -169,6 +172,10 @@ impl Injector {
         self.faults.send_replace(self.current().changed_by(json)?);
         *free_at = [Instant::now(); 2];
         Ok(())
+    }
+
+    pub fn lacks(&self, call: &str) -> bool {
+        self.faults.borrow().lacks.as_deref() == Some(call)
     }
 
     /// Whether a request is within the limit on its direction's rate.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use data_encoding::BASE64;
 use parking_lot::Mutex;
 use serde::Deserialize;
 
@@ -19,6 +20,7 @@ use crate::s3::Refusal;
 
 /// A multipart upload that has had no part for this long is dropped.
 const ABANDONED_AFTER: Duration = Duration::from_secs(15 * 60);
+const PART_BYTES_MIN: u64 = 5 << 20;
 const NO_SUCH_UPLOAD: Refusal = Refusal(404, "NoSuchUpload");
 
 /// A blob that the index doesn't name. Dropping it removes its file.
@@ -95,7 +97,8 @@ struct Multipart {
 
 impl Multiparts {
     pub fn begin(&self) -> String {
-        let id = format!("{:032x}", rand::random::<u128>());
+        // As long as R2's, with characters that need escaping.
+        let id = BASE64.encode(&rand::random::<[u8; 256]>());
         let mut uploads = self.0.lock();
         uploads.retain(|_, upload| upload.touched.elapsed() < ABANDONED_AFTER);
         uploads.insert(id.clone(), Multipart { touched: Instant::now(), parts: HashMap::new() });
@@ -110,10 +113,11 @@ impl Multiparts {
         Ok(())
     }
 
-    pub fn forget(&self, id: &str) {
-        let forgotten = self.0.lock().remove(id);
+    pub fn forget(&self, id: &str) -> Result<(), Refusal> {
+        let forgotten = self.0.lock().remove(id).ok_or(NO_SUCH_UPLOAD)?;
         // Removing files takes time, which mustn't be spent under the lock or on a socket's thread.
         tokio::task::spawn_blocking(|| drop(forgotten));
+        Ok(())
     }
 
     /// Puts together the parts that a completion's XML lists.
@@ -127,14 +131,27 @@ impl Multiparts {
         struct Part {
             #[serde(rename = "ETag")]
             tag: String,
+            #[serde(rename = "PartNumber")]
+            number: u16,
         }
         let Completion { parts } = quick_xml::de::from_reader(xml).or(Err(Refusal(400, "MalformedXML")))?;
+        if !parts.is_sorted_by(|a, b| a.number < b.number) {
+            return Err(Refusal(400, "InvalidPartOrder"));
+        }
         let parts: Vec<Arc<Upload>> = {
             let uploads = self.0.lock();
             let held = &uploads.get(id).ok_or(NO_SUCH_UPLOAD)?.parts;
             let found: Option<_> = parts.iter().map(|part| held.get(&part.tag).cloned()).collect();
             found.ok_or(Refusal(400, "InvalidPart"))?
         };
+        let (last, others) = parts.split_last().ok_or(Refusal(400, "MalformedXML"))?;
+        if others.iter().any(|part| part.size < PART_BYTES_MIN) {
+            return Err(Refusal(400, "EntityTooSmall"));
+        }
+        // As on R2.
+        if others.iter().any(|part| part.size != parts[0].size || part.size < last.size) {
+            return Err(Refusal(400, "InvalidPart"));
+        }
         let whole = Upload::start(objects, parts.iter().map(|part| part.size).sum())?;
         let copy = move |whole: &mut Upload| {
             parts.iter().try_for_each(|part| match (&part.file, &mut whole.file) {

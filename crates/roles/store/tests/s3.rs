@@ -174,16 +174,24 @@ async fn caps_slow_requests_until_they_are_lifted() {
 }
 
 #[tokio::test]
-async fn parts_join_in_order() {
+async fn parts_join_in_order_if_every_real_store_would_take_them() {
+    const PART: usize = 5 << 20;
     let store = Fixture::start().await;
-    for size in [0, 10, 100_000, 1_000_007] {
-        let bytes = noise(size);
-        let upload = store.s3.put_multipart(&"joined".into()).await.unwrap();
-        let mut writer = object_store::WriteMultipart::new_with_chunk_size(upload, 100_000);
-        writer.write(&bytes);
-        writer.finish().await.unwrap();
-        assert_eq!(store.get("joined").await.unwrap(), bytes);
+    let join = async |sizes: &[usize]| {
+        let parts: Vec<_> = sizes.iter().map(|&size| noise(size)).collect();
+        let mut upload = store.s3.put_multipart(&"joined".into()).await.unwrap();
+        futures::future::try_join_all(parts.iter().map(|part| upload.put_part(part.clone().into()))).await?;
+        upload.complete().await?;
+        assert!(store.get("joined").await.unwrap() == parts.concat());
+        Ok::<_, Error>(())
+    };
+    for sizes in [&[][..], &[10], &[100_000], &[PART, PART], &[PART, PART, 7]] {
+        join(sizes).await.unwrap();
     }
+    for sizes in [&[PART - 1, 7][..], &[PART, PART + 1, 7], &[PART, PART + 1]] {
+        join(sizes).await.unwrap_err();
+    }
+    store.put(&format!("a/{}", "b".repeat(256)), &noise(1)).await.unwrap_err();
 }
 
 #[tokio::test]

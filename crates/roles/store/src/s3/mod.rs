@@ -3,6 +3,8 @@
 //! Every bucket exists. A read looks its object up and then waits out its latency, while the kernel reads ahead.
 //! A write waits first and lands afterwards, even if its client has gone, as a write to a real store may.
 
+mod bucket;
+
 use std::fmt::Write as _;
 use std::ops::Range;
 
@@ -11,8 +13,6 @@ use data_encoding::HEXLOWER;
 use jiff::Timestamp;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use percent_encoding::percent_decode_str;
-use quick_xml::escape::escape;
-use serde::Deserialize;
 use sha2::{Digest, Sha256};
 use tokio::time::Instant;
 
@@ -24,7 +24,9 @@ use crate::upload::Upload;
 
 /// Bytes move in pieces of this size, each when the caps allow.
 const PIECE_BYTES: usize = 512 << 10;
-const LIST_KEYS_MAX: usize = 1000;
+const KEY_BYTES_MAX: usize = 1024;
+/// MinIO's limit between two slashes.
+const SEGMENT_BYTES_MAX: usize = 255;
 
 /// An S3 error: a status and a code.
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +83,9 @@ impl<'a> Call<'a> {
         }
         let path = decode(&request.path)?;
         let (bucket, key) = path.split_once('/').unwrap_or((&path, ""));
+        if key.len() > KEY_BYTES_MAX || key.split('/').any(|segment| segment.len() > SEGMENT_BYTES_MAX) {
+            return Err(Refusal(400, "KeyTooLongError").into());
+        }
         let copy_source = request.header("x-amz-copy-source");
         let counters = &store.counters;
         let plain = request.query.iter().all(|(name, _)| name == "x-id");
@@ -97,13 +102,19 @@ impl<'a> Call<'a> {
             _ => return Err(Refusal(405, "MethodNotAllowed").into()),
         };
         counter.inc();
+        if store.injector.lacks(call.name(request)) {
+            return Err(Refusal(501, "NotImplemented").into());
+        }
         let is_read = matches!(call, Kind::Get | Kind::List);
         if !store.injector.admits(if is_read { Direction::Get } else { Direction::Put }) {
             counters.slow_down.inc();
             return Err(Refusal(503, "SlowDown").into());
         }
         if self.fate == Fate::Fails || self.fate != Fate::Succeeds && is_read {
-            return Err(INJECTED.into());
+            return match call {
+                Kind::Copy(_) => self.fail_a_copy().await,
+                _ => Err(INJECTED.into()),
+            };
         }
         match call {
             Kind::Get => self.get(&path).await,
@@ -127,6 +138,18 @@ impl<'a> Call<'a> {
                 Ok(self.connection.respond(204, "", 0, b"").await?)
             }
             Kind::DeleteMany => self.delete_many(bucket).await,
+        }
+    }
+
+    /// S3 sends its status before a copy has finished, so a failure can come as a 200 with an error, or with nothing.
+    async fn fail_a_copy(&mut self) -> Result<()> {
+        match rand::random_range(0..3) {
+            0 => Err(INJECTED.into()),
+            1 => Err(Refusal(200, "InternalError").into()),
+            _ => {
+                wait_until(self.due).await;
+                self.send_xml(200, "").await
+            }
         }
     }
 
@@ -271,7 +294,7 @@ impl<'a> Call<'a> {
                 let list = self.connection.read_whole_body().await?;
                 let whole = store.multiparts.join(id, &list, &store.objects).await?;
                 let tag = format!("<ETag>{}</ETag>", self.publish(key, whole).await?);
-                store.multiparts.forget(id);
+                _ = store.multiparts.forget(id);
                 self.send_xml(
                     200,
                     &format!("<CompleteMultipartUploadResult>{tag}</CompleteMultipartUploadResult>"),
@@ -279,7 +302,7 @@ impl<'a> Call<'a> {
                 .await
             }
             _ => {
-                store.multiparts.forget(id);
+                store.multiparts.forget(id)?;
                 self.await_outcome().await?;
                 Ok(self.connection.respond(204, "", 0, b"").await?)
             }
@@ -291,71 +314,6 @@ impl<'a> Call<'a> {
         wait_until(self.due).await;
         if self.fate == Fate::Succeeds { Ok(()) } else { Err(INJECTED) }
     }
-
-    async fn delete_many(&mut self, bucket: &str) -> Result<()> {
-        #[derive(Deserialize)]
-        struct Delete {
-            #[serde(rename = "Object")]
-            objects: Vec<Named>,
-        }
-        #[derive(Deserialize)]
-        struct Named {
-            #[serde(rename = "Key")]
-            key: String,
-        }
-        let body = self.connection.read_whole_body().await?;
-        let Delete { objects } =
-            quick_xml::de::from_reader(&body[..]).or(Err(Refusal(400, "MalformedXML")))?;
-        let keys = objects.iter().map(|named| format!("{bucket}/{}", named.key)).collect();
-        self.change(Change::Delete { keys }).await?;
-        let deleted = |named: &Named| format!("<Deleted><Key>{}</Key></Deleted>", escape(&named.key));
-        let deleted: String = objects.iter().map(deleted).collect();
-        self.send_xml(200, &format!("<DeleteResult>{deleted}</DeleteResult>")).await
-    }
-
-    async fn list(&mut self, bucket: &str) -> Result<()> {
-        let request = self.request;
-        let full = |key: Option<&str>| format!("{bucket}/{}", key.unwrap_or_default());
-        let prefix = full(request.parameter("prefix"));
-        let mut after = full(request.parameter("continuation-token").or(request.parameter("start-after")));
-        let delimiter = request.parameter("delimiter").filter(|delimiter| !delimiter.is_empty());
-        let limit = request.parameter("max-keys").and_then(|limit| limit.parse().ok());
-        let limit = limit.unwrap_or(LIST_KEYS_MAX).min(LIST_KEYS_MAX);
-        let shown = |key: &str| escape(&key[bucket.len() + 1..]).into_owned();
-
-        let (mut contents, mut folders, mut count) = (String::new(), String::new(), 0);
-        let astray = request.parameter("start-after").is_some() && !after.starts_with(&prefix);
-        let (mut truncated, mut resume) =
-            (false, !(astray && self.store.injector.current().lists_as_seaweedfs));
-        // A scan stops at each common prefix, and the next starts beyond all its keys.
-        while std::mem::take(&mut resume) {
-            self.store.objects.scan(&prefix, &after.clone(), |key, object| {
-                truncated = count == limit;
-                if truncated {
-                    return false;
-                }
-                count += 1;
-                if let Some(end) = delimiter.and_then(|d| Some(key[prefix.len()..].find(d)? + d.len())) {
-                    let folder = &key[..prefix.len() + end];
-                    folders +=
-                        &format!("<CommonPrefixes><Prefix>{}</Prefix></CommonPrefixes>", shown(folder));
-                    (after, resume) = (format!("{folder}{}", char::MAX), true);
-                } else {
-                    let (name, size, fields) =
-                        (shown(key), object.size, describe(object).unwrap_or_default());
-                    contents += &format!("<Contents><Key>{name}</Key><Size>{size}</Size>{fields}</Contents>");
-                    after = key.into();
-                }
-                !resume
-            })?;
-        }
-        let mut xml = format!("<KeyCount>{count}</KeyCount><IsTruncated>{truncated}</IsTruncated>");
-        if truncated {
-            write!(xml, "<NextContinuationToken>{}</NextContinuationToken>", shown(&after))?;
-        }
-        wait_until(self.due).await;
-        self.send_xml(200, &format!("<ListBucketResult>{xml}{contents}{folders}</ListBucketResult>")).await
-    }
 }
 
 enum Kind {
@@ -366,6 +324,25 @@ enum Kind {
     Copy(String),
     Delete,
     DeleteMany,
+}
+
+impl Kind {
+    /// As S3 names the call.
+    fn name(&self, request: &Request) -> &'static str {
+        match (self, request.method.as_str()) {
+            (Self::Get, "HEAD") => "HeadObject",
+            (Self::Get, _) => "GetObject",
+            (Self::List, _) => "ListObjectsV2",
+            (Self::Put, _) => "PutObject",
+            (Self::Multipart, "PUT") => "UploadPart",
+            (Self::Multipart, "DELETE") => "AbortMultipartUpload",
+            (Self::Multipart, _) if request.parameter("uploads").is_some() => "CreateMultipartUpload",
+            (Self::Multipart, _) => "CompleteMultipartUpload",
+            (Self::Copy(_), _) => "CopyObject",
+            (Self::Delete, _) => "DeleteObject",
+            (Self::DeleteMany, _) => "DeleteObjects",
+        }
+    }
 }
 
 fn decode(path: &str) -> Result<String, Refusal> {
