@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_catalog_state::read;
 use tidewell_net::Router;
 use tidewell_node::{probe_key, refuse};
-use tidewell_store_client::{Client, Error};
+use tidewell_store_client::{CheckError, Client, Error};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::fleet::Progress;
@@ -29,6 +29,7 @@ use crate::raft::gate::Gate;
 /// How long an answer waits for this member's own check.
 const OWN_CHECK_TIME: Duration = Duration::from_secs(1);
 const ANSWER_TIME: Duration = Duration::from_secs(30);
+const CHECK_FOLDER: &str = "catalog/check/";
 const PAUSE: Duration = Duration::from_millis(10);
 
 /// Asks a member whether its store holds another's probe.
@@ -139,6 +140,17 @@ pub async fn may_found(gate: &Gate, options: &Options) {
             "--rebuild finds no cluster in {}. Name the store that the lost catalog used",
             gate.node.args.store
         )),
-        _ => {}
+        (false, false) => {
+            let check = || async {
+                match gate.store.check_calls(CHECK_FOLDER).await {
+                    Err(lack @ CheckError::Lacks { .. }) => {
+                        refuse(format_args!("Tidewell can't use {}: {lack}", gate.node.args.store))
+                    }
+                    outcome => outcome,
+                }
+            };
+            insist("check the store's calls", check).await;
+        }
+        (true, true) => {}
     }
 }
