@@ -13,8 +13,8 @@ use tidewell_layer_reader::Store;
 use tidewell_layer_writer::{Import, Spool};
 use tokio::task::JoinSet;
 
-use crate::file::{HEADER_BYTES, Header, Pages, normalize};
-use crate::{Error, THREADS_MAX, survey, verify, work};
+use crate::file::{HEADER_BYTES, Header, Pages, drop_vector_indexes, normalize};
+use crate::{Error, THREADS_MAX, run_sql, settle, survey, walk, work};
 
 /// A whole number of pages of any size.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -22,6 +22,8 @@ const CHUNK_BYTES: usize = 1 << 20;
 pub struct Imported {
     pub head: HeadRef,
     pub page_size: PageSize,
+    /// The names of libSQL's vector indexes, which were left out.
+    pub vector_indexes: Vec<String>,
 }
 
 /// Stores a SQLite file as `database`'s layers and head, at position 0.
@@ -38,7 +40,15 @@ pub async fn import(
     let mut first_page = Pages::read(&*spool, PageNo(1))?.to_vec();
     normalize(&mut first_page, page_count);
     spool.write(PageNo(1), &first_page)?;
-    let roots = verify(&spool, page_count, temp_dir).await?.roots;
+    let (mut verified, mut doubts) = walk(&spool, page_count).await?;
+    let vector_indexes = verified.vector_indexes.clone();
+    if !vector_indexes.is_empty() {
+        let (edited, indexes, temp_dir) = (spool.clone(), verified.vector_indexes, temp_dir.to_owned());
+        run_sql(async move { drop_vector_indexes(edited, &indexes, &temp_dir).await }).await?;
+        (verified, doubts) = walk(&spool, spool.page_count()).await?;
+    }
+    settle(&spool, doubts, temp_dir).await?;
+    let roots = verified.roots;
 
     // A task of its own, so that a caller who gives up can't stop it between its uploads and their removal.
     let (reply, outcome) = tokio::sync::oneshot::channel();
@@ -62,7 +72,7 @@ pub async fn import(
             remove().await;
         }
     });
-    Ok(Imported { head: outcome.await.expect("the upload doesn't panic")?, page_size })
+    Ok(Imported { head: outcome.await.expect("the upload doesn't panic")?, page_size, vector_indexes })
 }
 
 async fn receive(

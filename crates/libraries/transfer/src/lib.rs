@@ -18,7 +18,8 @@ use tidewell_layer_writer::Spool;
 use tokio::runtime::Handle;
 
 pub use export::{Export, check, export};
-pub use file::Verified;
+use file::Doubts;
+pub use file::{VECTOR_INDEX_MARK, Verified};
 pub use import::{Imported, import};
 pub use survey::survey;
 
@@ -27,7 +28,7 @@ const THREADS_MAX: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The file is not SQLite's, or is cut short or damaged.
+    /// The file is not SQLite's, is cut short or damaged, or has a schema that can't be used here.
     #[error("{0}")]
     Invalid(String),
     #[error("the database file is larger than the limit of {bytes_max} bytes")]
@@ -57,13 +58,20 @@ impl file::Pages for Spool {
     }
 }
 
-async fn verify(spool: &Arc<Spool>, page_count: u32, temp_dir: &Path) -> Result<Verified, Error> {
-    let (walked, spool, temp_dir) = (spool.clone(), spool.clone(), temp_dir.to_owned());
-    let (verified, doubts) = work(move || file::verify(&*walked, page_count)).await?;
-    if !doubts.is_empty() {
-        // On a thread of its own, since one tenant's SQL must not hold up the others' transfers.
-        let evaluate = move || Handle::current().block_on(file::evaluate(spool, &doubts, &temp_dir));
-        tokio::task::spawn_blocking(evaluate).await.expect("a check doesn't panic")?;
+async fn walk(spool: &Arc<Spool>, page_count: u32) -> Result<(Verified, Vec<Doubts>), Error> {
+    let spool = spool.clone();
+    work(move || file::verify(&*spool, page_count)).await
+}
+
+async fn settle(spool: &Arc<Spool>, doubts: Vec<Doubts>, temp_dir: &Path) -> Result<(), Error> {
+    if doubts.is_empty() {
+        return Ok(());
     }
-    Ok(verified)
+    let (spool, temp_dir) = (spool.clone(), temp_dir.to_owned());
+    run_sql(async move { file::evaluate(spool, &doubts, &temp_dir).await }).await
+}
+
+/// On a thread of its own, since one tenant's SQL must not hold up the others' transfers.
+async fn run_sql(sql: impl Future<Output = Result<(), Error>> + Send + 'static) -> Result<(), Error> {
+    tokio::task::spawn_blocking(move || Handle::current().block_on(sql)).await.expect("SQL doesn't panic")
 }

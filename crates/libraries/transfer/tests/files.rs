@@ -158,6 +158,42 @@ async fn extensions_that_we_lack_are_no_damage() {
 }
 
 #[tokio::test]
+async fn another_programs_definitions_are_kept_or_named_and_never_called_damage() {
+    const TABLES: &str = "CREATE TABLE t (a, b); CREATE INDEX i ON t (a); CREATE INDEX p ON t (b) WHERE a > 1;
+        CREATE TABLE w (a PRIMARY KEY, b) WITHOUT ROWID; CREATE INDEX e ON w (-b);
+        CREATE TABLE g (a, b AS (a)); CREATE INDEX h ON g (b); CREATE VIRTUAL TABLE f USING fts5 (a);
+        INSERT INTO t VALUES ('x', 1), ('y', 2); INSERT INTO w SELECT * FROM t; INSERT INTO g VALUES (1), (2)";
+    for (name, definition, refusal) in [
+        ("i", "INDEX i ON t (a COLLATE unicode)", None),
+        ("i", "INDEX i ON t (soundalike(a))", None),
+        ("i", "INDEX i ON t (fts3_tokenizer(a))", Some("fts3_tokenizer")),
+        ("p", "INDEX p ON t (b) WHERE a > 1 COLLATE unicode", None),
+        ("p", "INDEX p ON t (b) WHERE wanted(a)", None),
+        ("p", "INDEX p ON t (b) WHERE a MATCH 'x'", Some("MATCH")),
+        ("t", "TABLE t (a COLLATE unicode, b DEFAULT (uuid7()))", None),
+        ("w", "TABLE w (a COLLATE unicode PRIMARY KEY, b) WITHOUT ROWID", None),
+        ("g", "TABLE g (a, b AS (vector_extract(a)))", None),
+        ("f", "VIRTUAL TABLE f USING spellfix1", None),
+        ("f", "VIRTUAL TABLE f USING fts5 (a, future = 1)", None),
+        ("t", "TABLE t (a, b) RANDOM ROWID", Some("libSQL's RANDOM ROWID")),
+        ("i", "INDEX i ON t USING fts (a)", Some("definition of i")),
+        ("i", "INDEX i ON t (lower(a, 'tr_TR'))", Some("lower")),
+    ] {
+        let change = format!(
+            "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = 'CREATE {}' WHERE name = '{name}'",
+            definition.replace('\'', "''")
+        );
+        match round_trip(&build(TABLES, &change), u64::MAX).await.map_err(|error| error.to_string()) {
+            Ok(_) => assert_eq!(refusal, None, "{definition}"),
+            Err(message) => assert!(
+                refusal.is_some_and(|cause| message.contains(cause)) && !message.contains("damaged"),
+                "{definition}: {message}"
+            ),
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_refusal_names_its_cause() {
     let file = build("", CONTENT);
     let patched = |at: usize, bytes: &[u8]| [&file[..at], bytes, &file[at + bytes.len()..]].concat();

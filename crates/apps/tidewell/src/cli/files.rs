@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 use tokio_util::io::ReaderStream;
 
-use super::print::Report;
+use super::print::{Report, printable};
 use super::{Client, dump};
 
 const STANDARD_STREAM: &str = "-";
@@ -66,6 +66,8 @@ pub async fn import(client: &Client, name: &str, path: &Path) -> Result<Value> {
     let body = upload(start, file, progress.clone())?;
     let answer = client.json(request.body(body)).await;
     progress.finish_and_clear();
+    let notes = answer.iter().filter_map(|answer| answer["notes"].as_array()).flatten();
+    notes.filter_map(Value::as_str).for_each(|note| eprintln!("note: {}", printable(note)));
     answer
 }
 

@@ -6,27 +6,20 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use bytes::Bytes;
-use futures::future::{BoxFuture, ready};
-use tidewell_core::{PageNo, PageSize, Position, ReadClass};
-use tidewell_engine::{Access, Config, Database, SessionState, Snapshot, Storage, WriteLock, quoted, tokens};
+use tidewell_core::PageNo;
+use tidewell_engine::{Access, Database, SessionState, quoted, tokens};
 use tidewell_hrana::{self as hrana, Batch, CursorEntry, Step, Stmt, code};
 use tidewell_layer_writer::Spool;
 
 use super::index::hash_entry;
 use super::record::Value;
-use super::{Header, Pages, SchemaRow, damaged};
+use super::{Header, Pages, SchemaRow, damaged, spooled};
 use crate::Error;
 
-/// The time for all of a file's SQL, which a tenant wrote.
-const TIME_MAX: Duration = Duration::from_secs(60);
-const TIME_PER_GIB: Duration = Duration::from_secs(600);
-/// For all the checks in a process.
-const MEMORY_BYTES_MAX: u64 = 2 << 30;
 /// How SQLite says that it lacks an extension. What needs one can't be used, and so gives no wrong answer.
-const LACKS: [&str; 3] = ["no such function", "unknown function", "no such collation"];
+const LACKS: [&str; 4] = ["no such function", "unknown function", "no such collation", "no query solution"];
 
 /// What the walk couldn't settle about one table.
 #[derive(Debug)]
@@ -66,16 +59,9 @@ struct Judge {
 
 /// It blocks its thread whenever it reads a page.
 pub async fn evaluate(spool: Arc<Spool>, doubts: &[Doubts], temp_dir: &Path) -> Result<(), Error> {
-    let gib = f64::from(spool.page_count()) * spool.page_size().bytes() as f64 / f64::from(1 << 30);
-    let time_max = TIME_MAX + TIME_PER_GIB.mul_f64(gib);
-    let config = Config {
-        statement_time_max: time_max,
-        process_memory_bytes_max: MEMORY_BYTES_MAX,
-        scout_after: None,
-        ..Config::new(temp_dir)
-    };
     let encoding = Header::parse(&Pages::read(&*spool, PageNo(1))?)?.encoding;
-    let judge = Judge { database: Database::new(config.into(), Arc::new(File(spool))), encoding };
+    let (database, time_max) = spooled::open(spool, temp_dir);
+    let judge = Judge { database, encoding };
     let started = Instant::now();
     for doubts in doubts {
         let verdict = judge.settle(doubts);
@@ -176,46 +162,4 @@ impl Judge {
         read(last?);
         outcome
     }
-}
-
-#[derive(Clone)]
-struct File(Arc<Spool>);
-
-impl Storage for File {
-    fn page_size(&self) -> PageSize {
-        self.0.page_size()
-    }
-
-    fn snapshot(&self) -> Result<Arc<dyn Snapshot>, hrana::Error> {
-        Ok(Arc::new(self.clone()))
-    }
-
-    fn lock(&self) -> BoxFuture<'_, Result<Box<dyn WriteLock>, hrana::Error>> {
-        Box::pin(ready(Err(hrana::Error::new(code::SQLITE_READONLY, "a check writes nothing"))))
-    }
-}
-
-impl Snapshot for File {
-    fn position(&self) -> Position {
-        Position(0)
-    }
-
-    fn page_count(&self) -> u32 {
-        self.0.page_count()
-    }
-
-    fn epoch(&self) -> u64 {
-        0
-    }
-
-    fn cached(&self, page: PageNo) -> Option<Bytes> {
-        Pages::read(&*self.0, page).ok()
-    }
-
-    fn read(&self, page: PageNo, _: ReadClass) -> BoxFuture<'_, Result<Bytes, hrana::Error>> {
-        let image = Pages::read(&*self.0, page);
-        Box::pin(ready(image.map_err(|error| hrana::Error::new(code::UNAVAILABLE, error.to_string()))))
-    }
-
-    fn prefetch(&self, _: &[PageNo]) {}
 }

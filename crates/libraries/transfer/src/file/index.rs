@@ -17,6 +17,7 @@ use super::definition::{Field, entries_query};
 use super::evaluate::{Doubts, Unmatched};
 use super::record::{Collation, Value};
 use super::schema::SchemaRow;
+use super::vector::is_vector_index;
 
 /// The rules of one tree.
 #[derive(Default)]
@@ -227,6 +228,11 @@ pub fn rules(
                 unique_fields: is_unique.then(|| fields.iter().filter(|field| field.is_declared).count()),
                 ..Rules::default()
             };
+            let definition = definitions.get(index).copied().unwrap_or_default();
+            if is_vector_index(definition) {
+                all.push((index.clone(), of_index));
+                continue;
+            }
             if !is_partial {
                 let both = |(at, field): (usize, &KeyField)| {
                     Some((source(field.column)?, Source::Field { at, has_default: false }))
@@ -244,7 +250,6 @@ pub fn rules(
                 None if field.column == -1 => Field::Rowid,
                 None => Field::Expression,
             });
-            let definition = definitions.get(index).copied().unwrap_or_default();
             of_table.indexes.push((index.clone(), entries_query(table, definition, named)));
             all.push((index.clone(), of_index));
         }

@@ -9,13 +9,16 @@ mod header;
 mod index;
 mod record;
 mod schema;
+mod spooled;
 mod tree_page;
+mod vector;
 mod verify;
 
-pub use evaluate::evaluate;
+pub use evaluate::{Doubts, evaluate};
 pub use header::{HEADER_BYTES, Header, empty_database, normalize};
 pub use schema::{SchemaRow, with_schema};
 pub use tree_page::{TreePage, fields};
+pub use vector::{VECTOR_INDEX_MARK, drop_vector_indexes};
 pub use verify::{Pages, SCHEMA_BYTES_MAX, Verified, verify};
 
 use crate::Error;

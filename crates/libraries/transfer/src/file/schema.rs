@@ -5,6 +5,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use rusqlite::Connection;
+use tidewell_engine::tokens;
 
 use super::index::{Rules, rules};
 use super::tree_page::fields;
@@ -13,6 +14,8 @@ use crate::Error;
 
 /// A compute must load the schema within a statement's time limit. Parsing can take the square of the text's length.
 const LOAD_TIME_MAX: Duration = Duration::from_secs(60);
+/// How SQLite says that the schema's rows don't fit together.
+const CONTRADICTIONS: [&str; 4] = ["invalid rootpage", "orphan index", "already", "no such table"];
 
 pub struct SchemaRow {
     pub kind: String,
@@ -93,5 +96,30 @@ pub fn with_schema<T>(
         blank.prepare("SELECT name FROM sqlite_schema")?;
         ask(&blank)
     };
-    load().map_err(|error| damaged(format!("{:.300}", error.to_string())))
+    load().map_err(|error| refusal(rows, &error))
+}
+
+/// A definition that SQLite refuses may be sound in the program that wrote it. Rows that contradict each other are not.
+fn refusal(rows: &[SchemaRow], error: &rusqlite::Error) -> Error {
+    if error.sqlite_error_code() == Some(rusqlite::ErrorCode::OperationInterrupted) {
+        return Error::Invalid(format!("the database's schema takes over {LOAD_TIME_MAX:?} to load"));
+    }
+    let message = error.to_string();
+    let named = message.strip_prefix("malformed database schema (").and_then(|rest| rest.split_once(") - "));
+    let Some((name, cause)) = named.filter(|(_, cause)| !CONTRADICTIONS.iter().any(|it| cause.contains(it)))
+    else {
+        return damaged(format!("{message:.300}"));
+    };
+    let sql = rows.iter().find(|row| row.name == name).map_or("", |row| &row.sql);
+    Error::Invalid(if tokens(sql).zip(tokens(sql).skip(1)).any(|(a, b)| a.is("RANDOM") && b.is("ROWID")) {
+        format!(
+            "table {name:.100} has libSQL's RANDOM ROWID, which SQLite lacks: take those words out of a dump, and import that"
+        )
+    } else {
+        format!(
+            "SQLite {} refuses the definition of {name:.100} ({cause:.200}). If it needs another dialect or an extension, \
+             change it in a dump, and import that. It reads: {sql:.300}",
+            rusqlite::version()
+        )
+    })
 }

@@ -16,6 +16,7 @@ use super::index::{self, Rules};
 use super::record::{self, Value};
 use super::schema::{self, SchemaRow};
 use super::tree_page::{Payload, TreePage};
+use super::vector::is_vector_index;
 use super::{Header, damaged, u32_at};
 use crate::Error;
 
@@ -33,6 +34,8 @@ pub struct Verified {
     pub roots: Vec<PageNo>,
     pub tables: usize,
     pub rows: u64,
+    /// The names of libSQL's vector indexes, which aren't compared with their tables.
+    pub vector_indexes: Vec<String>,
 }
 
 /// What a page is to the one that names it, numbered as in auto-vacuum's map.
@@ -125,7 +128,9 @@ pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<(Verified, Vec<Doubt
     walk.account_for_the_rest()?;
     doubts.extend(tables.iter().filter_map(|table| index::doubts(&rules, table)));
     let rows = tables.iter().map(|table| entries[table]).sum();
-    Ok((Verified { roots, tables: tables.len(), rows }, doubts))
+    let vector_indexes = schema.iter().filter(|row| row.kind == "index" && is_vector_index(&row.sql));
+    let vector_indexes = vector_indexes.map(|row| row.name.clone()).collect();
+    Ok((Verified { roots, tables: tables.len(), rows, vector_indexes }, doubts))
 }
 
 fn link_hash(page: u32, link: u8, parent: u32) -> u64 {

@@ -10,12 +10,12 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::Node;
 use tidewell_transfer as transfer;
 use tidewell_wire::row::Row;
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::create::with_head;
@@ -67,24 +67,33 @@ pub struct ImportSettings {
     team: Option<String>,
 }
 
+#[derive(Serialize, ToSchema)]
+pub struct ImportedDatabase {
+    #[serde(flatten)]
+    database: DatabaseDetail,
+    /// How it differs from the file, in sentences.
+    notes: Vec<String>,
+}
+
 /// Create a database from a SQLite file
 #[utoipa::path(put, path = "/api/v1/databases/{name}/file", params(("name" = String, Path), ImportSettings),
     request_body(content = String, content_type = "application/vnd.sqlite3"),
-    responses((status = 201, body = DatabaseDetail)))]
+    responses((status = 201, body = ImportedDatabase)))]
 pub async fn import(
     State(gateway): Shared,
     caller: Result<Caller>,
     name: Result<Name>,
     settings: Result<Query<ImportSettings>>,
     body: Body,
-) -> Result<(StatusCode, Json<DatabaseDetail>)> {
+) -> Result<(StatusCode, Json<ImportedDatabase>)> {
     let body = Lingering::new(body);
     let (Caller(grant), Name(name)) = (caller?, name?);
     let Query(ImportSettings { idle_timeout_ms, history_ms, team }) = settings?;
     let row = gateway.new_row(&grant, name, team, SettingsChange { idle_timeout_ms, history_ms }).await?;
     gateway.check_name_is_free(&row.name).await?;
-    let row = gateway.to_the_end(gateway.clone().import(row, body)).await?;
-    Ok((StatusCode::CREATED, DatabaseDetail::new(row.into(), &grant)))
+    let (row, notes) = gateway.to_the_end(gateway.clone().import(row, body)).await?;
+    let Json(database) = DatabaseDetail::new(row.into(), &grant);
+    Ok((StatusCode::CREATED, Json(ImportedDatabase { database, notes })))
 }
 
 /// Export a database as a SQLite file
@@ -115,7 +124,7 @@ impl Gateway {
         self.transfers.files.take(row.team.as_deref(), self.hold_time()).await
     }
 
-    async fn import(self: Arc<Self>, row: Row, body: Lingering) -> Result<Row> {
+    async fn import(self: Arc<Self>, row: Row, body: Lingering) -> Result<(Row, Vec<String>)> {
         if body.bytes_left() > FILE_BYTES_MAX {
             return Err(transfer::Error::TooLarge { bytes_max: FILE_BYTES_MAX }.into());
         }
@@ -130,7 +139,14 @@ impl Gateway {
         let (store, spool_dir) = (self.transfers.store(), &self.transfers.spool_dir);
         let _intended = self.intend(row.id, None).await?;
         let imported = transfer::import(&store, row.id, chunks, FILE_BYTES_MAX, spool_dir).await?;
-        self.record(with_head(Row { page_size: imported.page_size, ..row }, imported.head), None).await
+        let row =
+            self.record(with_head(Row { page_size: imported.page_size, ..row }, imported.head), None).await?;
+        let note = |index| {
+            format!(
+                "the vector index {index} was left out, since there is no vector search here; its table keeps every row"
+            )
+        };
+        Ok((row, imported.vector_indexes.iter().map(note).collect()))
     }
 }
 

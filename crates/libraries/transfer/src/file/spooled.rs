@@ -1,0 +1,101 @@
+//! A spool as a database of the engine that computes use, for one session at a time. A commit changes it in place.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, ready};
+use tidewell_core::{PageNo, PageSize, Position, ReadClass};
+use tidewell_engine::{Commit, Config, Database, Snapshot, Storage, WriteLock};
+use tidewell_hrana::{Error, code};
+use tidewell_layer_writer::Spool;
+
+use super::Pages;
+
+/// The time for all of a file's SQL, which a tenant wrote.
+const TIME_MAX: Duration = Duration::from_secs(60);
+const TIME_PER_GIB: Duration = Duration::from_secs(600);
+/// For all the files in a process.
+const MEMORY_BYTES_MAX: u64 = 2 << 30;
+
+/// Also gives the time that its SQL may take. It blocks its thread whenever it reads or writes a page.
+pub fn open(spool: Arc<Spool>, temp_dir: &Path) -> (Database, Duration) {
+    let gib = f64::from(spool.page_count()) * spool.page_size().bytes() as f64 / f64::from(1 << 30);
+    let time_max = TIME_MAX + TIME_PER_GIB.mul_f64(gib);
+    let config = Config {
+        statement_time_max: time_max,
+        process_memory_bytes_max: MEMORY_BYTES_MAX,
+        scout_after: None,
+        ..Config::new(temp_dir)
+    };
+    (Database::new(config.into(), Arc::new(File { spool, commits: Arc::default() })), time_max)
+}
+
+#[derive(Clone)]
+struct File {
+    spool: Arc<Spool>,
+    commits: Arc<AtomicU64>,
+}
+
+struct Version {
+    spool: Arc<Spool>,
+    position: Position,
+}
+
+fn unavailable(cause: impl ToString) -> Error {
+    Error::new(code::UNAVAILABLE, cause.to_string())
+}
+
+impl Storage for File {
+    fn page_size(&self) -> PageSize {
+        self.spool.page_size()
+    }
+
+    fn snapshot(&self) -> Result<Arc<dyn Snapshot>, Error> {
+        Ok(Arc::new(Version { spool: self.spool.clone(), position: Position(self.commits.load(Relaxed)) }))
+    }
+
+    fn lock(&self) -> BoxFuture<'_, Result<Box<dyn WriteLock>, Error>> {
+        Box::pin(ready(Ok(Box::new(self.clone()) as _)))
+    }
+}
+
+impl WriteLock for File {
+    fn commit(self: Box<Self>, commit: Commit) -> BoxFuture<'static, Result<Arc<dyn Snapshot>, Error>> {
+        Box::pin(async move {
+            self.spool.truncate(commit.page_count);
+            for change in commit {
+                let change = change.map_err(unavailable)?;
+                self.spool.write(change.page, &change.new).map_err(unavailable)?;
+            }
+            self.commits.fetch_add(1, Relaxed);
+            self.snapshot()
+        })
+    }
+}
+
+impl Snapshot for Version {
+    fn position(&self) -> Position {
+        self.position
+    }
+
+    fn page_count(&self) -> u32 {
+        self.spool.page_count()
+    }
+
+    fn epoch(&self) -> u64 {
+        0
+    }
+
+    fn cached(&self, page: PageNo) -> Option<Bytes> {
+        Pages::read(&*self.spool, page).ok()
+    }
+
+    fn read(&self, page: PageNo, _: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>> {
+        Box::pin(ready(Pages::read(&*self.spool, page).map_err(unavailable)))
+    }
+
+    fn prefetch(&self, _: &[PageNo]) {}
+}
