@@ -9,6 +9,7 @@ mod commits;
 mod conditions;
 mod damage;
 mod disks;
+mod dumps;
 mod formats;
 mod gateway;
 mod identity;

@@ -1,20 +1,23 @@
 //! `tidewell sql`: statements from the command line, from a script or from a prompt, on one stream.
 
+mod replay;
 mod rows;
 mod stream;
 
-use std::io::{IsTerminal, Read};
+use std::io::{BufRead, BufReader, IsTerminal, Read};
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use clap::ValueEnum;
 use rustyline::error::ReadlineError;
 use tidewell_hrana::Value;
 
 use super::Target;
+use super::dump::RECOVERY_OPENING;
 use super::print::{line, printable};
 use super::statements::{Piece, Script, Splitter};
+use replay::{Replay, to_import};
 use rows::Mode;
 use stream::Stream;
 
@@ -49,6 +52,8 @@ pub struct Options {
 
 struct Shell {
     stream: Stream,
+    /// Present while a script runs.
+    replay: Option<Replay>,
     mode: Mode,
     timer: bool,
     done: bool,
@@ -68,8 +73,13 @@ pub async fn run(options: Options) -> Result<()> {
     }
     let stream = Stream::new(options.target.connect()?, &options.name, options.replica);
     let mode = [(options.json, Mode::Json), (options.csv, Mode::Csv)].into_iter().find(|choice| choice.0);
-    let mut shell =
-        Shell { stream, mode: mode.map_or(Mode::Table, |choice| choice.1), timer: false, done: false };
+    let mut shell = Shell {
+        stream,
+        replay: None,
+        mode: mode.map_or(Mode::Table, |choice| choice.1),
+        timer: false,
+        done: false,
+    };
     let ended = match &options.sql {
         Some(sql) => shell.script(sql.as_bytes(), sql.contains('\n')).await,
         None if std::io::stdin().is_terminal() => shell.prompt(&options.name).await,
@@ -85,14 +95,19 @@ pub async fn run(options: Options) -> Result<()> {
 impl Shell {
     /// Stops at the first error.
     async fn script(&mut self, text: impl Read, name_lines: bool) -> Result<()> {
+        let mut text = BufReader::new(text);
+        if text.fill_buf()?.starts_with(b"SQLite format 3\0") {
+            return Err(to_import(anyhow!("this is a database file, not SQL"), ""));
+        }
         let mut script = Script::new(text);
+        self.replay = Some(Replay::default());
         while !self.done
             && let Some((number, piece)) = script.next()?
         {
             let result = self.perform(piece).await;
             if name_lines { result.with_context(|| format!("line {number}"))? } else { result? }
         }
-        Ok(())
+        self.replay.take().unwrap_or_default().finish(&mut self.stream).await
     }
 
     async fn prompt(&mut self, name: &str) -> Result<()> {
@@ -139,10 +154,15 @@ impl Shell {
 
     async fn perform(&mut self, piece: Piece) -> Result<()> {
         match piece {
+            // Its statements say what it needs.
+            Piece::Command(command) if command == RECOVERY_OPENING => Ok(()),
             Piece::Command(command) => self.command(&command).await,
             Piece::Sql(sql) => {
                 let started = Instant::now();
-                let result = self.stream.execute(&sql, Vec::new()).await?;
+                let result = match &mut self.replay {
+                    Some(replay) => replay.execute(&mut self.stream, &sql).await?,
+                    None => self.stream.execute(&sql, Vec::new()).await?,
+                };
                 let took = started.elapsed();
                 rows::print(&result, self.mode)?;
                 if self.timer {
@@ -183,6 +203,12 @@ impl Shell {
             (".quit" | ".exit" | ".q", _) => self.done = true,
             (".dump" | ".backup", _) => {
                 bail!("`tidewell db export` saves a database, as a file that sqlite3 can dump")
+            }
+            (".read" | ".restore" | ".import", _) => {
+                return Err(to_import(
+                    anyhow!("there is no command `{word}`"),
+                    "A script comes on standard input. ",
+                ));
             }
             _ => bail!("there is no command `{}`: .help lists them", [word, argument].join(" ").trim_end()),
         }

@@ -1,0 +1,127 @@
+//! Runs a script's statements, and sees to those that a dump has.
+//!
+//! A dump expects the sqlite3 shell, where foreign keys are off and the schema can be written. What can be done alike
+//! on a server is done. For the rest, the error points to `db import`, which builds the file on this machine.
+
+use anyhow::{Result, anyhow, ensure};
+use tidewell_engine::{Token, tokens};
+use tidewell_hrana::{StmtResult, Value};
+
+use super::stream::Stream;
+use crate::cli::dump::is_harmless;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Stage {
+    #[default]
+    Start,
+    /// It has opened as D1's exports do, by deferring foreign keys outside a transaction.
+    Deferring,
+    /// It is filling an empty database, in one transaction that was opened for it, with foreign keys checked at the end.
+    /// Deferring them isn't enough, since a table's rows may come before its parent exists.
+    Loading,
+    Plain,
+}
+
+#[derive(Default)]
+pub struct Replay {
+    stage: Stage,
+    has_created_tables: bool,
+    /// It has had a statement that no dump has.
+    is_no_dump: bool,
+}
+
+fn starts_with(words: &[Token], start: &[&str]) -> bool {
+    words.len() >= start.len() && words.iter().zip(start).all(|(word, wanted)| word.is(wanted))
+}
+
+impl Replay {
+    pub async fn execute(&mut self, stream: &mut Stream, sql: &str) -> Result<StmtResult> {
+        let words: Vec<_> = tokens(sql).take(4).collect();
+        let is = |start: &[&str]| starts_with(&words, start);
+        let is_third = |names: &[&str]| words.get(2).is_some_and(|word| names.contains(&&*word.name()));
+        let fills = is(&["CREATE"])
+            || is(&["INSERT", "INTO"])
+            || is(&["ANALYZE"])
+            || is(&["DELETE"]) && is_third(&["sqlite_sequence"]);
+        self.has_created_tables |= is(&["CREATE", "TABLE"]);
+        self.is_no_dump |= !fills && !["PRAGMA", "BEGIN", "COMMIT"].iter().any(|verb| is(&[verb]));
+        let turns_on = words.get(3).is_some_and(|value| value.is_any(&["TRUE", "ON", "YES", "1"]));
+        match self.stage {
+            Stage::Start if is(&["PRAGMA", "defer_foreign_keys", "="]) && turns_on => {
+                self.stage = Stage::Deferring
+            }
+            Stage::Deferring if is(&["CREATE", "TABLE"]) && begin_load(stream).await? => {
+                self.stage = Stage::Loading
+            }
+            // A trigger could delete or update rows, and then a foreign key's action must run.
+            Stage::Loading if fills && !words.iter().any(|word| word.is("TRIGGER")) => {}
+            _ => self.finish(stream).await?,
+        }
+        match stream.execute(sql, Vec::new()).await {
+            Err(error) if is_harmless(sql, &error) => Ok(StmtResult::default()),
+            Err(error) if is(&["INSERT", "INTO"]) && is_third(&["sqlite_schema", "sqlite_master"]) => {
+                Err(to_import(
+                    error,
+                    "A dump writes a virtual table, such as a full-text one, straight into the schema, which a server can't allow. ",
+                ))
+            }
+            Err(error) if self.has_created_tables && !self.is_no_dump => {
+                let cause = error.to_string();
+                let is_order = cause.contains("FOREIGN KEY") || cause.starts_with("no such table: main.");
+                Err(to_import(
+                    error,
+                    if is_order {
+                        "Foreign keys are on here, unless a script starts with PRAGMA foreign_keys=OFF. "
+                    } else {
+                        ""
+                    },
+                ))
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Commits a load, if one is under way.
+    pub async fn finish(&mut self, stream: &mut Stream) -> Result<()> {
+        if std::mem::replace(&mut self.stage, Stage::Plain) != Stage::Loading {
+            return Ok(());
+        }
+        let check = async {
+            let orphans = "SELECT \"table\", parent FROM pragma_foreign_key_check LIMIT 1";
+            let found = stream.execute(orphans, Vec::new()).await?.rows.concat();
+            let names: Vec<_> = found.iter().filter_map(Value::as_text).collect();
+            ensure!(
+                names.is_empty(),
+                "FOREIGN KEY constraint failed: a row of {} refers to one that {} lacks",
+                names[0],
+                names[1]
+            );
+            Ok(())
+        };
+        check.await.map_err(|error| to_import(error, "Nothing was loaded. "))?;
+        run(stream, &["COMMIT", "PRAGMA foreign_keys = ON"]).await
+    }
+}
+
+/// Does nothing, and gives false, unless the database is empty.
+async fn begin_load(stream: &mut Stream) -> Result<bool> {
+    let is_empty = stream.execute("SELECT 1 FROM sqlite_schema LIMIT 1", Vec::new()).await?.rows.is_empty();
+    if is_empty {
+        run(stream, &["PRAGMA foreign_keys = OFF", "BEGIN IMMEDIATE"]).await?;
+    }
+    Ok(is_empty)
+}
+
+async fn run(stream: &mut Stream, statements: &[&str]) -> Result<()> {
+    for sql in statements {
+        stream.execute(sql, Vec::new()).await?;
+    }
+    Ok(())
+}
+
+/// Adds the way forward. `why` is empty, or sentences with a space after each.
+pub fn to_import(error: anyhow::Error, why: &str) -> anyhow::Error {
+    anyhow!(
+        "{error:#}. {why}To make a new database from a dump or a SQLite file, use `tidewell db import NAME FILE`"
+    )
+}

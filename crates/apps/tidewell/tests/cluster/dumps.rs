@@ -1,0 +1,141 @@
+//! Dumps and files as other programs write them load whole, or are refused with the cause and the way forward.
+
+use std::fs;
+
+use serde_json::json;
+use tidewell_testkit::Cluster;
+use tokio::process::Command;
+
+use crate::{fails, sqlite_file, start, succeeds};
+
+const CHILD_FIRST: &str = "CREATE TABLE trip (boat INTEGER REFERENCES boat (id) ON DELETE CASCADE);
+INSERT INTO trip VALUES(1);
+CREATE TABLE boat (id INTEGER PRIMARY KEY AUTOINCREMENT);
+INSERT INTO boat VALUES(1);
+";
+const SEQUENCE: &str = "PRAGMA writable_schema=ON;
+CREATE TABLE IF NOT EXISTS sqlite_sequence(name,seq);
+DELETE FROM sqlite_sequence;
+INSERT INTO sqlite_sequence VALUES('boat',7);
+PRAGMA writable_schema=OFF;
+";
+const D1_SEQUENCE: &str = "DELETE FROM sqlite_sequence;\nINSERT INTO \"sqlite_sequence\" VALUES('boat',7);\n";
+const DEFER: &str = "PRAGMA defer_foreign_keys=TRUE;\n";
+
+fn wrapped(statements: &str) -> String {
+    format!("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n{statements}COMMIT;\n")
+}
+
+fn fed(cluster: &Cluster, arguments: &[&str], input: impl AsRef<[u8]>) -> Command {
+    let (mut command, path) = (cluster.command(arguments), cluster.dir().join("input"));
+    fs::write(&path, input).unwrap();
+    command.stdin(fs::File::open(path).unwrap());
+    command
+}
+
+#[tokio::test]
+async fn ordinary_dumps_replay_in_the_shell_as_they_import() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let statistics = "ANALYZE sqlite_schema;\nINSERT INTO sqlite_stat1 VALUES('boat',NULL,'1');\n";
+    let trigger = "CREATE TRIGGER t AFTER INSERT ON boat BEGIN SELECT 1; END;\n";
+    for (name, dump) in [
+        ("sqlite3", wrapped(&format!("{CHILD_FIRST}{statistics}{SEQUENCE}"))),
+        (
+            "recovered",
+            format!(".dbconfig defensive off\n{}", wrapped(&format!("{SEQUENCE}{CHILD_FIRST}{SEQUENCE}"))),
+        ),
+        ("d1", format!("{DEFER}{CHILD_FIRST}{D1_SEQUENCE}")),
+        ("d1-trigger", format!("{DEFER}{CHILD_FIRST}{D1_SEQUENCE}{trigger}")),
+    ] {
+        let imported = format!("{name}-imported");
+        api.create(name).await;
+        succeeds(&mut fed(&cluster, &["sql", name], &dump)).await;
+        succeeds(&mut fed(&cluster, &["db", "import", &imported, "-"], &dump)).await;
+        for database in [name, &imported].map(|name| api.database(name)) {
+            database.run("INSERT INTO boat DEFAULT VALUES").await;
+            assert_eq!(database.rows("SELECT * FROM trip, boat").await, json!([[1, 1], [1, 8]]), "{name}");
+        }
+    }
+
+    // The last table with AUTOINCREMENT had been dropped.
+    let dump = wrapped(&format!("CREATE TABLE t (a);\n{D1_SEQUENCE}"));
+    api.create("dropped").await;
+    succeeds(&mut fed(&cluster, &["sql", "dropped"], &dump)).await;
+    succeeds(&mut fed(&cluster, &["db", "import", "dropped-imported", "-"], &dump)).await;
+
+    // Foreign keys act again for whatever isn't part of a load.
+    let migrated = api.create("migrated").await;
+    succeeds(&mut fed(&cluster, &["sql", "migrated"], format!("{DEFER}{CHILD_FIRST}DELETE FROM boat;")))
+        .await;
+    assert_eq!(migrated.value("SELECT count(*) FROM trip").await, 0);
+    let orphan = format!("{DEFER}CREATE TABLE other (a);\nINSERT INTO trip VALUES(5);");
+    fails(&mut fed(&cluster, &["sql", "migrated"], orphan), "line 3: FOREIGN KEY").await;
+}
+
+#[tokio::test]
+async fn what_cannot_be_replayed_leaves_nothing_and_points_to_the_import() {
+    let cluster = start(&[]).await;
+    let empty = cluster.api().create("empty").await;
+    let full_text = "CREATE TABLE t (a);\nPRAGMA writable_schema=ON;
+INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table','f','f',0,'CREATE VIRTUAL TABLE f USING fts5vocab(g,row)');\n";
+    let vector = "CREATE TABLE t (v F32_BLOB(1));\nCREATE INDEX near ON t (libsql_vector_idx(v));\n";
+    for (number, (input, cause)) in [
+        (wrapped(full_text).into_bytes(), "virtual table"),
+        (wrapped(vector).into_bytes(), "libsql_vector_idx"),
+        (format!("BEGIN TRANSACTION;\n{CHILD_FIRST}COMMIT;").into_bytes(), "Foreign keys are on"),
+        (
+            format!("{DEFER}{CHILD_FIRST}INSERT INTO trip VALUES(2);").into_bytes(),
+            "a row of trip refers to one that boat lacks",
+        ),
+        (sqlite_file(CHILD_FIRST.split_inclusive('\n').next().unwrap()), "database file"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        for wanted in [cause, "tidewell db import"] {
+            fails(&mut fed(&cluster, &["sql", "empty"], &input), wanted).await;
+        }
+        assert_eq!(empty.value("SELECT count(*) FROM sqlite_schema").await, 0, "{cause}");
+        succeeds(&mut fed(&cluster, &["db", "import", &format!("imported-{number}"), "-"], &input)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_vector_index_is_left_out_and_its_table_is_usable() {
+    const TABLES: &str = "CREATE TABLE chart (id INTEGER PRIMARY KEY, shape F32_BLOB(1));
+        CREATE TABLE libsql_vector_meta_shadow (name TEXT PRIMARY KEY, metadata BLOB) WITHOUT ROWID;
+        CREATE TABLE near_shadow (index_key INTEGER, data BLOB, PRIMARY KEY (index_key));
+        CREATE INDEX near_shadow_idx ON near_shadow (index_key);
+        INSERT INTO chart VALUES (1, x'0000803f'), (2, x'00000040');
+        INSERT INTO near_shadow VALUES (1, zeroblob(90000)), (2, zeroblob(90000));";
+    const INDEX: &str = "CREATE INDEX near ON chart (libsql_vector_idx(shape, 'metric=l2'))";
+    let cluster = start(&[]).await;
+    // libSQL leaves the index's own tree empty.
+    let file = |pragma: &str| {
+        sqlite_file(&format!(
+            "{pragma}; {TABLES} CREATE INDEX near ON chart (shape) WHERE 0; CREATE INDEX kept ON chart (-id);
+            PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = '{}' WHERE name = 'near'",
+            INDEX.replace('\'', "''")
+        ))
+    };
+    for (name, input) in [
+        ("file", file("")),
+        ("shrinking", file("PRAGMA page_size = 512; PRAGMA auto_vacuum = FULL")),
+        ("dump", wrapped(&format!("{TABLES} {INDEX}; CREATE INDEX kept ON chart (-id);")).into_bytes()),
+    ] {
+        let output = fed(&cluster, &["db", "import", name, "-"], input).output().await.unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && said.contains("vector index near was left out"), "{name}: {said}");
+        succeeds(&mut cluster.command(&["check", name])).await;
+        let database = cluster.api().database(name);
+        assert_eq!(database.value("SELECT count(*) FROM chart").await, 2);
+        database.run("INSERT INTO chart VALUES (3, x'00'); DELETE FROM chart WHERE id = 1").await;
+        assert_eq!(
+            database.rows("SELECT id, hex(shape) FROM chart").await,
+            json!([[2, "00000040"], [3, "00"]])
+        );
+        assert_eq!(database.rows("SELECT name FROM sqlite_schema").await, json!([["chart"], ["kept"]]));
+        assert_eq!(database.value("PRAGMA integrity_check").await, "ok");
+    }
+}
