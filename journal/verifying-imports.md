@@ -46,3 +46,10 @@ the walk, and `integrity_check` is only the judge when the sums differ. That mak
 A file of 474 MB, with two million rows, an index on an expression and a partial one, imported in 2.1 to 2.8 s before, and in 3.9 to 4.6 s after, though on a build with debug assertions.
 
 A first version tried again under `case_sensitive_like`, for indexes written that way. Its test showed that SQLite refuses to make such an index.
+
+## libSQL's vector indexes
+
+libSQL leaves such an index's tree empty, so the count of its entries called the file damaged. The first guess was to skip that check. On a file that
+libSQL had written, plain SQLite then gave `count(*)` as 0 for a table of two rows, since it counts the smallest index, and refused every insert and delete.
+So an import drops the index, by running the engine on the spool, and walks the file again. Files without one pay nothing. Its shadow tables go too: libSQL
+doesn't refill an index whose metadata is still there.

@@ -120,6 +120,23 @@ random_id! {
     Incarnation(u64)
 }
 
+/// Where a database's id has its time. The bits on both sides stay random: the first spread its keys, and the last place it.
+const TIME_SHIFT: u32 = 64;
+const TIME_MASK: u64 = (1 << 44) - 1;
+
+impl DatabaseId {
+    /// The id for a database whose creation begins at this time.
+    pub fn drawn_at(time: Timestamp) -> Self {
+        let rest = Self::random().0 & !(u128::from(TIME_MASK) << TIME_SHIFT);
+        Self(rest | u128::from(time.0 & TIME_MASK) << TIME_SHIFT)
+    }
+
+    /// When its creation began. An id that is all random, as a34308e drew them, gives any time in 550 years.
+    pub fn time(self) -> Timestamp {
+        Timestamp((self.0 >> TIME_SHIFT) as u64 & TIME_MASK)
+    }
+}
+
 static CLOCK_CORRECTION_MS: AtomicI64 = AtomicI64::new(0);
 
 impl Timestamp {

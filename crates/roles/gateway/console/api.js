@@ -6,17 +6,17 @@ export const token = {
   forget: () => sessionStorage.removeItem("token"),
 };
 
-export async function send(method, path, body, signal) {
-  const headers = { authorization: `Bearer ${token.get()}` };
+export async function send(method, path, body, signal, more) {
+  const headers = { authorization: `Bearer ${token.get()}`, ...more };
   const response = await fetch(path, { method, headers, body: body && JSON.stringify(body), signal });
   if (response.ok) return response;
   const failure = await response.json().catch(() => ({ message: `the gateway answered ${response.status}` }));
   throw Object.assign(new Error(failure.message), { status: response.status });
 }
 
-/** A management call. */
-export async function call(method, path, body) {
-  const response = await send(method, `/api/v1/${path}`, body);
+/** A management call. With a database's `id`, it reaches no later database of the same name. */
+export async function call(method, path, body, id) {
+  const response = await send(method, `/api/v1/${path}`, body, undefined, id && { "tidewell-database-id": id });
   return response.status === 204 ? null : response.json();
 }
 

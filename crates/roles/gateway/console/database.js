@@ -17,42 +17,42 @@ function point(text) {
   return { timestamp: time.toISOString() };
 }
 
-function branchCard(database) {
+function branchCard(act, database) {
   const fields = [field("Branch's name", { name: "name", required: true }), field("Position or time", { name: "at" })];
   return card(
     "Branch",
     h("p.faint", "A new database that shares this one's pages, from now or from an earlier point."),
     form("Branch", fields, async ({ name, at }) => {
       const { team } = await call("GET", `databases/${database}`);
-      const branch = await call("POST", "databases", { name, team, from: { database, ...point(at) } });
+      const branch = await act("POST", "databases", { name, team, from: { database, ...point(at) } });
       return ["Created ", link(name), ` at position ${branch.position}.`];
     }),
   );
 }
 
-function restoreCard(path, changed) {
+function restoreCard(act, path, changed) {
   return card(
     "Restore",
     h("p.faint", "Puts it back to an earlier point. That is a new commit, so it can be undone."),
     form("Restore", field("Position or time", { name: "at", required: true }), async ({ at }) => {
-      const { position, restored_position } = await call("POST", `${path}/restore`, point(at));
+      const { position, restored_position } = await act("POST", `${path}/restore`, point(at));
       changed();
       return `It is as it was at position ${restored_position}. To undo this, restore position ${position - 1}.`;
     }),
   );
 }
 
-function tokensCard(path) {
+function tokensCard(act, path) {
   const outcome = note();
   const access = choice("Access", { read_write: "Read and write", read_only: "Read only" }, { name: "access" });
   const life = choice("Expiry", { [DAY_S]: "1 day", [30 * DAY_S]: "30 days", "": "No end" }, { name: "life" });
   const revoke = button("button.danger.push.small", "Revoke all", outcome, async () => {
     if (!confirm("Revoke every token of this database? Applications that use one will stop working.")) return;
-    await call("DELETE", `${path}/tokens`);
+    await act("DELETE", `${path}/tokens`);
     return "Every token made so far is revoked.";
   });
   const issue = async ({ access, life }) => {
-    const { token } = await call("POST", `${path}/tokens`, { access, expires_in_s: Number(life) || null });
+    const { token } = await act("POST", `${path}/tokens`, { access, expires_in_s: Number(life) || null });
     return ["Copy it now: it isn't stored.", h("code.secret", token)];
   };
   const explanation = h("p.faint", "A token opens this database's SQL and nothing else, until it expires or is revoked.");
@@ -62,8 +62,11 @@ function tokensCard(path) {
 export function databasePage({ signal, name }) {
   const path = `databases/${encodeURIComponent(name)}`;
   const [badge, outcome] = [h("span"), note()];
+  let shown;
+  const act = (method, path, body) => call(method, path, body, shown);
   const facts = live(signal, async () => {
     const [database, usage] = await Promise.all([call("GET", path), call("GET", `${path}/usage`)]);
+    shown = database.id;
     fill(badge, state(database.state));
     return figures({
       Size: bytes(database.size_bytes),
@@ -75,12 +78,12 @@ export function databasePage({ signal, name }) {
     });
   });
   const suspend = button("button.push", "Suspend", outcome, async () => {
-    await call("POST", `${path}/suspend`);
+    await act("POST", `${path}/suspend`);
     await facts.refresh();
   });
   const remove = button("button.danger", "Delete", outcome, async () => {
     if (prompt(`This can't be undone. Type ${name} to delete it.`)?.trim() !== name) return;
-    await call("DELETE", path);
+    await act("DELETE", path);
     location.hash = "#/databases";
   });
   const url = h("code.faint", `${location.origin}/db/${name}/`);
@@ -89,6 +92,6 @@ export function databasePage({ signal, name }) {
     outcome,
     facts,
     h("div.split", editorCard(signal, name, facts.refresh), usageCard(signal, { database: name })),
-    h("div.thirds", branchCard(name), restoreCard(path, facts.refresh), tokensCard(path)),
+    h("div.thirds", branchCard(act, name), restoreCard(act, path, facts.refresh), tokensCard(act, path)),
   ];
 }

@@ -215,7 +215,7 @@ fn a_teams_databases_draw_on_one_share() {
     let bodies = Bodies::new(Duration::ZERO);
     let payer = |team: &str, name| {
         let grant = &Grant::Team { name: team.into(), id: 1, epoch: 0 };
-        bodies.payer(Destination { grant, name, replica: false })
+        bodies.payer(Destination { grant, name, meant: crate::routing::Meant::now(), replica: false })
     };
     let _all = bodies.charge(payer("red", "a"), SHARE_BYTES).unwrap();
     assert!(bodies.charge(payer("red", "b"), 1).is_err());

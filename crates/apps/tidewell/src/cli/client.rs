@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use reqwest::header::HeaderMap;
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde_json::Value;
 
@@ -73,7 +74,7 @@ impl Target {
             // The system's certificates are slow to load, and a bare container has none.
             http = http.tls_certs_only([]);
         }
-        Ok(Client { base, token: token.trim().into(), http: http.build()? })
+        Ok(Client { base, token: token.trim().into(), http: http.build()?, headers: HeaderMap::new() })
     }
 }
 
@@ -83,10 +84,13 @@ fn is_own(path: &Path) -> bool {
     path.metadata().is_ok_and(|file| file.uid() == nix::unistd::geteuid().as_raw())
 }
 
+#[derive(Clone)]
 pub struct Client {
     base: Url,
     token: String,
     http: reqwest::Client,
+    /// Sent with every request.
+    headers: HeaderMap,
 }
 
 impl Client {
@@ -101,7 +105,20 @@ impl Client {
     }
 
     pub fn request(&self, method: Method, segments: &[&str]) -> Result<RequestBuilder> {
-        Ok(self.http.request(method, self.url(segments)?).bearer_auth(&self.token))
+        Ok(self
+            .http
+            .request(method, self.url(segments)?)
+            .headers(self.headers.clone())
+            .bearer_auth(&self.token))
+    }
+
+    /// A client whose calls reach the database that has this name now, and no later one, however long they are held up.
+    pub async fn bound_to(&self, name: &str) -> Result<Self> {
+        let (shown, mut bound) = (self.get(&["databases", name]).await?, self.clone());
+        bound
+            .headers
+            .insert("tidewell-database-id", shown["id"].as_str().context("the answer has no id")?.parse()?);
+        Ok(bound)
     }
 
     /// A management call, by its path below `/api/v1/`.

@@ -121,7 +121,27 @@ pub struct Point {
     timestamp: Option<String>,
 }
 
+impl Command {
+    /// The database that it changes, or that it makes another from.
+    fn subject(&self) -> Option<&str> {
+        match self {
+            Self::Configure { name, .. }
+            | Self::Suspend { name, .. }
+            | Self::Restore { name, .. }
+            | Self::RevokeTokens { name }
+            | Self::Delete { name, .. }
+            | Self::Branch { source: name, .. }
+            | Self::Copy { source: name, .. } => Some(name),
+            _ => None,
+        }
+    }
+}
+
 pub async fn run(command: Command, client: &Client) -> Result<Report> {
+    let client = &match command.subject() {
+        Some(name) => client.bound_to(name).await?,
+        None => client.clone(),
+    };
     let create = async |name: &str, mut body: Value| {
         body["name"] = name.into();
         located(client, name, "Created", client.post(&["databases"], body).await?)
@@ -178,7 +198,6 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         Command::Usage { name } => Report::fields(client.get(&["databases", &name, "usage"]).await?),
         Command::Delete { name, yes } => {
             if !yes && std::io::stdin().is_terminal() {
-                client.get(&["databases", &name]).await?;
                 confirm_deletion(&name)?;
             }
             let answer = client.json(client.api(Method::DELETE, &["databases", &name])?).await?;

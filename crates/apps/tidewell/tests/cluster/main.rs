@@ -21,6 +21,7 @@ mod leaks;
 mod loading;
 mod log_disks;
 mod main_job;
+mod names;
 mod operations;
 mod repair;
 mod replicas;

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
-use tidewell_core::{DatabaseId, Generation, HeadRef, Position};
+use tidewell_core::{DatabaseId, Generation, HeadRef, Position, Timestamp};
 use tidewell_hrana::code;
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::copy_to;
@@ -26,6 +26,7 @@ use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::names::check_name;
+use crate::routing::Meant;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -56,13 +57,14 @@ pub struct Source {
     responses((status = 201, body = DatabaseDetail)))]
 pub async fn create(
     State(gateway): Shared,
+    meant: Meant,
     Caller(grant): Caller,
     Input(NewDatabase { name, idle_timeout_ms, history_ms, team, from }): Input<NewDatabase>,
 ) -> Result<(StatusCode, Json<DatabaseDetail>)> {
     let row = gateway.new_row(&grant, name, team, SettingsChange { idle_timeout_ms, history_ms }).await?;
     let row = match from {
         None => gateway.record(row, None).await?,
-        Some(source) => gateway.to_the_end(gateway.clone().derive(grant.clone(), row, source)).await?,
+        Some(source) => gateway.to_the_end(gateway.clone().derive(grant.clone(), row, source, meant)).await?,
     };
     Ok((StatusCode::CREATED, DatabaseDetail::new(row.into(), &grant)))
 }
@@ -95,7 +97,7 @@ impl Gateway {
         if let Some(team) = &team {
             self.team(grant, team).await?;
         }
-        let row = Row::new(DatabaseId::random(), name);
+        let row = Row::new(DatabaseId::drawn_at(Timestamp::now()), name);
         Ok(Row { team: grant.acting_for(team)?, settings: settings.applied_to(&row.settings)?, ..row })
     }
 
@@ -104,10 +106,10 @@ impl Gateway {
         self.node.catalog.call(&Lookup(name.to_owned())).await?.map_or(Ok(()), |_| Err(name_taken(name)))
     }
 
-    async fn derive(self: Arc<Self>, grant: Grant, row: Row, source: Source) -> Result<Row> {
+    async fn derive(self: Arc<Self>, grant: Grant, row: Row, source: Source, meant: Meant) -> Result<Row> {
         let point = Point::new(source.position, source.timestamp)?;
         let copy = source.copy == Some(true);
-        let parent = self.lookup(&grant, &source.database).await?;
+        let parent = self.lookup(&grant, &source.database, meant).await?;
         self.check_name_is_free(&row.name).await?;
         let _turn = self.history_turn(&grant).await?;
         self.at_point(parent, point, |pinned| self.fork(pinned, row, copy)).await

@@ -14,8 +14,10 @@ use crate::body::{Lingering, Payer};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::names::check_name;
-use crate::routing::Destination;
+use crate::routing::{Destination, Meant};
 
+/// Has the id of the database that the caller means.
+pub const DATABASE_ID: &str = "Tidewell-Database-Id";
 const BODY_BYTES_MAX: usize = 64 << 10;
 const PAGE_LENGTH: u32 = 100;
 pub const PAGE_LENGTH_MAX: u32 = 1000;
@@ -73,20 +75,33 @@ impl<S: Sync + Send> FromRequestParts<S> for Name {
     }
 }
 
+/// It must be taken before anything that can wait.
+impl<S: Sync + Send> FromRequestParts<S> for Meant {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        let Some(given) = parts.headers.get(DATABASE_ID) else { return Ok(Self::now()) };
+        let id = given.to_str().ok().and_then(|text| text.parse().ok());
+        id.map(Self::Exactly)
+            .ok_or_else(|| Failure::bad_request(format_args!("{DATABASE_ID} must be a database's `id`")))
+    }
+}
+
 impl FromRequestParts<Arc<Gateway>> for Database {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self> {
+        let meant = Meant::from_request_parts(parts, gateway).await?;
         let Caller(grant) = Caller::from_request_parts(parts, gateway).await?;
         let Name(name) = Name::from_request_parts(parts, gateway).await?;
-        Ok(Self { row: gateway.lookup(&grant, &name).await?, grant })
+        Ok(Self { row: gateway.lookup(&grant, &name, meant).await?, grant })
     }
 }
 
 impl Gateway {
-    pub(super) async fn lookup(&self, grant: &Grant, name: &str) -> Result<Row> {
+    pub(super) async fn lookup(&self, grant: &Grant, name: &str, meant: Meant) -> Result<Row> {
         check_name(name)?;
-        self.routes.row(Destination { grant, name, replica: false }).await
+        self.routes.row(Destination { grant, name, meant, replica: false }).await
     }
 }
 

@@ -26,7 +26,7 @@ use super::turns::Turn;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::routing::{Destination, Errand};
+use crate::routing::{Destination, Errand, Meant};
 
 #[derive(Clone, Copy)]
 pub enum Point {
@@ -293,9 +293,8 @@ pub async fn restore(
 
 impl Gateway {
     async fn restore(self: &Arc<Self>, pinned: Pinned) -> Result<Restored> {
-        // Bound to the id, in case the name passes to another database meanwhile.
-        let grant = Grant::for_database(&Row { token_epoch: u32::MAX, ..pinned.row.clone() }, false, None);
-        let to = Destination { grant: &grant, name: &pinned.row.name, replica: false };
+        let meant = Meant::Exactly(pinned.row.id);
+        let to = Destination { grant: &Grant::Admin, name: &pinned.row.name, meant, replica: false };
         let (position, _) = self.deliver(to, &Restoring(pinned.position)).await?;
         Ok(Restored { position: position.0, restored_position: pinned.position.0 })
     }

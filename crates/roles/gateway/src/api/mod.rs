@@ -22,8 +22,9 @@ use axum::routing::get;
 use bytes::Bytes;
 use tidewell_wire::catalog::{Applied, CatalogError, Command};
 use utoipa::OpenApi;
+use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa::openapi::{self, Content, Object, Ref, ResponseBuilder, Type};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -83,7 +84,24 @@ fn describe_common_parts(description: &mut openapi::OpenApi) {
         .description("A failure. After 429 or 503, nothing has changed, and `Retry-After` is set.")
         .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorBody"))))
         .build();
-    for path in description.paths.paths.values_mut() {
+    let meant = ParameterBuilder::new()
+        .name(extract::DATABASE_ID)
+        .parameter_in(ParameterIn::Header)
+        .description(Some(
+            "The `id` of the database that is meant, or of a new one's source. Any other gives 404.",
+        ))
+        .schema(Some(Object::with_type(Type::String)))
+        .build();
+    for (url, path) in &mut description.paths.paths {
+        // A list and an import name no database that exists.
+        let naming = match url.strip_prefix("/api/v1/databases") {
+            Some("") => vec![&mut path.post],
+            Some(_) => vec![&mut path.get, &mut path.post, &mut path.patch, &mut path.delete],
+            None => Vec::new(),
+        };
+        for operation in naming.into_iter().flatten() {
+            operation.parameters.get_or_insert_default().push(meant.clone().into());
+        }
         let operations = [&mut path.get, &mut path.put, &mut path.post, &mut path.patch, &mut path.delete];
         for operation in operations.into_iter().flatten() {
             operation.responses.responses.insert("default".into(), failure.clone().into());

@@ -15,6 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::Shared;
 use super::extract::{Caller, Database, Query, Time, rfc3339};
 use crate::failure::{Failure, Result};
+use crate::routing::Meant;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const SPAN_DAYS_MAX: u64 = 366;
@@ -102,7 +103,7 @@ pub async fn hours(
     Query(span): Query<Span>,
 ) -> Result<Response> {
     let scope = match (span.database, grant.acting_for(span.team)?) {
-        (Some(name), _) => Scope::Database(gateway.lookup(&grant, &name).await?.id),
+        (Some(name), _) => Scope::Database(gateway.lookup(&grant, &name, Meant::now()).await?.id),
         (None, Some(team)) => Scope::Team(gateway.team(&grant, &team).await?.name),
         (None, None) => Scope::All,
     };

@@ -22,20 +22,13 @@ use tidewell_wire::{Call, Message};
 use tokio::time::{timeout, timeout_at};
 
 use super::routes::{Flight, Route};
-use super::{Backoff, Pending};
+use super::{Backoff, Destination, Meant, Pending};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 
 /// A first request that takes longer than this is a slow query, not a slow wake, and gives up its turn.
 const TURN_TIME_MAX: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Copy)]
-pub struct Destination<'a> {
-    pub grant: &'a Grant,
-    pub name: &'a str,
-    pub replica: bool,
-}
 
 /// Something to ask of a database's compute, wherever that is.
 pub trait Errand: Sync {
@@ -248,9 +241,15 @@ impl Gateway {
                 return;
             }
             if let Ok(Ok(_)) = gateway.peers.call(&compute, &crate::sql::trivial_query(target)).await {
-                gateway
-                    .routes
-                    .remember(Destination { grant: &Grant::Admin, name: &name, replica: true }, route);
+                gateway.routes.remember(
+                    Destination {
+                        grant: &Grant::Admin,
+                        name: &name,
+                        meant: Meant::Exactly(database),
+                        replica: true,
+                    },
+                    route,
+                );
             }
         });
     }

@@ -7,6 +7,7 @@
 
 mod backoff;
 mod deliver;
+mod destination;
 mod pacing;
 mod peeks;
 mod peers;
@@ -14,6 +15,7 @@ mod queue;
 mod routes;
 
 pub use backoff::Backoff;
-pub use deliver::{Destination, Errand};
+pub use deliver::Errand;
+pub use destination::{Destination, Meant};
 pub use peers::{Peers, Pending};
 pub use routes::Routes;

@@ -85,7 +85,7 @@ impl Routes {
 
     /// A route that refuses the grant may be an earlier database's, so only the catalog's word refuses a request.
     pub fn cached(&self, to: Destination) -> Option<Arc<Route>> {
-        self.cache(to.replica).get(to.name).filter(|route| to.grant.check(to.name, &route.tenancy).is_ok())
+        self.cache(to.replica).get(to.name).filter(|route| to.check(&route.tenancy).is_ok())
     }
 
     pub fn remember(&self, to: Destination, route: Arc<Route>) {
@@ -109,7 +109,7 @@ impl Routes {
         loop {
             let flight = self.flight((to.replica, to.name.to_owned()));
             let (_, route) = flight.found.get_or_try_init(|| self.place(to, &flight)).await?;
-            if to.grant.check(to.name, &route.tenancy).is_ok() {
+            if to.check(&route.tenancy).is_ok() {
                 return Ok(flight);
             }
             self.row(to).await?;
@@ -139,7 +139,7 @@ impl Routes {
         if turn.is_none() {
             // A database that is already awake must not wait behind a storm.
             let guess = self.peeks.row(to.name).await?;
-            let row = match guess.filter(|row| to.grant.check(to.name, &row.into()).is_ok()) {
+            let row = match guess.filter(|row| to.check(&row.into()).is_ok()) {
                 Some(row) => row,
                 None => self.row(to).await?,
             };
@@ -151,7 +151,7 @@ impl Routes {
         let gateway = Some(self.node.info.name.clone());
         let route = catalog::Route { name: to.name.to_owned(), replica: to.replica, gateway };
         let placement = self.node.catalog.call(&route).await?.ok_or_else(|| Failure::no_database(to.name))?;
-        if to.grant.check(to.name, &(&placement.row).into()).is_err() {
+        if to.check(&(&placement.row).into()).is_err() {
             // A leader that has just been replaced may have answered, so only a confirmed read refuses.
             self.row(to).await?;
             return Err(Failure::unavailable("the catalog's leader is changing"));
@@ -165,7 +165,7 @@ impl Routes {
     pub async fn row(&self, to: Destination<'_>) -> Result<Row> {
         let row = self.node.catalog.call(&Lookup(to.name.to_owned())).await?;
         let row = row.ok_or_else(|| Failure::no_database(to.name))?;
-        to.grant.check(to.name, &(&row).into())?;
+        to.check(&(&row).into())?;
         Ok(row)
     }
 

@@ -8,7 +8,7 @@ use tidewell_wire::compute;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::names::{check_name, is_protocol_version};
-use crate::routing::Destination;
+use crate::routing::{Destination, Meant};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Endpoint {
@@ -44,6 +44,8 @@ pub struct Address {
     pub name: Option<String>,
     pub replica: bool,
     pub endpoint: Endpoint,
+    /// As of when the request's head was read.
+    meant: Meant,
 }
 
 impl Address {
@@ -75,7 +77,7 @@ impl Address {
             (None, ..) => Endpoint::Base,
             _ => Endpoint::Unknown,
         };
-        Self { name: name.map(str::to_owned), replica, endpoint }
+        Self { name: name.map(str::to_owned), replica, endpoint, meant: Meant::now() }
     }
 
     /// Fills in a name that the path left to the `x-namespace` header or the host.
@@ -88,7 +90,7 @@ impl Address {
 
     /// The database that the request is for. A database's token fills in a missing name, and opens no other.
     pub fn destination<'a>(&'a self, grant: &'a Grant) -> Result<Destination<'a>> {
-        Ok(Destination { grant, name: self.database(grant)?, replica: self.replica })
+        Ok(Destination { grant, name: self.database(grant)?, meant: self.meant, replica: self.replica })
     }
 
     fn database<'a>(&'a self, grant: &'a Grant) -> Result<&'a str> {
@@ -128,7 +130,11 @@ mod tests {
             ("/db/shop/v2/cursor", Some("shop"), false, Endpoint::Unknown),
             ("/api/v1/nodes", None, false, Endpoint::Unknown),
         ] {
-            assert_eq!(Address::parse(path), Address { name: name.map(Into::into), replica, endpoint });
+            let parsed = Address::parse(path);
+            assert_eq!(
+                parsed,
+                Address { name: name.map(Into::into), replica, endpoint, meant: parsed.meant }
+            );
         }
     }
 

@@ -82,9 +82,9 @@ impl Gateway {
         }
         let (gateway, grant, name, replica) =
             (self.clone(), to.grant.clone(), to.name.to_owned(), to.replica);
-        let body = self.closing(&baton.clone().abandoned());
+        let (body, meant) = (self.closing(&baton.clone().abandoned()), to.meant);
         tokio::spawn(timeout(GIVE_UP_TIME_MAX, async move {
-            let to = Destination { grant: &grant, name: &name, replica };
+            let to = Destination { grant: &grant, name: &name, meant, replica };
             let query = &Query { to, endpoint: Endpoint::Pipeline, body, min_position: None };
             gateway.deliver(to, &Forwarding { gateway: &gateway, query, baton: OnceLock::new() }).await.ok();
         }));

@@ -5,6 +5,7 @@ mod clocks;
 mod connections;
 mod fail_over;
 mod history;
+mod lost;
 mod operations;
 mod quotas;
 mod transactions;

@@ -15,6 +15,7 @@ use super::stored::StoredSql;
 use super::stream::{Job, Stream, Work, no_cursor};
 use super::{Share, Socket};
 use crate::body::{Charge, Payer, SMALL_BYTES};
+use crate::routing::Meant;
 
 const STREAMS_MAX: usize = 1024;
 /// Requests in flight hold at most this much, and reading stops until some are answered. The rest of a
@@ -154,6 +155,7 @@ impl Connection {
     ) -> Result<(), Closing> {
         let (token, payer) =
             self.token.clone().ok_or_else(|| Closing::violation("a request came before hello"))?;
+        let meant = Meant::now();
         match self.sort(request)? {
             Sorted::Answered(result) => self.answer(request_id, result).await,
             Sorted::Queued { stream, work, inlined_bytes } => {
@@ -171,7 +173,7 @@ impl Connection {
                     .clone()
                     .acquire_many_owned(bytes.clamp(SHARE_BYTES_MIN, SMALL_BYTES) as u32);
                 let share = (allowed.await.ok(), charge);
-                stream.send(Job { request_id, token, work, share }).ok();
+                stream.send(Job { request_id, token, work, meant, share }).ok();
             }
         }
         Ok(())

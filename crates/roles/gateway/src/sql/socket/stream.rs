@@ -13,12 +13,14 @@ use super::{Share, Socket};
 use crate::auth::Grant;
 use crate::body::Charge;
 use crate::failure::{Failure, Result};
+use crate::routing::{Destination, Meant};
 use crate::sql::translate::{Cursor, Translator};
 
 pub struct Job {
     pub request_id: i32,
     pub token: Arc<str>,
     pub work: Work,
+    pub meant: Meant,
     pub share: Share,
 }
 
@@ -46,6 +48,8 @@ pub struct Stream {
     baton: Option<String>,
     /// What the baton was issued under. It closes the stream even if the token has expired since.
     grant: Option<Grant>,
+    /// As of when the latest request arrived.
+    meant: Meant,
     /// Its id, and its entries until they fail.
     cursor: Option<(i32, Option<Cursor>)>,
 }
@@ -58,17 +62,17 @@ impl Stream {
     pub fn start(socket: Arc<Socket>) -> mpsc::UnboundedSender<Job> {
         let (sender, jobs) = mpsc::unbounded_channel();
         let gateway = socket.gateway.clone();
-        let stream = Self { socket, baton: None, grant: None, cursor: None };
+        let stream = Self { socket, baton: None, grant: None, meant: Meant::now(), cursor: None };
         gateway.node.network.executor().spawn(gateway.tasks.track_future(stream.run(jobs)));
         sender
     }
 
     async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Job>) {
         let mut next = jobs.recv().await;
-        while let Some(Job { request_id, token, work, mut share }) =
+        while let Some(Job { request_id, token, work, meant, mut share }) =
             next.filter(|_| !self.socket.outbox.is_closed())
         {
-            next = jobs.try_recv().ok();
+            (self.meant, next) = (meant, jobs.try_recv().ok());
             let is_last = matches!(next, Some(Job { work: Work::Close, .. }));
             let result = self.work(&token, work, is_last, &mut share.1).await;
             self.socket.send(ServerMessage::response(request_id, result), share).await;
@@ -152,12 +156,12 @@ impl Stream {
 
     async fn authorize(&mut self, token: &str) -> Result<Translator<'_>> {
         let grant = self.socket.gateway.authority.authenticate(token).await?;
-        translator(&self.socket, self.grant.insert(grant))
+        translator(&self.socket, self.grant.insert(grant), self.meant)
     }
 
     /// As under the token of the last request that was sent on.
     fn last_translator(&self) -> Option<Translator<'_>> {
-        translator(&self.socket, self.grant.as_ref()?).ok()
+        translator(&self.socket, self.grant.as_ref()?, self.meant).ok()
     }
 
     fn failed(&mut self, failure: Failure) -> Error {
@@ -199,8 +203,8 @@ impl Stream {
     }
 }
 
-fn translator<'a>(socket: &'a Socket, grant: &'a Grant) -> Result<Translator<'a>> {
-    let to = socket.address.destination(grant)?;
+fn translator<'a>(socket: &'a Socket, grant: &'a Grant, meant: Meant) -> Result<Translator<'a>> {
+    let to = Destination { meant, ..socket.address.destination(grant)? };
     Ok(Translator {
         gateway: &socket.gateway,
         to,

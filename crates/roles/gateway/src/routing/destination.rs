@@ -1,0 +1,73 @@
+//! Which database a request means, since a name can pass from one to another while the request is held up.
+
+use tidewell_core::{DatabaseId, Timestamp};
+
+use crate::auth::{Grant, Tenancy};
+use crate::failure::{Failure, Result};
+
+/// How far two gateways' readings of the cluster's clock may differ.
+const CLOCK_MARGIN_MS: u64 = 100;
+
+#[derive(Clone, Copy)]
+pub struct Destination<'a> {
+    pub grant: &'a Grant,
+    pub name: &'a str,
+    pub meant: Meant,
+    pub replica: bool,
+}
+
+/// Which of the databases that have had a name, or will.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Meant {
+    Exactly(DatabaseId),
+    /// Not one whose creation began after this time, when the request arrived.
+    AsOf(Timestamp),
+}
+
+impl Meant {
+    pub fn now() -> Self {
+        Self::AsOf(Timestamp::now())
+    }
+
+    fn admits(self, database: DatabaseId, now: impl FnOnce() -> Timestamp) -> bool {
+        match self {
+            Self::Exactly(id) => id == database,
+            // A time that is still to come is no time at all: the id is an old, random one, or a clock was wrong.
+            Self::AsOf(arrived) => {
+                let begun = database.time().0;
+                begun <= arrived.0 + CLOCK_MARGIN_MS || begun >= now().0 + CLOCK_MARGIN_MS
+            }
+        }
+    }
+}
+
+impl Destination<'_> {
+    /// Whether the request may go to the database that now has its name.
+    pub fn check(&self, tenancy: &Tenancy) -> Result<()> {
+        self.grant.check(self.name, tenancy)?;
+        if self.meant.admits(tenancy.database, Timestamp::now) {
+            return Ok(());
+        }
+        let name = self.name;
+        Err(Failure::not_found(format_args!(
+            "the database that this request meant is gone, and another is now named `{name}`"
+        )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_database_begun_while_a_request_was_held_is_refused() {
+        let admits = |begun, now| {
+            Meant::AsOf(Timestamp(5000)).admits(DatabaseId::drawn_at(Timestamp(begun)), || Timestamp(now))
+        };
+        assert_eq!(
+            [0, 5050, 5200, 9050, 60_000].map(|begun| admits(begun, 9000)),
+            [true, true, false, false, true]
+        );
+        assert!((4000..6000).all(|begun| admits(begun, 5000)), "a request that wasn't held goes by no clock");
+    }
+}
