@@ -144,7 +144,9 @@ impl Connection {
         policy.matches_patterns.set(false);
         let mut statement =
             Statement::prepare(self.handle(), if kind == Kind::BeginReadOnly { "BEGIN" } else { sql })?;
-        if let Some(name) = policy.echo.take() {
+        let asks_version = matches!(kind, Kind::Pragma { .. }) && pragmas::is_data_version(sql);
+        let echo = policy.echo.take().or(asks_version.then_some("data_version"));
+        if let Some(name) = echo {
             statement = Statement::prepare(self.handle(), &pragmas::query(name))?;
         }
         // A PRAGMA acts while it is prepared, and the others are not run twice.
@@ -216,6 +218,7 @@ impl Connection {
     /// Makes the connection look as if it had always been this stream's.
     pub fn adopt(&mut self, state: &SessionState) -> Result<(), Error> {
         self.hooks().inherit_counters(self.handle(), state.counters);
+        self.file().own_commits = state.own_commits;
         if self.settings != state.pragmas {
             for name in self.settings.keys().chain(state.pragmas.keys()) {
                 let Some(default) = pragmas::default(name) else { continue };
@@ -232,6 +235,7 @@ impl Connection {
     /// Notes in `state` what a request did to the connection.
     pub fn record(&mut self, state: &mut SessionState) -> Result<(), Error> {
         state.counters = self.hooks().counters(self.handle());
+        state.own_commits = self.file().own_commits;
         let mut touched = self.hooks().policy.touched_settings.take();
         // This one goes off by itself at the end of a transaction.
         touched.extend(Some("defer_foreign_keys").filter(|name| self.settings.contains_key(*name)));

@@ -20,6 +20,14 @@ pub struct SessionState {
     pub(crate) counters: Counters,
     pub(crate) in_transaction: bool,
     pub(crate) has_temp_objects: bool,
+    /// For `PRAGMA data_version`. Too few only show a change that wasn't another's, but too many would hide one.
+    #[serde(deserialize_with = "zero_if_absent")]
+    pub(crate) own_commits: u64,
+}
+
+/// Clients keep their batons through an upgrade, and those of earlier releases end before this field.
+fn zero_if_absent<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+    Ok(u64::deserialize(from).unwrap_or(0))
 }
 
 /// What SQL's functions of the same names give.

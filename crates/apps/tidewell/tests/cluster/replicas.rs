@@ -150,3 +150,30 @@ async fn a_restore_reaches_open_streams_and_replicas() {
     assert_eq!(shop.value(size).await, 100_000);
     assert_eq!(shop.value("PRAGMA integrity_check").await, "ok");
 }
+
+#[tokio::test]
+async fn only_other_streams_move_data_version_on_a_primary_or_a_replica() {
+    const ASK: &str = "PRAGMA data_version";
+    const WRITE: &str = "INSERT INTO t VALUES (1)";
+    let cluster = crate::start(&["--computes", "3"]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t (x)").await;
+    let (mut watcher, mut on_replica) = (shop.stream(), shop.replica(None).stream());
+    for round in 0..3 {
+        let before = watcher.rows(ASK).await;
+        watcher.rows(WRITE).await;
+        match round {
+            1 => api.suspend("shop").await,
+            2 => cluster.kill(&api.compute_of("shop").await).await,
+            _ => {}
+        }
+        assert_eq!(watcher.rows(ASK).await, before);
+
+        let replica_before = on_replica.rows(ASK).await;
+        shop.run(WRITE).await;
+        assert_ne!(watcher.rows(ASK).await, before);
+        eventually("the replica's version moves", async || on_replica.rows(ASK).await != replica_before)
+            .await;
+    }
+}

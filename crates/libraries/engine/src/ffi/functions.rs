@@ -52,8 +52,9 @@ pub(super) fn register(handle: &Handle) -> Result<(), SqliteError> {
         handle.patterns.set(Some(unsafe { super::like::install(handle.db)? }));
         // SAFETY: the connection is open.
         unsafe { super::snippet::install(handle.db)? };
-        // After `snippet`, which needs a function that this takes away.
-        super::sandbox::apply(&to)
+        // After `snippet`, which needs a function that this takes away, and before our own module.
+        super::sandbox::apply(&to)?;
+        super::data_version::register(&to)
     };
     all().or_else(|code| handle.check(code))
 }

@@ -6,6 +6,7 @@
 
 mod allocator;
 mod codes;
+mod data_version;
 pub mod fiber;
 mod functions;
 mod handle;

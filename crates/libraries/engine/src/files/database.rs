@@ -29,6 +29,8 @@ pub(crate) struct DatabaseFile {
     page_size: PageSize,
     pub access: Access,
     pub report: Report,
+    /// How many commits the stream that has the connection has made, on any connection.
+    pub own_commits: u64,
     /// Why a call failed, where SQLite's result code can't say.
     pub failure: Option<Error>,
     /// Absent on the scout's own connection.
@@ -69,6 +71,7 @@ impl DatabaseFile {
             budget,
             access: Access::ReadOnly,
             report: Report::default(),
+            own_commits: 0,
             failure: None,
             lookout: None,
             read_ahead: ReadAhead::default(),
@@ -134,6 +137,11 @@ impl DatabaseFile {
         self.is_observed = true;
         self.report.position = Some(position);
         position
+    }
+
+    /// One more than the commits that the transaction sees and the stream didn't make. It counts as a read.
+    pub fn data_version(&mut self) -> i64 {
+        self.observe().0.wrapping_sub(self.own_commits) as i64 + 1
     }
 
     /// Takes over the lock for the next statement, which releases it unless it begins to write.
@@ -273,6 +281,7 @@ impl DatabaseFile {
             let (position, epoch) = (published.position(), published.epoch());
             self.schema = Some((SchemaVersion { epoch, cookie: Some(cookie) }, position));
             self.report.commits += 1;
+            self.own_commits += 1;
             self.report.position = Some(position);
             self.adopt(published);
         }

@@ -184,6 +184,13 @@ impl Session {
         &self.stream.commit_marks
     }
 
+    /// The last request's commits may have been lost, and others may take their positions.
+    pub fn doubt_commits(&mut self) {
+        let own_commits = self.stream.state.own_commits.saturating_sub(self.stream.report.commits.into());
+        self.stream.state.own_commits = own_commits;
+        self.stream.connection.iter().for_each(|connection| connection.file().own_commits = own_commits);
+    }
+
     pub fn state(&self) -> &SessionState {
         &self.stream.state
     }

@@ -1,6 +1,8 @@
 //! What each PRAGMA may do. One that isn't listed can be read, and setting it does nothing: that covers all that
 //! tune storage, such as `journal_mode`, `locking_mode`, `page_size`, `synchronous` and `writable_schema`.
 
+use super::tokens;
+
 /// The settings that belong to a stream, with their defaults.
 const SETTINGS: &[(&str, i64)] = &[
     ("analysis_limit", 0),
@@ -84,6 +86,16 @@ pub fn may_write(name: &str, has_argument: bool) -> bool {
     find(MAINTENANCE, name).is_some() || has_argument && find(STORED_VALUES, name).is_some()
 }
 
+/// Goes by the text, since the authorizer also sees FTS5's own `PRAGMA data_version`, which must stay SQLite's.
+pub fn is_data_version(pragma: &str) -> bool {
+    let words: Vec<_> =
+        tokens(pragma).skip(1).take(3).map(|token| token.name().to_ascii_lowercase()).collect();
+    match &words.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+        [schema, ".", name] => (*schema, *name) == ("main", "data_version"),
+        words => words.first() == Some(&"data_version"),
+    }
+}
+
 /// `None` for a name that is no setting.
 pub fn default(setting: &str) -> Option<i64> {
     SETTINGS.iter().find(|(known, _)| *known == setting).map(|(_, default)| *default)
@@ -93,6 +105,7 @@ pub fn default(setting: &str) -> Option<i64> {
 pub fn query(setting: &str) -> String {
     match setting {
         "case_sensitive_like" => "SELECT 'a' NOT LIKE 'A'".to_owned(),
+        "data_version" => "SELECT data_version FROM sqlite_data_version".to_owned(),
         _ => format!("PRAGMA {setting}"),
     }
 }

@@ -2,6 +2,7 @@
 
 mod alter_column;
 mod cold;
+mod data_version;
 mod differential;
 mod host;
 mod limits;

@@ -156,6 +156,7 @@ impl Exchange {
         };
         let kept = marks.iter().rfind(stands).copied();
         let failure = if undecided.is_some() { ComputeError::OutcomeUnknown } else { failure };
+        session.doubt_commits();
         session.abort("the database moved, or lost its log nodes");
         Err(Cut { kept, failure })
     }
