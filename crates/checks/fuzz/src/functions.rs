@@ -1,6 +1,6 @@
 //! The functions that the engine replaces or adds, which must agree with SQLite's own, bit for bit.
 //!
-//! The input picks an encoding, a call and its three arguments. `run` builds SQLite with its math functions, so that
+//! The input picks an encoding, and then calls with three arguments each. `run` builds SQLite with its math functions, so that
 //! there are originals to compare with.
 
 use arbitrary::Unstructured;
@@ -44,6 +44,13 @@ async fn compare(input: &mut Unstructured<'_>) -> arbitrary::Result<()> {
     let mut plain =
         sample::plain(&format!("PRAGMA encoding = '{}'; CREATE TABLE t (x)", input.choose(&ENCODINGS)?));
     let mut pair = Pair { ours: open(&sample::file_of(&mut plain)).stream(), plain };
+    while !input.is_empty() {
+        compare_call(&mut pair, input).await?;
+    }
+    Ok(())
+}
+
+async fn compare_call(pair: &mut Pair, input: &mut Unstructured<'_>) -> arbitrary::Result<()> {
     let mut name = |names: &str| input.choose_iter(names.split(' ').collect::<Vec<_>>()).map(str::to_owned);
     let (unary, binary) = (name(UNARY)?, name(BINARY)?);
     let (kind, choice) = (input.int_in_range(0..=3)?, input.arbitrary::<u8>()?);
@@ -57,6 +64,7 @@ async fn compare(input: &mut Unstructured<'_>) -> arbitrary::Result<()> {
         2 => CALLS[usize::from(choice) % CALLS.len()].to_owned(),
         _ => {
             let options = TEXT_INDEXES[usize::from(choice) % TEXT_INDEXES.len()];
+            pair.agree("DROP TABLE IF EXISTS f", &arguments).await;
             pair.agree(&format!("CREATE VIRTUAL TABLE f USING fts5 (a, b, {options})"), &arguments).await;
             pair.agree("INSERT INTO f VALUES (A, B), (B, A)", &arguments).await;
             let (column, length) = (input.int_in_range(-1..=2)?, input.int_in_range(0..=70)?);

@@ -1,7 +1,9 @@
-//! Any SQL, on a sound database that may be cold: the rewriters, the scout, the VFS and the limits.
+//! Any SQL, on a sound database that may be cold: the rewriters, the scout, the VFS, the limits and cancelling.
 //!
 //! The first byte picks the conditions, and the rest is statements, one to a line. Whatever they are, a read-only or
 //! resent request must commit nothing, and no request may leave a tree damaged.
+
+use std::time::Duration;
 
 use tidewell_engine::{Access, clues};
 use tidewell_hrana::{Stmt, StreamRequest, Value};
@@ -10,8 +12,8 @@ use crate::{block_on, cool, open, sample};
 
 pub fn check(input: &[u8]) {
     let [flags, text @ ..] = input else { return };
-    let [is_cold, is_script, is_described, is_limited, is_resent] =
-        [0, 1, 2, 3, 4].map(|bit| flags >> bit & 1 == 1);
+    let [is_cold, is_script, is_described, is_limited, is_resent, is_cancelled, _, fails_commits] =
+        std::array::from_fn(|bit| flags >> bit & 1 == 1);
     let text = String::from_utf8_lossy(text);
     let statement = |sql: &str| {
         let arguments = [Value::from(7), Value::from("tide"), Value::from(&b"\x01\0"[..])];
@@ -36,7 +38,10 @@ pub fn check(input: &[u8]) {
     if is_cold {
         cool(&db);
     }
-    _ = block_on(db.stream().pipeline(&requests, access));
+    db.conditions.lock().fails_commits = fails_commits;
+    // Dropping a request while it waits for a page makes its fiber run to its end, with every wait failing.
+    let patience = Duration::from_secs(if is_cancelled { text.len() as u64 % 16 } else { u32::MAX.into() });
+    _ = block_on(async { tokio::time::timeout(patience, db.stream().pipeline(&requests, access)).await });
     if db.position() != before {
         assert_eq!(access, Access::ReadWrite, "it committed");
         assert_sound_trees(&db.storage.file());
