@@ -1,0 +1,55 @@
+# One scheduler for the store's reads
+
+**Problem.** A lone cold read was at the store's limit, and the same path collapsed under pressure. At a34308e:
+
+- After 25 s at half the bandwidth, wakes fell from 40 a second to none and stayed there. A read's transfer belonged to its caller's future, so each of three nested time-outs threw bytes away, and the retry asked for them again.
+- For the same reason a store that took 4.1 s failed every wake.
+- One team's 300 cold queries took another's wake p99 to 17 s and a page server to 3.9 GiB. Every limit was first come, first served, and counted requests or one snapshot's bytes.
+
+## The design, and what was weighed
+
+**Where the queue should be.** Priorities mean nothing while the queue is on the wire, so the bytes in flight must follow the link, which may carry 8 MB/s or 1 GB/s. Only the last of these was built.
+
+| signal for the window | why not, or why |
+| --- | --- |
+| a fixed number of bytes | 96 MiB is 12 s of a slow link, and a tenth of a second of a fast one |
+| a read's whole time | Most of it is the store's, and varies sixfold by itself. A store that takes 4 s would look like a full link |
+| the time of its body alone | Chosen. It grows only when transfers share something: the link, or a core |
+
+The first rule took half of a late transfer's bytes off the window. In a model of a link that falls from 1 GB/s to 8 MB/s, reads still queued for 10 s after 40 s. Taking off the late share of each transfer, `(delay - target) / (delay + 150 ms)`, sheds a standing queue in one round trip.
+One late body at most halves a window that isn't in use, and an empty window returns to 64 MiB. Without those two, one stall of an idle server would leave it at 1 MiB when the next burst came.
+
+**Team first, or class first.** With class first, a team whose statements are all blocked would starve its neighbours' prefetches, and a wake through an index would take three rounds. So teams come first.
+Turns are counted in bytes, since a checkpoint reads 8 MiB at a time and a wake 200 KB. Classes have weights and not strict order, because a checkpoint's reads free the log that writers wait for.
+
+**Streaming.** A compute used to cut its prefetches into runs of neighbouring pages, so that none waited for another's store request: 300 scattered rows were 300 calls, each with its own retries and timers.
+We considered a long poll, which answers with the pages that are ready and is asked again for the rest. It needs no change to the transport, but it is quadratic in a large request. A call now has a stream of replies.
+A page that a statement waits for is asked for again by itself. That costs one message, promotes the transfer, and lets prefetches be simple: they are never repeated.
+
+**Refusing.** Only a wake is refused, and only before its head is fetched, so no byte is wasted. The test is the bytes ahead of it under fair queueing, measured in windows. A bound on the age of the oldest waiter would act too late: at five times capacity the queue
+holds five seconds by the time that its head is one second old. A burst may queue for longer than lasting overload may, as in CoDel, since libSQL's clients don't retry.
+
+## What it replaced
+
+| deleted | its job is now |
+| --- | --- |
+| the doorway, which queued large heads and polled for their readers | the window and admission |
+| 96 MiB in flight for each snapshot | the window |
+| 4,096 foreground requests | the window, with 32 KiB charged for each |
+| 16,384 calls under way, then refusal of everyone's | a count of pages under way, which slows large requests and refuses none |
+| the cache's loan to records | one budget |
+| runs of neighbouring pages on the compute | streaming |
+
+The limit of 16 unawaited loads stays. What those cost is CPU and reads of the log, which the scheduler doesn't see.
+
+## First measurements
+
+Debug builds, once each, on a machine at twice its cores' load, with the store's client as it was at a34308e. So this is the scheduler's gain by itself. The figures for a34308e are from the report of the fault.
+
+| | a34308e | with the scheduler |
+| --- | --- | --- |
+| 40 wakes a second on a link of 16 MB/s, during 25 s at 8 MB/s | fall to none | 22.7 a second, on 7.9 MB/s; the rest are refused |
+| 10 to 20 s after it | none | 40.0 a second, p99 687 ms |
+| wakes that fail on a store that takes 4.1 s | all | none |
+| a page server beside 300 cold queries | 3.9 GiB | 1.5 GiB |
+| a neighbour's wake p99 there | 17 s | 3.7 s |
