@@ -210,7 +210,7 @@ impl Replica {
 
 async fn newest(claim: &Claim, at_least: Position) -> Result<Snapshot, ComputeError> {
     let database = claim.database();
-    let answer = server::ask(claim, |_| Newest { database, at_least }).await;
+    let answer = server::ask(claim, &Newest { database, at_least }).await;
     let (position, description) = answer.map_err(server::refusal)?;
     Ok(Snapshot { position, page_count: description.page_count })
 }

@@ -1,18 +1,19 @@
 //! Fetches of pages from the page server. Each runs in a task of its own, for all who want that version of the page.
 //!
 //! A prefetch is one call, whose pages are streamed back and which is never repeated. A page that a statement is waiting
-//! for is asked for by itself until it comes, even if a prefetch has it: that is what moves it up the server's queue.
+//! for is asked for until it comes, even if a prefetch has it: that is what moves it up the server's queue.
 
-use std::collections::hash_map::Entry;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidewell_core::{PageNo, Position, ReadClass};
+use tidewell_net::{CallError, Link};
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::page::{self, PageError, ReadPages};
 use tokio::sync::SetOnce;
@@ -31,102 +32,88 @@ pub type Fetching = FxHashMap<Version, Arc<Fetch>>;
 #[derive(Default)]
 pub struct Fetch {
     pub image: SetOnce<Result<Bytes, ComputeError>>,
-    /// The most urgent class in which it has been asked for by itself.
-    demanded: Mutex<Option<ReadClass>>,
+    /// The most urgent class in which it has been asked for.
+    class: Mutex<Option<ReadClass>>,
 }
 
 impl Pages {
-    /// Joins or starts the fetch of one page, for the snapshot at `snapshot`.
+    /// Asks in this class for up to `room` of these, in their order, unless they are on their way as urgently already.
+    /// They are for the snapshot at `snapshot`.
     pub(super) fn fetch(
         self: &Arc<Self>,
         fetching: &mut Fetching,
         snapshot: Position,
-        version: Version,
-        class: ReadClass,
-    ) -> Arc<Fetch> {
-        if !class.blocks_a_statement() {
-            self.prefetch(fetching, snapshot, &[version], 1);
-            return fetching[&version].clone();
-        }
-        let fetch = fetching.entry(version).or_default().clone();
-        let mut demanded = fetch.demanded.lock();
-        if demanded.is_none_or(|asked| class < asked) {
-            *demanded = Some(class);
-            self.claim.context.spawn(self.clone().demand(snapshot, version, class, fetch.clone()));
-        }
-        drop(demanded);
-        fetch
-    }
-
-    /// Asks for up to `room` of these that aren't on their way already, in their order.
-    pub(super) fn prefetch(
-        self: &Arc<Self>,
-        fetching: &mut Fetching,
-        snapshot: Position,
         versions: &[Version],
+        class: ReadClass,
         room: usize,
     ) {
-        let start = |&version: &Version| match fetching.entry(version) {
-            Entry::Vacant(slot) => Some((version, slot.insert(Arc::default()).clone())),
-            Entry::Occupied(_) => None,
+        let start = |&version: &Version| {
+            let fetch = fetching.entry(version).or_default();
+            let mut asked = fetch.class.lock();
+            asked.is_none_or(|asked| class < asked).then(|| {
+                *asked = Some(class);
+                (version, fetch.clone())
+            })
         };
         let wanted: Vec<_> = versions.iter().filter_map(start).take(room).collect();
         if !wanted.is_empty() {
-            self.claim.context.spawn(self.clone().stream(snapshot, wanted));
+            self.claim.context.spawn(self.clone().run(snapshot, wanted, class));
         }
     }
 
-    fn request(&self, snapshot: Position, pages: Vec<Version>, class: ReadClass) -> ReadPages {
+    async fn run(self: Arc<Self>, snapshot: Position, wanted: Vec<(Version, Arc<Fetch>)>, class: ReadClass) {
+        let (started, claim) = (Instant::now(), &self.claim);
         // Another term may fill an uncommitted position with other changes, and older snapshots share what is fetched.
         let unchanged_until = snapshot.min(self.versions().committed());
-        ReadPages {
-            database: self.claim.database(),
-            pages,
-            unchanged_until,
-            class,
-            patience: PREFETCH_PATIENCE,
-        }
-    }
-
-    async fn demand(
-        self: Arc<Self>,
-        snapshot: Position,
-        version: Version,
-        class: ReadClass,
-        fetch: Arc<Fetch>,
-    ) {
-        let (started, request) = (Instant::now(), self.request(snapshot, vec![version], class));
-        let mut wanted = Fetching::from_iter([(version, fetch.clone())]);
-        let outcome = tokio::select! {
-            biased;
-            _ = fetch.image.wait() => return,
-            reply = server::ask(&self.claim, |patience| ReadPages { patience, ..request.clone() }) => reply,
+        let call = |link, patience| {
+            let left = wanted.iter().filter(|(_, fetch)| !fetch.image.initialized());
+            let (pages, wanted) = left.map(|wanted| (wanted.0, wanted.clone())).unzip();
+            let request = ReadPages { database: claim.database(), pages, unchanged_until, class, patience };
+            self.receive(link, request, snapshot, wanted)
         };
-        self.claim.context.metrics.fetch_seconds.observe(started.elapsed().as_secs_f64());
-        if let Err(error) = outcome.and_then(|reply| self.take_in(snapshot, reply, &mut wanted)) {
-            self.fail(wanted, error, |_| true);
-        }
-    }
-
-    async fn stream(self: Arc<Self>, snapshot: Position, wanted: Vec<(Version, Arc<Fetch>)>) {
-        let request =
-            self.request(snapshot, wanted.iter().map(|(version, _)| *version).collect(), ReadClass::Prefetch);
-        let mut wanted = Fetching::from_iter(wanted);
-        let outcome = async {
-            let server = self.claim.row().page_server.clone().ok_or(PageError::NotHere)?;
-            let mut replies = pin!(self.claim.context.page_link(&server).stream(&request));
-            drop(request);
-            while !wanted.is_empty() {
-                let Ok(Some(Ok(reply))) = timeout(PREFETCH_PATIENCE, replies.next()).await else {
-                    return Err(PageError::NotHere);
-                };
-                self.take_in(snapshot, reply?, &mut wanted)?;
+        let outcome = if class.blocks_a_statement() {
+            let ended_elsewhere = join_all(wanted.iter().map(|(_, fetch)| fetch.image.wait()));
+            tokio::select! {
+                biased;
+                outcome = server::persist(claim, call) => outcome,
+                _ = ended_elsewhere => Ok(()),
             }
-            Ok(())
+        } else if let Some(server) = &claim.row().page_server {
+            call(claim.context.page_link(server), PREFETCH_PATIENCE).await.unwrap_or(Err(PageError::NotHere))
+        } else {
+            Err(PageError::NotHere)
         };
-        if let Err(error) = outcome.await {
-            self.fail(wanted, error, |fetch| fetch.demanded.lock().is_none());
+        claim.context.metrics.fetch_seconds.observe(started.elapsed().as_secs_f64());
+        if let Err(error) = outcome {
+            let (mut fetching, failure) = (self.fetching.lock(), server::refusal(error));
+            // A more urgent call may yet bring it.
+            let is_ours = |fetch: &Fetch| !fetch.image.initialized() && *fetch.class.lock() == Some(class);
+            for (version, fetch) in wanted.iter().filter(|(_, fetch)| is_ours(fetch)) {
+                end(&mut fetching, *version, fetch, Err(failure.clone()));
+            }
         }
+    }
+
+    /// Makes one call, and takes in its replies.
+    async fn receive(
+        &self,
+        link: Link,
+        request: ReadPages,
+        snapshot: Position,
+        mut wanted: Fetching,
+    ) -> Result<Result<(), PageError>, CallError> {
+        let mut replies = pin!(link.stream(&request));
+        while !wanted.is_empty() {
+            let reply = match request.class.blocks_a_statement() {
+                true => replies.next().await,
+                false => timeout(request.patience, replies.next()).await.ok().flatten(),
+            };
+            let reply = reply.unwrap_or(Err(CallError::Lost))?;
+            if let Err(error) = reply.and_then(|reply| self.take_in(snapshot, reply, &mut wanted)) {
+                return Ok(Err(error));
+            }
+        }
+        Ok(Ok(()))
     }
 
     /// Moves a reply's pages from `wanted` to the cache and to those who wait.
@@ -155,14 +142,6 @@ impl Pages {
             }
         }
         Ok(())
-    }
-
-    /// Fails those of the fetches that nobody else will end.
-    fn fail(&self, wanted: Fetching, error: PageError, is_ours: impl Fn(&Fetch) -> bool) {
-        let (mut fetching, failure) = (self.fetching.lock(), server::refusal(error));
-        for (version, fetch) in wanted.into_iter().filter(|(_, it)| !it.image.initialized() && is_ours(it)) {
-            end(&mut fetching, version, &fetch, Err(failure.clone()));
-        }
     }
 }
 

@@ -61,6 +61,12 @@ struct View {
 }
 
 impl View {
+    fn missing(&self, pages: impl Iterator<Item = PageNo>) -> impl Iterator<Item = Version> {
+        pages
+            .filter(|page| (1..=self.at.page_count).contains(&page.0))
+            .filter_map(|page| self.find(page).err())
+    }
+
     fn find(&self, page: PageNo) -> Result<Bytes, Version> {
         match self.pages.versions().find(page, self.at.position) {
             Found::Image(image) => Ok(image.clone()),
@@ -87,15 +93,18 @@ impl tidewell_engine::Snapshot for View {
     }
 
     fn read(&self, page: PageNo, class: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>> {
-        let pages_in = |bytes| (bytes / self.pages.page_size.bytes()) as u32;
-        if self.at.page_count <= pages_in(SMALL_BYTES_MAX) {
-            let start = || (1..=pages_in(HeadRef::FILE_START_BYTES)).map(PageNo).collect::<Vec<_>>();
-            self.first_miss.call_once(|| self.prefetch(&start()));
-        }
         let mut fetching = self.pages.fetching.lock();
-        let found = self
-            .find(page)
-            .map_err(|version| self.pages.fetch(&mut fetching, self.at.position, version, class));
+        let found = self.find(page).map_err(|version| {
+            let pages_in = |bytes| (bytes / self.pages.page_size.bytes()) as u32;
+            let mut versions = vec![version];
+            if self.at.page_count <= pages_in(SMALL_BYTES_MAX) {
+                let start =
+                    (1..=pages_in(HeadRef::FILE_START_BYTES)).map(PageNo).filter(|&other| other != page);
+                self.first_miss.call_once(|| versions.extend(self.missing(start)));
+            }
+            self.pages.fetch(&mut fetching, self.at.position, &versions, class, usize::MAX);
+            fetching[&version].clone()
+        });
         Box::pin(async move {
             match found {
                 Ok(image) => Ok(image),
@@ -108,9 +117,8 @@ impl tidewell_engine::Snapshot for View {
         let page_bytes = self.pages.page_size.bytes();
         let mut fetching = self.pages.fetching.lock();
         let room = (FETCHING_BYTES_MAX / page_bytes).saturating_sub(fetching.len());
-        let exist = pages.iter().filter(|page| (1..=self.at.page_count).contains(&page.0));
-        let missing: Vec<_> = exist.filter_map(|page| self.find(*page).err()).collect();
-        self.pages.prefetch(&mut fetching, self.at.position, &missing, room);
+        let missing: Vec<_> = self.missing(pages.iter().copied()).collect();
+        self.pages.fetch(&mut fetching, self.at.position, &missing, ReadClass::Prefetch, room);
         let (mut ahead, all) = (self.ahead.lock(), &self.pages.claim.context.cache.room_ahead);
         for (version, fetch) in missing.iter().filter_map(|version| fetching.get_key_value(version)) {
             ahead.keep(version.0, fetch.clone(), page_bytes, all);

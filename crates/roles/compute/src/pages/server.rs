@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewell_core::{NodeName, Position};
+use tidewell_net::{CallError, Link};
 use tidewell_wire::Call;
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::page::{Describe, Description, PageError};
@@ -18,24 +19,32 @@ const REASON_TIME: Duration = Duration::from_secs(1);
 const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
-/// `request` is told how long the server has, so that it answers with its reason before this gives up.
-pub async fn ask<T, C>(claim: &Claim, request: impl Fn(Duration) -> C) -> Result<T, PageError>
+pub async fn ask<T, C>(claim: &Claim, request: &C) -> Result<T, PageError>
 where
     C: Call<Reply = Result<T, PageError>>,
+{
+    persist(claim, |link, _| link.call(request)).await
+}
+
+/// `call` is told how long the server has, so that it answers with its reason before this gives up.
+pub async fn persist<T, F>(claim: &Claim, call: impl Fn(Link, Duration) -> F) -> Result<T, PageError>
+where
+    F: Future<Output = Result<Result<T, PageError>, CallError>>,
 {
     let mut reason = "the page server isn't answering".to_owned();
     let attempts = async {
         let (started, mut rows) = (Instant::now(), claim.watch_row());
         loop {
-            let (row, request) =
-                (claim.row(), &request((PATIENCE - REASON_TIME).saturating_sub(started.elapsed())));
+            let (row, patience) = (claim.row(), (PATIENCE - REASON_TIME).saturating_sub(started.elapsed()));
             let attempt = async {
                 match &row.page_server {
-                    Some(server) => match ask_one(claim, server, request).await {
-                        Err(PageError::Unavailable(why)) => reason = why,
-                        Err(PageError::NotHere) => {}
-                        answer => return Some(answer),
-                    },
+                    Some(server) => {
+                        match wait_for(claim, server, call(claim.context.page_link(server), patience)).await {
+                            Err(PageError::Unavailable(why)) => reason = why,
+                            Err(PageError::NotHere) => {}
+                            answer => return Some(answer),
+                        }
+                    }
                     None => reason = "the database has no page server".to_owned(),
                 }
                 sleep((started.elapsed() / 4).clamp(Duration::from_millis(10), PAUSE_MAX)).await;
@@ -59,12 +68,12 @@ where
 }
 
 /// Gives `NotHere` if the server can't be reached.
-async fn ask_one<T, C>(claim: &Claim, server: &NodeName, request: &C) -> Result<T, PageError>
-where
-    C: Call<Reply = Result<T, PageError>>,
-{
+async fn wait_for<T>(
+    claim: &Claim,
+    server: &NodeName,
+    reply: impl Future<Output = Result<Result<T, PageError>, CallError>>,
+) -> Result<T, PageError> {
     let node = &claim.context.node;
-    let reply = claim.context.page_link(server).call(request);
     let worry = async {
         loop {
             sleep(SUSPECT_AFTER).await;
@@ -83,7 +92,7 @@ where
 }
 
 pub async fn describe(claim: &Claim, position: Position) -> Result<Description, ComputeError> {
-    ask(claim, |_| Describe { database: claim.database(), position }).await.map_err(refusal)
+    ask(claim, &Describe { database: claim.database(), position }).await.map_err(refusal)
 }
 
 pub fn refusal(error: PageError) -> ComputeError {
