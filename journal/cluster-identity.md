@@ -18,6 +18,12 @@ Only the last of these was built. The others fail on paper.
 It costs each start a PUT, a HEAD and a DELETE, and nothing afterwards. The leader can itself be the one that is wrong, so a member's probe needs a majority of the
 members. If all of them are wrong alike, the marker and the backup's reach give it away: a member's disk records how far the backup had come.
 
+| with a store of 50 to 300 ms, on a busy machine; medians | before | after |
+| --- | --- | --- |
+| a new cluster answers (3 runs) | 0.9 s | 2.0 s |
+| a restarted page server is healthy (9 runs) | 0.04 s | 0.6 s |
+| all three members restart and are healthy (9 runs) | 1.1 s | 1.1 s |
+
 **While the store is down.** Waiting for the check would turn an outage of uploads into an outage of every node that restarts during it. Remembering in the
 node's folder that a URL once passed helps no node whose disk is new, and trusts that a URL keeps its meaning. But keys are never reused, so an object that
 is found is right wherever it is found. The client therefore lets those reads through, and fails all else until the check passes. In an outage
