@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, Generation, HeadRef, Position, Signposts};
+use tidewell_core::{DatabaseId, Generation, HeadRef, Position, Signposts, Timestamp};
 
 use crate::catalog::Placement;
 use crate::row::Row;
@@ -23,6 +23,24 @@ pub enum Endpoint {
     Cursor,
 }
 
+/// What can end the token that a request came with. The compute holds the request to it until the last answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Token {
+    Admin,
+    /// It is revoked if its epoch is below the team's, which needn't be looked up before `good_until`.
+    Team {
+        name: String,
+        id: u64,
+        epoch: u32,
+        good_until: Timestamp,
+    },
+    /// It is revoked if its epoch is below the row's.
+    Database {
+        epoch: u32,
+        expires: Option<Timestamp>,
+    },
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sql {
     pub target: Target,
@@ -30,8 +48,7 @@ pub struct Sql {
     pub body: Bytes,
     /// The token allows no writes.
     pub read_only: bool,
-    /// The epoch of a database's token. The compute refuses one below its row's.
-    pub token_epoch: Option<u32>,
+    pub token: Token,
     /// An earlier copy went unanswered: run this one only if every statement is read-only.
     pub resent: bool,
     pub min_position: Option<Position>,
@@ -107,6 +124,7 @@ pub struct Settle(pub Placement);
 pub struct Restore {
     pub target: Target,
     pub position: Position,
+    pub token: Token,
 }
 
 /// The code with which a point that the history doesn't hold is refused.

@@ -15,6 +15,7 @@ pub mod metrics;
 mod node;
 mod store;
 mod store_check;
+mod team_epochs;
 mod view;
 mod witness;
 
@@ -26,3 +27,4 @@ pub use identity::refuse;
 pub use late_uploads::Uploading;
 pub use node::Node;
 pub use store_check::probe_key;
+pub use team_epochs::{TEAM_LEASE, TeamEpochs};

@@ -10,8 +10,8 @@ use tidewell_executor::Executor;
 use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_log_client::LogClient;
 use tidewell_net::{Link, Network, Router};
-use tidewell_node::Node;
 use tidewell_node::metrics::{Counter, Gauge, Histogram};
+use tidewell_node::{Node, TeamEpochs};
 use tidewell_wire::baton::BatonKey;
 use tokio::sync::Semaphore;
 
@@ -35,6 +35,8 @@ pub struct Context {
     pub engine: Arc<Config>,
     pub batons: BatonKey,
     pub gateways: Gateways,
+    /// Only for requests that outlast what their gateway could vouch for.
+    pub teams: TeamEpochs,
     pub parts: Parts,
     /// Large requests in progress and answers not yet read, in all databases.
     pub buffered_bytes: AtomicUsize,
@@ -60,6 +62,7 @@ impl Context {
             engine: Arc::new(engine.with_threads(node.args.thread_count()?)),
             batons: BatonKey::new(node.credentials.secret.as_bytes()),
             gateways: Gateways::default(),
+            teams: TeamEpochs::new(node.catalog.clone()),
             parts: Parts::default(),
             buffered_bytes: AtomicUsize::new(0),
             metrics: Metrics::new(&node.metrics),

@@ -13,6 +13,7 @@ mod host;
 mod lease;
 mod options;
 mod pages;
+mod permit;
 mod primary;
 mod replica;
 mod requests;
@@ -38,6 +39,7 @@ use tokio::time::{Instant, sleep};
 use crate::context::Context;
 use crate::host::Host;
 pub use crate::options::Options;
+use crate::permit::Permit;
 
 /// A database's primary and its replica can be on one compute, and share nothing there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -115,8 +117,9 @@ fn routes(host: &Arc<Host>) -> Router {
             survey.await.map_err(failure::unavailable)?
         }))
         .call(on(host, |host, Evict(database)| async move { host.evict(database) }))
-        .call(on(host, |host, Restore { target, position }| async move {
+        .call(on(host, |host, Restore { target, position, token }| async move {
             let visit = host.visit(&target, None).await?;
-            visit.primary().ok_or(ComputeError::NotHere)?.restore(position).await
+            let primary = visit.primary().ok_or(ComputeError::NotHere)?;
+            Permit::new(token, visit.clone()).over(primary.restore(position)).await?
         }))
 }

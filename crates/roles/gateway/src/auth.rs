@@ -2,35 +2,28 @@
 //!
 //! A team's or a database's token is a signed claim, so checking one costs an HMAC and no storage. Each carries an
 //! epoch, and revoking raises the epoch in the catalog. A compute checks a database's epoch against its row on
-//! every request. A team's epoch is held here on a lease: one read of it serves for [`TEAM_LEASE`] from when it was
-//! sent, and is renewed behind the requests that use it. Revoking outwaits the lease, so no gateway need be told.
-//! A management call can make tokens and delete databases, so it reads the epoch afresh.
+//! every request. A team's epoch is held on a lease, by [`TeamEpochs`]. A management call can make tokens and delete
+//! databases, so it reads the epoch afresh. Work that lasts checks its grant again before each effect.
 
-use std::convert::Infallible;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::http::{HeaderMap, header};
-use parking_lot::Mutex;
-use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tidewell_core::{DatabaseId, Format, Timestamp};
 use tidewell_hrana::code::{AUTH_JWT_EXPIRED, AUTH_JWT_INVALID, AUTH_JWT_MISSING};
-use tidewell_node::{Catalog, Credentials};
+use tidewell_node::{Catalog, Credentials, TeamEpochs};
+use tidewell_wire::compute::Token;
 use tidewell_wire::row::Row;
 use tidewell_wire::signed::Signer;
-use tidewell_wire::team::{ReadTeam, Team};
+use tidewell_wire::team::Team;
 
 use crate::failure::{Failure, Result};
 
 /// Lets secret scanners, and people, know a token when they see one.
 const PREFIX: &str = "tw_";
-const TEAMS_CACHED_MAX: usize = 65_536;
-const TEAM_RENEW_AFTER: Duration = Duration::from_millis(500);
-/// Long enough that a team in use rides out the election after the catalog's leader falls silent.
-pub const TEAM_LEASE: Duration = Duration::from_secs(4);
-const TEAM_READ_TIME_MAX: Duration = Duration::from_secs(15);
+/// How far a compute's reading of the cluster's clock may be behind this gateway's.
+const CLOCK_MARGIN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grant {
@@ -147,34 +140,7 @@ pub fn bearer_in(authorization: &[u8]) -> Option<&str> {
 pub struct Authority {
     admin_token: String,
     signer: Signer,
-    catalog: Catalog,
-    teams: Cache<u64, Arc<Lease>>,
-}
-
-#[derive(Default)]
-struct Lease {
-    /// The epoch, and when the read that gave it was sent.
-    known: Mutex<Option<(u32, Instant)>>,
-    /// Held for the length of a read, which then serves all who waited behind it.
-    reading: Arc<tokio::sync::Mutex<()>>,
-}
-
-impl Lease {
-    fn within(&self, age: Duration) -> Option<u32> {
-        self.known.lock().filter(|(_, sent)| sent.elapsed() < age).map(|(epoch, _)| epoch)
-    }
-
-    async fn renew(&self, catalog: &Catalog, name: &str, id: u64) -> Result<()> {
-        let sent = Instant::now();
-        let epoch = read_epoch(catalog, name, id).await?;
-        *self.known.lock() = Some((epoch, sent));
-        Ok(())
-    }
-}
-
-async fn read_epoch(catalog: &Catalog, name: &str, id: u64) -> Result<u32> {
-    let team = Box::pin(catalog.call(&ReadTeam(name.to_owned()))).await?;
-    Ok(team.filter(|team| team.id == id).ok_or_else(invalid)?.token_epoch)
+    teams: TeamEpochs,
 }
 
 impl Authority {
@@ -182,8 +148,7 @@ impl Authority {
         Self {
             admin_token: credentials.admin_token.clone(),
             signer: Signer::new(credentials.secret.as_bytes(), "tidewell token"),
-            catalog,
-            teams: Cache::new(TEAMS_CACHED_MAX),
+            teams: TeamEpochs::new(catalog),
         }
     }
 
@@ -201,50 +166,39 @@ impl Authority {
             return Ok(Grant::Admin);
         }
         let grant = token.strip_prefix(PREFIX).and_then(|text| self.signer.open(text)).ok_or_else(invalid)?;
-        match &grant {
+        self.check(&grant).await.map(|()| grant)
+    }
+
+    /// Whether the grant still stands, as far as that can be told without its database's row.
+    pub async fn check(&self, grant: &Grant) -> Result<()> {
+        match grant {
             Grant::Database { expires: Some(expires), .. } if *expires <= Timestamp::now() => {
                 Err(Failure::unauthorized(AUTH_JWT_EXPIRED, "the token has expired"))
             }
-            Grant::Team { name, id, epoch } if *epoch < self.team_epoch(name, *id).await? => Err(revoked()),
-            _ => Ok(grant),
+            Grant::Team { name, id, epoch } if *epoch < self.teams.leased(name, *id).await? => Err(revoked()),
+            _ => Ok(()),
         }
     }
 
     /// Checks a team's token against the catalog itself, for a call that needs the catalog anyway.
     pub async fn confirm(&self, grant: &Grant) -> Result<()> {
         match grant {
-            Grant::Team { name, id, epoch } if *epoch < read_epoch(&self.catalog, name, *id).await? => {
-                Err(revoked())
-            }
+            Grant::Team { name, id, epoch } if *epoch < self.teams.afresh(name, *id).await? => Err(revoked()),
             _ => Ok(()),
         }
     }
 
-    async fn team_epoch(&self, name: &str, id: u64) -> Result<u32> {
-        let Ok(lease) = self.teams.get_or_insert_with(&id, || Ok::<_, Infallible>(Arc::default()));
-        if let Some(epoch) = lease.within(TEAM_RENEW_AFTER) {
-            return Ok(epoch);
-        }
-        if let Some(epoch) = lease.within(TEAM_LEASE) {
-            if let Ok(reading) = lease.reading.clone().try_lock_owned() {
-                let (catalog, name) = (self.catalog.clone(), name.to_owned());
-                tokio::spawn(async move { (lease.renew(&catalog, &name, id).await, reading).0 });
+    /// What a compute needs to go on checking the grant.
+    pub fn token(&self, grant: &Grant) -> Token {
+        match *grant {
+            Grant::Admin => Token::Admin,
+            Grant::Database { epoch, expires, .. } => Token::Database { epoch, expires },
+            Grant::Team { ref name, id, epoch } => {
+                let now = Timestamp::now().0.saturating_sub(CLOCK_MARGIN.as_millis() as u64);
+                let good_until = Timestamp(now + self.teams.time_left(id, epoch).as_millis() as u64);
+                Token::Team { name: name.clone(), id, epoch, good_until }
             }
-            return Ok(epoch);
         }
-        // A read sent since the request came is good for it, however long the answer takes.
-        let came = Instant::now();
-        let read = async {
-            let _reading = lease.reading.lock().await;
-            loop {
-                match lease.within(TEAM_LEASE + came.elapsed()) {
-                    Some(epoch) => return Ok(epoch),
-                    None => lease.renew(&self.catalog, name, id).await?,
-                }
-            }
-        };
-        let unchecked = |_| Failure::unavailable("the catalog can't say whether the team's token is revoked");
-        Box::pin(tokio::time::timeout(TEAM_READ_TIME_MAX, read)).await.map_err(unchecked)?
     }
 }
 

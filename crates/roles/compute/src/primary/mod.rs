@@ -153,8 +153,14 @@ impl Turn {
         }
     }
 
-    /// Waits for room on the log nodes, and in memory.
+    /// Waits until a record may be queued.
     async fn admit(&self, record_bytes: usize) -> Result<(), ComputeError> {
+        self.room_for(record_bytes).await?;
+        crate::permit::allow_commit().await
+    }
+
+    /// Waits for room on the log nodes, and in memory.
+    async fn room_for(&self, record_bytes: usize) -> Result<(), ComputeError> {
         let Primary { pages, writer, .. } = &*self.primary;
         let crowded = {
             let versions = pages.versions();

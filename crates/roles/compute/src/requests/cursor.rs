@@ -14,7 +14,7 @@ use tidewell_net::Link;
 use tidewell_wire::baton::Transaction;
 use tidewell_wire::compute::{ComputeError, Sql};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::exchange::{Cut, Exchange};
 use super::parts::{Outlet, PART_BYTES, Reply};
@@ -79,7 +79,15 @@ impl Response<'_> {
             let sender = sender;
             session.cursor(&batch, access, &sender).await
         };
-        let (last_entries, streamed) = tokio::join!(biased; batch_ends, self.stream(chunks));
+        let permit = self.exchange.permit.clone();
+        let ran = permit.over(async { tokio::join!(biased; batch_ends, self.stream(chunks)) }).await;
+        let (last_entries, streamed) = match ran {
+            Ok(ran) => ran,
+            Err(lapse) => {
+                drop(session);
+                return self.fail(lapse).await;
+            }
+        };
         let last_entries = match last_entries {
             Ok(entries) => entries,
             Err(error) => return self.outlet.reply(Err(self.exchange.refuse(session, error))),
@@ -93,6 +101,8 @@ impl Response<'_> {
         let rest = if self.started || streamed.is_err() {
             if self.started && self.exchange.is_listed() {
                 self.exchange.park(session);
+            } else {
+                drop(session);
             }
             match (streamed, concluded) {
                 (Err(Stop::ClientGone | Stop::ClientStalled), _) => return,
@@ -108,9 +118,16 @@ impl Response<'_> {
         };
         match rest {
             Ok((position, rest)) => self.outlet.finish(position, rest).await,
-            // Unless the gateway is asking just now, it finds the answer gone, and breaks it off all the same.
-            Err(failure) => self.outlet.reply(Err(failure)),
+            Err(failure) => self.fail(failure).await,
         }
+    }
+
+    /// Lets go of the database, and tells the client when it next reads.
+    async fn fail(self, failure: ComputeError) {
+        let Self { mut outlet, exchange, unsent, counted, .. } = self;
+        drop((exchange, unsent, counted));
+        timeout(TRANSACTION_IDLE_MAX, outlet.demanded()).await.ok();
+        outlet.reply(Err(failure));
     }
 
     /// Sends parts while the batch runs. Returning drops `chunks`, which stops the batch.
@@ -124,6 +141,7 @@ impl Response<'_> {
                 continue;
             }
             self.exchange.release(seen, false).await.map_err(Stop::Failed)?;
+            self.exchange.permit.allow_answer().await.map_err(Stop::Failed)?;
             let baton = (!self.started).then(|| self.early_baton(seen)).transpose().map_err(Stop::Failed)?;
             let mut ready = self.take(baton);
             self.outlet.send(seen, &mut ready, false);

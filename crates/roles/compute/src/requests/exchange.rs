@@ -18,6 +18,7 @@ use super::resume::{Resumed, resume};
 use crate::database::{Side, Visit};
 use crate::failure;
 use crate::host::Host;
+use crate::permit::Permit;
 use crate::streams::{GATEWAY_LOST, Ticket};
 
 enum Confirmation {
@@ -31,6 +32,7 @@ enum Confirmation {
 /// One request on one stream. Dropping it drops the stream's connection, if the table was keeping one.
 pub struct Exchange {
     pub visit: Visit,
+    pub permit: Arc<Permit>,
     pub access: Access,
     /// The request's token may write.
     writable: bool,
@@ -71,18 +73,13 @@ impl Exchange {
         let held = baton.as_ref().filter(|baton| baton.held_by.as_ref() == Some(context.node.process()));
         let mut visit = host.visit(&sql.target, held.map(|baton| baton.stream)).await?;
         visit.buffer(sql.body.len());
-        let check_token = || match sql.token_epoch {
-            Some(epoch) if epoch < visit.claim().token_epoch() => {
-                Err(failure::invalid(401, code::AUTH_JWT_INVALID, "the token has been revoked"))
-            }
-            _ => Ok(()),
-        };
-        check_token()?;
+        let permit = Permit::new(sql.token.clone(), visit.clone());
+        permit.check_epoch()?;
         if let Side::Replica(replica) = &visit.side {
             let position = sql.min_position.max(baton.as_ref().map(|baton| baton.position));
             Box::pin(replica.reach(position.unwrap_or_default())).await?;
             // Catching up may have brought a newer row.
-            check_token()?;
+            permit.check_epoch()?;
         }
 
         let Resumed { session, ticket, listed } = resume(&visit, sql, baton.as_ref(), &gateway).await?;
@@ -103,7 +100,10 @@ impl Exchange {
             (false, false) => Access::ReadWrite,
         };
         let writable = !sql.read_only;
-        Ok((Self { visit, access, writable, ticket, listed, transaction_at, confirmation, gateway }, session))
+        Ok((
+            Self { visit, permit, access, writable, ticket, listed, transaction_at, confirmation, gateway },
+            session,
+        ))
     }
 
     /// Waits until results that saw `seen` may leave. `committed` says that the request made a commit by then.
@@ -141,7 +141,12 @@ impl Exchange {
             // It took no other snapshot, so it shows nothing that the log nodes haven't vouched for.
             self.confirmation = Confirmation::Given;
         }
-        let Err(failure) = self.release(report.seen, report.commits > 0).await else {
+        let mut released = self.release(report.seen, report.commits > 0).await;
+        // Results that saw nothing after their last commit were allowed along with it.
+        if released.is_ok() && session.commit_marks().last().is_none_or(|last| last.position < report.seen) {
+            released = self.permit.allow_answer().await;
+        }
+        let Err(failure) = released else {
             return Ok(report
                 .position
                 .or(self.transaction_at)

@@ -80,7 +80,7 @@ pub async fn vouch(host: Arc<Host>, database: DatabaseId) -> Result<(Position, R
     Ok((confirmed_tip(&database).await?.position, Row::clone(&database.claim().row())))
 }
 
-async fn confirmed_tip(database: &Database) -> Result<Snapshot, ComputeError> {
+pub async fn confirmed_tip(database: &Database) -> Result<Snapshot, ComputeError> {
     let tip = database.pages.versions().tip();
     if let Some(primary) = database.primary() {
         let confirmed = primary.writer.confirm();

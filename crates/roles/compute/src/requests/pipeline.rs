@@ -38,7 +38,7 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
     let likely_to_commit = |open| guess::likely_to_commit(open, guess::statements(&request.requests));
     let (exchange, mut session) =
         Exchange::begin(host, &sql, gateway, request.baton.as_deref(), likely_to_commit).await?;
-    let results = match session.pipeline(&request.requests, exchange.access).await {
+    let results = match exchange.permit.over(session.pipeline(&request.requests, exchange.access)).await? {
         Ok(results) => results,
         Err(error) => return Err(exchange.refuse(session, error)),
     };

@@ -63,7 +63,7 @@ pub async fn create(
 ) -> Result<(StatusCode, Json<DatabaseDetail>)> {
     let row = gateway.new_row(&grant, name, team, SettingsChange { idle_timeout_ms, history_ms }).await?;
     let row = match from {
-        None => gateway.record(row, None).await?,
+        None => gateway.record(&grant, row, None).await?,
         Some(source) => gateway.to_the_end(gateway.clone().derive(grant.clone(), row, source, meant)).await?,
     };
     Ok((StatusCode::CREATED, DatabaseDetail::new(row.into(), &grant)))
@@ -112,13 +112,13 @@ impl Gateway {
         let parent = self.lookup(&grant, &source.database, meant).await?;
         self.check_name_is_free(&row.name).await?;
         let _turn = self.history_turn(&grant).await?;
-        self.at_point(parent, point, |pinned| self.fork(pinned, row, copy)).await
+        self.at_point(parent, point, |pinned| self.fork(&grant, pinned, row, copy)).await
     }
 
-    async fn fork(&self, pinned: Pinned, row: Row, copy: bool) -> Result<Row> {
+    async fn fork(&self, grant: &Grant, pinned: Pinned, row: Row, copy: bool) -> Result<Row> {
         let (parent, position) = (&pinned.row, pinned.position);
         let row = Row { page_size: parent.page_size, ..row };
-        let Some(head) = &parent.head else { return self.record(row, None).await };
+        let Some(head) = &parent.head else { return self.record(grant, row, None).await };
         let branch_of = (!copy).then_some((parent.id, position));
         let intended = self.intend(row.id, branch_of).await?;
         // The caller's pin may have lapsed by now, and its head's packs be garbage.
@@ -137,7 +137,7 @@ impl Gateway {
         };
         let read = Row { head: Some(head.clone()), ..parent.clone() };
         let head = self.read_stored(&read, make).await.inspect_err(|_| self.abandon_objects(row.id))?;
-        self.record(with_head(row, head), branch_of).await
+        self.record(grant, with_head(row, head), branch_of).await
     }
 
     /// Has the catalog see to the deletion of an id's objects, unless it gets a row. Dropping the result starts the wait.
@@ -170,9 +170,18 @@ impl Gateway {
     }
 
     /// Adds the row. If the catalog certainly hasn't, its objects are deleted.
-    pub(super) async fn record(&self, row: Row, branch_of: Option<(DatabaseId, Position)>) -> Result<Row> {
+    pub(super) async fn record(
+        &self,
+        grant: &Grant,
+        row: Row,
+        branch_of: Option<(DatabaseId, Position)>,
+    ) -> Result<Row> {
         let (id, name, has_objects) = (row.id, row.name.clone(), row.head.is_some());
-        let failure = match self.propose(&Command::Create { row: Box::new(row), branch_of }).await {
+        let create = async {
+            self.authority.check(grant).await?;
+            self.propose(&Command::Create { row: Box::new(row), branch_of }).await
+        };
+        let failure = match create.await {
             // Whatever the verdict: a copy sent again finds the row that the first one made.
             Ok(applied) => match (applied.row.filter(|row| row.id == id), applied.verdict) {
                 (Some(row), _) => return Ok(row),

@@ -109,11 +109,14 @@ impl<T: DeserializeOwned> FromRequest<Arc<Gateway>> for Input<T> {
     type Rejection = Failure;
 
     async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Result<Self> {
+        let token = bearer(request.headers()).to_owned();
         let body = gateway
             .bodies
             .read(Payer::default(), Lingering::new(request.into_body()), BODY_BYTES_MAX)
             .await
             .map_err(|it| it.failure)?;
+        // A body can be held back until long after its head was let in.
+        gateway.authority.authenticate(&token).await?;
         let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii();
         serde_json::from_slice(if json.is_empty() { b"{}" } else { json })
             .map(Self)

@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures::StreamExt;
+use futures::{Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::Node;
@@ -91,7 +91,7 @@ pub async fn import(
     let Query(ImportSettings { idle_timeout_ms, history_ms, team }) = settings?;
     let row = gateway.new_row(&grant, name, team, SettingsChange { idle_timeout_ms, history_ms }).await?;
     gateway.check_name_is_free(&row.name).await?;
-    let (row, notes) = gateway.to_the_end(gateway.clone().import(row, body)).await?;
+    let (row, notes) = gateway.to_the_end(gateway.clone().import(grant.clone(), row, body)).await?;
     let Json(database) = DatabaseDetail::new(row.into(), &grant);
     Ok((StatusCode::CREATED, Json(ImportedDatabase { database, notes })))
 }
@@ -101,13 +101,13 @@ pub async fn import(
 /// The file shows one position, given in `Tidewell-Position`. The export neither wakes nor blocks the database.
 #[utoipa::path(get, path = "/api/v1/databases/{name}/file", params(("name" = String, Path)),
     responses((status = 200, body = String, content_type = "application/vnd.sqlite3")))]
-pub async fn export(State(gateway): Shared, Database { row, .. }: Database) -> Result<Response> {
+pub async fn export(State(gateway): Shared, Database { row, grant }: Database) -> Result<Response> {
     let turn = gateway.transfer_turn(&row).await?;
-    gateway.at_point(row, Point::Now, |pinned| gateway.export(pinned, turn)).await
+    gateway.at_point(row, Point::Now, |pinned| gateway.export(grant, pinned, turn)).await
 }
 
 impl Gateway {
-    async fn export(&self, pinned: Pinned, turn: Turn) -> Result<Response> {
+    async fn export(self: &Arc<Self>, grant: Grant, pinned: Pinned, turn: Turn) -> Result<Response> {
         let (store, spool_dir, row) = (&pinned.store, &self.transfers.spool_dir, &pinned.row);
         let export = transfer::export(store, row.id, row.head.as_ref(), pinned.position, spool_dir);
         let export = self.read_stored(row, export).await?;
@@ -117,14 +117,32 @@ impl Gateway {
             (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{}.db\"", row.name)),
             (crate::sql::POSITION, pinned.position.to_string()),
         ];
-        Ok((headers, Body::from_stream(export.stream.inspect(move |_| _ = &turn))).into_response())
+        self.authority.check(&grant).await?;
+        let chunks = self.while_granted(grant, export.stream.map_err(io::Error::other));
+        Ok((headers, Body::from_stream(chunks.inspect(move |_| _ = &turn))).into_response())
+    }
+
+    /// Breaks a transfer off once its token is revoked.
+    fn while_granted<T, S: Stream<Item = io::Result<T>>>(
+        self: &Arc<Self>,
+        grant: Grant,
+        chunks: S,
+    ) -> impl Stream<Item = io::Result<T>> + use<T, S> {
+        let gateway = self.clone();
+        chunks.and_then(move |chunk| {
+            let (gateway, grant) = (gateway.clone(), grant.clone());
+            async move {
+                let checked = gateway.authority.check(&grant).await;
+                checked.map(|()| chunk).map_err(|failure| io::Error::other(failure.message))
+            }
+        })
     }
 
     async fn transfer_turn(&self, row: &Row) -> Result<Turn> {
         self.transfers.files.take(row.team.as_deref(), self.hold_time()).await
     }
 
-    async fn import(self: Arc<Self>, row: Row, body: Lingering) -> Result<(Row, Vec<String>)> {
+    async fn import(self: Arc<Self>, grant: Grant, row: Row, body: Lingering) -> Result<(Row, Vec<String>)> {
         if body.bytes_left() > FILE_BYTES_MAX {
             return Err(transfer::Error::TooLarge { bytes_max: FILE_BYTES_MAX }.into());
         }
@@ -138,9 +156,15 @@ impl Gateway {
         });
         let (store, spool_dir) = (self.transfers.store(), &self.transfers.spool_dir);
         let _intended = self.intend(row.id, None).await?;
-        let imported = transfer::import(&store, row.id, chunks, FILE_BYTES_MAX, spool_dir).await?;
-        let row =
-            self.record(with_head(Row { page_size: imported.page_size, ..row }, imported.head), None).await?;
+        let chunks = self.while_granted(grant.clone(), chunks);
+        let imported = transfer::import(&store, row.id, chunks, FILE_BYTES_MAX, spool_dir).await;
+        if matches!(imported, Err(transfer::Error::Body(_))) {
+            self.authority.check(&grant).await?;
+        }
+        let imported = imported?;
+        let row = self
+            .record(&grant, with_head(Row { page_size: imported.page_size, ..row }, imported.head), None)
+            .await?;
         let note = |index| {
             format!(
                 "the vector index {index} was left out, since there is no vector search here; its table keeps every row"

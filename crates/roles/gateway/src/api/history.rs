@@ -14,7 +14,7 @@ use tidewell_layer_reader::{Head, Store};
 use tidewell_transfer as transfer;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, Refusal};
-use tidewell_wire::compute::{OUTSIDE_HISTORY, Restore, Target};
+use tidewell_wire::compute::{OUTSIDE_HISTORY, Restore, Target, Token};
 use tidewell_wire::page::{FindTime, Flush, PageError};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -260,14 +260,14 @@ pub struct Restored {
     restored_position: u64,
 }
 
-struct Restoring(Position);
+struct Restoring(Position, Token);
 
 impl Errand for Restoring {
     type Answer = Position;
     type Call = Restore;
 
     fn call(&self, target: Target, _: bool) -> Restore {
-        Restore { target, position: self.0 }
+        Restore { target, position: self.0, token: self.1.clone() }
     }
 
     fn can_resend(&self) -> bool {
@@ -288,14 +288,15 @@ pub async fn restore(
         return Err(Failure::bad_request("give the position or the timestamp to restore"));
     }
     let _turn = gateway.history_turn(&grant).await?;
-    gateway.at_point(row, point, |pinned| gateway.restore(pinned)).await.map(Json)
+    gateway.at_point(row, point, |pinned| gateway.restore(pinned, &grant)).await.map(Json)
 }
 
 impl Gateway {
-    async fn restore(self: &Arc<Self>, pinned: Pinned) -> Result<Restored> {
+    async fn restore(self: &Arc<Self>, pinned: Pinned, caller: &Grant) -> Result<Restored> {
+        let restoring = Restoring(pinned.position, self.authority.token(caller));
         let meant = Meant::Exactly(pinned.row.id);
         let to = Destination { grant: &Grant::Admin, name: &pinned.row.name, meant, replica: false };
-        let (position, _) = self.deliver(to, &Restoring(pinned.position)).await?;
+        let (position, _) = self.deliver(to, &restoring).await?;
         Ok(Restored { position: position.0, restored_position: pinned.position.0 })
     }
 }

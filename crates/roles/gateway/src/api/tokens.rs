@@ -7,13 +7,14 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tidewell_core::Timestamp;
 use tidewell_hrana::code;
+use tidewell_node::TEAM_LEASE;
 use tidewell_wire::catalog::{Command, List, Refusal};
 use tidewell_wire::row::Row;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::extract::{Admin, Database, Input, Name, PAGE_LENGTH_MAX, Query, rfc3339};
-use crate::auth::{Grant, TEAM_LEASE};
+use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 

@@ -9,7 +9,7 @@ use scopeguard::ScopeGuard;
 use tidewell_core::{NodeName, Position};
 use tidewell_hrana::{PipelineRequest, StreamRequest, to_json};
 use tidewell_wire::baton::Baton;
-use tidewell_wire::compute::{Endpoint, Sql, SqlAnswer, SqlMore, Target};
+use tidewell_wire::compute::{ComputeError, Endpoint, Sql, SqlAnswer, SqlMore, Target, Token};
 use tokio::time::timeout;
 
 use super::stranded;
@@ -105,11 +105,9 @@ impl Errand for Forwarding<'_> {
 
     fn call(&self, target: Target, resent: bool) -> Sql {
         let Query { to, endpoint, ref body, min_position } = *self.query;
-        let (read_only, token_epoch) = match to.grant {
-            Grant::Database { read_only, epoch, .. } => (*read_only, Some(*epoch)),
-            Grant::Admin | Grant::Team { .. } => (false, None),
-        };
-        Sql { target, endpoint, body: body.clone(), read_only, token_epoch, resent, min_position }
+        let read_only = matches!(to.grant, Grant::Database { read_only: true, .. });
+        let token = self.gateway.authority.token(to.grant);
+        Sql { target, endpoint, body: body.clone(), read_only, token, resent, min_position }
     }
 
     fn can_resend(&self) -> bool {
@@ -124,7 +122,7 @@ impl Errand for Forwarding<'_> {
     fn abandoned(&self, compute: &NodeName, call: &Sql, reply: Pending<Sql>) {
         let (gateway, compute) = (self.gateway.clone(), compute.clone());
         let target = Target { placement: None, ..call.target.clone() };
-        let like = Sql { read_only: call.read_only, token_epoch: call.token_epoch, ..trivial_query(target) };
+        let like = Sql { read_only: call.read_only, token: call.token.clone(), ..trivial_query(target) };
         tokio::spawn(timeout(ABANDONED_WAIT_MAX, async move {
             let SqlAnswer { position, body, more } = reply.await.ok()?.ok()?;
             let rest = more.map(|token| Rest { gateway: gateway.clone(), compute: compute.clone(), token });
@@ -147,7 +145,7 @@ pub fn trivial_query(target: Target) -> Sql {
         endpoint: Endpoint::Pipeline,
         body: Bytes::from_static(body),
         read_only: true,
-        token_epoch: None,
+        token: Token::Admin,
         resent: false,
         min_position: None,
     }
@@ -179,8 +177,11 @@ impl Answer {
         }
         let Some(rest) = &mut self.rest else { return Ok(None) };
         let more = SqlMore { token: rest.token, cancel: false };
-        let Ok(Ok(part)) = rest.gateway.peers.call(&rest.compute, &more).await else {
-            return Err(Failure::outcome_unknown("the compute stopped in the middle of its answer"));
+        let part = match rest.gateway.peers.call(&rest.compute, &more).await {
+            Ok(Ok(part)) => part,
+            // Its token has lapsed, and it has committed nothing.
+            Ok(Err(lapse @ ComputeError::Invalid { .. })) => return Err(lapse.into()),
+            _ => return Err(Failure::outcome_unknown("the compute stopped in the middle of its answer")),
         };
         match part.more {
             Some(token) => rest.token = token,

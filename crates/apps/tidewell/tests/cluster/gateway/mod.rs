@@ -8,6 +8,7 @@ mod history;
 mod lost;
 mod operations;
 mod quotas;
+mod revocation;
 mod transactions;
 mod usage;
 mod wakes;

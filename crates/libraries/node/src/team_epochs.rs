@@ -1,0 +1,110 @@
+//! Which of a team's tokens are revoked, as a node that can't ask the catalog at every request knows it.
+//!
+//! A team's epoch is held on a lease: one read of it serves for [`TEAM_LEASE`] from when it was sent, and is renewed
+//! behind the requests that use it. Revoking outwaits the lease, so no node need be told.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use tidewell_wire::catalog::{Answer, CatalogError};
+use tidewell_wire::team::ReadTeam;
+
+use crate::Catalog;
+
+/// Long enough that a team in use rides out the election after the catalog's leader falls silent.
+pub const TEAM_LEASE: Duration = Duration::from_secs(4);
+const RENEW_AFTER: Duration = Duration::from_millis(500);
+const READ_TIME_MAX: Duration = Duration::from_secs(15);
+
+pub struct TeamEpochs {
+    catalog: Catalog,
+    leases: RwLock<HashMap<u64, Arc<Lease>>>,
+}
+
+#[derive(Default)]
+struct Lease {
+    /// The epoch, and when the read that gave it was sent.
+    known: Mutex<Option<(u32, Instant)>>,
+    /// Held for the length of a read, which then serves all who waited behind it.
+    reading: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Lease {
+    fn within(&self, age: Duration) -> Option<u32> {
+        self.known.lock().filter(|(_, sent)| sent.elapsed() < age).map(|(epoch, _)| epoch)
+    }
+
+    async fn renew(&self, catalog: &Catalog, name: &str, id: u64) -> Answer<()> {
+        let sent = Instant::now();
+        let epoch = read(catalog, name, id).await?;
+        *self.known.lock() = Some((epoch, sent));
+        Ok(())
+    }
+}
+
+/// A team that the catalog doesn't know has an epoch above every token's.
+async fn read(catalog: &Catalog, name: &str, id: u64) -> Answer<u32> {
+    let team = Box::pin(catalog.call(&ReadTeam(name.to_owned()))).await?;
+    Ok(team.filter(|team| team.id == id).map_or(u32::MAX, |team| team.token_epoch))
+}
+
+impl TeamEpochs {
+    pub fn new(catalog: Catalog) -> Self {
+        Self { catalog, leases: RwLock::default() }
+    }
+
+    /// Asks the catalog itself.
+    pub async fn afresh(&self, name: &str, id: u64) -> Answer<u32> {
+        read(&self.catalog, name, id).await
+    }
+
+    /// Covers every revocation that has returned.
+    pub async fn leased(&self, name: &str, id: u64) -> Answer<u32> {
+        let lease = self.lease(id);
+        if let Some(epoch) = lease.within(RENEW_AFTER) {
+            return Ok(epoch);
+        }
+        if let Some(epoch) = lease.within(TEAM_LEASE) {
+            if let Ok(reading) = lease.reading.clone().try_lock_owned() {
+                let (catalog, name) = (self.catalog.clone(), name.to_owned());
+                tokio::spawn(async move { (lease.renew(&catalog, &name, id).await, reading).0 });
+            }
+            return Ok(epoch);
+        }
+        // A read sent since the request came is good for it, however long the answer takes.
+        let came = Instant::now();
+        let read = async {
+            let _reading = lease.reading.lock().await;
+            loop {
+                match lease.within(TEAM_LEASE + came.elapsed()) {
+                    Some(epoch) => return Ok(epoch),
+                    None => lease.renew(&self.catalog, name, id).await?,
+                }
+            }
+        };
+        let unchecked =
+            |_| CatalogError::Unavailable("the catalog can't say whether the team's token is revoked".into());
+        Box::pin(tokio::time::timeout(READ_TIME_MAX, read)).await.map_err(unchecked)?
+    }
+
+    /// For how long no revocation of a token of this epoch can return.
+    pub fn time_left(&self, id: u64, epoch: u32) -> Duration {
+        let known = self.leases.read().get(&id).and_then(|lease| *lease.known.lock());
+        let valid = known.filter(|(current, _)| *current <= epoch);
+        valid.map_or(Duration::ZERO, |(_, sent)| TEAM_LEASE.saturating_sub(sent.elapsed()))
+    }
+
+    fn lease(&self, id: u64) -> Arc<Lease> {
+        if let Some(lease) = self.leases.read().get(&id) {
+            return lease.clone();
+        }
+        let mut leases = self.leases.write();
+        if leases.len() == leases.capacity() {
+            // Before the table grows, so that it holds little more than the teams in use.
+            leases.retain(|_, lease| Arc::strong_count(lease) > 1 || lease.within(TEAM_LEASE).is_some());
+        }
+        leases.entry(id).or_default().clone()
+    }
+}
