@@ -165,6 +165,14 @@ pub enum Command {
         parent: DatabaseId,
         position: Position,
     },
+    /// Lowers what is set aside for a database that has shrunk to `page_count`, if the row is still at `version`. Its
+    /// owner reserves nothing until it has a verdict, after which no copy of this can apply.
+    GiveBack {
+        database: DatabaseId,
+        term: Term,
+        version: u64,
+        page_count: u32,
+    },
 }
 
 /// What a head's floor and due time were worked out from. Any of it may have changed by the time of the swap.

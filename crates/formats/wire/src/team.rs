@@ -31,11 +31,29 @@ pub struct Totals {
     pub databases: u64,
     /// Includes what deleted databases still hold for their branches.
     pub stored_bytes: u64,
-    /// Set aside for pages that have yet to be uploaded, where there is a quota.
+    /// Set aside for pages that have yet to be uploaded, and for those that are stored at less than their size.
     pub reserved_bytes: u64,
     /// Databases with a primary or a replica.
     pub awake: u64,
 }
+
+impl Totals {
+    /// What counts against a quota of stored bytes.
+    pub fn charged_bytes(&self) -> u64 {
+        self.stored_bytes + self.reserved_bytes
+    }
+}
+
+impl Team {
+    /// What is left of its quota of stored bytes, if it has one.
+    pub fn storage_room(&self) -> Option<u64> {
+        Some(self.quota.stored_bytes?.saturating_sub(self.totals.charged_bytes()))
+    }
+}
+
+/// Tells a database's primary that its team now has a quota of stored bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QuotaSet(pub DatabaseId);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadTeam(pub String);
@@ -79,4 +97,5 @@ crate::calls! {
     0x0141: ListTeams => Answer<Vec<Team>>;
     0x0142: ReadTotals => Answer<Totals>;
     0x0143: ReadUsage => Answer<Vec<HourlyUsage>>;
+    0x0440: QuotaSet => ();
 }

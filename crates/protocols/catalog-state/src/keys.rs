@@ -12,6 +12,7 @@
 //! | `p` database, pin | the pin |
 //! | `a` branch, ancestor | nothing: the branch has a pin on that ancestor |
 //! | `T` team | the team. The one without a name holds the cluster's totals |
+//! | `Q` | nothing: the totals count databases' sizes |
 //! | `u` team or all, hour | usage |
 //! | `N` node | [`crate::NodeRecord`] |
 //! | `V` | how many times a node's record has changed |
@@ -27,6 +28,7 @@ pub const ROWS: &[u8] = b"r";
 pub const DUTIES: &[u8] = b"o";
 pub const DUE: &[u8] = b"d";
 pub const TEAMS: &[u8] = b"T";
+pub const COUNTS_SIZES: &[u8] = b"Q";
 pub const NODES: &[u8] = b"N";
 pub const NODE_CHANGES: &[u8] = b"V";
 pub const BACKUP: &[u8] = b"B";

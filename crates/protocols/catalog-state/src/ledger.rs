@@ -4,14 +4,14 @@
 //! nothing is counted twice and nothing ever adds up all the rows. An hour in which nothing changes has no record.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, Term, Timestamp};
+use tidewell_core::{Format, Timestamp};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::row::{Row, Usage};
 use tidewell_wire::team::{HourlyUsage, Quota, ReadUsage, Scope, Team, Totals};
 
-use crate::op::{Verdict, require};
+use crate::op::Verdict;
 use crate::table::{collect, decode, load};
-use crate::{Entry, Table, TableMut, keys, read};
+use crate::{Entry, Table, TableMut, keys, quota, read};
 
 const HOUR_MS: u64 = 3_600_000;
 /// How long hourly usage is kept. Totals are kept for ever.
@@ -76,7 +76,7 @@ pub(crate) fn edit_team(
     Ok(())
 }
 
-fn within(team: &Team, quota: Option<u64>, wanted: u64, what: &str) -> Verdict {
+pub(crate) fn within(team: &Team, quota: Option<u64>, wanted: u64, what: &str) -> Verdict {
     match quota {
         Some(quota) if wanted > quota => {
             Err(Refusal::Quota(format!("team {} has reached its quota of {quota} {what}", team.name)))
@@ -85,47 +85,11 @@ fn within(team: &Team, quota: Option<u64>, wanted: u64, what: &str) -> Verdict {
     }
 }
 
-pub(crate) fn admit_database(table: &impl Table, row: &Row) -> Verdict {
-    let Some(name) = &row.team else { return Ok(()) };
+pub(crate) fn admit_database(table: &impl Table, entry: &Entry) -> Verdict {
+    let Some(name) = &entry.row.team else { return Ok(()) };
     let team = read::team(table, name).ok_or(Refusal::NotFound)?;
     within(&team, team.quota.databases, team.totals.databases + 1, "databases")?;
-    within(&team, team.quota.stored_bytes, taken_bytes(&team) + stored_bytes(row), "stored bytes")
-}
-
-pub(crate) fn taken_bytes(team: &Team) -> u64 {
-    team.totals.stored_bytes + team.totals.reserved_bytes
-}
-
-/// Pages count at their full size until they are uploaded.
-fn reserved_bytes(entry: &Entry) -> u64 {
-    u64::from(entry.reserved_page_count.saturating_sub(uploaded_page_count(entry)))
-        * entry.row.page_size.bytes() as u64
-}
-
-fn uploaded_page_count(entry: &Entry) -> u32 {
-    entry.row.head.as_ref().map_or(0, |head| head.page_count)
-}
-
-pub(crate) fn reserve(table: &impl Table, entry: &mut Entry, term: Term, page_count: u32) -> Verdict {
-    require(entry.row.term == term && entry.row.owner.is_some())?;
-    let held = reserved_bytes(entry);
-    entry.reserved_page_count = page_count;
-    match entry.row.team.as_ref().and_then(|name| read::team(table, name)) {
-        Some(team) => {
-            let wanted = taken_bytes(&team) - held + reserved_bytes(entry);
-            within(&team, team.quota.stored_bytes, wanted, "stored bytes")
-        }
-        None => Ok(()),
-    }
-}
-
-/// Gives back the room that a database won't grow into, since it has stopped or shrunk.
-pub(crate) fn release(before: &Entry, entry: &mut Entry) {
-    if entry.row.segments.is_empty() || uploaded_page_count(entry) < uploaded_page_count(before) {
-        entry.reserved_page_count = 0;
-    } else if entry.row.owner.is_none() {
-        entry.reserved_page_count = entry.reserved_page_count.min(entry.row.page_count);
-    }
+    quota::admit(table, &team, entry)
 }
 
 pub fn admit_wake(table: &impl Table, entry: &Entry) -> Verdict {
@@ -133,18 +97,30 @@ pub fn admit_wake(table: &impl Table, entry: &Entry) -> Verdict {
     team.map_or(Ok(()), |team| within(&team, team.quota.awake, team.totals.awake + 1, "awake databases"))
 }
 
-fn stored_bytes(row: &Row) -> u64 {
+pub(crate) fn stored_bytes(row: &Row) -> u64 {
     row.head.as_ref().map_or(0, |head| head.stored_bytes)
 }
 
 /// What one row adds to its team's totals.
-fn share(entry: Option<&Entry>) -> Totals {
+fn share(table: &impl Table, entry: Option<&Entry>) -> Totals {
     entry.map_or_else(Totals::default, |entry| Totals {
         databases: u64::from(!entry.row.deleted),
         stored_bytes: stored_bytes(&entry.row),
-        reserved_bytes: reserved_bytes(entry),
+        reserved_bytes: quota::reserved_bytes(table, entry),
         awake: u64::from(entry.is_awake()),
     })
+}
+
+/// The team without a name stands for the cluster.
+pub(crate) fn edit_totals(table: &mut impl TableMut, name: &str, edit: impl FnOnce(&mut Totals)) -> Totals {
+    let stored = load::<StoredTeam>(table, &keys::team(name));
+    let team = stored.map_or_else(|| new_team(name, 0, Quota::default()), |team| team.0);
+    let mut totals = team.totals;
+    edit(&mut totals);
+    if totals != team.totals {
+        save_team(table, Team { totals, ..team });
+    }
+    totals
 }
 
 pub(crate) fn account(
@@ -154,7 +130,7 @@ pub(crate) fn account(
     after: Option<&Entry>,
 ) {
     let row = &after.or(before).expect("there is an entry").row;
-    let (old, new) = (share(before), share(after));
+    let (old, new) = (share(table, before), share(table, after));
     let used =
         combine(row.usage, before.map(|entry| entry.row.usage).unwrap_or_default(), u64::saturating_sub);
     let billable = used != Usage::default() || old.stored_bytes != new.stored_bytes;
@@ -163,18 +139,14 @@ pub(crate) fn account(
     }
     let teams = row.team.iter().map(|team| (team.as_str(), Scope::Team(team.clone())));
     for (name, scope) in teams.chain([("", Scope::All)]) {
-        let stored = load::<StoredTeam>(table, &keys::team(name));
-        let mut team = stored.map_or_else(|| new_team(name, 0, Quota::default()), |team| team.0);
-        let totals = &mut team.totals;
-        totals.databases = totals.databases + new.databases - old.databases;
-        totals.stored_bytes = totals.stored_bytes + new.stored_bytes - old.stored_bytes;
-        totals.reserved_bytes = totals.reserved_bytes + new.reserved_bytes - old.reserved_bytes;
-        totals.awake = totals.awake + new.awake - old.awake;
+        let totals = edit_totals(table, name, |totals| {
+            totals.databases = totals.databases + new.databases - old.databases;
+            totals.stored_bytes = totals.stored_bytes + new.stored_bytes - old.stored_bytes;
+            totals.reserved_bytes = totals.reserved_bytes + new.reserved_bytes - old.reserved_bytes;
+            totals.awake = totals.awake + new.awake - old.awake;
+        });
         if billable {
             add_to_hour(table, &scope, now, used, totals.stored_bytes);
-        }
-        if old != new {
-            save_team(table, team);
         }
     }
     let scope = Scope::Database(row.id);

@@ -13,6 +13,7 @@ mod ledger;
 mod nodes;
 mod op;
 mod pins;
+mod quota;
 pub mod read;
 mod rows;
 mod table;

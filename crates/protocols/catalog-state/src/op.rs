@@ -6,7 +6,7 @@ use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::row::Process;
 
-use crate::{Backup, Entry, TableMut, entry, identity, keys, ledger, read};
+use crate::{Backup, Entry, TableMut, entry, identity, keys, ledger, quota, read};
 
 /// A node's command, or one of the leader's own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +52,8 @@ pub enum Op {
     Clear {
         era: Option<u64>,
     },
+    /// From now on, a database counts against its team's quota for its size, if that is more than it stores.
+    CountSizes,
 }
 
 impl From<Command> for Op {
@@ -134,6 +136,11 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 self.record_node(info, alive);
                 Ok(())
             }
+            Op::CountSizes => {
+                require(read::backup(self.table).is_some())?;
+                quota::count_sizes(self.table);
+                Ok(())
+            }
             Op::BackedUp(backup) => {
                 require(read::backup(self.table).is_none_or(|old| old.through < backup.through))?;
                 self.table.put(keys::BACKUP, &backup.encode());
@@ -195,12 +202,15 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }
             Command::Reserve { database, term, page_count } => self.edit(database, |machine, entry| {
                 let granted = entry.reserved_page_count;
-                ledger::reserve(machine.table, entry, term, page_count)?;
+                quota::reserve(machine.table, entry, term, page_count)?;
                 entry.reserved_page_count = page_count.max(granted);
                 Ok(())
             }),
             Command::ReserveExactly { database, term, page_count } => {
-                self.edit(database, |machine, entry| ledger::reserve(machine.table, entry, term, page_count))
+                self.edit(database, |machine, entry| quota::reserve(machine.table, entry, term, page_count))
+            }
+            Command::GiveBack { database, term, version, page_count } => {
+                self.edit(database, |_, entry| quota::give_back(entry, term, version, page_count))
             }
             Command::Pin(pin) => self.edit(pin.database, |machine, entry| machine.pin(entry, pin)),
             Command::Unpin { database, pin } => self.edit(database, |machine, entry| {
@@ -232,7 +242,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
         let verdict = change(self, &mut entry);
         if verdict.is_ok() {
             entry.tidy(self.now);
-            ledger::release(&before, &mut entry);
+            quota::release(self.table, &before, &mut entry);
         }
         if verdict.is_err() || entry == before {
             self.row = Some(before.row);

@@ -12,6 +12,7 @@ pub use crate::identity::{cluster, is_empty};
 use crate::ledger::StoredTeam;
 pub use crate::ledger::{admit_wake, usage};
 use crate::pins::StoredPin;
+pub use crate::quota::{counts_sizes, storage_room};
 use crate::table::{collect, collect_from, decode, keys_between, load};
 use crate::{Backup, Entry, NodeRecord, Table, keys};
 
@@ -97,12 +98,6 @@ pub fn teams(table: &impl Table, request: &ListTeams) -> Vec<Team> {
 
 pub fn totals(table: &impl Table) -> Totals {
     load::<StoredTeam>(table, &keys::team("")).map(|team| team.0.totals).unwrap_or_default()
-}
-
-/// What the row's team has left of its quota of stored bytes, if it has one.
-pub fn storage_room(table: &impl Table, row: &Row) -> Option<u64> {
-    let team = team(table, row.team.as_ref()?)?;
-    Some(team.quota.stored_bytes?.saturating_sub(crate::ledger::taken_bytes(&team)))
 }
 
 /// Absent until the catalog is founded.

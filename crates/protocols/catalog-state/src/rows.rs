@@ -27,10 +27,11 @@ impl<T: TableMut> Machine<'_, T> {
         let mut row = Row { version, team, settings, page_size, page_count, head, ..Row::new(id, name) };
         row.position = row.uploaded();
         row.page_count = row.head.as_ref().map_or(row.page_count, |head| head.page_count);
+        let entry = Entry::new(row);
 
-        let admitted = match self.table.get(&keys::name(None, &row.name)) {
+        let admitted = match self.table.get(&keys::name(None, &entry.row.name)) {
             Some(_) => Err(Refusal::NameTaken),
-            None => ledger::admit_database(self.table, &row),
+            None => ledger::admit_database(self.table, &entry),
         };
         if admitted.is_err() {
             // The sender will now delete the row's objects, so a late copy of its command must fail too.
@@ -40,7 +41,7 @@ impl<T: TableMut> Machine<'_, T> {
         if let Some((parent, position)) = branch_of {
             self.pin_ancestors(id, parent, position).inspect_err(|_| self.row = None)?;
         }
-        self.save(intended, Some(Entry::new(row)));
+        self.save(intended, Some(entry));
         Ok(())
     }
 

@@ -61,6 +61,7 @@ fn lane(op: &Op) -> Lane {
         | Command::SwapHeadUnchecked { .. }
         | Command::Reserve { .. }
         | Command::ReserveExactly { .. }
+        | Command::GiveBack { .. }
         | Command::Pin(_)
         | Command::Unpin { .. }
         | Command::Intend { .. }

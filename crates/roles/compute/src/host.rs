@@ -235,6 +235,12 @@ impl Host {
         }
     }
 
+    pub async fn quota_set(self: &Arc<Self>, database: DatabaseId) {
+        if let Ok(database) = self.find(&Target { database, replica: false, placement: None }).await {
+            database.primary().inspect(|primary| primary.expect_quota());
+        }
+    }
+
     pub fn evict(&self, database: DatabaseId) {
         Key::both(database).into_iter().for_each(|key| self.context.cache.evict(key));
     }
@@ -266,8 +272,9 @@ impl Host {
                     Replica::unregister(&host.context, row.id, replica.claim, Usage::default()).await;
                 }
             } else if let Some(page_server) = row.page_server.clone() {
-                let placement =
-                    Placement { row, compute: node.info.name.clone(), page_server, storage_room: None };
+                // Clients may come before it leaves again, and its team may have a quota.
+                let storage_room = row.team.as_ref().map(|_| 0);
+                let placement = Placement { row, compute: node.info.name.clone(), page_server, storage_room };
                 host.settle(placement).await.ok();
             }
         });

@@ -33,6 +33,7 @@ use tidewell_wire::catalog::{Command, RowsChanged};
 use tidewell_wire::compute::{ComputeError, Inspect, Restore, Settle, Suspend, Vouch};
 use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::page::Evict;
+use tidewell_wire::team::QuotaSet;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
@@ -116,6 +117,7 @@ fn routes(host: &Arc<Host>) -> Router {
             let survey = tokio::spawn(survey::run(host.context.clone(), request));
             survey.await.map_err(failure::unavailable)?
         }))
+        .call(on(host, |host, QuotaSet(database)| async move { host.quota_set(database).await }))
         .call(on(host, |host, Evict(database)| async move { host.evict(database) }))
         .call(on(host, |host, Restore { target, position, token }| async move {
             let visit = host.visit(&target, None).await?;

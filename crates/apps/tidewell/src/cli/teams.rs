@@ -70,7 +70,8 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             token(client.post(&["teams"], json!({"name": name, "quota": quota})).await?)
         }
         Command::List => {
-            let columns = ["name", "totals/databases", "totals/awake", "totals/stored_bytes"];
+            let columns =
+                ["name", "totals/databases", "totals/awake", "totals/stored_bytes", "charged_bytes"];
             Report::list(client.list("teams", "", None, usize::MAX).await?, "teams", &columns)
         }
         Command::Show { name } => Report::fields(client.get(&["teams", &name]).await?),

@@ -77,3 +77,51 @@ fn usage_counts_once_in_the_hour_of_its_report() {
         assert_eq!(hours, [(5, 100), (0, 100), (3, 300), (0, 300)]);
     }
 }
+
+fn count_sizes(catalog: &mut Catalog) {
+    catalog.run(Op::BackedUp(Default::default())).ok();
+    catalog.ok(Op::CountSizes);
+}
+
+fn room_in_pages(catalog: &Catalog) -> u64 {
+    read::storage_room(&catalog.table, &catalog.row(DB)).unwrap() / 4096
+}
+
+#[test]
+fn databases_from_before_sizes_counted_are_counted_once() {
+    let mut catalog = with_team(Quota { stored_bytes: Some(3 * 4096), ..Quota::default() });
+    // As the log of an earlier release has them, so each must be accepted again.
+    (1..=4).for_each(|id| catalog.ok(create_in_team(id)));
+    for _ in 0..2 {
+        count_sizes(&mut catalog);
+        assert_eq!(read::team(&catalog.table, "red").unwrap().totals.charged_bytes(), 4 * 4096);
+    }
+    for id in [2, 3] {
+        assert!(matches!(catalog.run(create_in_team(10 + id)), Err(Refusal::Quota(_))));
+        catalog.ok(Command::Delete { database: DatabaseId(id) });
+        catalog.ok(catalog.purge(DatabaseId(id)));
+    }
+    catalog.ok(create_in_team(5));
+    assert_eq!(read::totals(&catalog.table).charged_bytes(), 3 * 4096);
+}
+
+#[test]
+fn only_its_owner_gives_an_awake_databases_room_back() {
+    let mut catalog = with_team(Quota { stored_bytes: Some(100 * 4096), ..Quota::default() });
+    count_sizes(&mut catalog);
+    catalog.ok(create_in_team(1));
+    catalog.ok(catalog.wake(DB));
+    let reserve = Command::Reserve { database: DB, term: Term(1), page_count: 90 };
+    catalog.ok(reserve.clone());
+    for (position, page_count) in [(1, 90), (2, 5)] {
+        catalog.ok(catalog.swap(DB, HeadRef { page_count, ..head(0, position) }));
+        assert_eq!(room_in_pages(&catalog), 10);
+    }
+    let version = catalog.row(DB).version;
+    let give_back = Command::GiveBack { database: DB, term: Term(1), version, page_count: 5 };
+    catalog.ok(give_back.clone());
+    assert_eq!(room_in_pages(&catalog), 95);
+    catalog.ok(reserve);
+    assert_eq!(catalog.run(give_back), Err(Refusal::Superseded));
+    assert_eq!(room_in_pages(&catalog), 10);
+}

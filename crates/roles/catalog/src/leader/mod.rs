@@ -22,7 +22,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::metrics::RaftServerMetrics;
 use parking_lot::Mutex;
 use tidewell_catalog_state::leader::{Chore, Liveness, Placer, Want, lost_by, still_commits};
-use tidewell_catalog_state::{Entry, Outcome, read};
+use tidewell_catalog_state::{Entry, Op, Outcome, read};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::{Answer, CatalogError, Change, Command, Placement};
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -103,6 +103,11 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     let era = identity::establish(member).await?;
+    while !member.state.read(read::counts_sizes) {
+        if !member.proposer.propose(Op::CountSizes).await.is_ok_and(|applied| applied.verdict.is_ok()) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
     let leader = member.state.watch(|table, departures| {
         let mut desk = Desk {
             fleet: Liveness::new(era, read::nodes(table)),

@@ -41,9 +41,7 @@ impl Turn {
         let pages = &self.primary.pages;
         let base = pages.versions().tip();
         assert_eq!(commit.base, base.position, "a transaction commits on the tip");
-        if commit.page_count > base.page_count && !self.primary.has_room_for(commit.page_count) {
-            Box::pin(self.primary.check_quota(commit.page_count)).await?;
-        }
+        self.resize(base.page_count, commit.page_count).await?;
         let blank = self.blank_record(commit.page_count);
         let encoded = match commit.bytes() {
             0..=INLINE_BYTES_MAX => {

@@ -2,7 +2,9 @@
 //!
 //! Before it grows, a database has the catalog set room aside, so that two can't both take the last of it. It asks
 //! for some to spare, and that becomes a ceiling on its page count: most commits only compare two numbers.
+//! The room is its own until it is suspended, or shrinks and gives the rest back.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
@@ -10,8 +12,10 @@ use std::time::Duration;
 use tidewell_hrana::code;
 use tidewell_wire::catalog::{Command, Placement, Refusal, Route};
 use tidewell_wire::compute::ComputeError;
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
 
-use super::Primary;
+use super::{Primary, Turn};
 use crate::failure;
 
 /// The spare room is this share of what the team has left, so that it shrinks as the quota nears.
@@ -19,6 +23,7 @@ const SPARE_SHARE: u64 = 64;
 const SPARE_BYTES_MAX: u64 = 16 << 20;
 /// Long enough for an election. A guess at the room instead would let each of a team's databases take all of it.
 const CATALOG_WAIT_MAX: Duration = Duration::from_secs(8);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Quota {
@@ -26,6 +31,23 @@ pub(super) struct Quota {
     page_count_max: AtomicU32,
     /// What the team had left when the catalog last said.
     room_bytes: AtomicU64,
+    /// Held until the catalog has decided on room that is being given back. Taken after the write lock.
+    giving_back: Mutex<()>,
+}
+
+impl Turn {
+    /// Sees to the quota for a commit that will leave the database with `page_count` pages.
+    pub(super) async fn resize(&self, from: u32, page_count: u32) -> Result<(), ComputeError> {
+        let primary = &self.primary;
+        let page_count_max = primary.quota.page_count_max.load(Relaxed);
+        if page_count > from.max(page_count_max) {
+            return Box::pin(primary.reserve(page_count)).await;
+        }
+        if page_count < from && page_count_max != u32::MAX {
+            tokio::spawn(primary.clone().give_back());
+        }
+        Ok(())
+    }
 }
 
 impl Primary {
@@ -43,11 +65,44 @@ impl Primary {
         }
     }
 
-    pub(super) fn has_room_for(&self, page_count: u32) -> bool {
-        page_count <= self.quota.page_count_max.load(Relaxed)
+    /// Has it ask before it next grows.
+    pub fn expect_quota(&self) {
+        self.quota.page_count_max.store(0, Relaxed);
     }
 
-    pub(super) async fn check_quota(&self, page_count: u32) -> Result<(), ComputeError> {
+    /// Frees the room above its size, once the commit that holds the write lock is over.
+    async fn give_back(self: Arc<Self>) -> Result<(), ComputeError> {
+        let claim = &self.pages.claim;
+        let (turn, _giving_back) = loop {
+            // Not with the write lock in hand, since the catalog may be away.
+            drop(self.quota.giving_back.lock().await);
+            if let (turn, Ok(giving_back)) = (self.take_turn().await?, self.quota.giving_back.try_lock()) {
+                break (turn, giving_back);
+            }
+        };
+        self.expect_quota();
+        let tip = self.pages.versions().tip();
+        drop(turn);
+        self.durable(tip.position).await?;
+        while !claim.has_ended() {
+            let (database, version) = (claim.database(), claim.row().version);
+            let command =
+                Command::GiveBack { database, term: self.term, version, page_count: tip.page_count };
+            let Ok(applied) = claim.context.node.catalog.call(&command).await else {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            };
+            applied.row.inspect(|row| claim.observe(row));
+            if applied.verdict.is_ok() || claim.row().version == version {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn reserve(&self, page_count: u32) -> Result<(), ComputeError> {
+        let unknown = || failure::unavailable("the catalog can't say whether the team's quota has room");
+        drop(timeout(CATALOG_WAIT_MAX, self.quota.giving_back.lock()).await.map_err(|_| unknown())?);
         let (claim, page_bytes) = (&self.pages.claim, self.pages.page_size.bytes() as u64);
         let spare_bytes = (self.quota.room_bytes.load(Relaxed) / SPARE_SHARE).min(SPARE_BYTES_MAX);
         for wanted in [page_count.saturating_add((spare_bytes / page_bytes) as u32), page_count] {
@@ -61,11 +116,7 @@ impl Primary {
                 }
                 Ok(Err(Refusal::Quota(_))) => self.quota.room_bytes.store(0, Relaxed),
                 Ok(Err(_)) => return Err(ComputeError::NotHere),
-                Err(_) => {
-                    return Err(failure::unavailable(
-                        "the catalog can't say whether the team's quota has room",
-                    ));
-                }
+                Err(_) => return Err(unknown()),
             }
         }
         Err(failure::invalid(

@@ -17,6 +17,8 @@ impl Primary {
         let pin = Pinned::new(claim, PinPurpose::Restore { position: target, term: self.term }).await?;
         let page_count = server::describe(claim, target).await?.page_count;
         let turn = self.take_turn().await?;
+        let from = self.pages.versions().tip().page_count;
+        turn.resize(from, page_count).await?;
         let mut record = turn.blank_record(page_count);
         record.body = Body::Restore { target, pin: pin.id };
         turn.publish_pointer(&record, pin, 0, None).await?;

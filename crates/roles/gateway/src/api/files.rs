@@ -146,9 +146,13 @@ impl Gateway {
         if body.bytes_left() > FILE_BYTES_MAX {
             return Err(transfer::Error::TooLarge { bytes_max: FILE_BYTES_MAX }.into());
         }
-        if let Some(team) = &row.team {
-            super::teams::check_room(&self.team(&Grant::Admin, team).await?)?;
-        }
+        self.check_room(&row, body.bytes_left()).await?;
+        // A file of unstated length is cut off at the quota too, long before it could fill the spool or the store.
+        let room = match &row.team {
+            Some(team) => self.team(&grant, team).await?.storage_room(),
+            None => None,
+        };
+        let bytes_max = room.map_or(FILE_BYTES_MAX, |room| room.min(FILE_BYTES_MAX));
         let _turn = self.transfer_turn(&row).await?;
         let chunks = futures::stream::try_unfold((body, self.bodies.pace()), async |(mut body, mut pace)| {
             let chunk = pace.next(&mut body).await.map_err(|failure| io::Error::other(failure.message))?;
@@ -157,9 +161,11 @@ impl Gateway {
         let (store, spool_dir) = (self.transfers.store(), &self.transfers.spool_dir);
         let _intended = self.intend(row.id, None).await?;
         let chunks = self.while_granted(grant.clone(), chunks);
-        let imported = transfer::import(&store, row.id, chunks, FILE_BYTES_MAX, spool_dir).await;
-        if matches!(imported, Err(transfer::Error::Body(_))) {
-            self.authority.check(&grant).await?;
+        let imported = transfer::import(&store, row.id, chunks, bytes_max, spool_dir).await;
+        match imported {
+            Err(transfer::Error::Body(_)) => self.authority.check(&grant).await?,
+            Err(transfer::Error::TooLarge { bytes_max }) => self.check_room(&row, bytes_max + 1).await?,
+            _ => {}
         }
         let imported = imported?;
         let row = self

@@ -296,7 +296,10 @@ impl Gateway {
         let restoring = Restoring(pinned.position, self.authority.token(caller));
         let meant = Meant::Exactly(pinned.row.id);
         let to = Destination { grant: &Grant::Admin, name: &pinned.row.name, meant, replica: false };
-        let (position, _) = self.deliver(to, &restoring).await?;
+        let (position, _) = self.deliver(to, &restoring).await.map_err(|failure| match &*failure.code {
+            tidewell_hrana::code::SQLITE_FULL => Refusal::Quota(failure.message).into(),
+            _ => failure,
+        })?;
         Ok(Restored { position: position.0, restored_position: pinned.position.0 })
     }
 }

@@ -1,19 +1,27 @@
 //! Teams and their quotas. The catalog enforces the quotas, in the commands that would exceed them.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use futures::StreamExt;
 use serde::{Deserialize, Serialize};
-use tidewell_wire::catalog::{Command, Refusal};
-use tidewell_wire::team::{self, ListTeams, ReadTeam, ReadTotals, Team};
+use tidewell_wire::catalog::{Command, List, Refusal};
+use tidewell_wire::row::Row;
+use tidewell_wire::team::{self, ListTeams, QuotaSet, ReadTeam, ReadTotals, Team};
+use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Admin, Caller, Input, Name, Query, cut_page, page_length};
+use super::extract::{Admin, Caller, Input, Name, PAGE_LENGTH_MAX, Query, cut_page, page_length};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::names::check_name;
+
+const VISITS_AT_ONCE: usize = 256;
+const TELLING_TIME: Duration = Duration::from_secs(3);
 
 /// Each limit is null for none.
 #[derive(Clone, Copy, Default, Serialize, Deserialize, ToSchema)]
@@ -38,6 +46,9 @@ pub struct Account {
     name: Option<String>,
     quota: Quota,
     totals: Totals,
+    /// What counts against `quota.stored_bytes`: each database's size or its stored bytes, whichever is more, and
+    /// the room set aside for it to grow into.
+    charged_bytes: u64,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -80,7 +91,13 @@ impl From<team::Totals> for Totals {
 
 impl From<Team> for Account {
     fn from(Team { name, quota: team::Quota { databases, stored_bytes, awake }, totals, .. }: Team) -> Self {
-        Self { name: Some(name), quota: Quota { databases, stored_bytes, awake }, totals: totals.into() }
+        Self::new(Some(name), Quota { databases, stored_bytes, awake }, totals)
+    }
+}
+
+impl Account {
+    fn new(name: Option<String>, quota: Quota, totals: team::Totals) -> Self {
+        Self { name, quota, charged_bytes: totals.charged_bytes(), totals: totals.into() }
     }
 }
 
@@ -91,20 +108,53 @@ impl Gateway {
         team.filter(|team| grant.team().is_none_or(|own| own == team.name))
             .ok_or_else(|| Failure::not_found(format_args!("there is no team named {name:?}")))
     }
-}
 
-/// Refuses early what the catalog would refuse after a long upload.
-pub fn check_room(Team { name, quota, totals, .. }: &Team) -> Result<()> {
-    let limits = [
-        ("databases", quota.databases, totals.databases),
-        ("stored bytes", quota.stored_bytes, totals.stored_bytes),
-    ];
-    limits.into_iter().try_for_each(|(what, limit, used)| match limit {
-        Some(limit) if used >= limit => {
-            Err(Refusal::Quota(format!("team `{name}` has reached its quota of {limit} {what}")).into())
+    /// Refuses early what the catalog would refuse after long work: a new database of this size.
+    pub(super) async fn check_room(&self, row: &Row, size_bytes: u64) -> Result<()> {
+        let Some(name) = &row.team else { return Ok(()) };
+        let Team { quota, totals, .. } = self.team(&Grant::Admin, name).await?;
+        let limits = [
+            ("databases", quota.databases, totals.databases + 1),
+            ("stored bytes", quota.stored_bytes, totals.charged_bytes().saturating_add(size_bytes)),
+        ];
+        limits.into_iter().try_for_each(|(what, limit, wanted)| match limit {
+            Some(limit) if wanted > limit => {
+                Err(Refusal::Quota(format!("team `{name}` would pass its quota of {limit} {what}")).into())
+            }
+            _ => Ok(()),
+        })
+    }
+
+    /// Calls `visit` for each of a team's databases. One that fails doesn't spare the others.
+    pub(super) async fn for_each_database<F: Future<Output = Result<()>>>(
+        &self,
+        team: &str,
+        visit: impl Fn(Row) -> F,
+    ) -> Result<()> {
+        let mut list =
+            List { team: Some(team.into()), prefix: String::new(), after: None, limit: PAGE_LENGTH_MAX };
+        let mut outcome = Ok(());
+        loop {
+            let rows = self.node.catalog.call(&list).await?;
+            let Some(last) = rows.last() else { return outcome };
+            list.after = Some(last.name.clone());
+            let mut visits = futures::stream::iter(rows).map(&visit).buffer_unordered(VISITS_AT_ONCE);
+            while let Some(visited) = visits.next().await {
+                // It may have been deleted meanwhile.
+                if !visited.as_ref().is_err_and(|failure| failure.status == StatusCode::NOT_FOUND) {
+                    outcome = outcome.and(visited);
+                }
+            }
         }
-        _ => Ok(()),
-    })
+    }
+
+    /// A primary whose team had no quota would grow unasked until its next look. One that isn't reached still does.
+    async fn tell_of_quota(&self, row: Row) -> Result<()> {
+        if let Some(owner) = row.owner {
+            timeout(TELLING_TIME, self.peers.call(&owner.process.node, &QuotaSet(row.id))).await.ok();
+        }
+        Ok(())
+    }
 }
 
 /// Create a team
@@ -156,8 +206,11 @@ pub async fn set_quota(
     Name(name): Name,
     Input(quota): Input<Quota>,
 ) -> Result<Json<Account>> {
-    let (team, quota) = (gateway.team(&Grant::Admin, &name).await?, quota.into());
+    let (team, quota) = (gateway.team(&Grant::Admin, &name).await?, team::Quota::from(quota));
     gateway.command(&Command::ConfigureTeam { name, quota_version: team.quota_version, quota }).await?;
+    if quota.stored_bytes.is_some() && team.quota.stored_bytes.is_none() {
+        gateway.for_each_database(&team.name, |row| gateway.tell_of_quota(row)).await.ok();
+    }
     Ok(Json(Team { quota, ..team }.into()))
 }
 
@@ -167,6 +220,6 @@ pub async fn account(State(gateway): Shared, Caller(grant): Caller) -> Result<Js
     if let Some(name) = grant.team() {
         return Ok(Json(gateway.team(&grant, name).await?.into()));
     }
-    let totals = gateway.node.catalog.call(&ReadTotals).await?.into();
-    Ok(Json(Account { name: None, quota: Quota::default(), totals }))
+    let totals = gateway.node.catalog.call(&ReadTotals).await?;
+    Ok(Json(Account::new(None, Quota::default(), totals)))
 }

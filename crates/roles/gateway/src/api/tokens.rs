@@ -3,23 +3,21 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tidewell_core::Timestamp;
 use tidewell_hrana::code;
 use tidewell_node::TEAM_LEASE;
-use tidewell_wire::catalog::{Command, List, Refusal};
+use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::row::Row;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Admin, Database, Input, Name, PAGE_LENGTH_MAX, Query, rfc3339};
+use super::extract::{Admin, Database, Input, Name, Query, rfc3339};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 
 const LIFE_S_MAX: u64 = 100 * 366 * 24 * 60 * 60;
-const REVOCATIONS_AT_ONCE: usize = 256;
 
 #[derive(PartialEq, Eq, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -103,7 +101,7 @@ pub async fn revoke_for_team(
     // The margin is for clocks that run at different rates.
     let leases_end = tokio::time::sleep(TEAM_LEASE.mul_f32(1.02));
     if keep_database_tokens != Some(true) {
-        gateway.revoke_tokens_of_all(&name).await.map_err(|failure| {
+        gateway.for_each_database(&name, |row| gateway.revoke_tokens(row)).await.map_err(|failure| {
             unfinished(format!(
                 "some of the team's databases may still take their tokens ({})",
                 failure.message
@@ -130,25 +128,5 @@ impl Gateway {
         self.announce(&row, Some(after.clone())).await;
         // A replica that wasn't reached goes by its lease. A primary has none, since commits must not need the catalog.
         self.tell_primary(after).await.map_err(|_| unfinished("the database's compute may not have heard"))
-    }
-
-    /// One database that fails doesn't spare the others.
-    async fn revoke_tokens_of_all(&self, team: &str) -> Result<()> {
-        let mut list =
-            List { team: Some(team.into()), prefix: String::new(), after: None, limit: PAGE_LENGTH_MAX };
-        let mut outcome = Ok(());
-        loop {
-            let rows = self.node.catalog.call(&list).await?;
-            let Some(last) = rows.last() else { return outcome };
-            list.after = Some(last.name.clone());
-            let revocations = futures::stream::iter(rows).map(|row| self.revoke_tokens(row));
-            let mut revocations = revocations.buffer_unordered(REVOCATIONS_AT_ONCE);
-            while let Some(revoked) = revocations.next().await {
-                // One that has been deleted meanwhile opens to no token.
-                if !revoked.as_ref().is_err_and(|failure| failure.status == StatusCode::NOT_FOUND) {
-                    outcome = outcome.and(revoked);
-                }
-            }
-        }
     }
 }

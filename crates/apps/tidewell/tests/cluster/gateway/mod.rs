@@ -9,6 +9,7 @@ mod lost;
 mod operations;
 mod quotas;
 mod revocation;
+mod sizes;
 mod transactions;
 mod usage;
 mod wakes;

@@ -1,0 +1,97 @@
+//! What a database counts for against its team's quota of bytes.
+//!
+//! It counts for its size or for what it stores, whichever is more, and for the room set aside for it to grow into.
+//! What it stores is no bound by itself: pages that compress well, or that a branch shares, can be filled with noise
+//! later, and no commit asks the catalog before it rewrites a page.
+//!
+//! A table from a release that counted only stored bytes goes on doing so until [`crate::Op::CountSizes`], so that the
+//! commands in its log have the same verdicts when they are applied again.
+
+use tidewell_core::Term;
+use tidewell_wire::row::Row;
+use tidewell_wire::team::Team;
+
+use crate::ledger::{self, stored_bytes, within};
+use crate::op::{Verdict, require};
+use crate::{Entry, Table, TableMut, backup, keys, read};
+
+pub fn counts_sizes(table: &impl Table) -> bool {
+    table.get(keys::COUNTS_SIZES).is_some()
+}
+
+pub(crate) fn count_sizes(table: &mut impl TableMut) {
+    if counts_sizes(table) {
+        return;
+    }
+    let mut added = std::collections::BTreeMap::<String, u64>::new();
+    for row in backup::ids(table).into_iter().filter_map(|id| read::row(table, id)) {
+        for team in row.team.iter().cloned().chain([String::new()]) {
+            *added.entry(team).or_default() += unstored_bytes(&row);
+        }
+    }
+    for (team, bytes) in added {
+        ledger::edit_totals(table, &team, |totals| totals.reserved_bytes += bytes);
+    }
+    table.put(keys::COUNTS_SIZES, &[]);
+}
+
+fn uploaded_page_count(row: &Row) -> u32 {
+    row.head.as_ref().map_or(0, |head| head.page_count)
+}
+
+fn bytes_of(row: &Row, page_count: u32) -> u64 {
+    u64::from(page_count) * row.page_size.bytes() as u64
+}
+
+/// By how much its uploaded size exceeds what it stores.
+fn unstored_bytes(row: &Row) -> u64 {
+    if row.deleted { 0 } else { bytes_of(row, uploaded_page_count(row)).saturating_sub(stored_bytes(row)) }
+}
+
+/// What it counts for beyond its stored bytes.
+pub(crate) fn reserved_bytes(table: &impl Table, entry: &Entry) -> u64 {
+    let row = &entry.row;
+    let unstored = Some(unstored_bytes(row)).filter(|bytes| *bytes > 0 && counts_sizes(table));
+    bytes_of(row, entry.reserved_page_count.saturating_sub(uploaded_page_count(row))) + unstored.unwrap_or(0)
+}
+
+pub(crate) fn admit(table: &impl Table, team: &Team, entry: &Entry) -> Verdict {
+    let wanted = team.totals.charged_bytes() + stored_bytes(&entry.row) + reserved_bytes(table, entry);
+    within(team, team.quota.stored_bytes, wanted, "stored bytes")
+}
+
+pub(crate) fn reserve(table: &impl Table, entry: &mut Entry, term: Term, page_count: u32) -> Verdict {
+    require(entry.row.term == term && entry.row.owner.is_some())?;
+    let held = reserved_bytes(table, entry);
+    entry.reserved_page_count = page_count;
+    match entry.row.team.as_ref().and_then(|name| read::team(table, name)) {
+        Some(team) => {
+            let wanted = team.totals.charged_bytes() - held + reserved_bytes(table, entry);
+            within(&team, team.quota.stored_bytes, wanted, "stored bytes")
+        }
+        None => Ok(()),
+    }
+}
+
+pub(crate) fn give_back(entry: &mut Entry, term: Term, version: u64, page_count: u32) -> Verdict {
+    require(entry.row.term == term && entry.row.version == version)?;
+    // Even one that changes nothing counts, or a late copy could take what is reserved after it.
+    entry.row.version += 1;
+    entry.reserved_page_count = entry.reserved_page_count.min(page_count);
+    Ok(())
+}
+
+/// Frees the room that a database won't grow into, since it has stopped. An owner may use all that it was granted.
+pub(crate) fn release(table: &impl Table, before: &Entry, entry: &mut Entry) {
+    let has_shrunk = uploaded_page_count(&entry.row) < uploaded_page_count(&before.row);
+    if entry.row.segments.is_empty() || has_shrunk && !counts_sizes(table) {
+        entry.reserved_page_count = 0;
+    } else if entry.row.owner.is_none() {
+        entry.reserved_page_count = entry.reserved_page_count.min(entry.row.page_count);
+    }
+}
+
+/// What the row's team has left, if it has a quota.
+pub fn storage_room(table: &impl Table, row: &Row) -> Option<u64> {
+    read::team(table, row.team.as_ref()?)?.storage_room()
+}
