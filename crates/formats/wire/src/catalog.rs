@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
-    DatabaseId, DiskId, Generation, HeadRef, NodeName, ObjectRef, PinId, Position, SegmentId, Term,
+    DatabaseId, DiskId, Generation, HeadRef, NodeName, ObjectRef, PinId, Position, SegmentId, Term, Timestamp,
 };
 
 use crate::row::{Owner, Pin, Replica, Row, Segment, Settings, Usage};
@@ -28,6 +28,11 @@ pub enum CatalogError {
     /// A wake would exceed its team's quota, so there is no point in holding it.
     #[error("{0}")]
     Quota(String),
+    #[error(
+        "the database has been set aside, since it kept crashing the computes that ran it. Its data is safe, and \
+         can be exported. An operator can bring it back with `tidewell db reinstate`"
+    )]
+    SetAside,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +177,16 @@ pub enum Command {
         term: Term,
         version: u64,
         page_count: u32,
+    },
+    /// A compute has crashed in work for the database. `crash` is drawn for each, so that a copy counts for nothing.
+    Crashed {
+        database: DatabaseId,
+        crash: u64,
+    },
+    /// Forgives the crashes of a database that has been set aside `since` then.
+    Reinstate {
+        database: DatabaseId,
+        since: Timestamp,
     },
 }
 

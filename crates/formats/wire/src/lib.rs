@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 pub mod baton;
 pub mod catalog;
 pub mod compute;
+pub mod crashes;
 pub mod fleet;
 pub mod log;
 pub mod page;

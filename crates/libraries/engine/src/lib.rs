@@ -26,7 +26,7 @@ mod storage;
 pub use budget::process_memory_bytes;
 pub use config::Config;
 pub use database::Database;
-pub use ffi::add_functions;
+pub use ffi::{add_functions, crash};
 pub use files::{ChangedPage, Commit};
 pub use foresight::{KEY_COLUMNS_MAX, KeyPart, clue, clues, read_varint};
 pub use memory::MemoryStorage;

@@ -48,7 +48,7 @@ async fn work<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T 
         pool.stack_size(64 << 20).build().expect("threads can be started")
     });
     let (reply, result) = tokio::sync::oneshot::channel();
-    POOL.spawn(move || _ = reply.send(job()));
+    POOL.spawn(tidewell_engine::crash::carry_blame(move || _ = reply.send(job())));
     result.await.expect("a job doesn't panic")
 }
 

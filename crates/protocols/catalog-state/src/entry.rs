@@ -159,6 +159,6 @@ pub(crate) fn store(table: &mut impl TableMut, before: Option<&Entry>, after: Op
     reindex(Entry::name_keys, &id.0.to_be_bytes());
     match after {
         Some(entry) => table.put(&keys::row(id), &entry.encode()),
-        None => table.delete(&keys::row(id)),
+        None => [keys::row(id), keys::crashes(id)].iter().for_each(|key| table.delete(key)),
     }
 }

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `r` database | [`crate::Entry`] |
 //! | `r` database `u` hour | its usage, beside the row so that one page on disk takes both changes |
+//! | `k` database | the computes that it has crashed |
 //! | `x` database | nothing: the id is spent |
 //! | `n` name | database |
 //! | `t` team, name | database |
@@ -51,6 +52,10 @@ pub fn after(mut key: Vec<u8>) -> Vec<u8> {
 
 pub fn row(database: DatabaseId) -> Vec<u8> {
     with_id(ROWS, database)
+}
+
+pub fn crashes(database: DatabaseId) -> Vec<u8> {
+    with_id(b"k", database)
 }
 
 pub fn spent(database: DatabaseId) -> Vec<u8> {

@@ -5,6 +5,7 @@
 //! and what each row needs. An op names what it replaces, so a repeated or late copy of it changes nothing.
 
 pub mod backup;
+mod crashes;
 mod entry;
 mod identity;
 mod keys;

@@ -6,7 +6,7 @@ use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::row::Process;
 
-use crate::{Backup, Entry, TableMut, entry, identity, keys, ledger, quota, read};
+use crate::{Backup, Entry, TableMut, crashes, entry, identity, keys, ledger, quota, read};
 
 /// A node's command, or one of the leader's own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -211,6 +211,12 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }
             Command::GiveBack { database, term, version, page_count } => {
                 self.edit(database, |_, entry| quota::give_back(entry, term, version, page_count))
+            }
+            Command::Crashed { database, crash } => {
+                self.edit(database, |machine, _| crashes::note(machine.table, machine.now, database, crash))
+            }
+            Command::Reinstate { database, since } => {
+                self.edit(database, |machine, _| crashes::reinstate(machine.table, database, since))
             }
             Command::Pin(pin) => self.edit(pin.database, |machine, entry| machine.pin(entry, pin)),
             Command::Unpin { database, pin } => self.edit(database, |machine, entry| {

@@ -8,6 +8,7 @@ use tidewell_wire::catalog::List;
 use tidewell_wire::row::{Pin, Row};
 use tidewell_wire::team::{ListTeams, Team, Totals};
 
+pub use crate::crashes::{crashes, may_take_over};
 pub use crate::identity::{cluster, is_empty};
 use crate::ledger::StoredTeam;
 pub use crate::ledger::{admit_wake, usage};

@@ -56,7 +56,10 @@ fn lane(op: &Op) -> Lane {
             Change::Suspend { .. } => Lane::Suspends,
             Change::Wake { .. } => Lane::Wakes,
         },
-        Command::RaiseTerm { .. } | Command::Drain { .. } | Command::Retire { .. } => Lane::TakeOvers,
+        Command::RaiseTerm { .. }
+        | Command::Crashed { .. }
+        | Command::Drain { .. }
+        | Command::Retire { .. } => Lane::TakeOvers,
         Command::SwapHead { .. }
         | Command::SwapHeadUnchecked { .. }
         | Command::Reserve { .. }
@@ -76,6 +79,7 @@ fn lane(op: &Op) -> Lane {
         Command::Create { .. }
         | Command::Configure { .. }
         | Command::Meter { .. }
+        | Command::Reinstate { .. }
         | Command::CreateTeam { .. } => Lane::Rest,
     }
 }

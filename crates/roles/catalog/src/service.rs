@@ -12,6 +12,7 @@ use tidewell_wire::catalog::{
     Answer, Applied, CatalogError, Command, EvictEverywhere, List, Lookup, Peek, Placement, ReadPins,
     ReadRows, Route, Spread,
 };
+use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, Progress, Role, Suspect};
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
 
@@ -88,6 +89,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             members::join(&leader.member.raft, join).await
         })
         .read(|table, ReadRows(ids)| ids.into_iter().map(|id| read::row(table, id)).collect())
+        .read(|table, ReadCrashes(database)| read::crashes(table, database))
         .read(|table, ReadPins(database)| read::pins(table, database))
         .read(|table, Lookup(name)| read::lookup(table, &name).map(|entry| entry.row))
         .read(|table, list: List| read::list(table, &list))
@@ -111,11 +113,15 @@ async fn command(leader: Arc<Leader>, command: Command) -> Answer<Applied> {
         remove_member(&leader, node, *disk).await?;
     }
     let deleting = matches!(command, Command::Delete { .. });
+    let crashed = matches!(command, Command::Crashed { .. });
     let proposer = &leader.member.proposer;
     let mut applied = match leader.is_precaution(&command) {
         true => proposer.propose_at_leisure(command.into()).await?,
         false => proposer.propose(command.into()).await?,
     };
+    if let Some(row) = applied.row.as_ref().filter(|_| crashed) {
+        leader.crashed(row);
+    }
     if let Some(id) = applied.row.as_ref().filter(|row| deleting && !row.deleted).map(|row| row.id) {
         // The deletion has begun, so `Unavailable`, which promises that nothing was done, would be untrue.
         buried(&leader, id).await.map_err(|_| CatalogError::NotLeader { leader_address: None })?;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tidewell_core::DatabaseId;
+use tidewell_engine::crash::blamed;
 use tidewell_log_client::Writer;
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
@@ -138,11 +139,8 @@ impl Host {
         vacant.insert(Slot::Starting(start.clone()));
         self.listed.fetch_add(1, Relaxed);
         self.waking.fetch_add(1, Relaxed);
-        self.context.node.network.executor().spawn(self.clone().keep(
-            key,
-            start,
-            Box::new(placement.clone()),
-        ));
+        let stay = self.clone().keep(key, start, Box::new(placement.clone()));
+        self.context.node.network.executor().spawn(blamed(key.database, stay));
         Ok(())
     }
 

@@ -26,11 +26,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_core::DatabaseId;
+use tidewell_engine::crash::{self, blamed};
 use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, RowsChanged};
-use tidewell_wire::compute::{ComputeError, Inspect, Restore, Settle, Suspend, Vouch};
+use tidewell_wire::compute::{ComputeError, Inspect, Restore, Settle, Survey, Suspend, Vouch};
 use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::page::Evict;
 use tidewell_wire::team::QuotaSet;
@@ -55,11 +56,21 @@ impl Key {
     }
 }
 
+/// Long enough for an election. The compute's restart waits for it.
+const REPORT_TIME_MAX: Duration = Duration::from_secs(5);
 const LEAVE_STEP: Duration = Duration::from_millis(250);
 
 /// Runs a compute until SIGTERM, and then until it has handed its databases on.
 pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let node = Node::start(args, Role::Compute).await?;
+    if let Some((database, signal)) = crash::culprit() {
+        node.network.route(Router::new());
+        let report = Command::Crashed { database, crash: rand::random() };
+        let reported = node.catalog.call_within(REPORT_TIME_MAX, &report).await.is_ok();
+        tracing::error!(%database, signal = signal.as_str(), reported, "crashed in work for a database");
+        anyhow::bail!("the compute crashed with {signal} in work for the database {database}");
+    }
+    crash::watch()?;
     let host = Host::new(Context::new(node.clone(), options)?);
     node.serve(host.context.log.routes(routes(&host)))?;
     let (mut terminate, reporter, context) =
@@ -112,9 +123,9 @@ fn routes(host: &Arc<Host>) -> Router {
             host,
             |host, RowsChanged(rows)| async move { rows.iter().for_each(|row| host.row_changed(row)) },
         ))
-        .call(on(host, |host, request| async move {
+        .call(on(host, |host, request: Survey| async move {
             // On tokio's threads, away from requests.
-            let survey = tokio::spawn(survey::run(host.context.clone(), request));
+            let survey = tokio::spawn(blamed(request.database, survey::run(host.context.clone(), request)));
             survey.await.map_err(failure::unavailable)?
         }))
         .call(on(host, |host, QuotaSet(database)| async move { host.quota_set(database).await }))
@@ -122,6 +133,6 @@ fn routes(host: &Arc<Host>) -> Router {
         .call(on(host, |host, Restore { target, position, token }| async move {
             let visit = host.visit(&target, None).await?;
             let primary = visit.primary().ok_or(ComputeError::NotHere)?;
-            Permit::new(token, visit.clone()).over(primary.restore(position)).await?
+            Permit::new(token, visit.clone()).over(blamed(target.database, primary.restore(position))).await?
         }))
 }

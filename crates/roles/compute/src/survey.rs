@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidewell_core::Signposts;
 use tidewell_wire::compute::{ComputeError, Survey};
+use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::row::Row;
 use tokio::time::sleep;
 
@@ -16,6 +17,18 @@ const RECHECK: Duration = Duration::from_secs(1);
 
 pub async fn run(context: Arc<Context>, request: Survey) -> Result<Option<Signposts>, ComputeError> {
     let Survey { database, generation, head } = request;
+    // Signposts only save time, and making them has SQLite read the schema.
+    if context
+        .node
+        .catalog
+        .call(&ReadCrashes(database))
+        .await
+        .map_err(failure::unavailable)?
+        .set_aside
+        .is_some()
+    {
+        return Ok(None);
+    }
     let _uploading = context.node.catalog.uploading(database);
     let survey = async {
         let _turn = context.surveys.acquire().await;

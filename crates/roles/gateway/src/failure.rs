@@ -150,6 +150,7 @@ impl From<CatalogError> for Failure {
     fn from(error: CatalogError) -> Self {
         match error {
             CatalogError::Overloaded | CatalogError::Quota(_) => Self::overloaded(error, RETRY_AFTER_MS),
+            CatalogError::SetAside => Self::conflict("SET_ASIDE", error),
             CatalogError::NotLeader { .. } | CatalogError::Unavailable(_) => Self::unavailable(error),
         }
     }

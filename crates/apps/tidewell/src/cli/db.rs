@@ -62,6 +62,8 @@ pub enum Command {
         #[arg(long)]
         evict: bool,
     },
+    /// Let a database that was set aside for crashing computes run SQL again
+    Reinstate { name: String },
     /// Create a database that starts from another and shares its stored pages
     Branch {
         source: String,
@@ -180,6 +182,10 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         Command::Suspend { name, evict } => {
             let answer = client.post(&["databases", &name, "suspend"], json!({"evict": evict})).await?;
             Report::new(answer, format!("{name} is idle"))
+        }
+        Command::Reinstate { name } => {
+            let answer = client.post(&["databases", &name, "reinstate"], json!({})).await?;
+            Report::new(answer, format!("{name} is in service"))
         }
         Command::Restore { name, point } => {
             let answer = client.post(&["databases", &name, "restore"], json!(point)).await?;

@@ -6,6 +6,7 @@
 
 mod allocator;
 mod codes;
+pub mod crash;
 mod data_version;
 pub mod fiber;
 mod functions;

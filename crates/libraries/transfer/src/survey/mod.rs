@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewell_core::{Clue, Generation, PageNo, Signposts};
+use tidewell_engine::crash::{blamed, suspect};
 use tidewell_engine::{KeyPart, clue};
 use tidewell_layer_writer::{SignpostWriter, Trees};
 use tokio_util::task::AbortOnDropHandle;
@@ -72,8 +73,8 @@ pub async fn survey(
                 }
             };
             let leaders = walker.groups(index.root, 0).await?.leaders;
-            let tasks =
-                stream::iter(leaders).map(|leader| AbortOnDropHandle::new(tokio::spawn(signpost(leader))));
+            let tasks = stream::iter(leaders)
+                .map(|leader| AbortOnDropHandle::new(tokio::spawn(blamed(suspect(), signpost(leader)))));
             let done =
                 tasks.buffer_unordered(GROUPS_IN_FLIGHT).map(|task| task.expect("a survey doesn't panic"));
             done.try_collect::<()>().await?;

@@ -104,7 +104,11 @@ impl Leader {
                 };
                 Ok(self.assign(&entry.row, chosen.context("no page server is alive")?).await?.verdict?)
             }
-            Chore::TakeOver => self.settle(entry).await,
+            Chore::TakeOver => {
+                let may = self.member.state.read(|table| read::may_take_over(table, database));
+                anyhow::ensure!(may, "it is set aside, and even its take-overs crash computes");
+                self.settle(entry).await
+            }
             Chore::RollOver => {
                 let log_nodes = self.desk.lock().fleet.workers(Role::Log).count();
                 anyhow::ensure!(

@@ -10,6 +10,7 @@ mod chores;
 mod evict;
 mod fleet;
 mod notify;
+mod set_aside;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -198,6 +199,11 @@ impl Leader {
         match self.member.state.read(|table| read::lookup(table, name)) {
             None => Ok(Ok(None)),
             Some(entry) if entry.deleting => Ok(Err(entry.row.id)),
+            Some(entry)
+                if self.member.state.read(|table| read::crashes(table, entry.row.id)).set_aside.is_some() =>
+            {
+                Err(CatalogError::SetAside)
+            }
             Some(entry) => Ok(Ok(Some(self.place(&mut desk, entry, want, gateway)?))),
         }
     }

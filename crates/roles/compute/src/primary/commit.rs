@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tidewell_core::{Body, Content, PageChange, PageNo, Record};
+use tidewell_engine::crash::carry_blame;
 use tidewell_engine::{ChangedPage, Commit, Snapshot, WriteLock};
 use tidewell_hrana::Error;
 use tidewell_wire::compute::ComputeError;
@@ -98,7 +99,11 @@ fn encode(mut record: Record, old_page_count: u32, commit: &mut Commit) -> io::R
 pub(super) async fn off_thread<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> Result<T, ComputeError> {
-    tokio::task::spawn_blocking(work).await.map_err(io::Error::other).flatten().map_err(spill_failed)
+    tokio::task::spawn_blocking(carry_blame(work))
+        .await
+        .map_err(io::Error::other)
+        .flatten()
+        .map_err(spill_failed)
 }
 
 fn spill_failed(error: io::Error) -> ComputeError {

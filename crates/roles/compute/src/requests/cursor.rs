@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewell_core::Position;
+use tidewell_engine::crash::blamed;
 use tidewell_engine::{CursorChunk, Session, SessionState};
 use tidewell_hrana::{Batch, CursorEntry, CursorRequest, CursorResponse, write_json_line};
 use tidewell_net::Link;
@@ -46,7 +47,7 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
             step: 0,
             started: false,
         };
-        response.run(session, batch).await;
+        blamed(sql.target.database, response.run(session, batch)).await;
     });
     reply.await.unwrap_or(Err(ComputeError::OutcomeUnknown))
 }

@@ -17,6 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tidewell_core::{DatabaseId, Position};
+use tidewell_engine::crash::{blamed, carry_blame};
 use tidewell_hrana::{code, from_json};
 use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Endpoint, Inspection, Sql, Target};
@@ -52,9 +53,10 @@ pub async fn sql(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
 }
 
 async fn answer(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
+    let database = sql.target.database;
     let reply = match sql.endpoint {
-        Endpoint::Pipeline => pipeline::answer(&host, sql, gateway).await,
-        Endpoint::Cursor => Box::pin(cursor::answer(&host, sql, gateway)).await,
+        Endpoint::Pipeline => blamed(database, pipeline::answer(&host, sql, gateway)).await,
+        Endpoint::Cursor => blamed(database, Box::pin(cursor::answer(&host, sql, gateway))).await,
     };
     host.context.metrics.requests.inc();
     if let Err(ComputeError::Overloaded { .. } | ComputeError::Unavailable { .. }) = reply {
@@ -98,7 +100,9 @@ pub async fn confirmed_tip(database: &Database) -> Result<Snapshot, ComputeError
 async fn parse<T: DeserializeOwned + Send + 'static>(body: Bytes) -> Result<T, ComputeError> {
     let parsed = match body.len() {
         0..=INLINE_BYTES_MAX => from_json(&body),
-        _ => tokio::task::spawn_blocking(move || from_json(&body)).await.map_err(failure::unavailable)?,
+        _ => tokio::task::spawn_blocking(carry_blame(move || from_json(&body)))
+            .await
+            .map_err(failure::unavailable)?,
     };
     parsed.map_err(|error| {
         failure::invalid(400, code::PROTOCOL_ERROR, format_args!("the body is not valid: {error}"))

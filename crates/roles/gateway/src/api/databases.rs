@@ -7,11 +7,12 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidewell_core::HeadRef;
 use tidewell_wire::catalog::{Command, List, Refusal};
+use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::row::{Row, Settings};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Caller, Database, Input, Query, cut_page, page_length};
+use super::extract::{Caller, Database, Input, Query, cut_page, page_length, rfc3339};
 use super::state::{Activity, Present};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
@@ -55,6 +56,10 @@ pub struct DatabaseDetail {
     id: String,
     team: Option<String>,
     state: Activity,
+    /// Since when it has been set aside for crashing computes, if it is. Only a `GET` of the database looks this up.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(format = DateTime)]
+    set_aside_at: Option<String>,
     term: u64,
     /// While the state is `waking`, the newest position that is known to be committed.
     position: u64,
@@ -112,6 +117,7 @@ impl DatabaseDetail {
         Json(Self {
             id: row.id.to_string(),
             state: activity,
+            set_aside_at: None,
             term: row.term.0,
             position: inspection.position.0,
             uploaded_position: row.uploaded().0,
@@ -155,7 +161,10 @@ pub async fn list(
 #[utoipa::path(get, path = "/api/v1/databases/{name}", params(("name" = String, Path)),
     responses((status = 200, body = DatabaseDetail)))]
 pub async fn show(State(gateway): Shared, Database { grant, row }: Database) -> Result<Json<DatabaseDetail>> {
-    Ok(DatabaseDetail::new(gateway.glance(row).await?, &grant))
+    let crashes = ReadCrashes(row.id);
+    let (present, crashes) = tokio::join!(gateway.glance(row), gateway.node.catalog.call(&crashes));
+    let Json(detail) = DatabaseDetail::new(present?, &grant);
+    Ok(Json(DatabaseDetail { set_aside_at: crashes?.set_aside.map(rfc3339), ..detail }))
 }
 
 /// Change a database's settings

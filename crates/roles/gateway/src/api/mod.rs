@@ -6,6 +6,7 @@ mod extract;
 mod files;
 mod history;
 mod nodes;
+mod set_aside;
 mod state;
 mod suspend;
 mod teams;
@@ -48,6 +49,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(databases::show, databases::configure, databases::delete))
         .routes(routes!(files::import, files::export))
         .routes(routes!(suspend::suspend))
+        .routes(routes!(set_aside::reinstate))
         .routes(routes!(history::commit))
         .routes(routes!(history::restore))
         .routes(routes!(tokens::issue, tokens::revoke))

@@ -4,8 +4,9 @@
 //! | --- | --- | --- |
 //! | was never sent, or met `NotHere` | is held, and sent again | the same; a new owner says that it was aborted |
 //! | was refused as unavailable | is held, and sent again | fails |
-//! | was sent and not answered | is sent again, to run only if it writes nothing | fails, outcome unknown |
+//! | was sent and not answered | is sent once more, to run only if it writes nothing | fails, outcome unknown |
 //!
+//! The request itself may be what ended its compute, so it is never left unanswered more than twice.
 //! Once any attempt has gone unanswered, every failure is `OUTCOME_UNKNOWN`: the first copy may yet commit.
 //! A replica commits nothing, so nothing that it leaves unanswered is in doubt: only its transaction is lost.
 
@@ -29,6 +30,8 @@ use crate::gateway::Gateway;
 
 /// A first request that takes longer than this is a slow query, not a slow wake, and gives up its turn.
 const TURN_TIME_MAX: Duration = Duration::from_secs(5);
+/// The most computes that one request may cost.
+const UNANSWERED_MAX: u32 = 2;
 
 /// Something to ask of a database's compute, wherever that is.
 pub trait Errand: Sync {
@@ -93,7 +96,7 @@ impl Gateway {
     ) -> Result<(E::Answer, NodeName)> {
         let backoff = Backoff::new(self.hold_time().min(errand.hold_time_max()));
         let in_transaction = || errand.baton().is_some_and(Baton::in_transaction);
-        let mut unanswered = false;
+        let (mut unanswered, mut in_doubt) = (0, false);
         let mut miss = first.filter(|miss| !matches!(miss, Miss::Moved));
         let failure = loop {
             if let Some(miss) = miss {
@@ -107,8 +110,8 @@ impl Gateway {
                         (Failure::conflict(code::TRANSACTION_ABORTED, message), false)
                     }
                     Miss::Unanswered => {
-                        unanswered |= !to.replica;
-                        let again = errand.can_resend() && !in_transaction();
+                        (unanswered, in_doubt) = (unanswered + 1, !to.replica);
+                        let again = errand.can_resend() && !in_transaction() && unanswered < UNANSWERED_MAX;
                         (Failure::unavailable("the database's compute stopped answering"), again)
                     }
                 };
@@ -118,7 +121,7 @@ impl Gateway {
                 self.metrics.retries.inc();
             }
             let attempt = match timeout_at(backoff.deadline, self.routes.find(to)).await {
-                Ok(Ok(flight)) => self.try_flight(to, errand, &flight, unanswered).await,
+                Ok(Ok(flight)) => self.try_flight(to, errand, &flight, in_doubt).await,
                 Ok(Err(failure)) => Err(Miss::Unsent(failure)),
                 Err(_) => Err(Miss::Unsent(Failure::unavailable("the database couldn't be reached in time"))),
             };
@@ -127,7 +130,7 @@ impl Gateway {
                 Err(next) => miss = Some(next),
             }
         };
-        Err(if unanswered {
+        Err(if in_doubt {
             Failure::outcome_unknown("the compute didn't answer the request")
         } else {
             failure

@@ -3,6 +3,7 @@
 mod access;
 mod clocks;
 mod connections;
+mod crashes;
 mod fail_over;
 mod history;
 mod lost;
