@@ -13,6 +13,8 @@ any call to a compute is overdue, one task pings it. A missed ping is reported t
 still go elsewhere. Calls already sent are given up only when the catalog agrees, or after 10 s of silence. Giving up sooner would gain
 nothing, since there is no new owner yet, and would turn a stall into `OUTCOME_UNKNOWN`.
 
+**One resend.** The request may be what ended its compute, so it is never left unanswered more than twice. See [databases that crash computes](crashes.md).
+
 **Routes are guesses.** The cache is never told of a change. The compute checks the database's id, and a wrong guess costs one round trip.
 Pushing changes to every gateway would make each suspend cost a message for each gateway.
 
