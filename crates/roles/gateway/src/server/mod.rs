@@ -35,6 +35,7 @@ use self::places::Places;
 use self::socket::Socket;
 use crate::auth::bearer;
 use crate::body::Lingering;
+use crate::failure::Failure;
 use crate::gateway::Gateway;
 use crate::{Options, api, sql};
 
@@ -146,7 +147,13 @@ impl Site {
     /// Dropped, with whatever it waits for, if the client closes the connection.
     async fn answer(&self, request: Request<Incoming>, place: &Arc<Place>) -> Result<Response, Infallible> {
         let from_browser = request.headers().contains_key(header::ORIGIN);
-        let mut response = if request.method() == Method::OPTIONS {
+        // The limit on hyper's buffer bounds memory, but lets a head that is somewhat longer through.
+        let head_bytes: usize =
+            request.headers().iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
+        let mut response = if head_bytes > HEAD_BYTES_MAX {
+            let why = format_args!("the headers are over {HEAD_BYTES_MAX} bytes");
+            Failure::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, "TOO_LARGE", why).into_response()
+        } else if request.method() == Method::OPTIONS {
             preflight(&request)
         } else if let Some(address) = sql::Address::of(&request) {
             sql::answer(&self.gateway, place, address, request).await

@@ -226,3 +226,14 @@ async fn plain_http_beyond_loopback_must_be_asked_for() {
     let message = String::from_utf8(gateway.output().await.unwrap().stderr).unwrap();
     assert!(message.contains("--plain-http"), "{message}");
 }
+
+#[tokio::test]
+async fn headers_just_over_their_limit_are_refused() {
+    let cluster = start(&[]).await;
+    let status = async |bytes| {
+        let request = cluster.api().request("GET", "/api/v1/databases").header("x-filler", "a".repeat(bytes));
+        request.send().await.unwrap().status()
+    };
+    assert_eq!(status(127 << 10).await, 200);
+    assert_eq!(status(129 << 10).await, 431);
+}
