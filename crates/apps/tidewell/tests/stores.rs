@@ -1,9 +1,11 @@
-//! A cluster on stores other than its own: the real MinIO and SeaweedFS, and one that lacks a call.
+//! A cluster on stores other than its own: the real MinIO and SeaweedFS, one that lacks a call, and one behind TLS.
 //!
 //! The real stores' tests need `minio` and `weed` on the PATH, so they run only with `--ignored`, as in `.ci/run`.
 
-use std::net::TcpListener;
+use std::net::SocketAddr;
 use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::TryStreamExt;
 use object_store::ObjectStore;
@@ -11,8 +13,12 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AwsAuthorizer, AwsCredential}
 use object_store::client::{HttpRequest, HttpRequestBody};
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tidewell_store::{Faults, Keys, Store};
 use tidewell_testkit::{Api, Cluster, eventually};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
+use tokio_rustls::{TlsAcceptor, rustls};
 
 const TIDEWELL: &str = env!("CARGO_BIN_EXE_tidewell");
 const ACCESS_KEY: &str = "tidewell";
@@ -25,7 +31,9 @@ struct Server {
 }
 
 fn free_ports<const N: usize>() -> [u16; N] {
-    [(); N].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|held| held.local_addr().unwrap().port())
+    [(); N]
+        .map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap())
+        .map(|held| held.local_addr().unwrap().port())
 }
 
 impl Server {
@@ -82,6 +90,13 @@ fn fill(mb: u32) -> String {
     )
 }
 
+fn file_of(mb: u32) -> Vec<u8> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let script = format!("CREATE TABLE t (x); {}", fill(mb));
+    rusqlite::Connection::open(file.path()).unwrap().execute_batch(&script).unwrap();
+    std::fs::read(file.path()).unwrap()
+}
+
 async fn summary(api: &Api, name: &str) -> Value {
     api.database(name).rows("SELECT count(*), sum(length(x)), sum(unicode(hex(substr(x, 999)))) FROM t").await
 }
@@ -91,10 +106,7 @@ async fn every_use_works(store: Server) {
     cluster.start_again().await;
     let api = cluster.api();
 
-    let file = tempfile::NamedTempFile::new().unwrap();
-    let script = format!("CREATE TABLE t (x); {}", fill(30));
-    rusqlite::Connection::open(file.path()).unwrap().execute_batch(&script).unwrap();
-    let shop = api.import("shop", std::fs::read(file.path()).unwrap()).await.unwrap();
+    let shop = api.import("shop", file_of(30)).await.unwrap();
     let imported = summary(&api, "shop").await;
     assert_eq!(imported[0][1], 30_000_000);
     api.post("databases", json!({"name": "branch", "from": {"database": "shop"}})).await;
@@ -167,15 +179,74 @@ async fn seaweedfs() {
     every_use_works(Server::start(&mut weed, ports[0]).await).await;
 }
 
+async fn stand_in(faults: Faults) -> (SocketAddr, TempDir) {
+    let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let address = listener.local_addr().unwrap();
+    let keys = Keys { access_key: ACCESS_KEY.into(), secret_key: SECRET_KEY.into() };
+    tokio::spawn(Store::open(dir.path(), keys, faults, None).unwrap().serve(listener));
+    (address, dir)
+}
+
+/// Ends TLS in front of the store, as a proxy does, and changes a bit well inside the first long upload.
+async fn faulty_proxy(
+    listener: TcpListener,
+    tls: TlsAcceptor,
+    store: SocketAddr,
+    has_changed: Arc<AtomicBool>,
+) {
+    loop {
+        let (handshake, has_changed) = (tls.accept(listener.accept().await.unwrap().0), has_changed.clone());
+        tokio::spawn(async move {
+            let (mut requests, mut answers) = tokio::io::split(handshake.await?);
+            let (mut from_store, mut to_store) = TcpStream::connect(store).await?.into_split();
+            let forward = async {
+                let (mut buffer, mut passed) = (vec![0; 16 << 10], 0);
+                while let length @ 1.. = requests.read(&mut buffer).await? {
+                    passed += length;
+                    buffer[0] ^= u8::from(passed > 1 << 20 && !has_changed.swap(true, Relaxed));
+                    to_store.write_all(&buffer[..length]).await?;
+                }
+                Ok(0)
+            };
+            tokio::select! {
+                ended = forward => ended,
+                ended = tokio::io::copy(&mut from_store, &mut answers) => ended,
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn an_upload_that_is_changed_behind_tls_is_refused_and_sent_again() {
+    let (store, dir) = stand_in(Faults::default()).await;
+    let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let trusted = dir.path().join("trusted.pem");
+    std::fs::write(&trusted, identity.cert.pem()).unwrap();
+    let config =
+        rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let config =
+        config.with_single_cert(vec![identity.cert.der().clone()], identity.signing_key.into()).unwrap();
+    let (listener, has_changed) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::<AtomicBool>::default());
+    let url = format!("https://localhost:{}", listener.local_addr().unwrap().port());
+    tokio::spawn(faulty_proxy(listener, Arc::new(config).into(), store, has_changed.clone()));
+
+    let mut cluster = cluster_on(&url, &[]).await;
+    cluster.env.push(("SSL_CERT_FILE", trusted));
+    cluster.start_again().await;
+    let (api, file) = (cluster.api(), file_of(12));
+    api.import("shop", file.clone()).await.unwrap();
+    api.evict("shop").await;
+    assert!(has_changed.load(Relaxed));
+    assert_eq!(summary(&api, "shop").await[0][1], 12_000_000);
+    assert!(api.export("shop").await.unwrap()[100..] == file[100..]);
+}
+
 #[tokio::test]
 async fn a_new_cluster_refuses_a_store_that_lacks_a_call_and_names_it() {
-    let (dir, listener) =
-        (tempfile::tempdir().unwrap(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let keys = tidewell_store::Keys { access_key: ACCESS_KEY.into(), secret_key: SECRET_KEY.into() };
-    let faults = tidewell_store::Faults { lacks: Some("CopyObject".into()), ..Default::default() };
-    tokio::spawn(tidewell_store::Store::open(dir.path(), keys, faults, None).unwrap().serve(listener));
-
+    let (address, _dir) = stand_in(Faults { lacks: Some("CopyObject".into()), ..Faults::default() }).await;
+    let url = format!("http://{address}");
     let cluster = cluster_on(&url, &[]).await;
     let up = cluster
         .command(&["up", "--port=0", "--store-url", &url, "--dir"])

@@ -49,6 +49,8 @@ pub struct Node {
 pub struct Cluster {
     binary: PathBuf,
     flags: Vec<String>,
+    /// Variables for every process that is started from now on.
+    pub env: Vec<(&'static str, PathBuf)>,
     dir: TempDir,
     up: Option<Child>,
     added: Vec<Node>,
@@ -76,6 +78,7 @@ impl Cluster {
             binary: binary.as_ref().into(),
             flags: TEST_FLAGS.iter().chain(flags).map(|flag| flag.to_string()).collect(),
             dir: TempDir::with_prefix("tidewell-").unwrap(),
+            env: Vec::new(),
             up: None,
             added: Vec::new(),
             restarted: HashMap::new(),
@@ -109,7 +112,7 @@ impl Cluster {
         fs::create_dir_all(&logs).unwrap();
         let log =
             File::options().create(true).append(true).open(logs.join(format!("{log_name}.log"))).unwrap();
-        command.env("TIDEWELL_PARENT_PID", std::process::id().to_string());
+        command.env("TIDEWELL_PARENT_PID", std::process::id().to_string()).envs(self.env.clone());
         command.stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap()
     }
 
