@@ -13,6 +13,7 @@ pub mod crashes;
 pub mod fleet;
 pub mod log;
 pub mod page;
+pub mod rebuild;
 pub mod ring;
 pub mod row;
 pub mod signed;

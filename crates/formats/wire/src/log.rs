@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, DiskId, Handle, Incarnation, Position, SegmentId, Term};
 
 use crate::Notice;
-use crate::row::Segment;
+use crate::catalog::Answer;
+use crate::row::{Row, Segment};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ToLog {
@@ -149,11 +150,12 @@ pub struct CopySegment {
     pub uploaded: Position,
 }
 
-/// Lists each segment that holds records, with its last, so that a rebuilt catalog can say what it lacks.
+/// Reads rows for a log node, linearizably. A deleted database's is a tombstone even once it has been dropped, so one that
+/// is absent was never known to this catalog.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListHeld;
+pub struct PollRows(pub Vec<DatabaseId>);
 
 crate::calls! {
-    0x0203: ListHeld => Vec<(DatabaseId, SegmentId, Position)>;
+    0x0120: PollRows => Answer<Vec<Option<Row>>>;
     0x0202: CopySegment => Result<(), String>;
 }

@@ -155,7 +155,7 @@ pub struct Pin {
 }
 
 impl Pin {
-    /// The id of a pin that stops all history from expiring. A rebuilt catalog makes it, as an upload's pin, for the
+    /// The id of a pin that stops all history from expiring. A rebuilt catalog makes it for the
     /// commits in the log: any of them may be a restore whose own pin is lost.
     pub const ALL_HISTORY: PinId = PinId(0);
 

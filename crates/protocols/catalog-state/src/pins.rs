@@ -47,7 +47,7 @@ impl<T: TableMut> Machine<'_, T> {
         Ok(())
     }
 
-    fn put_pin(&mut self, entry: &mut Entry, pin: Pin) {
+    pub fn put_pin(&mut self, entry: &mut Entry, pin: Pin) {
         entry.pinned = true;
         if let PinPurpose::Read { expires, .. } = pin.purpose {
             entry.pins_expire = Some(entry.pins_expire.map_or(expires, |first| first.min(expires)));
@@ -124,15 +124,19 @@ impl<T: TableMut> Machine<'_, T> {
             Some((ancestor, pin.held()?))
         });
         for (database, position) in inherited.chain([(parent, position)]).collect::<Vec<_>>() {
-            self.table.put(&keys::with_id(&keys::ancestors_of(child), database), &[]);
-            let pin = Pin { id: PinId(child.0), database, purpose: PinPurpose::Branch { position, child } };
-            let pinned = self.edit(database, |machine, entry| {
-                machine.put_pin(entry, pin);
-                Ok(())
-            });
-            pinned.expect("a pinned row exists");
+            self.pin_ancestor(child, database, position);
         }
         Ok(())
+    }
+
+    pub fn pin_ancestor(&mut self, child: DatabaseId, database: DatabaseId, position: Position) {
+        self.table.put(&keys::with_id(&keys::ancestors_of(child), database), &[]);
+        let pin = Pin { id: PinId(child.0), database, purpose: PinPurpose::Branch { position, child } };
+        let pinned = self.edit(database, |machine, entry| {
+            machine.put_pin(entry, pin);
+            Ok(())
+        });
+        pinned.expect("a pinned row exists");
     }
 
     pub fn unpin_ancestors(&mut self, child: DatabaseId) {

@@ -28,6 +28,16 @@ pub fn row(table: &impl Table, id: DatabaseId) -> Option<Row> {
     entry(table, id).map(|entry| entry.row)
 }
 
+/// Whether the id has been used or refused, and has no row any more.
+pub fn is_spent(table: &impl Table, id: DatabaseId) -> bool {
+    table.get(&keys::spent(id)).is_some()
+}
+
+/// The row, or a tombstone if it has been dropped.
+pub fn row_or_tombstone(table: &impl Table, id: DatabaseId) -> Option<Row> {
+    row(table, id).or_else(|| is_spent(table, id).then(|| Row::tombstone(id, Timestamp(0))))
+}
+
 pub fn lookup(table: &impl Table, name: &str) -> Option<Entry> {
     let id = keys::last_id(&table.get(&keys::name(None, name))?);
     let entry = entry(table, id).filter(|entry| entry.row.name == name);

@@ -44,10 +44,6 @@ impl Index {
         self.0.is_empty()
     }
 
-    pub fn last(&self) -> Option<Position> {
-        self.0.last().map(|run| run.next().previous())
-    }
-
     pub fn get_mut(&mut self, position: Position) -> Option<&mut Stored> {
         let at = self.0.partition_point(|run| run.first <= position).checked_sub(1)?;
         let run = &mut self.0[at];
@@ -141,7 +137,6 @@ mod tests {
                 let found = index.from(from).map(|(position, stored)| (position, stored.place));
                 prop_assert!(found.eq(model.range(from..).map(|(position, place)| (*position, *place))));
                 prop_assert_eq!(index.place(from), model.get(&from).copied());
-                prop_assert_eq!(index.last(), model.keys().next_back().copied());
                 let ranges = index.ranges();
                 prop_assert!(ranges.windows(2).all(|pair| pair[0].end().next() < *pair[1].start()));
                 let listed = ranges.iter().flat_map(|range| range.start().0..=range.end().0);

@@ -17,6 +17,7 @@ use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 use tidewell_core::{DatabaseId, DiskId, Handle, Incarnation, Position, SegmentId, Term};
 use tidewell_wire::log::{FromLog, Reply, Request, SealAnswer, ToLog};
+use tidewell_wire::rebuild::HeldSegment;
 
 pub use self::read::{Damage, DiskRead};
 pub use self::reclaim::{Concern, Full};
@@ -129,11 +130,16 @@ impl<P: Clone + PartialEq> LogNode<P> {
         std::mem::take(&mut self.outputs)
     }
 
-    /// Each segment that holds records, with its last.
-    pub fn held(&self) -> Vec<(DatabaseId, SegmentId, Position)> {
-        let last =
-            |(id, segment): (&SegmentId, &Segment<P>)| Some((segment.database, *id, segment.records.last()?));
-        self.segments.iter().filter_map(last).collect()
+    /// Seals every segment, and lists them without their stamps.
+    pub fn seal_all(&mut self) -> Vec<HeldSegment> {
+        let ids: Vec<_> = self.segments.keys().copied().collect();
+        let seal = |id| {
+            self.stop_appends(id);
+            let Segment { database, term, commit, ref grant, ref records, .. } = self.segments[&id];
+            let handle = grant.as_ref().map(|grant| grant.handle);
+            HeldSegment { database, id, term, handle, commit, held: records.ranges(), stamps: Vec::new() }
+        };
+        ids.into_iter().map(seal).collect()
     }
 
     pub fn stats(&self) -> Stats {

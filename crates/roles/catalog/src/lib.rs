@@ -20,6 +20,7 @@ mod service;
 use std::sync::Arc;
 
 use anyhow::Context;
+use tidewell_core::NodeName;
 use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::fleet::{Role, Vitals};
@@ -41,6 +42,9 @@ pub struct Options {
     /// never use this store again. Give this to every member
     #[arg(long)]
     pub take_over_store: bool,
+    /// Let a rebuild go ahead without these log nodes or page servers, and give up any commit that only they hold. Give this to every member
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    pub rebuild_without: Vec<NodeName>,
 }
 
 pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {

@@ -10,6 +10,7 @@ use tidewell_node::metrics::{Counter, Family, Gauge};
 use tidewell_wire::catalog::{Answer, CatalogError};
 
 use crate::Options;
+use crate::backup::Saved;
 use crate::barrier::Barrier;
 use crate::disk::{LogStore, State};
 use crate::identity::Callers;
@@ -32,6 +33,7 @@ pub struct Member {
     pub state: State,
     pub proposer: Arc<Proposer>,
     pub barrier: Barrier,
+    pub saved: Saved,
     pub leader: RwLock<Option<Arc<Leader>>>,
     pub metrics: Metrics,
 }
@@ -80,6 +82,7 @@ impl Member {
             callers,
             proposer: Proposer::start(raft.clone(), &node),
             barrier: Barrier::start(raft.clone(), node.clone()),
+            saved: Saved::default(),
             leader: RwLock::default(),
             node,
             raft,

@@ -14,8 +14,11 @@ use tidewell_wire::catalog::{
 };
 use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, Progress, Role, Suspect};
+use tidewell_wire::log::PollRows;
+use tidewell_wire::rebuild::AwaitBackup;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
 
+use crate::backup;
 use crate::disk::Layers;
 use crate::identity;
 use crate::leader::Leader;
@@ -83,6 +86,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             Ok(())
         })
         .call(|leader, FindProbe(probe)| async move { identity::find_probe(&leader.member, probe).await })
+        .call(|leader, AwaitBackup| async move { backup::catch_up(&leader.member).await })
         .call(|leader, ListNodes| async move { Ok(leader.list_nodes().await) })
         .call(|leader, join: Join| async move {
             leader.member.barrier.pass().await?;
@@ -90,6 +94,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         })
         .read(|table, ReadRows(ids)| ids.into_iter().map(|id| read::row(table, id)).collect())
         .read(|table, ReadCrashes(database)| read::crashes(table, database))
+        .read(|table, PollRows(ids)| ids.into_iter().map(|id| read::row_or_tombstone(table, id)).collect())
         .read(|table, ReadPins(database)| read::pins(table, database))
         .read(|table, Lookup(name)| read::lookup(table, &name).map(|entry| entry.row))
         .read(|table, list: List| read::list(table, &list))

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_core::{NodeName, Position, Record, SegmentId};
+use tidewell_net::Link;
 use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog, Until};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -56,7 +57,8 @@ impl Copier {
         while next <= end {
             let mut records = Vec::new();
             for holder in &holders {
-                let fetched = (next.0..).map(Position).zip(self.fetch(holder, segment.id, next, end).await);
+                let fetched =
+                    (next.0..).map(Position).zip(self.fetch(node.link(holder), segment.id, next, end).await);
                 let sound = fetched
                     .take_while(|(position, bytes)| Record::decode(bytes, database, *position).is_ok());
                 records.extend(sound.map(|(_, bytes)| bytes));
@@ -77,16 +79,9 @@ impl Copier {
         Ok(())
     }
 
-    async fn fetch(
-        &self,
-        holder: &NodeName,
-        segment: SegmentId,
-        from: Position,
-        end: Position,
-    ) -> Vec<Bytes> {
+    pub async fn fetch(&self, link: Link, segment: SegmentId, from: Position, end: Position) -> Vec<Bytes> {
         let (nonce, (sender, records)) = (rand::random(), oneshot::channel());
         self.fetches.lock().insert(nonce, sender);
-        let link = self.server.node.link(holder);
         let request = Request::Read { from, until: Until::End(end), bytes_max: FETCH_BYTES_MAX, nonce };
         link.notify(&ToLog { tag: nonce, segment, request });
         let records = tokio::select! {

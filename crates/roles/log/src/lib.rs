@@ -6,6 +6,7 @@
 
 mod copy;
 mod disk;
+mod inventory;
 mod metrics;
 mod server;
 mod upkeep;
@@ -17,7 +18,8 @@ use tidewell_log_state::{Config, LogNode, frame};
 use tidewell_net::{Link, Router};
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::fleet::Role;
-use tidewell_wire::log::{CopySegment, FromLog, ListHeld, Request, ToLog, Trim};
+use tidewell_wire::log::{CopySegment, FromLog, Request, ToLog, Trim};
+use tidewell_wire::rebuild::SealAll;
 
 use crate::copy::Copier;
 use crate::disk::Folder;
@@ -42,7 +44,7 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let server = Server::start(node.clone(), folder, state)?;
     let copier = Arc::new(Copier::new(server.clone()));
     let (requests, trims, reads, replies) = (server.clone(), server.clone(), server.clone(), copier.clone());
-    let listed = server.clone();
+    let (listed, reader) = (server.clone(), copier.clone());
     node.serve(
         Router::new()
             .notice(move |message: ToLog, link| {
@@ -56,7 +58,7 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
                     trims.update(|state, now| state.trim(now, database, position));
                 }
             })
-            .call(move |ListHeld| std::future::ready(listed.update(|state, _| state.held())))
+            .call(move |SealAll| inventory::seal_all(listed.clone(), reader.clone()))
             .after_read(move |_| reads.start_batch())
             .notice(move |reply: FromLog, _| replies.hear(reply))
             .call(move |request: CopySegment| copier.clone().copy(request)),

@@ -9,8 +9,9 @@ use bytes::Bytes;
 use tidewell_core::{DatabaseId, NodeName};
 use tidewell_log_state::FileId;
 use tidewell_log_state::frame::{self, Frame};
-use tidewell_wire::catalog::{ReadRows, Route};
+use tidewell_wire::catalog::Route;
 use tidewell_wire::compute::Settle;
+use tidewell_wire::log::PollRows;
 use tidewell_wire::page::UploadSoon;
 use tidewell_wire::row::Row;
 
@@ -33,7 +34,7 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
         let _turn = turn;
         let mut reports = 0;
         for chunk in databases.chunks(ROWS_PER_READ) {
-            let Ok(rows) = server.node.catalog.call(&ReadRows(chunk.to_vec())).await else { return };
+            let Ok(rows) = server.node.catalog.call(&PollRows(chunk.to_vec())).await else { return };
             let mut uploads = BTreeMap::<NodeName, Vec<DatabaseId>>::new();
             for (&database, row) in chunk.iter().zip(rows) {
                 let concern = server.update(|state, now| state.row_read(now, database, row.as_ref()));

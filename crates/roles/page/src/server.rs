@@ -15,6 +15,7 @@ use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::fleet::Vitals;
 use tidewell_wire::log::Trim;
 use tidewell_wire::page::{Clues, Evict, PageError, Prepare, UploadSoon};
+use tidewell_wire::rebuild::ListRows;
 use tidewell_wire::row::Row;
 use tokio::sync::Semaphore;
 
@@ -84,6 +85,9 @@ impl Server {
             .call(self.handler(crate::history::find_time))
             .call(self.handler(crate::history::branch))
             .call(self.handler(Self::evict))
+            .call(self.handler(|server, ListRows| async move {
+                server.all_attached().iter().map(|database| Row::clone(&database.row())).collect()
+            }))
             .call(self.handler(|server, RowsChanged(rows)| async move {
                 rows.into_iter().for_each(|row| server.learn(row));
             }))

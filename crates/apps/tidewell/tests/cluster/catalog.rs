@@ -19,11 +19,12 @@ use tidewell_testkit::{Api, Cluster, eventually};
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
+use crate::rebuilds::{report, until_it_serves};
 use crate::{fails, start, succeeds};
 
 /// Several election timeouts. Only ever used to see that something does *not* happen.
 pub const A_WHILE: Duration = Duration::from_secs(4);
-const BACKUP: &str = "catalog/backup";
+pub const BACKUP: &str = "catalog/backup";
 
 /// The leader, and then its followers.
 pub async fn members(cluster: &Cluster) -> [String; 3] {
@@ -42,7 +43,7 @@ pub async fn copy_folder(from: &Path, to: &Path) {
 }
 
 /// The node's command, with the values of some options changed.
-fn command_of(cluster: &Cluster, name: &str, changes: &[(&str, &str)]) -> Command {
+pub fn command_of(cluster: &Cluster, name: &str, changes: &[(&str, &str)]) -> Command {
     let mut words = cluster.node(name).command;
     for (option, value) in changes {
         let at = words
@@ -199,28 +200,29 @@ async fn lose_and_rebuild_the_catalog(store_faults: Value) {
     api.suspend("uploaded-later").await;
     api.create("created-later").await.run("CREATE TABLE t(x)").await;
     api.suspend("created-later").await;
+    let recovered = format!("recovered-{}", api.show("created-later").await["id"].as_str().unwrap());
+    for name in cluster.names("page") {
+        cluster.restart(&name).await;
+    }
 
     let _first = rebuild_from(&mut cluster, &backup).await;
     api.wait_until_healthy().await;
 
-    assert_eq!(names(&api).await, ["awake", "idle", "uploaded-later", "woken-later"]);
+    assert_eq!(names(&api).await, ["awake", "idle", &recovered, "uploaded-later", "woken-later"]);
     for (name, rows) in [
         ("awake", json!([[1], [2]])),
         ("idle", json!([[1]])),
         ("uploaded-later", json!([[1], [2]])),
-        ("woken-later", json!([[1]])),
+        ("woken-later", json!([[1], [2]])),
+        (&recovered, json!([])),
     ] {
         assert_eq!(api.database(name).rows("SELECT x FROM t").await, rows, "{name}");
         api.database(name).run("INSERT INTO t VALUES (3)").await;
         api.evict(name).await;
         assert_eq!(api.database(name).value("SELECT max(x) FROM t").await, 3, "{name}");
     }
-    let read =
-        |name: &String| fs::read_to_string(cluster.node(name).data_dir.join("rebuild-report.txt")).ok();
-    let report = cluster.names("catalog").iter().find_map(read).unwrap();
-    for finding in
-        ["Findings: 2", "created after the backup", "woken-later has lost commits up to position 3"]
-    {
+    let report = report(&cluster);
+    for finding in ["Findings: 1.", &format!("{recovered} was created after the backup")] {
         assert!(report.contains(finding), "no {finding:?} in {report}");
     }
 }
@@ -270,8 +272,9 @@ async fn a_rebuild_keeps_a_large_transaction_whose_pin_the_backup_lacks() {
     bucket.put(&stray, "stray".into()).await.unwrap();
 
     // The page server doesn't learn of the transaction until it has swept.
-    log_nodes.iter().for_each(|name| cluster.pause(name));
     let _first = rebuild_from(&mut cluster, &backup).await;
+    until_it_serves(&api).await;
+    log_nodes.iter().for_each(|name| cluster.pause(name));
     for name in &page_servers {
         cluster.restart(name).await;
     }
@@ -289,6 +292,11 @@ async fn a_rebuild_keeps_a_large_transaction_whose_pin_the_backup_lacks() {
 
 #[tokio::test]
 async fn a_rebuild_keeps_the_target_of_a_restore_whose_pin_the_backup_lacks() {
+    tokio::join!(lose_a_restores_pin(0), lose_a_restores_pin(1));
+}
+
+/// With a log node down, the rebuild can't be sure where the log ends.
+async fn lose_a_restores_pin(log_nodes_down: usize) {
     let mut cluster = start(&["--idle-timeout-ms", "600000"]).await;
     let (api, store) = (cluster.api(), cluster.store());
     let shop = api.create("shop").await;
@@ -309,14 +317,23 @@ async fn a_rebuild_keeps_the_target_of_a_restore_whose_pin_the_backup_lacks() {
     // The shortest history that an awake database has.
     tokio::time::sleep(Duration::from_secs(75)).await;
 
+    let down = &log_nodes[..log_nodes_down];
+    for name in down {
+        cluster.kill(name).await;
+    }
+    let _first = rebuild_from(&mut cluster, &backup).await;
+    until_it_serves(&api).await;
+    for name in down {
+        cluster.restart(name).await;
+    }
     // The page server doesn't learn of the restore until it has made a head.
     log_nodes.iter().for_each(|name| cluster.pause(name));
-    let _first = rebuild_from(&mut cluster, &backup).await;
     for name in &page_servers {
         cluster.restart(name).await;
     }
+    // The pin that lasts until the database is idle leaves nothing to expire, and so no head to make.
     eventually("a head is uploaded", async || {
-        keys(&store.bucket(), "db").await.iter().any(|key| !heads.contains(key))
+        !down.is_empty() || keys(&store.bucket(), "db").await.iter().any(|key| !heads.contains(key))
     })
     .await;
     log_nodes.iter().for_each(|name| cluster.resume(name));
@@ -337,7 +354,7 @@ async fn a_rebuild_passes_over_a_head_that_gives_up_a_branchs_packs() {
     api.suspend("shop").await;
     let backup = whole_backup(&cluster).await;
     let key = api.show("shop").await["head"]["object"]["key"].take();
-    let refused = upload_a_head_that_knows_no_pins(&cluster, key.as_str().unwrap()).await;
+    let refused = upload_a_forgetful_head(&cluster, key.as_str().unwrap(), true).await;
 
     let _first = rebuild_from(&mut cluster, &backup).await;
     api.wait_until_healthy().await;
@@ -347,7 +364,7 @@ async fn a_rebuild_passes_over_a_head_that_gives_up_a_branchs_packs() {
 }
 
 /// Does what a page server with no history to keep would, had it read the pins before there were any. Gives the key.
-async fn upload_a_head_that_knows_no_pins(cluster: &Cluster, after: &str) -> String {
+pub async fn upload_a_forgetful_head(cluster: &Cluster, after: &str, with_a_commit: bool) -> String {
     let store = Store::new(Arc::new(cluster.store().bucket()), StoreOptions::default());
     let (database, _) = written_by(after).unwrap();
     let head = discover(&store, database, after, Position(0)).await.unwrap().unwrap();
@@ -356,7 +373,9 @@ async fn upload_a_head_that_knows_no_pins(cluster: &Cluster, after: &str) -> Str
     let (now, position, page_count) = (Timestamp::now(), head.position.next(), head.page_count);
     let record =
         Record { database, term: Term(2), position, timestamp: now, page_count, body: Body::Pages(vec![]) };
-    timeline.apply(&record.encode()).await.unwrap();
+    if with_a_commit {
+        timeline.apply(&record.encode()).await.unwrap();
+    }
     let upload = Upload {
         depth: Depth::Log,
         log_bytes_max: usize::MAX,
@@ -379,15 +398,21 @@ pub async fn whole_backup(cluster: &Cluster) -> Vec<Key> {
     keys(&cluster.store().bucket(), BACKUP).await
 }
 
-/// Loses every member's disk and all later backups, and starts a rebuild. Gives the member that does it.
-async fn rebuild_from(cluster: &mut Cluster, backup: &[Key]) -> Child {
-    let (bucket, catalogs) = (cluster.store().bucket(), cluster.names("catalog"));
-    for name in &catalogs {
-        cluster.wipe(name).await;
+/// Loses every member's disk and all later backups.
+pub async fn lose_the_catalog(cluster: &Cluster, backup: &[Key]) {
+    let bucket = cluster.store().bucket();
+    for name in cluster.names("catalog") {
+        cluster.wipe(&name).await;
     }
     for late in keys(&bucket, BACKUP).await.iter().filter(|key| !backup.contains(key)) {
         bucket.delete(late).await.unwrap();
     }
+}
+
+/// Loses the catalog, and starts a rebuild. Gives the member that does it.
+pub async fn rebuild_from(cluster: &mut Cluster, backup: &[Key]) -> Child {
+    lose_the_catalog(cluster, backup).await;
+    let catalogs = cluster.names("catalog");
     for name in cluster.names("compute").iter().chain(&catalogs[1..]) {
         cluster.restart(name).await;
     }
@@ -395,6 +420,6 @@ async fn rebuild_from(cluster: &mut Cluster, backup: &[Key]) -> Child {
     command_of(cluster, &catalogs[0], &[]).arg("--rebuild").stderr(Stdio::null()).spawn().unwrap()
 }
 
-async fn keys(bucket: &impl ObjectStore, folder: &str) -> Vec<Key> {
+pub async fn keys(bucket: &impl ObjectStore, folder: &str) -> Vec<Key> {
     bucket.list(Some(&folder.into())).map_ok(|object| object.location).try_collect().await.unwrap()
 }

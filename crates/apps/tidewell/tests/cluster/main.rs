@@ -23,6 +23,7 @@ mod log_disks;
 mod main_job;
 mod names;
 mod operations;
+mod rebuilds;
 mod repair;
 mod replicas;
 mod sleep;

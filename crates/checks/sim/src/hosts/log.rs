@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use tidewell_core::{DatabaseId, NodeName, Position, SegmentId, Term};
+use tidewell_core::{DatabaseId, NodeName, Position, SegmentId, Term, Timestamp};
 use tidewell_log_state::{Batch, DiskOp, DiskRead, LogNode, Output, frame};
 use tidewell_wire::catalog::Applied;
 use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog, Until};
+use tidewell_wire::row::Row;
 
 use super::Host;
 use crate::disk::Disk;
@@ -120,7 +121,9 @@ impl Host for LogHost {
             Message::Trim(database, uploaded) => process.state.trim(now, database, uploaded),
             Message::Answer(call, answer) => {
                 if let Ok(Applied { row, .. }) = *answer {
-                    let concern = process.state.row_read(now, call.database, row.as_ref());
+                    // This catalog is never rebuilt, so a row that it lacks has been dropped.
+                    let dropped = Row::tombstone(call.database, Timestamp(0));
+                    let concern = process.state.row_read(now, call.database, row.as_ref().or(Some(&dropped)));
                     if let Some(page_server) = row.and_then(|row| row.page_server).filter(|_| concern.upload)
                     {
                         io.send_to(&page_server, Message::Upload(call.database));

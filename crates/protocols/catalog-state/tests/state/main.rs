@@ -1,5 +1,6 @@
 //! The state machine and the leader's decisions, on a table in memory.
 
+mod chain;
 mod crashes;
 mod leader;
 mod pins;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::{DatabaseId, Position, SegmentId};
+use tidewell_wire::rebuild::LEAP;
 use tidewell_wire::row::{self, Row};
 
 use super::{Damage, LogNode, Output};
@@ -101,7 +102,10 @@ impl<P: Clone + PartialEq> LogNode<P> {
         }
     }
 
-    /// The answer to a poll: the row, or its absence, as a linearizable read showed it.
+    /// The answer to a poll: the row, as a linearizable read showed it. It is absent if the catalog has never known it.
+    ///
+    /// A catalog vouches only for what it has known. A rebuilt one may have missed a database, or a segment of an earlier
+    /// catalog's, so their records stay for another rebuild, until an upload passes them or the database is deleted.
     pub fn row_read(&mut self, now: Duration, database: DatabaseId, row: Option<&Row>) -> Concern {
         if let Some(row) = row {
             self.trim(now, database, row.uploaded());
@@ -111,12 +115,10 @@ impl<P: Clone + PartialEq> LogNode<P> {
         for id in known.segments.clone() {
             let segment = &self.segments[&id];
             let silent = now >= segment.heard_at + self.config.stale_after;
-            let Some(row) = row else {
-                self.forget(id);
-                continue;
-            };
+            let is_superseded =
+                |row: &Row| row.deleted || (1..LEAP).contains(&row.term.0.saturating_sub(segment.term.0));
             // Upload cures a lost copy, and frees the node of a segment whose upload is overdue.
-            match row.segments.iter().find(|listed| listed.id == id) {
+            match row.iter().flat_map(|row| &row.segments).find(|listed| listed.id == id) {
                 Some(row::Segment { end: Some(end), .. }) => {
                     concern.upload |= silent;
                     self.close(id, Some(*end));
@@ -126,7 +128,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 }
                 Some(_) => {}
                 // In its own term it may yet be listed: a roll-over or a take-over fills it first.
-                None if row.term > segment.term => self.forget(id),
+                None if row.is_some_and(is_superseded) => self.forget(id),
                 None if silent && segment.records.is_empty() => self.forget(id),
                 None => {}
             }

@@ -9,10 +9,16 @@
 //! The state machine is deterministic, so a base and the entries since give the table. Keys sort by age, and what
 //! is under a key is true whoever wrote it, so a deposed leader's late request does no harm. While nothing changes,
 //! nothing is asked of the store.
+//!
+//! A new base replaces the older objects of its own era. The backups that rebuilds started from are never deleted.
 
+mod census;
+mod listing;
 pub mod marker;
 pub mod reach;
+mod read;
 mod rebuild;
+mod salvage;
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -22,9 +28,11 @@ use futures::{StreamExt, TryStreamExt};
 use openraft::{EntryPayload, RaftLogReader};
 use serde::{Deserialize, Serialize};
 use tidewell_catalog_state::backup::is_news;
-use tidewell_catalog_state::{Backup, Op, read};
+use tidewell_catalog_state::{Backup, Op};
 use tidewell_core::{Format, Timestamp};
-use tokio::time::sleep;
+use tidewell_wire::catalog::{Answer, CatalogError};
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
 
 use crate::disk::Pairs;
 use crate::member::Member;
@@ -32,6 +40,9 @@ use crate::raft::Batch;
 
 const FOLDER: &str = "catalog/backup/";
 const EVERY: Duration = Duration::from_secs(1);
+/// Just under the time after which a sender gives up on one copy of a call.
+const WAIT_MAX: Duration = Duration::from_secs(4);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const PUTS_IN_FLIGHT: usize = 8;
 /// A new base is due once the entries since the last outweigh it, or would take too many requests to read.
 const LOG_BYTES_MIN: u64 = 16 << 20;
@@ -82,7 +93,7 @@ pub async fn insist<T, E: Display, F: Future<Output = Result<T, E>>>(
     loop {
         match request().await {
             Ok(answer) => return answer,
-            Err(error) if pause >= Duration::from_secs(1) => tracing::warn!(%error, "can't {what}"),
+            Err(error) if pause >= RETRY_PAUSE => tracing::warn!(%error, "can't {what}"),
             Err(_) => pause *= 2,
         }
         sleep(pause).await;
@@ -100,13 +111,32 @@ pub async fn found(member: &Member) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// How far this leader's backup reaches, for the answers that wait for it.
+#[derive(Default)]
+pub struct Saved {
+    through: watch::Sender<u64>,
+    wanted: Notify,
+}
+
+/// Waits until the store has every change so far.
+pub async fn catch_up(member: &Member) -> Answer<()> {
+    member.barrier.pass().await?;
+    let (applied, mut through) = (member.state.applied_index(), member.saved.through.subscribe());
+    member.saved.wanted.notify_one();
+    let saved = timeout(WAIT_MAX, through.wait_for(|through| *through >= applied)).await;
+    saved
+        .map(drop)
+        .map_err(|_| CatalogError::Unavailable("the store isn't taking the catalog's backup".into()))
+}
+
 /// Backs up each change, for as long as this member leads. Ends only if its own disk fails.
 pub async fn keep(member: &Member) -> anyhow::Result<()> {
-    let mut backup = member.state.read(read::backup).expect("the catalog is founded");
+    let mut backup = member.state.read(tidewell_catalog_state::read::backup).expect("the catalog is founded");
     // Up to here the log holds no news that the store lacks.
     let mut quiet_through = backup.through.unwrap_or(0);
     loop {
-        sleep(EVERY).await;
+        member.saved.through.send_replace(quiet_through);
+        timeout(EVERY, member.saved.wanted.notified()).await.ok();
         let behind = member.metrics.backup_behind.get();
         let applied = member.state.applied_index();
         let news = match batches(member, quiet_through + 1, applied).await? {
@@ -178,9 +208,9 @@ async fn save_base(member: &Member, old: Backup) -> anyhow::Result<Backup> {
     let sizes: Vec<u64> = puts.buffer_unordered(PUTS_IN_FLIGHT).try_collect().await?;
     put(member, format!("{stem}-end"), Piece::BaseEnd { parts: sizes.len() as u64, taken }).await?;
 
-    if old.through.is_some() || old.era > 0 {
+    if old.through.is_some() {
         let mut older = member.store.list(FOLDER).await?;
-        older.retain(|key| *key < stem);
+        older.retain(|key| *key < stem && read::place(key).is_some_and(|(era, _)| era == old.era));
         member.store.delete(older).await?;
     }
     Ok(Backup { era: old.era, through, base_bytes: sizes.iter().sum(), log_bytes: 0, log_objects: 0 })

@@ -1,82 +1,50 @@
-//! Rebuilds a lost catalog from its backup, and says what is missing from it.
+//! Rebuilds a lost catalog from its backup, the store and the log nodes, and says what is missing from it.
 //!
-//! The backup is a second or so behind what was lost. Heads recorded in that time are found again in the store, and
-//! open segments are taken over from the log nodes as after any crash. What remains is worked out by comparing the
-//! rows with the store's objects and the log nodes' segments, before any node can act on the rows.
+//! The backup is behind what was lost, by a second or by much more. Before any node can act on its rows, they are
+//! compared with what the nodes hold (`census`) and with the store's objects (`salvage`). Nothing is deleted here.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use anyhow::Context;
-use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_catalog_state::backup::{drop_intentions, ids, revive, unfound};
+use futures::{StreamExt, stream};
+use tidewell_catalog_state::backup::{
+    Chain, Holdings, Recovered, adopt, drop_intentions, ids, pin_ancestor, recovered_name, revive, unfound,
+};
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
-use tidewell_core::{DatabaseId, Format, HeadRef, PinId, Position, Timestamp};
-use tidewell_layer_format::{ROOT, uploaded_under, written_by};
-use tidewell_layer_reader::Head;
-use tidewell_layer_writer::{discover, is_undercut};
-use tidewell_wire::catalog::Command;
-use tidewell_wire::fleet::{NodeInfo, Role};
-use tidewell_wire::log::ListHeld;
-use tidewell_wire::row::{Pin, PinPurpose, Row};
-use tidewell_wire::{Call, Ping};
-use tokio::time::{sleep, timeout};
+use tidewell_core::{DatabaseId, NodeName, Timestamp};
+use tidewell_layer_format::ROOT;
+use tidewell_layer_writer::{Candidate, Packs};
+use tidewell_wire::fleet::{NodeState, Role};
+use tidewell_wire::row::{PinPurpose, Row};
+use tokio::time::sleep;
 
-use super::{FOLDER, Piece, Stored, insist, part_key};
-use crate::disk::Block;
+use super::census::{self, Census};
+use super::listing::{Objects, each_key, list_objects};
+use super::read::{Restored, place, restore};
+use super::salvage::{Salvage, Subject, salvage};
+use super::{RETRY_PAUSE, insist};
 use crate::member::Member;
 
-const REQUESTS_IN_FLIGHT: usize = 64;
+const DATABASES_IN_FLIGHT: usize = 128;
 const LOAD_PAIRS: usize = 2048;
-const CALL_TIME: Duration = Duration::from_secs(5);
 const REPORT: &str = "rebuild-report.txt";
 
-/// Loads the newest backup among `keys`, if there is one, and gives the era that follows it.
+/// Loads what can be recovered, given the backup's `keys`, and gives the era that follows. A new cluster has nothing.
 pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
-    let Some(stem) = keys.iter().filter_map(|key| key.strip_suffix("-end")).max() else { return Ok(0) };
-    let (era, index) = stem[FOLDER.len()..].split_once('-').context("a backup has a malformed key")?;
-    let logs = keys
-        .iter()
-        .filter(|key| key.ends_with("-log") && key[FOLDER.len()..].starts_with(era) && ***key > *stem);
-    let (mut table, taken) = read_base(member, stem).await?;
-    let mut report = Vec::new();
-    let now = replay(member, &mut table, index.parse()?, logs.cloned().collect(), &mut report)
-        .await
-        .unwrap_or(taken);
-
+    let mut is_new = keys.is_empty() && !member.options.rebuild;
+    each_key(member, usize::from(is_new), |_| is_new = false).await;
+    if is_new {
+        return Ok(0);
+    }
+    let Restored { mut table, changed, late, findings } = restore(&member.store, keys).await?;
     crate::identity::claim_store(member, &table).await;
     let nodes: Vec<_> = read::nodes(&table).into_iter().map(|record| record.state).collect();
-    for compute in nodes.iter().filter(|node| node.info.role == Role::Compute) {
-        // It may be writing to a segment that no row here lists, and that nothing would ever seal.
-        while ask(member, &compute.info, Ping).await == Some(compute.info.incarnation) {
-            tracing::warn!(compute = %compute.info.name, "the rebuild waits for this compute to be stopped or restarted");
-            sleep(CALL_TIME).await;
-        }
-    }
+    let now = changed.unwrap_or_else(Timestamp::now);
     drop_intentions(&mut table, now);
-    let Found { mut newer_heads, uploads } = compare_with_store(member, &table, &mut report).await?;
-    let ids = ids(&table);
-    ids.iter().for_each(|id| revive(&mut table, now, *id, newer_heads.remove(id)));
-    uploads.into_iter().for_each(|(database, pin)| keep_upload(&mut table, now, database, pin));
-    let log_nodes = nodes
-        .iter()
-        .filter(|node| node.info.role == Role::Log && !node.retired_disks.contains(&node.info.disk));
-    let ends =
-        compare_with_log(member, &table, log_nodes.map(|node| &node.info).collect(), &mut report).await;
-    ids.iter().for_each(|id| keep_history(&mut table, now, *id, ends.as_ref()));
-
-    report.insert(0, format!(
-        "Rebuilt {} databases from a backup whose last change is from {}. Any later change to teams, settings, \
-         tokens' revocation or usage is lost. Findings: {}.",
-        read::totals(&table).databases,
-        jiff::Timestamp::from_millisecond(now.0 as i64)?,
-        report.len(),
-    ));
-    report.iter().for_each(|finding| tracing::warn!(finding, "rebuild"));
-    tidewell_node::write_atomically(
-        &member.node.args.data_dir.join(REPORT),
-        (report.join("\n") + "\n").as_bytes(),
-    )?;
+    let mut rebuild = Rebuild { member, table, now, findings, may_lack_commits: false };
+    rebuild.recover(&nodes).await;
+    let Rebuild { mut table, findings, .. } = rebuild;
+    late.into_iter().for_each(|op| drop(apply(&mut table, now, op)));
+    report(member, &table, changed, &findings)?;
 
     unfound(&mut table);
     let mut pairs = table.into_iter().peekable();
@@ -84,243 +52,197 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
         let op = Op::Load(pairs.by_ref().take(LOAD_PAIRS).collect());
         insist("load the backup", || member.proposer.propose(op.clone())).await;
     }
-    Ok(era.parse::<u64>()? + 1)
+    Ok(keys.iter().filter_map(|key| place(key)).max().map_or(0, |(era, _)| era) + 1)
 }
 
-async fn get(member: &Member, key: String) -> anyhow::Result<Piece> {
-    let stored = Stored::decode(&member.store.get(&key).await?).with_context(|| key.clone())?;
-    anyhow::ensure!(stored.key == key, "{key} holds {}", stored.key);
-    Ok(stored.piece)
-}
-
-async fn read_base(member: &Member, stem: &str) -> anyhow::Result<(MemoryTable, Timestamp)> {
-    let Piece::BaseEnd { parts, taken } = get(member, format!("{stem}-end")).await? else {
-        anyhow::bail!("{stem} has no end")
+fn report(
+    member: &Member,
+    table: &MemoryTable,
+    changed: Option<Timestamp>,
+    findings: &[String],
+) -> anyhow::Result<()> {
+    let source = match changed {
+        Some(time) => format!(
+            "a backup whose last change is from {}",
+            jiff::Timestamp::from_millisecond(time.0 as i64)?
+        ),
+        None => "no backup".into(),
     };
-    let mut parts =
-        stream::iter(0..parts).map(|part| get(member, part_key(stem, part))).buffered(REQUESTS_IN_FLIGHT);
-    let mut table = MemoryTable::new();
-    while let Some(part) = parts.try_next().await? {
-        let Piece::BasePart(pairs) = part else { anyhow::bail!("{stem} has a malformed part") };
-        for (_, block) in pairs {
-            table.extend(
-                Block::unpack(&block)?.pairs.iter().map(|(key, value)| (key.to_vec(), value.to_vec())),
-            );
-        }
-    }
-    Ok((table, taken))
+    let summary = format!(
+        "Rebuilt {} databases from the store, the log nodes and {source}. Later usage is lost. Findings: {}.",
+        read::totals(table).databases,
+        findings.len(),
+    );
+    let lines: Vec<_> = [&summary].into_iter().chain(findings).map(String::as_str).collect();
+    lines.iter().for_each(|finding| tracing::warn!(finding, "rebuild"));
+    let path = member.node.args.data_dir.join(REPORT);
+    Ok(tidewell_node::write_atomically(&path, (lines.join("\n") + "\n").as_bytes())?)
 }
 
-/// Applies the entries after `through`, up to the first that is missing. Gives the time of the last.
-async fn replay(
-    member: &Member,
-    table: &mut MemoryTable,
-    mut through: u64,
-    keys: Vec<String>,
-    report: &mut Vec<String>,
-) -> Option<Timestamp> {
-    let mut now = None;
-    let mut pieces = stream::iter(keys).map(|key| get(member, key)).buffered(REQUESTS_IN_FLIGHT);
-    while let Some(piece) = pieces.next().await {
-        match piece {
-            Ok(Piece::Log { first, last, batches }) if first <= through + 1 => {
-                for (_, batch) in batches.into_iter().filter(|(index, _)| *index > through) {
-                    now = Some(batch.now);
-                    batch.ops.into_iter().for_each(|op| drop(apply(table, batch.now, op)));
+struct Rebuild<'a> {
+    member: &'a Member,
+    table: MemoryTable,
+    now: Timestamp,
+    findings: Vec<String>,
+    may_lack_commits: bool,
+}
+
+impl Rebuild<'_> {
+    async fn recover(&mut self, nodes: &[NodeState]) {
+        let backed_up: BTreeSet<_> = ids(&self.table).into_iter().collect();
+        let (census, mut objects, mut salvaged) = loop {
+            let mut census = Census::take(self.member, read::cluster(&self.table), nodes).await;
+            census.rows.drain(..).for_each(|row| _ = adopt(&mut self.table, self.now, row));
+            let objects = list_objects(self.member, &self.table).await;
+            let salvaged = self.salvage_all(&census, &objects, &backed_up).await;
+            if census.silent_page_servers.is_empty() || !salvaged.values().any(|it| it.passed_over) {
+                break (census, objects, salvaged);
+            }
+            // If it knows that head to be recorded, it will delete what the chosen one needs.
+            for node in &census.silent_page_servers {
+                while census::rows_of(self.member, node).await.is_none() {
+                    tracing::warn!(node = %node.name, "the rebuild waits for this page server. If its machine is off, start every catalog member with --rebuild-without and its name");
+                    sleep(RETRY_PAUSE).await;
                 }
-                through = through.max(last);
             }
-            Ok(_) => report.push(format!(
-                "Part of the backup is left out, since the entries after {through} are missing."
-            )),
-            Err(error) => report.push(format!("Part of the backup can't be read: {error:#}.")),
-        }
-    }
-    report.dedup();
-    now
-}
-
-async fn ask<C: Call>(member: &Member, node: &NodeInfo, request: C) -> Option<C::Reply> {
-    let reply = member.node.network.link(&node.address).call(&request);
-    timeout(CALL_TIME, reply).await.ok()?.ok()
-}
-
-/// What the store holds that the backup may not know of.
-struct Found {
-    newer_heads: BTreeMap<DatabaseId, HeadRef>,
-    /// Large transactions' uploads.
-    uploads: BTreeSet<(DatabaseId, PinId)>,
-}
-
-/// Lists every object once.
-async fn compare_with_store(
-    member: &Member,
-    table: &MemoryTable,
-    report: &mut Vec<String>,
-) -> anyhow::Result<Found> {
-    let (client, mut uploads, mut stored) = (member.node.store()?, BTreeSet::new(), BTreeSet::new());
-    let (mut unknown, mut headed, mut later) =
-        (BTreeSet::new(), BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-    let (mut listing, mut last) = (client.listing(ROOT, None), None);
-    while let Some(object) = listing.next().await {
-        let Ok(object) = object else {
-            sleep(CALL_TIME / 50).await;
-            listing = client.listing(ROOT, last.clone());
-            continue;
         };
-        let offset = last.insert(object.key).as_str();
-        uploads.extend(uploaded_under(offset));
-        let Some((id, generation)) = written_by(offset) else { continue };
-        stored.insert(id);
-        match read::row(table, id) {
-            None => drop(unknown.insert(id)),
-            Some(row) if row.head.as_ref().is_some_and(|head| head.object.key == offset) => {
-                headed.insert(id, object.modified);
-            }
-            Some(row)
-                if generation > row.generation
-                    || (generation == row.generation && row.page_server.is_some()) =>
-            {
-                later.entry(id).or_default().push((object.modified, offset.to_string()));
-            }
-            Some(_) => {}
-        }
-    }
-    let searches = later.into_iter().filter_map(|(id, mut objects)| {
-        objects.retain(|(written, _)| headed.get(&id).is_none_or(|head| written >= head));
-        // Of two heads at one position, the first in this order wins: the other may have been refused.
-        objects.sort_by(|a, b| b.cmp(a));
-        let keys = objects.into_iter().map(|(_, key)| key).collect();
-        let row = read::row(table, id).filter(|row| !row.deleted)?;
-        // Settling, a survey and the expiry of history each replace a head at its own position.
-        let is_gone = row.head.is_some() && !headed.contains_key(&id);
-        let at_least = if is_gone { row.uploaded() } else { row.uploaded().next() };
-        // A branch's pin goes only after its objects have, and no deleted branch's matters.
-        let is_there =
-            |child| stored.contains(&child) && read::row(table, child).is_some_and(|row| !row.deleted);
-        let branches = read::pins(table, id).into_iter().filter_map(|pin| match pin.purpose {
-            PinPurpose::Branch { position, child } if is_there(child) => Some(position),
-            _ => None,
-        });
-        Some(newest_head(member, row, at_least, keys, branches.collect()))
-    });
-    let found: Vec<_> =
-        stream::iter(searches.collect::<Vec<_>>()).buffer_unordered(REQUESTS_IN_FLIGHT).try_collect().await?;
-    let newer: BTreeMap<_, _> = found.into_iter().flatten().collect();
-
-    for id in unknown {
-        report.push(format!(
-            "The objects under {ROOT}{id}/ have no row: that database was created after the backup."
-        ));
-    }
-    let rows = ids(table).into_iter().filter_map(|id| read::row(table, id));
-    for row in rows.filter(|row| !row.deleted && row.head.is_some()) {
-        if !headed.contains_key(&row.id) && !newer.contains_key(&row.id) {
-            report.push(format!(
-                "Database {} can't be read: its head is gone. It may have been deleted.",
-                row.name
-            ));
-        }
-    }
-    Ok(Found { newer_heads: newer, uploads })
-}
-
-/// Pins an upload that an open segment may name, in case its own pin is lost. The position of its commit is unknown,
-/// so it gets a restore's pin, which lasts until the database is idle.
-fn keep_upload(table: &mut MemoryTable, now: Timestamp, database: DatabaseId, id: PinId) {
-    if let Some(row) = read::row(table, database) {
-        let purpose = PinPurpose::Restore { position: row.uploaded(), term: row.term };
-        // This is refused if the pin is there, or the row has no open segment.
-        apply(table, now, Command::Pin(Pin { id, database, purpose }).into());
-    }
-}
-
-/// Holds an awake database's history until its log is uploaded, since that may have a restore whose pin is lost.
-/// If the log's `ends` are unknown, that is until it is idle.
-fn keep_history(table: &mut MemoryTable, now: Timestamp, database: DatabaseId, ends: Option<&Ends>) {
-    let Some(row) = read::row(table, database).filter(|row| row.owner.is_some()) else { return };
-    let position = ends.map_or(Position(u64::MAX), |ends| ends.get(&database).copied().unwrap_or_default());
-    if position > row.uploaded() {
-        let (id, purpose) = (Pin::ALL_HISTORY, PinPurpose::Upload { position, term: row.term });
-        // An earlier rebuild may have left one.
-        apply(table, now, Command::Unpin { database, pin: id }.into());
-        apply(table, now, Command::Pin(Pin { id, database, purpose }).into());
-    }
-}
-
-/// A head holds only committed records, so any that is whole will do, whether or not it was recorded. The exception
-/// is one that gives up the packs of `branches`. The catalog can't have recorded that, so the log has its records.
-async fn newest_head(
-    member: &Member,
-    row: Row,
-    at_least: Position,
-    keys: Vec<String>,
-    branches: Vec<Position>,
-) -> anyhow::Result<Option<(DatabaseId, HeadRef)>> {
-    let floor = row.floor();
-    let mut newest: Option<HeadRef> = None;
-    for key in keys {
-        let store = &member.store.with_own_cache();
-        let head = match discover(store, row.id, &key, floor).await {
-            Err(tidewell_layer_format::Error::Missing(_) | tidewell_layer_format::Error::Damaged { .. }) => {
-                None
-            }
-            head => head?,
-        };
-        if let Some(head) = &head
-            && Head::open(store, row.id, head).await?.view(head.position).await.is_err()
+        self.findings.extend_from_slice(&census.findings);
+        for info in census.nodes.values().filter(|info| nodes.iter().all(|node| node.info.name != info.name))
         {
-            continue;
+            apply(&mut self.table, self.now, Op::Node { info: info.clone(), alive: true });
         }
-        if let (Some(earlier), Some(later), false) = (&row.head, &head, branches.is_empty())
-            && is_undercut(store, row.id, [earlier, later], &branches).await?
-        {
-            continue;
-        }
-        let rank = |head: &HeadRef| (head.position, written_by(&head.object.key));
-        newest = head.filter(|head| head.position >= at_least).into_iter().chain(newest).max_by_key(rank);
-    }
-    Ok(newest.map(|head| (row.id, head)))
-}
 
-/// The last position that any log node holds of each database.
-type Ends = BTreeMap<DatabaseId, Position>;
-
-/// Reports the records of segments that were opened after the backup. Gives the ends, if every node answered.
-async fn compare_with_log(
-    member: &Member,
-    table: &MemoryTable,
-    nodes: Vec<&NodeInfo>,
-    report: &mut Vec<String>,
-) -> Option<Ends> {
-    let answers = futures::future::join_all(nodes.iter().map(|node| ask(member, node, ListHeld))).await;
-    let (mut lost, mut ends, all_answered) =
-        (BTreeMap::new(), Ends::new(), answers.iter().all(Option::is_some));
-    for (node, answer) in nodes.iter().zip(answers) {
-        if answer.is_none() {
-            report.push(format!(
-                "Log node {} didn't answer, so commits that it holds may be lost unseen.",
-                node.name
-            ));
+        for (id, salvage) in &salvaged {
+            self.add_if_unknown(*id, salvage, objects.contains_key(id));
         }
-        for (id, segment, last) in answer.unwrap_or_default() {
-            ends.entry(id).and_modify(|end| *end = last.max(*end)).or_insert(last);
-            let row = read::row(table, id);
-            let accounted = |row: &Row| {
-                row.deleted
-                    || last <= row.position.max(row.uploaded())
-                    || row.segments.iter().any(|known| known.id == segment)
+        let compute = census.in_role(Role::Compute).next().map_or("compute".into(), |node| node.name.clone());
+        for id in ids(&self.table) {
+            let Objects { generation, uploads, .. } = objects.remove(&id).unwrap_or_default();
+            let salvage = salvaged.get_mut(&id);
+            salvage.as_deref().inspect(|salvage| self.name_losses(id, salvage));
+            let (head, chain) = salvage.map(|it| (it.head.take(), it.chain.take())).unwrap_or_default();
+            let found = Recovered {
+                head: head.map(|(head, _)| head),
+                chain,
+                term: census.holdings.get(&id).map(Holdings::highest_term).unwrap_or_default(),
+                generation,
+                uploads: uploads.into_iter().collect(),
+                may_go_on: !census.findings.is_empty(),
             };
-            if !row.as_ref().is_some_and(accounted) {
-                let name = row.map_or_else(|| format!("with the id {id}"), |row| row.name);
-                lost.entry(name).and_modify(|most: &mut Position| *most = last.max(*most)).or_insert(last);
+            revive(&mut self.table, self.now, id, found, &compute);
+        }
+        for (child, salvage) in salvaged {
+            for (ancestor, packs) in &salvage.borrowed {
+                self.pin_packs(child, *ancestor, packs).await;
             }
         }
+        if self.may_lack_commits || census.is_partial {
+            let computes = nodes.iter().map(|node| &node.info).filter(|node| node.role == Role::Compute);
+            census::outlast(self.member, computes).await;
+        }
     }
-    for (name, last) in lost {
-        report.push(format!(
-            "Database {name} has lost commits up to position {last}, in a segment that the backup lacks."
+
+    /// Looks into each database of which the store or the log may have more, or less, than its row says.
+    async fn salvage_all(
+        &self,
+        census: &Census,
+        objects: &BTreeMap<DatabaseId, Objects>,
+        backed_up: &BTreeSet<DatabaseId>,
+    ) -> BTreeMap<DatabaseId, Salvage> {
+        let (table, nothing) = (&self.table, &Holdings::default());
+        let all: BTreeSet<_> =
+            ids(table).iter().chain(objects.keys()).chain(census.holdings.keys()).copied().collect();
+        let look = |id: DatabaseId| async move {
+            let holdings = census.holdings.get(&id).unwrap_or(nothing);
+            let row = match read::entry(table, id) {
+                Some(entry) if entry.row.deleted || entry.deleting => return None,
+                Some(entry) => entry.row,
+                None if read::is_spent(table, id) => return None,
+                None => Row::new(id, recovered_name(id)),
+            };
+            let is_new = !backed_up.contains(&id);
+            let as_recorded = objects.get(&id).map_or(row.head.is_none(), |objects| {
+                objects.has_head && objects.generation <= row.generation && row.page_server.is_none()
+            });
+            if as_recorded && !is_new && row.segments.is_empty() && !holdings.has_records() {
+                return None;
+            }
+            // A branch's pin goes only after its objects have, and no deleted branch's matters.
+            let is_there =
+                |id| objects.contains_key(&id) && read::row(table, id).is_some_and(|row| !row.deleted);
+            let branches = read::pins(table, id).into_iter().filter_map(|pin| match pin.purpose {
+                PinPurpose::Branch { position, child } if is_there(child) => Some(position),
+                _ => None,
+            });
+            let subject = Subject { row: &row, holdings, branches: &branches.collect::<Vec<_>>(), is_new };
+            let read = || salvage(self.member, census, &subject);
+            Some((id, insist("read a database's heads", read).await))
+        };
+        let looks = stream::iter(all).map(look).buffer_unordered(DATABASES_IN_FLIGHT);
+        looks.filter_map(std::future::ready).collect().await
+    }
+
+    fn add_if_unknown(&mut self, id: DatabaseId, salvage: &Salvage, has_objects: bool) {
+        if read::row(&self.table, id).is_some() {
+            return;
+        }
+        let chain = salvage.chain.as_ref().expect("only a row's own head can be gone");
+        if salvage.head.is_none() && chain.segments.is_empty() {
+            if let Some(last) = chain.lost_through {
+                self.findings.push(format!(
+                    "A database with the id {id} has lost its commits up to position {last}: the store has no head of it."
+                ));
+            } else if has_objects {
+                self.findings.push(format!(
+                    "The objects under {ROOT}{id}/ make no whole database. They stay in the store."
+                ));
+            }
+            return;
+        }
+        let mut row = Row { version: 1, ..Row::new(id, recovered_name(id)) };
+        row.page_size = salvage.head.as_ref().map_or(row.page_size, |(_, size)| *size);
+        self.findings.push(format!(
+            "Database {} was created after the backup. Its commits are there, but not its name, team or settings.",
+            row.name
         ));
+        adopt(&mut self.table, self.now, row);
     }
-    all_answered.then_some(ends)
+
+    fn name_losses(&mut self, id: DatabaseId, salvage: &Salvage) {
+        let name = read::row(&self.table, id).expect("the row was listed").name;
+        let mut losses: Vec<_> =
+            salvage.damage.iter().map(|damage| format!("may have lost commits: {damage}")).collect();
+        if let Some(Chain { end, lost_through, .. }) = &salvage.chain {
+            let known =
+                lost_through.map(|last| format!("has lost commits after position {end}, up to {last}"));
+            let feared = salvage.is_cut_short.then(|| format!("may have lost commits after position {end}"));
+            losses.extend(known.or(feared));
+        }
+        self.may_lack_commits |= !losses.is_empty();
+        if salvage.chain.is_none() {
+            losses.push("can't be read: its head is missing. It may have been deleted".into());
+        } else if !salvage.awaits.is_empty() {
+            let nodes = Vec::from_iter(salvage.awaits.iter().map(NodeName::as_str)).join(",");
+            losses.push(format!(
+                "waits for missing log disks. If they are lost, rebuild again with --rebuild-without {nodes}"
+            ));
+        }
+        self.findings.extend(losses.iter().map(|loss| format!("Database {name} {loss}.")));
+    }
+
+    async fn pin_packs(&mut self, child: DatabaseId, ancestor: DatabaseId, packs: &Packs) {
+        let head = read::row(&self.table, ancestor).and_then(|row| row.head);
+        let (heads, _) = insist("read a branch's ancestor", || {
+            Candidate::find(&self.member.store, ancestor, head.as_ref())
+        })
+        .await;
+        let recorded = heads.iter().find(|found| Some(found.head.reference()) == head.as_ref());
+        match recorded.and_then(|head| head.position_using(packs)) {
+            Some(position) => pin_ancestor(&mut self.table, self.now, child, ancestor, position),
+            None => self.findings.push(format!(
+                "Database {} may lack pages: it is a branch, and its ancestor has given them up.",
+                read::row(&self.table, child).expect("a database with a head has a row").name
+            )),
+        }
+    }
 }

@@ -198,5 +198,6 @@ pub async fn delete(State(gateway): Shared, Database { row, .. }: Database) -> R
     }
     gateway.routes.forget_database(&row.name);
     gateway.announce(&row, applied.row).await;
+    gateway.await_backup().await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -21,7 +21,9 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
 use bytes::Bytes;
+use tidewell_hrana::code;
 use tidewell_wire::catalog::{Applied, CatalogError, Command};
+use tidewell_wire::rebuild::AwaitBackup;
 use utoipa::OpenApi;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -128,6 +130,20 @@ impl Gateway {
     async fn command(&self, command: &Command) -> Result<Option<tidewell_wire::row::Row>> {
         let Applied { verdict, row } = self.propose(command).await?;
         Ok(verdict.map(|()| row)?)
+    }
+
+    /// Ends a revocation or a deletion. Nothing but the catalog's backup could tell a rebuild of one.
+    async fn await_backup(&self) -> Result<()> {
+        let mut saved = self.node.catalog.call(&AwaitBackup).await;
+        if let Err(CatalogError::Unavailable(_)) = saved {
+            // A backup of the whole table may have been in the way.
+            saved = self.node.catalog.call(&AwaitBackup).await;
+        }
+        saved.map_err(|why| {
+            let message =
+                format!("the change is in force, but would not yet survive the loss of the catalog: {why}");
+            Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message)
+        })
     }
 
     /// Runs work to its end even if its client goes away, so that it never leaves objects half made.

@@ -73,6 +73,7 @@ pub async fn issue(
     responses((status = 204)))]
 pub async fn revoke(State(gateway): Shared, Database { row, .. }: Database) -> Result<StatusCode> {
     gateway.revoke_tokens(row).await?;
+    gateway.await_backup().await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -109,6 +110,7 @@ pub async fn revoke_for_team(
         })?;
     }
     leases_end.await;
+    gateway.await_backup().await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -1,0 +1,327 @@
+//! What a rebuilt catalog recovers from the log nodes and the store, and what it must not bring back.
+
+use std::fs;
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+use tidewell_testkit::{Api, Cluster, eventually};
+use tokio::process::Child;
+use tokio::time::{sleep, timeout};
+
+use crate::catalog::{
+    A_WHILE, BACKUP, command_of, keys, lose_the_catalog, names, rebuild_from, upload_a_forgetful_head,
+    whole_backup,
+};
+use crate::start;
+
+const STAY_AWAKE: [&str; 2] = ["--idle-timeout-ms", "600000"];
+
+/// Starts every member with `--rebuild` and these options.
+fn start_members(cluster: &Cluster, options: &[&str]) -> Vec<Child> {
+    let start = |name: &String| {
+        let mut command = command_of(cluster, name, &[]);
+        command.arg("--rebuild").args(options).stderr(Stdio::null()).spawn().unwrap()
+    };
+    cluster.names("catalog").iter().map(start).collect()
+}
+
+pub fn report(cluster: &Cluster) -> String {
+    let read =
+        |name: &String| fs::read_to_string(cluster.node(name).data_dir.join("rebuild-report.txt")).ok();
+    cluster.names("catalog").iter().find_map(read).unwrap()
+}
+
+pub async fn until_it_serves(api: &Api) {
+    eventually("the catalog serves", async || api.call("GET", "databases", Value::Null).await.is_ok()).await;
+}
+
+async fn restart_all(cluster: &mut Cluster, role: &str) {
+    for name in cluster.names(role) {
+        cluster.restart(&name).await;
+    }
+}
+
+async fn kill_all(cluster: &Cluster, role: &str) {
+    for name in cluster.names(role) {
+        cluster.kill(&name).await;
+    }
+}
+
+async fn recovered_name(api: &Api, name: &str) -> String {
+    format!("recovered-{}", api.show(name).await["id"].as_str().unwrap())
+}
+
+/// Checks that the table holds 1 to `last`, and goes on working from cold.
+async fn holds(api: &Api, name: &str, last: u64) {
+    let (database, rows) = (api.database(name), |last| json!(Vec::from_iter((1..=last).map(|x| [x]))));
+    assert_eq!(database.rows("SELECT x FROM t").await, rows(last), "{name}");
+    database.run(&format!("INSERT INTO t (x) VALUES ({})", last + 1)).await;
+    api.evict(name).await;
+    assert_eq!(database.rows("SELECT x FROM t").await, rows(last + 1), "{name}");
+    assert_eq!(database.value("PRAGMA integrity_check").await, "ok");
+}
+
+async fn create(api: &Api, name: &str) {
+    api.create(name).await.run("CREATE TABLE t(x, pad); INSERT INTO t (x) VALUES (1)").await;
+}
+
+async fn add(api: &Api, name: &str, x: u64) {
+    api.database(name).run(&format!("INSERT INTO t (x) VALUES ({x})")).await;
+}
+
+#[tokio::test]
+async fn segments_and_databases_that_the_backup_lacks_are_recovered_after_every_node_has_died() {
+    let mut cluster = start(&[&STAY_AWAKE[..], &["--log-nodes", "5"]].concat()).await;
+    let (api, store) = (cluster.api(), cluster.store());
+    for name in ["idle", "awake"] {
+        create(&api, name).await;
+    }
+    api.suspend("idle").await;
+    let backup = whole_backup(&cluster).await;
+    add(&api, "idle", 2).await;
+    api.suspend("idle").await;
+
+    // From here on commits are only in the log, in a segment for each take-over.
+    store.set_faults(json!({"put_error_rate": 1.0, "put_error_keys": "db/"})).await;
+    create(&api, "new").await;
+    for round in 2..=4 {
+        for (name, x) in [("idle", round + 1), ("awake", round), ("new", round)] {
+            add(&api, name, x).await;
+        }
+        restart_all(&mut cluster, "compute").await;
+    }
+    let new = recovered_name(&api, "new").await;
+    lose_the_catalog(&cluster, &backup).await;
+    for role in ["compute", "page", "log"] {
+        restart_all(&mut cluster, role).await;
+    }
+    store.set_faults(json!({"put_error_rate": 0.0})).await;
+    let _members = start_members(&cluster, &[]);
+    api.wait_until_healthy().await;
+
+    for (name, last) in [("idle", 5), ("awake", 4), (&new, 4)] {
+        holds(&api, name, last).await;
+    }
+    let report = report(&cluster);
+    assert!(report.contains("Findings: 1.") && report.contains(&new), "{report}");
+}
+
+#[tokio::test]
+async fn computes_may_run_on_and_page_servers_give_new_databases_their_names() {
+    let cluster = start(&STAY_AWAKE).await;
+    let api = cluster.api();
+    for name in ["idle", "awake"] {
+        create(&api, name).await;
+    }
+    api.suspend("idle").await;
+    let backup = whole_backup(&cluster).await;
+    create(&api, "new").await;
+    // An export waits for the page server, which therefore has the row.
+    api.export("new").await.unwrap();
+    add(&api, "idle", 2).await;
+    lose_the_catalog(&cluster, &backup).await;
+    for (name, x) in [("idle", 3), ("awake", 2), ("new", 2)] {
+        add(&api, name, x).await;
+    }
+
+    let _members = start_members(&cluster, &[]);
+    api.wait_until_healthy().await;
+    for (name, last) in [("idle", 3), ("awake", 2), ("new", 2)] {
+        holds(&api, name, last).await;
+    }
+    assert!(report(&cluster).contains("Findings: 0."), "{}", report(&cluster));
+}
+
+#[tokio::test]
+async fn a_branch_that_the_backup_lacks_keeps_its_parents_packs() {
+    let mut cluster = start(&["--node-option", "page=--grace-ms=300"]).await;
+    let api = cluster.api();
+    create(&api, "shop").await;
+    api.database("shop").run("UPDATE t SET pad = randomblob(8000000)").await;
+    api.suspend("shop").await;
+    let backup = whole_backup(&cluster).await;
+    api.post("databases", json!({"name": "branch", "from": {"database": "shop"}})).await;
+    let branch = recovered_name(&api, "branch").await;
+    kill_all(&cluster, "page").await;
+    let _first = rebuild_from(&mut cluster, &backup).await;
+    restart_all(&mut cluster, "page").await;
+    api.wait_until_healthy().await;
+
+    api.database("shop").run("UPDATE t SET pad = randomblob(8000000)").await;
+    api.suspend("shop").await;
+    api.delete("shop").await;
+    sleep(A_WHILE).await;
+    holds(&api, &branch, 1).await;
+}
+
+#[tokio::test]
+async fn a_rebuild_waits_for_log_nodes_and_one_that_went_without_them_can_be_done_again() {
+    let mut cluster = start(&[&STAY_AWAKE[..], &["--log-nodes", "3"]].concat()).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    create(&api, "old").await;
+    api.suspend("old").await;
+    let backup = whole_backup(&cluster).await;
+    cluster.store().set_faults(json!({"put_error_rate": 1.0, "put_error_keys": "db/"})).await;
+    add(&api, "old", 2).await;
+    create(&api, "new").await;
+    let new = recovered_name(&api, "new").await;
+    lose_the_catalog(&cluster, &backup).await;
+    kill_all(&cluster, "log").await;
+    for role in ["compute", "page"] {
+        restart_all(&mut cluster, role).await;
+    }
+    cluster.store().set_faults(json!({"put_error_rate": 0.0})).await;
+
+    let members = start_members(&cluster, &[]);
+    let answer = timeout(2 * A_WHILE, api.call("GET", "databases", Value::Null)).await;
+    assert!(!matches!(answer, Ok(Ok(_))), "answered without the log nodes: {answer:?}");
+    end(&cluster, members).await;
+
+    let members = start_members(&cluster, &["--rebuild-without", &cluster.names("log").join(",")]);
+    until_it_serves(&api).await;
+    assert_eq!(names(&api).await, ["old"]);
+    assert!(report(&cluster).contains("commits may be lost unseen"), "{}", report(&cluster));
+    restart_all(&mut cluster, "log").await;
+    api.wait_until_healthy().await;
+    assert_eq!(api.database("old").rows("SELECT x FROM t").await, json!([[1]]));
+    // The log nodes ask about their segments after 3 s.
+    sleep(2 * A_WHILE).await;
+    let later = keys(&bucket, BACKUP).await;
+    assert!(later.len() > backup.len() && backup.iter().all(|key| later.contains(key)), "{later:?}");
+    end(&cluster, members).await;
+
+    restart_all(&mut cluster, "compute").await;
+    let _members = start_members(&cluster, &[]);
+    api.wait_until_healthy().await;
+    holds(&api, "old", 2).await;
+    holds(&api, &new, 1).await;
+}
+
+async fn end(cluster: &Cluster, members: Vec<Child>) {
+    for (name, mut member) in cluster.names("catalog").iter().zip(members) {
+        member.kill().await.unwrap();
+        fs::remove_dir_all(cluster.node(name).data_dir).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_awake_database_whose_log_disks_are_lost_waits_until_they_are_given_up() {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let api = cluster.api();
+    create(&api, "shop").await;
+    api.export("shop").await.unwrap();
+    let backup = whole_backup(&cluster).await;
+    add(&api, "shop", 2).await;
+    lose_the_catalog(&cluster, &backup).await;
+    for name in cluster.names("log") {
+        cluster.wipe(&name).await;
+    }
+    for role in ["compute", "page", "log"] {
+        restart_all(&mut cluster, role).await;
+    }
+    let members = start_members(&cluster, &[]);
+    until_it_serves(&api).await;
+    assert!(report(&cluster).contains("shop waits for missing log disks"), "{}", report(&cluster));
+    end(&cluster, members).await;
+
+    restart_all(&mut cluster, "compute").await;
+    let _members = start_members(&cluster, &["--rebuild-without", &cluster.names("log").join(",")]);
+    api.wait_until_healthy().await;
+    assert!(report(&cluster).contains("shop may have lost commits after position 2"), "{}", report(&cluster));
+    holds(&api, "shop", 1).await;
+}
+
+#[tokio::test]
+async fn commits_that_nothing_holds_are_named() {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    create(&api, "shop").await;
+    api.suspend("shop").await;
+    let (backup, before) = (whole_backup(&cluster).await, keys(&bucket, "db").await);
+    add(&api, "shop", 2).await;
+    api.suspend("shop").await;
+    for name in cluster.names("log") {
+        cluster.kill(&name).await;
+        let files = fs::read_dir(cluster.node(&name).data_dir).unwrap().map(|file| file.unwrap().path());
+        let frames = files.filter(|path| path.extension().is_some_and(|it| it == "frames"));
+        frames.for_each(|path| fs::remove_file(path).unwrap());
+        cluster.restart(&name).await;
+    }
+    api.wait_until_healthy().await;
+    add(&api, "shop", 3).await;
+    kill_all(&cluster, "page").await;
+    for lost in keys(&bucket, "db").await.iter().filter(|key| !before.contains(key)) {
+        object_store::ObjectStoreExt::delete(&bucket, lost).await.unwrap();
+    }
+
+    let _first = rebuild_from(&mut cluster, &backup).await;
+    restart_all(&mut cluster, "page").await;
+    api.wait_until_healthy().await;
+    let report = report(&cluster);
+    assert!(report.contains("shop has lost commits after position 2, up to 4"), "{report}");
+    holds(&api, "shop", 1).await;
+}
+
+#[tokio::test]
+async fn a_head_that_gave_up_needed_history_is_passed_over() {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let (api, store) = (cluster.api(), cluster.store());
+    let mut target = 0;
+    for name in ["lengthened", "restored"] {
+        let database = api.create(name).await;
+        target = database.run("CREATE TABLE t AS SELECT 1 AS x, randomblob(500000) AS pad").await;
+        api.suspend(name).await;
+        database.run("UPDATE t SET x = 2, pad = randomblob(500000)").await;
+        api.suspend(name).await;
+    }
+    let backup = whole_backup(&cluster).await;
+    store.set_faults(json!({"put_error_rate": 1.0, "put_error_keys": "db/"})).await;
+    api.post("databases/restored/restore", json!({"position": target})).await;
+    kill_all(&cluster, "page").await;
+    store.set_faults(json!({"put_error_rate": 0.0})).await;
+    for name in ["lengthened", "restored"] {
+        let head = api.show(name).await["head"]["object"]["key"].take();
+        upload_a_forgetful_head(&cluster, head.as_str().unwrap(), false).await;
+    }
+
+    let _first = rebuild_from(&mut cluster, &backup).await;
+    restart_all(&mut cluster, "page").await;
+    api.wait_until_healthy().await;
+    api.post("databases/lengthened/restore", json!({"position": target})).await;
+    for name in ["lengthened", "restored"] {
+        holds(&api, name, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn an_acknowledged_revocation_or_deletion_is_in_the_backup() {
+    let mut cluster = start(&[]).await;
+    let (api, store) = (cluster.api(), cluster.store());
+    for name in ["deleted", "revoked", "unsaved"] {
+        create(&api, name).await;
+    }
+    let token = async |name| {
+        let token =
+            api.post(&format!("databases/{name}/tokens"), json!({"access": "read_write"})).await["token"]
+                .take();
+        api.with_token(token.as_str().unwrap()).database(name)
+    };
+    let (revoked, unsaved) = (token("revoked").await, token("unsaved").await);
+    store.set_faults(json!({"put_error_rate": 1.0, "put_error_keys": BACKUP})).await;
+    let refusal = api.call("DELETE", "databases/unsaved/tokens", Value::Null).await.unwrap_err();
+    assert!(refusal.outcome_unknown(), "{refusal:?}");
+    assert_eq!(unsaved.execute("SELECT 1", &[]).await.unwrap_err().status, 401);
+    store.set_faults(json!({"put_error_rate": 0.0})).await;
+
+    api.delete("deleted").await;
+    api.call("DELETE", "databases/revoked/tokens", Value::Null).await.unwrap();
+    let backup = keys(&store.bucket(), BACKUP).await;
+    lose_the_catalog(&cluster, &backup).await;
+    for role in ["compute", "page", "gateway"] {
+        restart_all(&mut cluster, role).await;
+    }
+    let _members = start_members(&cluster, &[]);
+    api.wait_until_healthy().await;
+    assert_eq!(names(&api).await, ["revoked", "unsaved"]);
+    assert_eq!(revoked.execute("SELECT 1", &[]).await.unwrap_err().status, 401);
+}

@@ -1,0 +1,159 @@
+//! What the other nodes know that the backup may not: the log nodes' segments, and the page servers' rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewell_catalog_state::backup::Holdings;
+use tidewell_core::{ClusterId, DatabaseId, NodeName};
+use tidewell_net::CallError;
+use tidewell_wire::fleet::{NodeInfo, NodeState, Role};
+use tidewell_wire::rebuild::{ListRows, SealAll};
+use tidewell_wire::row::Row;
+use tidewell_wire::{Call, Ping};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::member::Member;
+
+const PING_TIME: Duration = Duration::from_secs(2);
+const ANSWER_TIME: Duration = Duration::from_secs(120);
+const PAUSE: Duration = Duration::from_millis(250);
+/// Every running node calls within this long, those that the backup lacks too.
+const CALLING_TIME: Duration = Duration::from_secs(2);
+/// How long the last log node is waited for, when the others are enough.
+const GRACE: Duration = Duration::from_secs(10);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Census {
+    /// Every node that the backup lists or that has called, at its present address.
+    pub nodes: BTreeMap<NodeName, NodeInfo>,
+    pub holdings: BTreeMap<DatabaseId, Holdings>,
+    /// The log nodes that answered.
+    pub log_nodes: Vec<NodeInfo>,
+    /// Those that didn't, and may yet.
+    pub silent_log_nodes: Vec<NodeInfo>,
+    pub rows: Vec<Row>,
+    /// Page servers that may still act on rows that they didn't give.
+    pub silent_page_servers: Vec<NodeInfo>,
+    /// Too many log disks are unread to be sure that every commit was seen.
+    pub is_partial: bool,
+    pub findings: Vec<String>,
+}
+
+/// Whether the operator has said to go on without what this node had, if it doesn't answer with it.
+pub fn is_given_up(member: &Member, node: &NodeName) -> bool {
+    member.options.take_over_store || member.options.rebuild_without.contains(node)
+}
+
+async fn ask<C: Call>(member: &Member, node: &NodeInfo, request: C) -> Result<C::Reply, CallError> {
+    let link = member.node.network.link(&node.address);
+    timeout(PING_TIME, link.call(&Ping)).await.unwrap_or(Err(CallError::Lost))?;
+    timeout(ANSWER_TIME, link.call(&request)).await.unwrap_or(Err(CallError::Lost))
+}
+
+/// Gives `None` if it may be running, and doesn't answer.
+pub async fn rows_of(member: &Member, page_server: &NodeInfo) -> Option<Vec<Row>> {
+    match ask(member, page_server, ListRows).await {
+        Ok(rows) => Some(rows),
+        Err(CallError::Refused) => Some(Vec::new()),
+        Err(_) => is_given_up(member, &page_server.name).then(Vec::new),
+    }
+}
+
+/// Waits until none of these processes runs.
+pub async fn outlast<'a>(member: &Member, computes: impl Iterator<Item = &'a NodeInfo>) {
+    for compute in computes {
+        while ask(member, compute, Ping).await == Ok(compute.incarnation) {
+            tracing::warn!(compute = %compute.name, "commits may be lost, and this compute may have cached them: stop or restart it");
+            sleep(COMPLAIN_EVERY).await;
+        }
+    }
+}
+
+impl Census {
+    /// A commit is on two machines, so this waits until at most one machine's log is unread.
+    pub async fn take(member: &Member, cluster: Option<ClusterId>, backed_up: &[NodeState]) -> Self {
+        let mut census = Self::default();
+        census.nodes.extend(backed_up.iter().map(|node| (node.info.name.clone(), node.info.clone())));
+        let logs = || backed_up.iter().filter(|node| node.info.role == Role::Log);
+        let retired: BTreeSet<_> = logs().flat_map(|node| &node.retired_disks).collect();
+        let (began, mut complained) = (Instant::now(), Instant::now());
+        let silent = loop {
+            let all_have_called = began.elapsed() >= CALLING_TIME;
+            census.nodes.extend(member.callers.of(cluster).into_iter().map(|node| (node.name.clone(), node)));
+            let unread = census.in_role(Role::Log).filter(|node| !retired.contains(&node.disk));
+            let silent = census.seal(member, unread.cloned().collect()).await;
+
+            let is_replaced =
+                |old: &&NodeInfo| !retired.contains(&old.disk) && census.nodes[&old.name].disk != old.disk;
+            let replaced = logs().map(|node| &node.info).filter(is_replaced);
+            let machines: BTreeSet<_> = replaced.chain(&silent).map(|node| &node.machine).collect();
+            census.is_partial = machines.len() > 1;
+            let names = silent.iter().map(|node| &node.name);
+            let awaited: Vec<_> = names.filter(|name| !is_given_up(member, name)).collect();
+            if all_have_called && (awaited.is_empty() || !census.is_partial && began.elapsed() >= GRACE) {
+                break silent;
+            }
+            if complained.elapsed() >= COMPLAIN_EVERY {
+                complained = Instant::now();
+                tracing::warn!(
+                    ?awaited,
+                    "the rebuild waits for log nodes. Start them or, if their disks are lost for good, \
+                     start every catalog member with --rebuild-without and their names"
+                );
+            }
+            sleep(PAUSE).await;
+        };
+        census.findings.extend(silent.iter().map(|node| format!("Log node {} didn't answer.", node.name)));
+        if census.is_partial {
+            let finding =
+                "The log disks of several machines are unread or replaced, so commits may be lost unseen.";
+            census.findings.push(finding.into());
+        }
+        census.silent_log_nodes =
+            silent.into_iter().filter(|node| !is_given_up(member, &node.name)).collect();
+
+        let page_servers: Vec<_> = census.in_role(Role::Page).cloned().collect();
+        let answers = join_all(page_servers.iter().map(|node| rows_of(member, node))).await;
+        for (node, answer) in page_servers.into_iter().zip(answers) {
+            match answer {
+                Some(rows) => census.rows.extend(rows),
+                None if backed_up.iter().any(|known| known.info == node && !known.alive) => {}
+                None => census.silent_page_servers.push(node),
+            }
+        }
+        census
+    }
+
+    pub fn in_role(&self, role: Role) -> impl Iterator<Item = &NodeInfo> {
+        self.nodes.values().filter(move |node| node.role == role)
+    }
+
+    /// Asks those of the log nodes that haven't answered yet, and gives those that still don't.
+    async fn seal(&mut self, member: &Member, mut nodes: Vec<NodeInfo>) -> Vec<NodeInfo> {
+        nodes.retain(|node| {
+            self.log_nodes.iter().all(|read| (&read.name, read.disk) != (&node.name, node.disk))
+        });
+        let answers = join_all(nodes.iter().map(|node| ask(member, node, SealAll))).await;
+        let mut silent = Vec::new();
+        for (node, answer) in nodes.into_iter().zip(answers) {
+            match answer {
+                Ok(Ok((info, segments))) if info.name == node.name => {
+                    for segment in segments {
+                        self.holdings.entry(segment.database).or_default().add(&info, segment);
+                    }
+                    self.nodes.insert(info.name.clone(), info.clone());
+                    self.log_nodes.retain(|read| read.name != info.name);
+                    self.log_nodes.push(info);
+                }
+                Ok(Err(error)) => {
+                    tracing::warn!(node = %node.name, error, "a log node can't list its segments");
+                    silent.push(node);
+                }
+                _ => silent.push(node),
+            }
+        }
+        silent
+    }
+}
