@@ -46,6 +46,8 @@ enum Command {
     Generate(generate::Options),
     /// Wake cold databases in a storm while others are being written
     Storm(storm::Options),
+    /// Find the highest rate of cold wakes that holds a p99 of one second, and the CPU of a wake
+    Capacity(capacity::Options),
     /// Run storms that are skewed, meet slow or killed nodes, or overload the cluster
     Strain(strain::Options),
     /// Commit at a steady rate, or as fast as possible
@@ -99,6 +101,7 @@ impl Cli {
         match &self.command {
             Command::Generate(options) => generate::run(options, bench, report).await,
             Command::Storm(options) => storm::run(options, &bench().await?).await,
+            Command::Capacity(options) => capacity::run(options, &bench().await?).await,
             Command::Strain(options) => strain::run(options, &bench().await?).await,
             Command::Writers(options) => writers::run(options, &bench().await?).await,
             Command::Idle(options) => idle::run(options, &bench().await?).await,

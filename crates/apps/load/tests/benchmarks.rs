@@ -52,6 +52,19 @@ async fn a_wrong_row_fails_the_storm() {
 }
 
 #[tokio::test]
+async fn capacity_tries_each_storm_and_checks_its_answers() {
+    let capacity =
+        "capacity --population 40 --sizes-mb 1 --amendments 10 --writers 2 --seconds 0.3 --trials 2";
+    let figures = load(&*Mock::start(Flaw::Flaky).await, capacity).await.unwrap();
+    for line in ["calm wake: n ", "\n50/s ", "\ncapacity: wakes/s "] {
+        assert!(figures.contains(line), "{line} is not in {figures}");
+    }
+    assert_eq!(figures.matches("writers' p99").count(), 2, "{figures}");
+    let complaints = load(&*Mock::start(Flaw::WrongText).await, capacity).await.unwrap_err();
+    assert!(complaints.contains("wrong answer"), "{complaints}");
+}
+
+#[tokio::test]
 async fn writers_allow_for_refusals_and_unknown_outcomes() {
     let mock = Mock::start(Flaw::Flaky).await;
     for more in ["--rate 50 --hot 1", "--clients 8 --work order"] {

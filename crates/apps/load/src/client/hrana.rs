@@ -1,8 +1,12 @@
 //! Transactions over libSQL's JSON pipeline. Each one opens and closes a stream, as `@libsql/client` does.
 //! A refusal is retried after its hint, and so is an unknown outcome, which the answer then counts.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::{borrow::Cow, io::Write, sync::Arc, time::Duration};
+use std::{
+    borrow::Cow,
+    io::Write,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, anyhow};
 use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD as BASE64};
@@ -12,13 +16,24 @@ use super::{
     Answer, Outcome, Session, Statement, Value,
     http::{Broken, Pool},
 };
+use crate::report::Waits;
 
 /// A request with no answer after this long, retries included, is a failure.
 const PATIENCE: Duration = Duration::from_secs(300);
 const PAUSE_WITHOUT_HINT: Duration = Duration::from_millis(20);
 
-/// How many attempts have been refused so far.
-pub static REFUSALS: AtomicU64 = AtomicU64::new(0);
+/// What a client that expects refusals does about them.
+#[derive(Clone)]
+pub struct Refusals {
+    /// How long each refused attempt took.
+    pub waits: Waits,
+    /// From then on it fails with [`GaveUp`].
+    pub retry_until: Instant,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("refused, and not tried again")]
+pub struct GaveUp;
 
 #[derive(Clone)]
 pub struct Database {
@@ -26,6 +41,7 @@ pub struct Database {
     path: Arc<str>,
     pool: Arc<Pool>,
     patience: Duration,
+    refusals: Option<Refusals>,
 }
 
 enum Failure {
@@ -41,11 +57,16 @@ impl Database {
             path: format!("/db/{name}/v2/pipeline").into(),
             pool: pool.clone(),
             patience: PATIENCE,
+            refusals: None,
         }
     }
 
     pub fn with_patience(&self, patience: Duration) -> Self {
         Self { patience, ..self.clone() }
+    }
+
+    pub fn with_refusals(&self, refusals: Refusals) -> Self {
+        Self { refusals: Some(refusals), ..self.clone() }
     }
 
     pub fn replica(&self) -> Self {
@@ -97,11 +118,12 @@ impl Database {
         let (mut unknown_attempts, mut reason) = (0, String::new());
         let attempts = async {
             loop {
+                let sent = Instant::now();
                 reason = match attempt().await {
                     Ok(answer) => return Ok(Answer { unknown_attempts, ..answer }),
                     Err(Failure::Fatal(error)) => return Err(error),
                     Err(Failure::Refused(reason)) => {
-                        REFUSALS.fetch_add(1, Ordering::Relaxed);
+                        self.refusals.iter().for_each(|refusals| refusals.waits.record(sent.elapsed()));
                         reason
                     }
                     Err(Failure::Unknown(reason)) => {
@@ -110,6 +132,9 @@ impl Database {
                     }
                 };
                 tokio::time::sleep(retry_hint(&reason).unwrap_or(PAUSE_WITHOUT_HINT)).await;
+                if self.refusals.as_ref().is_some_and(|refusals| Instant::now() > refusals.retry_until) {
+                    return Err(GaveUp.into());
+                }
             }
         };
         let result = tokio::time::timeout(self.patience, attempts).await;

@@ -1,5 +1,6 @@
 //! Finds the cluster to drive, or starts one that lasts for the run.
 
+mod cores;
 pub mod delay;
 pub mod postgres;
 pub mod usage;
@@ -20,7 +21,7 @@ use nix::{
 use parking_lot::Mutex;
 use serde::Deserialize;
 
-use self::delay::Relays;
+use self::{cores::Cores, delay::Relays};
 use crate::client::{
     admin::{Admin, Store},
     hrana::Database,
@@ -35,6 +36,9 @@ pub struct Target {
     /// Flags for its `tidewell up`, such as --up "--computes 4"
     #[arg(long, global = true, allow_hyphen_values = true, default_value = "", hide_default_value = true)]
     up: String,
+    /// Keep its nodes on these cores, such as 0-3. The store and this program get the others that it may use
+    #[arg(long, global = true, value_name = "CORES")]
+    node_cores: Option<Cores>,
     /// Hold every message between its gateways, computes, log nodes and page servers for this long, in each direction.
     /// `versus` does the same between PostgreSQL's servers
     #[arg(long, global = true, default_value_t = 0, value_name = "MICROSECONDS")]
@@ -130,6 +134,8 @@ struct Own {
     flags: String,
     dir: PathBuf,
     relays: Relays,
+    /// The nodes' cores, and the store's.
+    cores: Option<(Cores, Cores)>,
     _scratch: Option<tempfile::TempDir>,
 }
 
@@ -143,7 +149,14 @@ impl Own {
         let mut command = Command::new(&self.binary);
         command.args(["up", "--port", &port.to_string(), "--dir"]).arg(&self.dir);
         command.args(self.flags.split_whitespace()).stdin(Stdio::null());
-        let child = command.stdout(output.try_clone()?).stderr(output).spawn();
+        command.stdout(output.try_clone()?).stderr(output);
+        let child = match &self.cores {
+            Some((nodes, others)) => {
+                command.arg(format!("--node-option=store=--threads={}", others.count()));
+                nodes.inherited_by(|| command.spawn())?
+            }
+            None => command.spawn(),
+        };
         let child = child.with_context(|| format!("starting {}", self.binary.display()))?;
         let mut process = Process(child, Signal::SIGTERM);
         while written().is_none() || written() == written_before {
@@ -153,6 +166,10 @@ impl Own {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         *self.process.lock() = Some(process);
+        if let Some((_, others)) = &self.cores {
+            let nodes = Description::read(&description)?.nodes;
+            nodes.iter().filter(|node| node.role == "store").try_for_each(|store| others.pin(store.pid))?;
+        }
         Ok(())
     }
 
@@ -185,11 +202,20 @@ pub struct Cluster {
 impl Cluster {
     pub async fn open(target: &Target) -> Result<Self> {
         let (mut dir, mut own) = (target.dir.clone(), None);
+        let mut cores = None;
+        if let Some(nodes) = target.node_cores.clone() {
+            ensure!(target.tidewell.is_some(), "--node-cores needs --tidewell");
+            let others = nodes.others()?;
+            others.pin(std::process::id() as i32)?;
+            cores = Some((nodes, others));
+        }
         if let Some(binary) = target.tidewell.clone() {
             let scratch = dir.is_none().then(tempfile::tempdir).transpose()?;
             let dir = dir.get_or_insert_with(|| scratch.iter().map(|made| made.path()).collect()).clone();
             let (process, flags, relays) = (Mutex::default(), target.up.clone(), target.relays());
-            own.insert(Own { process, binary, flags, dir, relays, _scratch: scratch }).start(0).await?;
+            own.insert(Own { process, binary, flags, dir, relays, cores, _scratch: scratch })
+                .start(0)
+                .await?;
         }
         if target.delay_us > 0 {
             own.as_mut().context("--delay-us needs --tidewell")?.delay().await?;
@@ -228,6 +254,12 @@ impl Cluster {
     /// The nodes' present processes; none if the cluster is on other machines.
     pub fn nodes(&self) -> Result<Vec<Node>> {
         self.description.as_deref().map_or(Ok(Vec::new()), |path| Ok(Description::read(path)?.nodes))
+    }
+
+    /// How many cores the nodes of a cluster on this machine may use.
+    pub fn node_cores(&self) -> Result<usize> {
+        let pinned = self.own.as_ref().and_then(|own| own.cores.as_ref()).map(|(nodes, _)| nodes.count());
+        Ok(pinned.unwrap_or(std::thread::available_parallelism()?.get()))
     }
 
     /// Stops and starts a cluster of our own, and gives the time that the start took.

@@ -1,6 +1,11 @@
 //! What local processes use, by role, from /proc and from their folders.
 
-use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::Path};
+use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
+
+use nix::{
+    time::{ClockId, clock_getcpuclockid},
+    unistd::Pid,
+};
 
 use super::Node;
 
@@ -61,7 +66,8 @@ pub fn parent(pid: i32) -> i32 {
 /// User and system time of a process and of the children that it has reaped.
 pub fn cpu_s(pid: i32) -> f64 {
     const TICKS_PER_S: f64 = 100.0; // Fixed in Linux's interface.
-    stat(pid).iter().skip(10).take(4).sum::<f64>() / TICKS_PER_S
+    let own = clock_getcpuclockid(Pid::from_raw(pid)).and_then(ClockId::now).map(Duration::from);
+    own.unwrap_or_default().as_secs_f64() + stat(pid).iter().skip(12).take(2).sum::<f64>() / TICKS_PER_S
 }
 
 pub fn memory_bytes(pid: i32) -> f64 {

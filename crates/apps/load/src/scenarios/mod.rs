@@ -2,6 +2,7 @@
 
 mod bulk;
 pub mod calls;
+pub mod capacity;
 pub mod churn;
 mod crowd;
 pub mod failover;
@@ -9,6 +10,7 @@ mod floor;
 pub mod generate;
 pub mod idle;
 mod meeting;
+mod overload;
 mod population;
 pub mod storm;
 pub mod strain;
@@ -132,6 +134,16 @@ impl Bench {
 
     fn cpu_s(&self) -> Result<ByRole> {
         self.by_role(usage::cpu_s)
+    }
+
+    /// Reports and gives the CPU seconds that the nodes use in a second with nothing to do.
+    async fn idle_cpu(&self, length: Duration) -> Result<ByRole> {
+        tokio::time::sleep(length / 3).await;
+        let (before, start) = (self.cpu_s()?, Instant::now());
+        tokio::time::sleep(length).await;
+        let idle = self.cpu_s()?.since(&before).scaled(1.0 / start.elapsed().as_secs_f64());
+        idle.scaled(1e3).report(&self.report, "idle CPU ms/s");
+        Ok(idle)
     }
 
     async fn report_costs(&self, step: &str, work: impl Future<Output = Result<()>>) -> Result<()> {

@@ -233,7 +233,7 @@ async fn visit_all(
     .await
 }
 
-async fn report_store(
+pub(super) async fn report_store(
     bench: &Bench,
     group: &str,
     before: crate::client::admin::StoreStats,

@@ -3,7 +3,6 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -17,23 +16,20 @@ use super::{
     Bench, SET_UP_WIDTH,
     crowd::Crowd,
     failover::{Paused, heal},
+    overload,
     population::Population,
     seconds,
     storm::{Request, Visit, evict},
 };
 use crate::{
-    client::hrana::REFUSALS,
     data::ledger::Work,
-    pace::{for_each, open_loop, steady, surge},
+    pace::{for_each, open_loop, surge},
 };
 
 /// Page servers' shares of the wakes are compared over stretches this long.
 const WINDOW: Duration = Duration::from_secs(2);
 /// A slow server runs for the first of these, and then stands still for the second.
 const STUTTER: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(190)];
-/// Enough clients to keep the cluster busy through the store's latency.
-const CAPACITY_CLIENTS: usize = 2000;
-const OVERLOAD: f64 = 5.0;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -49,6 +45,8 @@ pub struct Options {
     writers: usize,
     #[arg(long, value_enum, value_delimiter = ',', default_value = "even,skewed,joined,slow,kills,overload")]
     cases: Vec<Case>,
+    #[command(flatten)]
+    overload: overload::Flood,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -96,7 +94,9 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
                 tokio::try_join!(strain.wake("kills", some, &moments), strain.kill_at_peak())?;
                 evict(bench, some).await?;
             }
-            Case::Overload => strain.overload(&visits).await?,
+            Case::Overload => {
+                overload::run(&options.overload, bench, &visits, &strain.writers, options.seconds).await?
+            }
         }
         heal(bench).await?;
     }
@@ -104,25 +104,23 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
 }
 
 impl Strain<'_> {
-    /// Makes the visits beside the writers, and gives the moments at which they were answered.
-    async fn wake(&self, label: &str, visits: &[Visit], moments: &[Duration]) -> Result<Vec<Duration>> {
+    /// Makes the visits beside the writers.
+    async fn wake(&self, label: &str, visits: &[Visit], moments: &[Duration]) -> Result<()> {
         self.bench.say(label);
-        let (report, start, answered) =
-            (&self.bench.report, Instant::now(), Arc::new(Mutex::new(Vec::new())));
-        let (waits, log) = (report.waits(&format!("{label}, wake")), answered.clone());
+        let report = &self.bench.report;
+        let waits = report.waits(&format!("{label}, wake"));
         let schedule: Vec<_> = moments.iter().copied().zip(visits.iter().cloned()).collect();
         let waking = open_loop(report, schedule.into_iter(), move |visit, due| {
-            let (waits, log) = (waits.clone(), log.clone());
+            let waits = waits.clone();
             async move {
                 visit.ask().await?;
                 waits.record(due.elapsed());
-                log.lock().push(start.elapsed());
                 Ok(())
             }
         });
         let commits = report.waits(&format!("{label}, commit"));
         tokio::try_join!(waking, self.writers.steady(self.bench, 1.0, self.options.seconds, commits))?;
-        Ok(std::mem::take(&mut answered.lock()))
+        Ok(())
     }
 
     async fn storm(
@@ -214,40 +212,5 @@ impl Strain<'_> {
         let leader = self.bench.catalog_leader().await?;
         sleep(self.options.seconds / 2).await;
         [&page[0], &compute[0], &leader].iter().try_for_each(|node| node.signal(Signal::SIGKILL))
-    }
-
-    async fn overload(&self, visits: &[Visit]) -> Result<()> {
-        let (report, length, start) = (&self.bench.report, self.options.seconds, Instant::now());
-        let trial = &visits[..visits.len().min(5 * CAPACITY_CLIENTS)];
-        for_each(trial, CAPACITY_CLIENTS, async |visit| visit.ask().await).await?;
-        let capacity = trial.len() as f64 / start.elapsed().as_secs_f64();
-        evict(self.bench, trial).await?;
-
-        let moments: Vec<_> = steady(OVERLOAD * capacity, length).collect();
-        let needed = moments.len() + self.options.wakes;
-        ensure!(needed <= visits.len(), "this overload needs a population of {needed}, or a smaller cluster");
-        let (flood, rest) = visits.split_at(moments.len());
-        self.writers.steady(self.bench, 1.0, length / 2, report.waits("before the overload, commit")).await?;
-        let refusals = REFUSALS.load(Relaxed);
-        let answered = self.wake("overload", flood, &moments).await?;
-        let finished_in = |second| answered.iter().filter(|at| at.as_secs() == second).count() as f64;
-        // The first second fills the queues, and the last tenth of the wakes empties them.
-        let busy = 1..answered[answered.len() * 9 / 10].as_secs();
-        report.figure("overload", "capacity, wakes/s", capacity);
-        report.figure(
-            "overload",
-            "finished/s, mean",
-            busy.clone().map(finished_in).sum::<f64>() / busy.clone().count() as f64,
-        );
-        report.figure(
-            "overload",
-            "finished/s, worst second",
-            busy.map(finished_in).fold(f64::INFINITY, f64::min),
-        );
-        report.figure("overload", "refusals", (REFUSALS.load(Relaxed) - refusals) as f64);
-
-        let calm: Vec<_> = steady(capacity / 4.0, length).take(self.options.wakes).collect();
-        self.wake("just after the overload", rest, &calm).await?;
-        evict(self.bench, &visits[..needed]).await
     }
 }
