@@ -13,7 +13,7 @@ use crate::sample::{PAGE_BYTES, SHOP};
 use crate::{block_on, cool, open};
 
 const STATEMENTS: [&str; 16] = [
-    "SELECT 1",
+    "SELECT length(deep.note) FROM orders CROSS JOIN deep ON deep.id = length(orders.note) WHERE user IN (12, 13)",
     "SELECT sum(length(note || '')) FROM orders",
     "SELECT id FROM orders ORDER BY id DESC",
     "SELECT count(*) FROM orders WHERE user > 5",
