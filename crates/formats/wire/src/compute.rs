@@ -78,10 +78,10 @@ pub enum ComputeError {
     NotHere,
     /// Nothing committed, and nothing will.
     #[error("{reason}")]
-    Overloaded { reason: String, retry_after_ms: u32 },
+    Overloaded { reason: String },
     /// Nothing committed, and nothing will.
     #[error("{reason}")]
-    Unavailable { reason: String, retry_after_ms: u32 },
+    Unavailable { reason: String },
     #[error("a commit was under way; it happened whole or not at all")]
     OutcomeUnknown,
     /// Nothing committed, and another try would end the same way. The text names the stored object.

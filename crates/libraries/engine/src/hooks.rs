@@ -51,8 +51,8 @@ impl Hooks {
             return false;
         }
         if self.file.borrow().budget.is_stopped.load(Relaxed) {
-            let message = "the database is being suspended or moved; retry after 100 ms";
-            self.file.borrow_mut().failure = Some(Error::new(code::UNAVAILABLE, message));
+            let message = "the database is being suspended or moved";
+            self.file.borrow_mut().failure = Some(Error::refusal(code::UNAVAILABLE, message, 100));
             return false;
         }
         let used = fiber::cpu_time().saturating_sub(self.began_at.get());

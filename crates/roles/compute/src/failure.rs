@@ -5,19 +5,12 @@ use std::fmt::Display;
 use tidewell_hrana::{Error, code};
 use tidewell_wire::compute::ComputeError;
 
-const HINT: &str = "; retry after ";
-
-/// Spread out, so that refused clients don't all return at once.
-fn retry_after_ms() -> u32 {
-    rand::random_range(500..1500)
-}
-
 pub fn overloaded(reason: impl Display) -> ComputeError {
-    ComputeError::Overloaded { reason: reason.to_string(), retry_after_ms: retry_after_ms() }
+    ComputeError::Overloaded { reason: reason.to_string() }
 }
 
 pub fn unavailable(reason: impl Display) -> ComputeError {
-    ComputeError::Unavailable { reason: reason.to_string(), retry_after_ms: retry_after_ms() }
+    ComputeError::Unavailable { reason: reason.to_string() }
 }
 
 pub fn invalid(status: u16, code: &str, message: impl Display) -> ComputeError {
@@ -25,15 +18,13 @@ pub fn invalid(status: u16, code: &str, message: impl Display) -> ComputeError {
 }
 
 pub fn for_statement(failure: ComputeError) -> Error {
-    let refusal = |code, reason, ms| Error::new(code, format!("{reason}{HINT}{ms} ms"));
+    // Spread out, so that refused clients don't all return at once.
+    let refusal =
+        |code, reason| Error::refusal(code, reason, rand::random_range(500..Error::RETRY_AFTER_MS_MAX));
     match failure {
         ComputeError::NotHere => for_statement(unavailable("the database is being suspended or moved")),
-        ComputeError::Overloaded { reason, retry_after_ms } => {
-            refusal(code::OVERLOADED, reason, retry_after_ms)
-        }
-        ComputeError::Unavailable { reason, retry_after_ms } => {
-            refusal(code::UNAVAILABLE, reason, retry_after_ms)
-        }
+        ComputeError::Overloaded { reason } => refusal(code::OVERLOADED, reason),
+        ComputeError::Unavailable { reason } => refusal(code::UNAVAILABLE, reason),
         ComputeError::OutcomeUnknown => Error::new(code::OUTCOME_UNKNOWN, failure.to_string()),
         ComputeError::Damaged(cause) => Error::new(code::DAMAGED, cause),
         ComputeError::Invalid { code, message, .. } => Error::new(&code, message),
@@ -41,12 +32,11 @@ pub fn for_statement(failure: ComputeError) -> Error {
 }
 
 pub fn for_request(error: Error) -> ComputeError {
-    let reason = error.message.rsplit_once(HINT).map_or(&*error.message, |(reason, _)| reason);
     match &*error.code {
-        code::OVERLOADED => overloaded(reason),
-        code::UNAVAILABLE => unavailable(reason),
+        code::OVERLOADED => overloaded(error.message),
+        code::UNAVAILABLE => unavailable(error.message),
         code::OUTCOME_UNKNOWN => ComputeError::OutcomeUnknown,
         code::DAMAGED => ComputeError::Damaged(error.message),
-        code => invalid(400, code, reason),
+        code => invalid(400, code, error.message),
     }
 }

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
-use tidewell_hrana::code;
+use tidewell_hrana::{Error, code};
 use tidewell_wire::catalog::{CatalogError, Refusal};
 use tidewell_wire::compute::{ComputeError, OUTSIDE_HISTORY};
 use utoipa::ToSchema;
@@ -36,19 +36,18 @@ pub struct ErrorBody {
 
 impl Failure {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
-        Self {
-            status,
-            code: code.into(),
-            message: tidewell_hrana::Error::shortened(message),
-            retry_after_ms: None,
-        }
+        Self { status, code: code.into(), message: Error::shortened(message), retry_after_ms: None }
     }
 
-    /// One that a compute has worded, with its retry hint if it ends in one.
-    pub fn relayed(status: StatusCode, code: String, message: String) -> Self {
-        let hint =
-            message.rsplit_once("retry after ").and_then(|(_, hint)| hint.strip_suffix(" ms")?.parse().ok());
-        Self { status, code: code.into(), message, retry_after_ms: hint }
+    /// A statement's error, which a compute has worded for the client, as that of its whole request.
+    pub fn of_statement(error: Error) -> Self {
+        let (status, retry_after_ms) = match error.code.as_str() {
+            code::OVERLOADED => (StatusCode::TOO_MANY_REQUESTS, Some(Error::RETRY_AFTER_MS_MAX)),
+            code::UNAVAILABLE => (StatusCode::SERVICE_UNAVAILABLE, Some(Error::RETRY_AFTER_MS_MAX)),
+            code::OUTCOME_UNKNOWN | code::DAMAGED => (StatusCode::INTERNAL_SERVER_ERROR, None),
+            _ => (StatusCode::BAD_REQUEST, None),
+        };
+        Self { status, code: error.code.into(), message: error.message, retry_after_ms }
     }
 
     pub fn bad_request(message: impl Display) -> Self {
@@ -113,10 +112,8 @@ impl Failure {
     /// The hint is jittered, so that clients refused together don't come back together.
     fn refusal(status: StatusCode, code: &'static str, reason: impl Display, about_ms: u32) -> Self {
         let ms = (f64::from(about_ms) * rand::random_range(0.5..1.5)).ceil().max(1.0) as u32;
-        Self {
-            retry_after_ms: Some(ms),
-            ..Self::new(status, code, format_args!("{reason}; retry after {ms} ms"))
-        }
+        let message = Error::refusal(code, Error::shortened(reason), ms).text().into_owned();
+        Self { status, code: code.into(), message, retry_after_ms: Some(ms) }
     }
 
     /// Whether the same request may succeed if it is held for a while.
@@ -139,7 +136,7 @@ impl IntoResponse for Failure {
     }
 }
 
-impl From<Failure> for tidewell_hrana::Error {
+impl From<Failure> for Error {
     fn from(failure: Failure) -> Self {
         Self::new(&failure.code, failure.message)
     }
@@ -172,14 +169,13 @@ impl From<ComputeError> for Failure {
     fn from(error: ComputeError) -> Self {
         match error {
             ComputeError::NotHere => Self::unavailable("the database is moving between computes"),
-            ComputeError::Overloaded { reason, retry_after_ms } => Self::overloaded(reason, retry_after_ms),
-            ComputeError::Unavailable { reason, retry_after_ms } => {
-                Self::refusal(StatusCode::SERVICE_UNAVAILABLE, code::UNAVAILABLE, reason, retry_after_ms)
-            }
+            ComputeError::Overloaded { reason } => Self::overloaded(reason, RETRY_AFTER_MS),
+            ComputeError::Unavailable { reason } => Self::unavailable(reason),
             ComputeError::OutcomeUnknown => Self::outcome_unknown("the request was cut off by a fail-over"),
             ComputeError::Damaged(cause) => Self::damaged(cause),
             ComputeError::Invalid { status, code, message } => {
-                Self::relayed(StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST), code, message)
+                let status = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST);
+                Self { status, code: code.into(), message, retry_after_ms: None }
             }
         }
     }

@@ -34,7 +34,7 @@ struct Error {
 
 impl From<crate::Error> for Error {
     fn from(error: crate::Error) -> Self {
-        Self { message: error.message, code: Some(error.code) }
+        Self { message: error.text().into_owned(), code: Some(error.code) }
     }
 }
 

@@ -167,10 +167,7 @@ impl Session {
         };
         served.unwrap_or_else(|_| {
             self.abort("the compute had too many statements waiting");
-            Err(Error::new(
-                code::OVERLOADED,
-                "the compute has too many statements waiting; retry after 1000 ms",
-            ))
+            Err(Error::refusal(code::OVERLOADED, "the compute has too many statements waiting", 1000))
         })
     }
 

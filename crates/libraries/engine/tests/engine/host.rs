@@ -28,7 +28,7 @@ pub struct Conditions {
 struct Conditioned<T>(T, Arc<Mutex<Conditions>>);
 
 fn injected(fails: bool) -> Result<(), Error> {
-    if fails { Err(Error::new(code::UNAVAILABLE, "injected; retry after 1 ms")) } else { Ok(()) }
+    if fails { Err(Error::refusal(code::UNAVAILABLE, "injected", 1)) } else { Ok(()) }
 }
 
 impl Storage for Conditioned<MemoryStorage> {

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use axum::http::StatusCode;
 use axum::response::Response;
 use bytes::BytesMut;
 use serde::de::DeserializeOwned;
@@ -13,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::Position;
 use tidewell_hrana::{
     Batch, CursorEntry, CursorRequest, CursorResponse, PipelineRequest, PipelineResponse, Stmt,
-    StreamRequest, StreamResponse, code, from_json, to_json,
+    StreamRequest, StreamResponse, from_json, to_json,
 };
 use tidewell_wire::compute::Endpoint;
 
@@ -152,15 +151,7 @@ impl Translator<'_> {
         let body = match response.results.into_iter().next().map(|result| result.into_result()) {
             Some(Ok(StreamResponse::Execute { result })) => to_json(&Outcome { result }),
             Some(Ok(StreamResponse::Batch { result })) => to_json(&Outcome { result }),
-            Some(Err(error)) => {
-                let status = match error.code.as_str() {
-                    code::OVERLOADED => StatusCode::TOO_MANY_REQUESTS,
-                    code::UNAVAILABLE => StatusCode::SERVICE_UNAVAILABLE,
-                    code::OUTCOME_UNKNOWN | code::DAMAGED => StatusCode::INTERNAL_SERVER_ERROR,
-                    _ => StatusCode::BAD_REQUEST,
-                };
-                return Err(Failure::relayed(status, error.code, error.message));
-            }
+            Some(Err(error)) => return Err(Failure::of_statement(error)),
             _ => return Err(Failure::outcome_unknown("the answer doesn't match the request")),
         };
         Ok(respond(position, JSON, charge.attach(body).into()))
