@@ -43,6 +43,12 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 
 - [A stream lives in its baton](batons.md)
 - [The gateway forwards bytes, and translates everything else into them](gateway-forwarding.md)
+- [A transaction ends at any sign of a lost request](lost-requests.md)
+- [A held request, and a name that is used again](reused-names.md)
+- [Databases that crash computes](crashes.md)
+- [An allow-list for SQL, and fuzzing the engine](sql-sandbox.md)
+- [A stream's data_version](data-version.md)
+- [What ALTER COLUMN has to read and write](alter-column.md)
 - [Dropping a table in the middle of a rebuild](table-rebuilds.md)
 - [Sharing a gateway's connections out](connection-shares.md)
 - [What one request can make a node hold](what-one-request-can-hold.md)
@@ -55,7 +61,9 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Elections that are quick after a kill and still end on slow disks](catalog-elections.md)
 - [What a dead tenth of the fleet sets off](mass-failure.md)
 - [The leader is short of packets](leader-packets.md)
-- [Backing up the catalog](catalog-backup.md)
+- [Backing up and rebuilding the catalog](catalog-backup.md)
+- [Knowing that the catalog is behind](catalog-behind.md)
+- [Tying nodes to their cluster and its store](cluster-identity.md)
 - [One clock for the cluster](cluster-clock.md)
 - [Revoking a team, and sharing its quota](leases-and-reservations.md)
 - [Is an idle database's memory a cache or a leak?](idle-memory.md)
