@@ -9,13 +9,18 @@ use tokio::time::{sleep, timeout};
 use crate::catalog::{A_WHILE, copy_folder, members, names, whole_backup};
 use crate::start;
 
-/// Each step leaves a commit that an older catalog knows nothing of.
 async fn work(cluster: &Cluster) {
+    cluster.api().create("new").await;
+    commit(cluster).await;
+}
+
+/// Each step leaves a commit that an older catalog knows nothing of.
+async fn commit(cluster: &Cluster) {
     let api = cluster.api();
     api.database("old").run("INSERT INTO t VALUES (2)").await;
     api.evict("old").await;
     api.database("old").run("INSERT INTO t VALUES (3)").await;
-    api.create("new").await.run("CREATE TABLE t AS SELECT 4 AS x").await;
+    api.database("new").run("CREATE TABLE t AS SELECT 4 AS x").await;
 }
 
 async fn begin() -> Cluster {
@@ -55,10 +60,14 @@ async fn a_stale_survivor_of_two_lost_disks_recovers_every_commit() {
     let mut cluster = begin().await;
     let [leader, follower, stale] = members(&cluster).await;
     cluster.kill(&stale).await;
-    work(&cluster).await;
+    cluster.api().create("new").await;
     whole_backup(&cluster).await;
+    // So neither the survivor nor the backup knows of these commits' segments.
+    cluster.store().set_faults(json!({"put_error_rate": 1.0, "put_error_keys": "catalog/backup/"})).await;
+    commit(&cluster).await;
     cluster.wipe(&leader).await;
     cluster.wipe(&follower).await;
+    cluster.store().set_faults(json!({"put_error_rate": 0.0})).await;
     restart_catalog_and_computes(&mut cluster).await;
     lacks_nothing(&cluster).await;
 
@@ -76,9 +85,8 @@ async fn a_leader_that_survives_two_lost_disks_keeps_what_the_backup_lacks() {
     work(&cluster).await;
     cluster.wipe(&one).await;
     cluster.wipe(&other).await;
-    for name in cluster.names("compute").iter().chain([&one, &other]) {
-        cluster.restart(name).await;
-    }
+    cluster.restart(&one).await;
+    cluster.restart(&other).await;
     eventually("the rebuild begins", async || rebuilds(&cluster) > 0).await;
     cluster.store().set_faults(json!({"put_error_rate": 0.0})).await;
     lacks_nothing(&cluster).await;
