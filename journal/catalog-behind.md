@@ -22,4 +22,5 @@ the turn as leader that began it has not ended. Otherwise a late read could have
 **False alarms.** Members answer at different moments, so a catalog that is being founded, or is moving on, can look behind. A finding needs two rounds in which the
 longest log is the same.
 
-With one member 3 s behind and two wiped, under 16 writers that keep waking and suspending, the catalog now recovers by itself.
+**Result.** One member was 3 s behind and two were wiped, under 16 writers that kept waking and suspending. With a rebuild that took segments only from the backup,
+two runs lost 2 of 374 commits and 7 of 370, and named them. With the rebuild that also reads the log nodes, two runs lost none of 367 and none of 381.

@@ -92,6 +92,12 @@ impl Member {
         }))
     }
 
+    /// The option counts only for a catalog that starts from nothing. If it is left on, it must not let a later,
+    /// automatic rebuild give up on nodes that are merely late.
+    pub fn takes_over_store(&self) -> bool {
+        self.options.take_over_store && self.behind.era().is_none()
+    }
+
     /// Ends only if Raft has stopped, as it does when the disk fails.
     pub async fn watch_raft(&self) -> anyhow::Result<()> {
         let mut changes = self.raft.server_metrics();

@@ -43,7 +43,7 @@ pub struct Census {
 
 /// Whether the operator has said to go on without what this node had, if it doesn't answer with it.
 pub fn is_given_up(member: &Member, node: &NodeName) -> bool {
-    member.options.take_over_store || member.options.rebuild_without.contains(node)
+    member.takes_over_store() || member.options.rebuild_without.contains(node)
 }
 
 async fn ask<C: Call>(member: &Member, node: &NodeInfo, request: C) -> Result<C::Reply, CallError> {

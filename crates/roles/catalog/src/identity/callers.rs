@@ -58,7 +58,7 @@ pub async fn claim_store(member: &Member, table: &impl Table) {
     let mut since = Instant::now();
     loop {
         let callers = member.callers.of(cluster);
-        if known.is_empty() || member.options.take_over_store || callers.iter().any(is_known) {
+        if known.is_empty() || member.takes_over_store() || callers.iter().any(is_known) {
             break;
         }
         if since.elapsed() > PATIENCE {
