@@ -42,7 +42,7 @@ pub enum Event {
     /// A fault aimed at this node.
     Ambush(NodeId),
     Heal,
-    /// Looks whether everything has settled.
+    /// Looks whether everything has converged.
     Inspect,
 }
 

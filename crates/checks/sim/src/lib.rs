@@ -7,7 +7,7 @@
 //!
 //! | module | job |
 //! | --- | --- |
-//! | `world` | the event loop, and the check that everything has settled |
+//! | `world` | the event loop, and the check that everything has converged |
 //! | `env` | time, the network, and what a node can do to them |
 //! | `hosts` | each role's thin driver around its state machines |
 //! | `weather`, `faults`, `disk` | what goes wrong |

@@ -25,7 +25,7 @@ pub enum Message {
     Fleet(Incarnation, FleetUpdate),
     Row(Box<Row>),
     /// Wake the database or take it over, or else check on its log nodes. Names the page server to use.
-    Settle(Box<Row>, NodeName),
+    Recover(Box<Row>, NodeName),
     Abandoned(DatabaseId),
     StartReplica(Box<Row>, NodeName),
     Upload(DatabaseId),

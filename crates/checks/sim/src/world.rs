@@ -1,4 +1,4 @@
-//! One run: the nodes, the event loop, and the check that everything settles after healing.
+//! One run: the nodes, the event loop, and the check that everything converges after healing.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -17,7 +17,7 @@ const PAGE_SERVERS: usize = 2;
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(400);
 const INSPECT_EVERY: Duration = Duration::from_millis(250);
 /// The longest back-offs, one after another, fit well within this.
-const SETTLING_TIME_MAX: Duration = Duration::from_secs(180);
+const CONVERGENCE_TIME_MAX: Duration = Duration::from_secs(180);
 /// A machine that asks to be woken now, for ever, stops time.
 const STEPS_MAX: u64 = 5_000_000;
 
@@ -116,11 +116,11 @@ impl World {
                     self.heal();
                     self.env.schedule(self.env.now, Event::Inspect);
                 }
-                Event::Inspect => match self.unsettled() {
+                Event::Inspect => match self.unfinished() {
                     None => break,
                     Some(what) => {
                         assert!(
-                            self.env.now < self.env.weather.storm + SETTLING_TIME_MAX,
+                            self.env.now < self.env.weather.storm + CONVERGENCE_TIME_MAX,
                             "no progress: {what}"
                         );
                         self.env.schedule(self.env.now + INSPECT_EVERY, Event::Inspect);
@@ -137,7 +137,7 @@ impl World {
     }
 
     /// What keeps the cluster from being idle, with every database proven to work.
-    fn unsettled(&self) -> Option<String> {
+    fn unfinished(&self) -> Option<String> {
         for row in self.catalog.entries.values().map(|entry| &entry.row) {
             let due = row.head.as_ref().is_some_and(|head| head.due.is_some());
             let unproven = !row.deleted && (due || !self.env.oracle.histories[&row.id].recovered);
@@ -153,7 +153,7 @@ impl World {
     }
 
     fn is_late(&self) -> bool {
-        self.env.now >= self.env.weather.storm + SETTLING_TIME_MAX
+        self.env.now >= self.env.weather.storm + CONVERGENCE_TIME_MAX
     }
 
     fn host(&mut self, id: NodeId) -> (&mut dyn Host, Io<'_>) {

@@ -117,7 +117,7 @@ pub struct Suspend(pub Target);
 /// From the catalog's leader: take the database over unless it is already served here, move its open segment
 /// off log nodes that have restarted, died or are draining, and suspend it if no client wants it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Settle(pub Placement);
+pub struct Recover(pub Placement);
 
 /// Commits a record that puts the database back to `position`, which must be uploaded. Answers with its position.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,6 +145,6 @@ crate::calls! {
     0x0402: Inspect => Result<Inspection, ComputeError>;
     0x0406: Vouch => Result<(Position, Row), ComputeError>;
     0x0403: Suspend => Result<(), ComputeError>;
-    0x0404: Settle => Result<(), ComputeError>;
+    0x0404: Recover => Result<(), ComputeError>;
     0x0405: Restore => Result<Position, ComputeError>;
 }

@@ -115,7 +115,7 @@ impl Catalog {
                     next = leader_address.filter(|hint| *hint != address);
                     may_have_run = true;
                 }
-                // An earlier copy may have run, so a refusal of this one settles nothing.
+                // An earlier copy may have run, so a refusal of this one proves nothing.
                 Some(Ok(Err(_)))
                     if may_have_run && C::METHOD == <tidewell_wire::catalog::Command>::METHOD =>
                 {

@@ -95,16 +95,16 @@ impl<T: TableMut> Machine<'_, T> {
             return;
         }
         // With no open segment, no take-over can commit anything more of any term so far.
-        let settled = entry.row.open_segment().is_none();
+        let closed = entry.row.open_segment().is_none();
         let (position, uploaded, deleted) = (entry.row.position, entry.row.uploaded(), entry.row.deleted);
         entry.pins_expire = None;
         for pin in read::pins(self.table, entry.row.id) {
             let spent = match pin.purpose {
                 PinPurpose::Branch { .. } => false,
                 PinPurpose::Read { expires, .. } => expires <= self.now,
-                PinPurpose::Restore { .. } => deleted || (settled && uploaded >= position),
+                PinPurpose::Restore { .. } => deleted || (closed && uploaded >= position),
                 PinPurpose::Upload { position: at, .. } => {
-                    deleted || uploaded >= at || (settled && position < at)
+                    deleted || uploaded >= at || (closed && position < at)
                 }
             };
             if spent {

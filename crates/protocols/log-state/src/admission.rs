@@ -3,7 +3,7 @@
 //! A database's *pressure* is how full the log is, plus its own share of the log, so one whose uploads are
 //! stuck stops while the log is still half empty. Below [`SLOW_FROM`] nothing is held back. Above it, each
 //! database earns credit at a rate that falls geometrically with its pressure, down to a trickle, and at 1 it
-//! earns none. A writer below that rate never notices, so the heaviest slow first, and the log settles at the
+//! earns none. A writer below that rate never notices, so the heaviest slow first, and the log levels off at the
 //! fill where the rates add up to what uploads drain.
 
 use std::time::Duration;

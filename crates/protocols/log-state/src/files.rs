@@ -42,15 +42,15 @@ impl FromStr for FileId {
     }
 }
 
-/// Where a frame is.
+/// The bytes of a file that one frame takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place {
+pub struct Extent {
     pub file: u64,
     pub offset: u32,
     pub bytes: u32,
 }
 
-impl Place {
+impl Extent {
     pub fn end(self) -> u64 {
         u64::from(self.offset) + u64::from(self.bytes)
     }
@@ -117,8 +117,8 @@ pub(crate) struct Recent {
 }
 
 impl Recent {
-    pub fn place(&self, file: u64) -> Place {
-        Place { file, offset: self.offset, bytes: self.bytes }
+    pub fn extent(&self, file: u64) -> Extent {
+        Extent { file, offset: self.offset, bytes: self.bytes }
     }
 }
 
@@ -238,19 +238,19 @@ impl Files {
         let file = self.files.get_mut(&number).expect("it was just chosen");
         let offset = file.written;
         file.written += bytes;
-        let place = Place { file: number, offset: offset as u32, bytes: bytes as u32 };
-        self.hold(place);
+        let extent = Extent { file: number, offset: offset as u32, bytes: bytes as u32 };
+        self.hold(extent);
         self.unsynced_bytes += bytes;
         self.cache_bytes += bytes + RECENT_BYTES;
         let Frame { segment, position, .. } = frame;
-        let recent = Recent { segment, position, offset: place.offset, bytes: place.bytes };
+        let recent = Recent { segment, position, offset: extent.offset, bytes: extent.bytes };
         self.recent.entry(number).or_default().push_back(recent);
         let cached = Some(frame.record.clone());
         match self.queue.last_mut() {
             Some(DiskOp::Write { file, frames, .. }) if *file == id => frames.push(frame),
             _ => self.queue.push(DiskOp::Write { file: id, offset, frames: vec![frame] }),
         }
-        Some(Stored { place, cached })
+        Some(Stored { extent, cached })
     }
 
     fn file_for(&mut self, bytes: u64, claim: Claim, rng: &mut StdRng) -> Option<u64> {
@@ -287,25 +287,25 @@ impl Files {
     }
 
     /// Counts a frame as live.
-    pub fn hold(&mut self, place: Place) {
-        self.files.get_mut(&place.file).expect("a held frame's file exists").live_bytes +=
-            u64::from(place.bytes);
-        self.live_bytes += u64::from(place.bytes);
+    pub fn hold(&mut self, extent: Extent) {
+        self.files.get_mut(&extent.file).expect("a held frame's file exists").live_bytes +=
+            u64::from(extent.bytes);
+        self.live_bytes += u64::from(extent.bytes);
     }
 
     /// Counts a frame as dead, and frees its file if it was the last.
     pub fn release(&mut self, mut stored: Stored) {
         self.uncache(&mut stored);
-        let place = stored.place;
-        self.files.get_mut(&place.file).expect("a held frame's file exists").live_bytes -=
-            u64::from(place.bytes);
-        self.live_bytes -= u64::from(place.bytes);
-        self.free_if_empty(place.file);
+        let extent = stored.extent;
+        self.files.get_mut(&extent.file).expect("a held frame's file exists").live_bytes -=
+            u64::from(extent.bytes);
+        self.live_bytes -= u64::from(extent.bytes);
+        self.free_if_empty(extent.file);
     }
 
     pub fn uncache(&mut self, stored: &mut Stored) {
         if stored.cached.take().is_some() {
-            self.cache_bytes -= u64::from(stored.place.bytes);
+            self.cache_bytes -= u64::from(stored.extent.bytes);
         }
     }
 
@@ -313,7 +313,7 @@ impl Files {
     pub fn file_to_uncache(&self) -> Option<u64> {
         let (&file, recent) =
             self.recent.first_key_value().filter(|_| self.cache_bytes > self.config.cache_bytes_max)?;
-        (recent[0].place(file).end() <= self.files[&file].synced).then_some(file)
+        (recent[0].extent(file).end() <= self.files[&file].synced).then_some(file)
     }
 
     /// Forgets a file's oldest recent record, which the caller must uncache.

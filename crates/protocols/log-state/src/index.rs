@@ -8,13 +8,13 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use tidewell_core::Position;
 
-use crate::files::Place;
+use crate::files::Extent;
 
 /// A run that grows is copied, while commits wait.
 const RUN_RECORDS_MAX: usize = 4096;
 
 pub(crate) struct Stored {
-    pub place: Place,
+    pub extent: Extent,
     /// Always there until it is synced.
     pub cached: Option<Bytes>,
 }
@@ -50,8 +50,8 @@ impl Index {
         run.records.get_mut((position.0 - run.first.0) as usize)
     }
 
-    pub fn place(&self, position: Position) -> Option<Place> {
-        self.from(position).next().filter(|(first, _)| *first == position).map(|(_, stored)| stored.place)
+    pub fn extent(&self, position: Position) -> Option<Extent> {
+        self.from(position).next().filter(|(first, _)| *first == position).map(|(_, stored)| stored.extent)
     }
 
     /// The records at and above a position, in order.
@@ -125,18 +125,18 @@ mod tests {
                 let positions = Position(first)..=Position(first + more);
                 if adds {
                     for position in (first..=first + more).map(Position) {
-                        let place = Place { file, offset: position.0 as u32, bytes: 1 };
-                        let old = index.insert(position, Stored { place, cached: None });
-                        prop_assert_eq!(old.map(|old| old.place), model.insert(position, place));
+                        let extent = Extent { file, offset: position.0 as u32, bytes: 1 };
+                        let old = index.insert(position, Stored { extent, cached: None });
+                        prop_assert_eq!(old.map(|old| old.extent), model.insert(position, extent));
                     }
                 } else {
-                    let expected = model.extract_if(positions.clone(), |_, _| true).map(|(_, place)| place);
-                    prop_assert!(index.remove(positions).iter().map(|stored| stored.place).eq(expected));
+                    let expected = model.extract_if(positions.clone(), |_, _| true).map(|(_, extent)| extent);
+                    prop_assert!(index.remove(positions).iter().map(|stored| stored.extent).eq(expected));
                 }
                 let from = Position(more * 5);
-                let found = index.from(from).map(|(position, stored)| (position, stored.place));
-                prop_assert!(found.eq(model.range(from..).map(|(position, place)| (*position, *place))));
-                prop_assert_eq!(index.place(from), model.get(&from).copied());
+                let found = index.from(from).map(|(position, stored)| (position, stored.extent));
+                prop_assert!(found.eq(model.range(from..).map(|(position, extent)| (*position, *extent))));
+                prop_assert_eq!(index.extent(from), model.get(&from).copied());
                 let ranges = index.ranges();
                 prop_assert!(ranges.windows(2).all(|pair| pair[0].end().next() < *pair[1].start()));
                 let listed = ranges.iter().flat_map(|range| range.start().0..=range.end().0);

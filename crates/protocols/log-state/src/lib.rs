@@ -21,5 +21,5 @@ mod node;
 mod segment;
 
 pub use config::Config;
-pub use files::{Batch, DiskOp, FileId, Place};
+pub use files::{Batch, DiskOp, Extent, FileId};
 pub use node::{Concern, Damage, DiskRead, Full, LogNode, Output, Stats};

@@ -23,7 +23,7 @@ pub use self::read::{Damage, DiskRead};
 pub use self::reclaim::{Concern, Full};
 use crate::Config;
 use crate::admission::{Credit, SLOW_FROM};
-use crate::files::{Batch, Claim, FileId, Files, Place};
+use crate::files::{Batch, Claim, Extent, FileId, Files};
 use crate::frame::{Frame, Scan};
 use crate::index::{Index, Stored};
 use crate::segment::{Ack, Address, Database, Grant, Segment, Want};
@@ -116,11 +116,11 @@ impl<P: Clone + PartialEq> LogNode<P> {
         self.files.adopt(file, length, scan.end());
         self.counts.damaged_frames += scan.skipped;
         for (offset, frame) in &scan.frames {
-            let place = Place { file: file.number, offset: *offset, bytes: frame.bytes() as u32 };
+            let extent = Extent { file: file.number, offset: *offset, bytes: frame.bytes() as u32 };
             let segment = self.segment_entry(Duration::ZERO, frame.segment, frame.database, frame.term);
             segment.commit = segment.commit.max(frame.commit);
-            self.files.hold(place);
-            self.index(frame.segment, frame.position, Stored { place, cached: None });
+            self.files.hold(extent);
+            self.index(frame.segment, frame.position, Stored { extent, cached: None });
         }
         self.files.free_if_empty(file.number);
     }
@@ -271,7 +271,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
             let Segment { database, term, commit, ref mut records, .. } =
                 *self.segments.get_mut(&recent.segment)?;
             let stored =
-                records.get_mut(recent.position).filter(|stored| stored.place == recent.place(file))?;
+                records.get_mut(recent.position).filter(|stored| stored.extent == recent.extent(file))?;
             let record = stored.cached.clone()?;
             self.files.uncache(stored);
             Some(Frame { database, segment: recent.segment, term, position: recent.position, commit, record })
@@ -460,7 +460,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
 
     fn index(&mut self, id: SegmentId, position: Position, stored: Stored) {
         let segment = self.segments.get_mut(&id).expect("a stored frame's segment is known");
-        let (database, bytes) = (segment.database, stored.place.bytes);
+        let (database, bytes) = (segment.database, stored.extent.bytes);
         let replaced = segment.records.insert(position, stored);
         self.database_mut(database).live_bytes += u64::from(bytes);
         self.release(database, replaced);
@@ -469,7 +469,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
     fn release(&mut self, database: DatabaseId, records: impl IntoIterator<Item = Stored>) {
         let database = self.databases.get_mut(&database).expect("a segment's database is known");
         for stored in records {
-            database.live_bytes -= u64::from(stored.place.bytes);
+            database.live_bytes -= u64::from(stored.extent.bytes);
             self.files.release(stored);
         }
     }

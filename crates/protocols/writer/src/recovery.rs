@@ -40,7 +40,7 @@ type Answers = [Option<SealAnswer>; 3];
 
 struct Sealing {
     answers: Answers,
-    /// Two answers showed a gap, which only a third can settle.
+    /// Two answers showed a gap, which only a third can decide.
     needs_all: bool,
     retry_at: Duration,
     retries: u32,

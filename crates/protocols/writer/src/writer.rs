@@ -84,7 +84,7 @@ pub struct Writer {
     avoid: Vec<NodeName>,
     /// The view of the fleet in which more zones were last out of reach, or were tried for. One try for each view
     /// keeps a node that only this compute can't use from causing roll-overs without end.
-    zones_settled: Option<FleetVersion>,
+    zones_tried: Option<FleetVersion>,
     reannounce_at: Option<Duration>,
 }
 
@@ -122,7 +122,7 @@ impl Writer {
             suspend: None,
             failures: 0,
             avoid: Vec::new(),
-            zones_settled: None,
+            zones_tried: None,
             reannounce_at: None,
             row,
         }

@@ -213,7 +213,7 @@ impl Host {
     }
 
     /// Takes a database over unless it is served here, and has its writer check its log nodes.
-    pub async fn settle(self: &Arc<Self>, placement: Placement) -> Result<(), ComputeError> {
+    pub async fn recover(self: &Arc<Self>, placement: Placement) -> Result<(), ComputeError> {
         if placement.row.open_segment().is_some() {
             let key = Key { database: placement.row.id, replica: false };
             self.bring(key, Some(&placement)).await?.primary().inspect(|primary| primary.writer.probe());
@@ -273,12 +273,12 @@ impl Host {
                 // Clients may come before it leaves again, and its team may have a quota.
                 let storage_room = row.team.as_ref().map(|_| 0);
                 let placement = Placement { row, compute: node.info.name.clone(), page_server, storage_room };
-                host.settle(placement).await.ok();
+                host.recover(placement).await.ok();
             }
         });
     }
 
-    /// Steps up by 99 times as much as it steps down, so it settles where one wake in a hundred is slower.
+    /// Steps up by 99 times as much as it steps down, so it levels off where one wake in a hundred is slower.
     fn note_wake(&self, took: Duration) {
         self.context.metrics.wake_seconds.observe(took.as_secs_f64());
         let (estimate, took_us) = (self.slow_wake_us.load(Relaxed), took.as_micros() as usize);

@@ -31,7 +31,7 @@ use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, RowsChanged};
-use tidewell_wire::compute::{ComputeError, Inspect, Restore, Settle, Survey, Suspend, Vouch};
+use tidewell_wire::compute::{ComputeError, Inspect, Recover, Restore, Survey, Suspend, Vouch};
 use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::page::Evict;
 use tidewell_wire::team::QuotaSet;
@@ -118,7 +118,7 @@ fn routes(host: &Arc<Host>) -> Router {
         .call(on(host, |host, Inspect(target)| requests::inspect(host, target)))
         .call(on(host, |host, Vouch(database)| requests::vouch(host, database)))
         .call(on(host, |host, Suspend(target)| async move { host.suspend(target).await }))
-        .call(on(host, |host, Settle(placement)| async move { host.settle(placement).await }))
+        .call(on(host, |host, Recover(placement)| async move { host.recover(placement).await }))
         .call(on(
             host,
             |host, RowsChanged(rows)| async move { rows.iter().for_each(|row| host.row_changed(row)) },

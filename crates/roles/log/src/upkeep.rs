@@ -10,7 +10,7 @@ use tidewell_core::{DatabaseId, NodeName};
 use tidewell_log_state::FileId;
 use tidewell_log_state::frame::{self, Frame};
 use tidewell_wire::catalog::Route;
-use tidewell_wire::compute::Settle;
+use tidewell_wire::compute::Recover;
 use tidewell_wire::log::PollRows;
 use tidewell_wire::page::UploadSoon;
 use tidewell_wire::row::Row;
@@ -20,7 +20,7 @@ use crate::server::Server;
 const ROWS_PER_READ: usize = 256;
 /// Abandoned databases that one poll reports. The rest wait for a later one.
 const REPORTS_MAX: usize = 64;
-const SETTLE_TIME_MAX: Duration = Duration::from_secs(10);
+const RECOVERY_TIME_MAX: Duration = Duration::from_secs(10);
 /// How often to look for a sparse file, while there are few files and while there are many.
 const LOOK_EVERY: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(20)];
 /// The most that rewriting adds to one batch, and so to the wait of the commits in it.
@@ -44,7 +44,10 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
                 }
                 if concern.abandoned && reports < REPORTS_MAX {
                     reports += 1;
-                    tokio::spawn(tokio::time::timeout(SETTLE_TIME_MAX, have_settled(server.clone(), row)));
+                    tokio::spawn(tokio::time::timeout(
+                        RECOVERY_TIME_MAX,
+                        ask_for_take_over(server.clone(), row),
+                    ));
                 }
             }
             for (page_server, databases) in uploads {
@@ -55,12 +58,12 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
 }
 
 /// Asks the compute that the catalog names to take the database over, if its segment is still the open one.
-async fn have_settled(server: Arc<Server>, row: Row) {
+async fn ask_for_take_over(server: Arc<Server>, row: Row) {
     let route = Route { name: row.name.clone(), replica: false, gateway: None };
     if let Ok(Some(placement)) = server.node.catalog.call(&route).await
         && placement.row.open_segment() == row.open_segment()
     {
-        server.node.link(&placement.compute).call(&Settle(placement)).await.ok();
+        server.node.link(&placement.compute).call(&Recover(placement)).await.ok();
     }
 }
 

@@ -1,4 +1,4 @@
-//! What the catalog's leader does unasked: repair, settling a dead compute's databases, drains and deletion.
+//! What the catalog's leader does unasked: repair, taking over a dead compute's databases, drains and deletion.
 
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, Cluster, Database, eventually};
@@ -42,7 +42,7 @@ async fn with_uploads_stopped_every_log_disk_can_be_lost_in_turn() {
 }
 
 #[tokio::test]
-async fn a_new_leader_settles_what_dead_nodes_left_with_no_client() {
+async fn a_new_leader_recovers_what_dead_nodes_left_with_no_client() {
     let mut cluster = start(&AWAKE).await;
     let api = cluster.api();
     let database = filled(&api, "left").await;

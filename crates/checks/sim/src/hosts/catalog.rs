@@ -152,11 +152,11 @@ impl CatalogHost {
         let (wake, rival, replica, delete) = (weather.wake, weather.rival, weather.replica, weather.delete);
         let wanted = io.env.mishap(wake) || (io.env.healed && !io.env.oracle.history(row.id).recovered);
         if row.owner.is_none() && wanted {
-            self.settle(io, entry, None);
+            self.recover(io, entry, None);
         }
         if io.env.mishap(rival) {
             let compute = self.liveness.workers(Role::Compute).choose(&mut io.env.rng);
-            self.settle(io, entry, compute.map(|peer| peer.state.info.name.clone()));
+            self.recover(io, entry, compute.map(|peer| peer.state.info.name.clone()));
         }
         if io.env.mishap(rival / 2.0)
             && let Some(peer) = self.liveness.workers(Role::Page).choose(&mut io.env.rng)
@@ -179,12 +179,12 @@ impl CatalogHost {
         }
     }
 
-    fn settle(&mut self, io: &mut Io<'_>, entry: &Entry, compute: Option<NodeName>) {
+    fn recover(&mut self, io: &mut Io<'_>, entry: &Entry, compute: Option<NodeName>) {
         if let Some(compute) =
             compute.or_else(|| self.placer.compute(&self.liveness, entry, Want::Primary, None))
             && let Some(page_server) = self.placer.page_server(&self.liveness, entry)
         {
-            io.send_to(&compute, Message::Settle(entry.row.clone().into(), page_server));
+            io.send_to(&compute, Message::Recover(entry.row.clone().into(), page_server));
         }
     }
 
@@ -206,7 +206,7 @@ impl CatalogHost {
                     self.apply(io, Op::Assign { database, generation: row.generation, page_server });
                 }
             }
-            Chore::TakeOver | Chore::RollOver => self.settle(io, entry, None),
+            Chore::TakeOver | Chore::RollOver => self.recover(io, entry, None),
             Chore::Repair => {
                 row.page_server
                     .iter()
@@ -293,7 +293,7 @@ impl Host for CatalogHost {
                     self.entries.get(&database).filter(|entry| entry.row.owner.is_some()).cloned()
                 {
                     io.env.mark(Mark::AbandonedReported, true);
-                    self.settle(io, &entry, None);
+                    self.recover(io, &entry, None);
                 }
             }
             Message::Tick => self.tick(io),

@@ -36,7 +36,7 @@ impl ComputeHost {
         self.primaries.is_empty() && self.replicas.is_empty()
     }
 
-    fn settle(&mut self, io: &mut Io<'_>, row: Row, page_server: NodeName) {
+    fn recover(&mut self, io: &mut Io<'_>, row: Row, page_server: NodeName) {
         if let Some(primary) = self.primaries.get_mut(&row.id) {
             primary.cell.offer(io, io.id, &Message::Row(row.into()));
             return primary.cell.with(io, Writer::probe);
@@ -51,7 +51,7 @@ impl ComputeHost {
             && row.owner.as_ref().is_some_and(|owner| owner.process == me)
             && !self.primaries.contains_key(&row.id)
         {
-            self.settle(io, row.clone(), page_server.clone());
+            self.recover(io, row.clone(), page_server.clone());
         }
         let running = self.replicas.get(&row.id).map(|reader| reader.claim);
         for replica in
@@ -96,7 +96,7 @@ impl Host for ComputeHost {
             }
         }
         match message {
-            Message::Settle(row, page_server) => self.settle(io, *row, page_server),
+            Message::Recover(row, page_server) => self.recover(io, *row, page_server),
             Message::StartReplica(row, page_server) => self.start_replica(io, *row, page_server),
             Message::Row(row) => self.adopt(io, &row),
             Message::Answer(Call { asker: Asker::Host, .. }, answer) => {

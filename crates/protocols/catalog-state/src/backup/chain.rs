@@ -193,7 +193,7 @@ impl Holdings {
         let links = self.walk(row, start, tip);
         let end = links.last().map_or(start, |link| link.last);
         let last_term = self.term_at(&links, tip);
-        // A take-over has settled the tail of any segment that the log leaves for a later term's.
+        // A take-over has recovered the tail of any segment that the log leaves for a later term's.
         let writer = links.iter().map(|link| self.0[&link.id].term).max();
         let is_left =
             |id: &SegmentId| Some(self.0[id].term) < writer && links.iter().any(|link| link.id == *id);
@@ -208,7 +208,7 @@ impl Holdings {
             lost_through: beyond.max().filter(|beyond| *beyond > end),
         };
 
-        // A take-over settles the row's own segment, and waits for members that haven't answered here.
+        // A take-over recovers the row's own segment, and waits for members that haven't answered here.
         let is_last = |open: &Segment| {
             let follows = self.0[&open.id].commit >= tip.position || tip.term.is_some_and(|t| t <= open.term);
             follows && links.iter().all(|link| link.id == open.id)

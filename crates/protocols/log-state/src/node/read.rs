@@ -7,7 +7,7 @@ use tidewell_core::{Position, SegmentId};
 use tidewell_wire::log::{FromLog, Reply, Until};
 
 use super::{LogNode, Output};
-use crate::files::{FileId, Place};
+use crate::files::{Extent, FileId};
 use crate::frame::Frame;
 use crate::index::Stored;
 use crate::segment::{Address, Grant, Waiter};
@@ -25,7 +25,7 @@ const SPAN_BYTES_MAX: u64 = 1 << 20;
 
 enum Source {
     Memory(Bytes),
-    Disk(FileId, Place),
+    Disk(FileId, Extent),
 }
 
 /// A reply that needs the disk. It runs outside the state machine, so its files may be gone or reused by then.
@@ -42,7 +42,7 @@ pub struct DiskRead {
 pub struct Damage {
     pub segment: SegmentId,
     pub position: Position,
-    pub place: Place,
+    pub extent: Extent,
 }
 
 impl DiskRead {
@@ -51,27 +51,29 @@ impl DiskRead {
         let Self { tag, segment, nonce, from, sources } = self;
         let mut records = Vec::with_capacity(sources.len());
         let (mut damage, mut reads) = (None, 0);
-        // The last stretch read: its first frame's place, its intended end, and its bytes.
-        let mut span: Option<(Place, u64, Bytes)> = None;
+        // The last stretch read: its first frame's extent, its intended end, and its bytes.
+        let mut span: Option<(Extent, u64, Bytes)> = None;
         for (index, source) in sources.iter().enumerate() {
-            let (file, place) = match source {
+            let (file, extent) = match source {
                 Source::Memory(record) => {
                     records.push(record.clone());
                     continue;
                 }
-                Source::Disk(file, place) => (*file, *place),
+                Source::Disk(file, extent) => (*file, *extent),
             };
-            span.take_if(|(start, end, _)| start.file != place.file || place < *start || place.end() > *end);
+            span.take_if(|(start, end, _)| {
+                start.file != extent.file || extent < *start || extent.end() > *end
+            });
             if span.is_none() && reads == DISK_READS_MAX {
                 break;
             }
             let (start, _, bytes) = span.get_or_insert_with(|| {
                 reads += 1;
-                let (offset, end) = (u64::from(place.offset), span_end(place, &sources[index + 1..]));
-                (place, end, read(file, offset, end - offset))
+                let (offset, end) = (u64::from(extent.offset), span_end(extent, &sources[index + 1..]));
+                (extent, end, read(file, offset, end - offset))
             });
             let position = Position(from.0 + index as u64);
-            let framed = bytes.slice(((place.offset - start.offset) as usize).min(bytes.len())..);
+            let framed = bytes.slice(((extent.offset - start.offset) as usize).min(bytes.len())..);
             match Frame::decode(&framed, file.salt) {
                 Ok(frame) if (frame.segment, frame.position) == (segment, position) => {
                     // A small record must not keep its whole stretch in memory while the reply is queued.
@@ -79,7 +81,7 @@ impl DiskRead {
                     records.push(if small { Bytes::copy_from_slice(&frame.record) } else { frame.record });
                 }
                 _ => {
-                    damage = Some(Damage { segment, position, place });
+                    damage = Some(Damage { segment, position, extent });
                     break;
                 }
             }
@@ -94,15 +96,15 @@ impl DiskRead {
 }
 
 /// How far one read that starts at `first` should go.
-fn span_end(first: Place, later: &[Source]) -> u64 {
+fn span_end(first: Extent, later: &[Source]) -> u64 {
     let mut end = first.end();
     for source in later {
-        let Source::Disk(_, place) = source else { break };
-        let near = place.file == first.file && (end..end + GAP_BYTES_MAX).contains(&place.offset.into());
-        if !near || place.end() - u64::from(first.offset) > SPAN_BYTES_MAX {
+        let Source::Disk(_, extent) = source else { break };
+        let near = extent.file == first.file && (end..end + GAP_BYTES_MAX).contains(&extent.offset.into());
+        if !near || extent.end() - u64::from(first.offset) > SPAN_BYTES_MAX {
             break;
         }
-        end = place.end();
+        end = extent.end();
     }
     end
 }
@@ -184,15 +186,15 @@ impl<P: Clone + PartialEq> LogNode<P> {
         let mut sources = Vec::new();
         let mut bytes = 0;
         let held = self.segments.get(&id).into_iter().flat_map(|segment| segment.records.from(from));
-        for (position, &Stored { place, ref cached }) in held.take(REPLY_RECORDS_MAX) {
-            bytes += place.bytes;
+        for (position, &Stored { extent, ref cached }) in held.take(REPLY_RECORDS_MAX) {
+            bytes += extent.bytes;
             let enough = !sources.is_empty() && bytes > bytes_max.min(REPLY_BYTES_MAX);
             if enough || position > last || position.0 - from.0 != sources.len() as u64 {
                 break;
             }
             sources.push(match cached {
                 Some(record) => Source::Memory(record.clone()),
-                None => Source::Disk(self.files.id(place.file), place),
+                None => Source::Disk(self.files.id(extent.file), extent),
             });
         }
         let needs_disk = sources.iter().any(|source| matches!(source, Source::Disk(..)));
@@ -208,7 +210,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// Returns whether it was lost.
     pub fn damaged(&mut self, damage: Damage) -> bool {
         let Some(segment) = self.segments.get_mut(&damage.segment) else { return false };
-        if segment.records.place(damage.position) != Some(damage.place) {
+        if segment.records.extent(damage.position) != Some(damage.extent) {
             return false;
         }
         let lost = segment.records.remove(damage.position..=damage.position);

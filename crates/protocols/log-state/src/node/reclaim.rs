@@ -12,7 +12,7 @@ use tidewell_wire::rebuild::LEAP;
 use tidewell_wire::row::{self, Row};
 
 use super::{Damage, LogNode, Output};
-use crate::files::{Claim, FileId, Place};
+use crate::files::{Claim, Extent, FileId};
 use crate::frame::Frame;
 
 /// From this pressure on, uploads are asked for: early enough that they may spare writers any slowing.
@@ -48,7 +48,7 @@ pub struct Full;
 pub struct Concern {
     /// Ask its page server to upload it.
     pub upload: bool,
-    /// Its open segment has long been sealed or lost here, and nobody has replaced it: have it settled.
+    /// Its open segment has long been sealed or lost here, and nobody has replaced it: have it taken over.
     pub abandoned: bool,
 }
 
@@ -227,9 +227,9 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// Moves those of a file's frames that are live to the end of the log.
     pub fn rewrite(&mut self, now: Duration, file: FileId, frames: &[(u32, Frame)]) -> Result<(), Full> {
         for (offset, frame) in frames {
-            let place = Place { file: file.number, offset: *offset, bytes: frame.bytes() as u32 };
+            let extent = Extent { file: file.number, offset: *offset, bytes: frame.bytes() as u32 };
             let Some(segment) = self.segments.get(&frame.segment) else { continue };
-            if segment.records.place(frame.position) != Some(place) {
+            if segment.records.extent(frame.position) != Some(extent) {
                 continue;
             }
             // Copied, so that the cache doesn't keep the whole file's bytes alive.
@@ -248,8 +248,8 @@ impl<P: Clone + PartialEq> LogNode<P> {
         }
         let mut lost = Vec::new();
         for (&segment, held) in &self.segments {
-            let left = held.records.from(Position(0)).filter(|(_, stored)| stored.place.file == file.number);
-            lost.extend(left.map(|(position, stored)| Damage { segment, position, place: stored.place }));
+            let left = held.records.from(Position(0)).filter(|(_, stored)| stored.extent.file == file.number);
+            lost.extend(left.map(|(position, stored)| Damage { segment, position, extent: stored.extent }));
         }
         lost.into_iter().filter(|damage| self.damaged(*damage)).count()
     }
@@ -269,7 +269,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         self.segment_entry(now, id, database, term);
         let stored = (from.0..=end.0).map(Position).zip(records).all(|(position, record)| {
             let frame = Frame { database, segment: id, term, position, commit: end, record };
-            self.segments[&id].records.place(position).is_some() || self.store(now, frame, Claim::Repair)
+            self.segments[&id].records.extent(position).is_some() || self.store(now, frame, Claim::Repair)
         });
         self.close(id, Some(end));
         if stored { Ok(()) } else { Err(Full) }

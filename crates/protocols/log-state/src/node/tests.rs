@@ -31,10 +31,10 @@ impl Bench {
 
     fn send(&mut self, number: u128, request: Request) -> Vec<Reply> {
         self.node.request(self.now, &(), ToLog { tag: 0, segment: SegmentId(number), request });
-        self.settle()
+        self.run_until_quiet()
     }
 
-    fn settle(&mut self) -> Vec<Reply> {
+    fn run_until_quiet(&mut self) -> Vec<Reply> {
         if let Some(batch) = self.node.take_batch() {
             self.node.synced(self.now, &batch);
         }
@@ -83,7 +83,7 @@ impl Bench {
     fn wait(&mut self, time: Duration) {
         self.now += time;
         self.node.tick(self.now);
-        self.settle();
+        self.run_until_quiet();
     }
 
     fn upload(&mut self, number: u128) {
@@ -103,7 +103,7 @@ fn only_a_sync_releases_an_acknowledgement() {
     bench.node.request(bench.now, &(), append);
     assert!(bench.node.outputs().is_empty());
     bench.node.synced(bench.now, &batch);
-    assert!(matches!(bench.settle()[..], [Reply::Synced { synced: Position(1), .. }]));
+    assert!(matches!(bench.run_until_quiet()[..], [Reply::Synced { synced: Position(1), .. }]));
 }
 
 #[test]

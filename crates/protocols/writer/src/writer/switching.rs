@@ -57,7 +57,7 @@ impl Writer {
     /// Sets or clears the time of the next roll-over.
     fn schedule(&mut self, cx: &Context<'_>) {
         let Some(current) = &self.current else { return };
-        let crowded = self.zones_settled != Some(cx.fleet.version)
+        let crowded = self.zones_tried != Some(cx.fleet.version)
             && (matches!(self.phase, Phase::Due(_, Trouble::Crowded))
                 || could_span_more_zones(
                     cx.fleet,
@@ -66,7 +66,7 @@ impl Writer {
                     &current.segment.members,
                 ));
         if !crowded {
-            self.zones_settled = Some(cx.fleet.version);
+            self.zones_tried = Some(cx.fleet.version);
         }
         match (current.trouble(cx).or(crowded.then_some(Trouble::Crowded)), &self.phase) {
             (None, _) => self.phase = Phase::Steady,
@@ -95,7 +95,7 @@ impl Writer {
             first: self.commit.next(),
             recovering_to: (self.tail.end() > self.commit).then_some(self.tail.end()),
         };
-        self.zones_settled = (trouble <= Trouble::Slow).then_some(cx.fleet.version);
+        self.zones_tried = (trouble <= Trouble::Slow).then_some(cx.fleet.version);
         // Nothing waits for a roll-over that only adds a zone, so it takes the best three or none.
         let (avoid, most) = if trouble == Trouble::Crowded { (Vec::new(), 3) } else { (avoid, usize::MAX) };
         let mut candidates = candidates(cx.fleet, &self.owner.process.node, self.row.id, &avoid);

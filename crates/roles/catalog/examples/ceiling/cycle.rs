@@ -55,7 +55,7 @@ async fn beat(catalog: Catalog, info: NodeInfo, interval: Duration) {
     let mut known = FleetVersion::default();
     tokio::time::sleep(interval.mul_f64(rand::random())).await;
     loop {
-        // It claims to hold everything, or the leader would ask it to settle databases.
+        // It claims to hold everything, or the leader would ask it to recover databases.
         let vitals = Vitals { ready: true, databases: u64::MAX, ..Vitals::default() };
         if let Ok((update, _)) = catalog.call(&Heartbeat { info: info.clone(), vitals, known }).await {
             known = update.version;

@@ -8,7 +8,7 @@ use tidewell_catalog_state::leader::{Chore, Standing, Want, copy_target, has_las
 use tidewell_catalog_state::{Entry, Op, read};
 use tidewell_core::{DatabaseId, NodeName};
 use tidewell_wire::catalog::{Answer, Applied, Command};
-use tidewell_wire::compute::{Settle, Suspend, Target};
+use tidewell_wire::compute::{Recover, Suspend, Target};
 use tidewell_wire::fleet::{Role, roll_over_spread};
 use tidewell_wire::log::CopySegment;
 use tidewell_wire::page::Flush;
@@ -107,7 +107,7 @@ impl Leader {
             Chore::TakeOver => {
                 let may = self.member.state.read(|table| read::may_take_over(table, database));
                 anyhow::ensure!(may, "it is set aside, and even its take-overs crash computes");
-                self.settle(entry).await
+                self.recover(entry).await
             }
             Chore::RollOver => {
                 let log_nodes = self.desk.lock().fleet.workers(Role::Log).count();
@@ -115,7 +115,7 @@ impl Leader {
                     log_nodes >= 3,
                     "a new segment needs three log nodes, and {log_nodes} take work"
                 );
-                self.settle(entry).await
+                self.recover(entry).await
             }
             Chore::Repair => self.repair(&entry.row, attempt).await,
             Chore::DropReplica => {
@@ -149,9 +149,9 @@ impl Leader {
         self.member.proposer.propose(Op::Assign { database: row.id, generation: row.generation, page_server })
     }
 
-    async fn settle(&self, entry: Entry) -> anyhow::Result<()> {
+    async fn recover(&self, entry: Entry) -> anyhow::Result<()> {
         let placement = self.place(&mut self.desk.lock(), entry, Want::Primary, None)?;
-        Ok(self.call(&placement.compute.clone(), CALL_TIME, Settle(placement)).await??)
+        Ok(self.call(&placement.compute.clone(), CALL_TIME, Recover(placement)).await??)
     }
 
     async fn vacate(&self, row: &Row) -> anyhow::Result<()> {

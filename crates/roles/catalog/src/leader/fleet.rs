@@ -194,10 +194,10 @@ impl Leader {
         });
         let answering: HashMap<_, _> = join_all(answers).await.into_iter().flatten().collect();
         let desk = self.desk.lock();
-        let mut unsettled: HashSet<_> = desk.short.values().flatten().collect();
+        let mut unrepaired: HashSet<_> = desk.short.values().flatten().collect();
         let is_log =
             |name: &&NodeName| desk.fleet.peer(name).is_some_and(|peer| peer.state.info.role == Role::Log);
-        unsettled.extend(desk.to_scan.iter().chain(&desk.scanning).filter(is_log));
+        unrepaired.extend(desk.to_scan.iter().chain(&desk.scanning).filter(is_log));
         let reports = desk.fleet.peers().map(|peer| {
             let NodeInfo { name, incarnation, role, .. } = &peer.state.info;
             let seated =
@@ -208,7 +208,7 @@ impl Leader {
                 state: peer.state.clone(),
                 vitals: peer.vitals.clone(),
                 changed: peer.changed,
-                healthy: present && !unsettled.contains(name),
+                healthy: present && !unrepaired.contains(name),
             }
         });
         reports.collect()
@@ -328,7 +328,7 @@ impl Leader {
     }
 
     /// A wake can be recorded after its compute has given up on it. The row then names a live process that knows
-    /// nothing of it, which shows as a count that stays too low. Sent its rows again, the compute settles them.
+    /// nothing of it, which shows as a count that stays too low. Sent its rows again, the compute recovers them.
     fn audit_computes(self: &Arc<Self>, short_rounds: &mut HashMap<NodeName, (u32, u64)>) {
         let (desk, mut behind) = (&mut *self.desk.lock(), Vec::new());
         for peer in desk.fleet.workers(Role::Compute) {

@@ -49,7 +49,7 @@ fn current(raft: &Raft) -> Arc<Membership> {
     raft.server_metrics().borrow_watched().membership_config.clone()
 }
 
-/// The id of a member whose vote is settled: no change of membership is half done.
+/// The id of a member whose vote is final: no change of membership is half done.
 pub fn voter_id(raft: &Raft, name: &str) -> Option<u64> {
     let members = raft.server_metrics().borrow_watched().committed_membership_config.clone();
     let members = Some(members).filter(|members| members.get_joint_config().len() == 1)?;
