@@ -23,3 +23,23 @@ With the default day of history, four loads of 1.4 GB in all left 32 GB in the s
 
 Rows are a function of their number, so `--streamed` sorts each index's keys, plans every page, and then makes the pages in file order. It scatters index pages and leaves them 75 to 100% full.
 A test checks that such a file passes `integrity_check`, holds the same rows as the one that SQLite grows, and is within a tenth of its size. Three 50 GB imports at once took 210 to 350 s on 32 cores.
+
+## Capacity
+
+A bisection believes every trial, and on a shared machine a stall can fail a storm far below the limit. The search is therefore a staircase, which can climb back. A storm stops as soon as it has missed,
+since a cluster past its limit may need a minute to empty its queues.
+
+The overload case used to count wakes finished until its backlog had drained, which gave about 90% of capacity for a cluster that answers almost nobody in time. On one busy core, a34308e finished 1.6% of its capacity
+during an 8 s flood, and the median wake took 52 s. Both shares are now reported.
+
+## Right answers for whole applications
+
+**Problem.** A session's statements are joins, counts and `IN` lists over rows that earlier sessions have changed. A formula for each answer would repeat SQLite's work by hand, for about 100 statements.
+A file to ask instead would rule out 50 GB, and hundreds of copies each change in their own way.
+
+**Chosen.** The streamed generator can make any page alone, so SQLite reads a template through a small VFS that makes pages on demand and keeps each copy's changes in memory. A whole history is played there before the run,
+and only a hash of each answer is kept, so checking costs the measured path almost nothing. The VFS also shows which pages a statement touches, which gives the share of a returning user's pages that are known.
+Asking the model during the run was not built: its time would have counted in the waits.
+
+**Page order.** The streamed generator scattered every index's pages at random. That is wrong for an index on time, or on a key that begins with the time. A page is now placed at the moment when one of its rows arrived,
+which scatters random keys as before and keeps ordered ones in order. For all four applications the streamed database holds the same rows as the one that SQLite grows, and is within 2% of its size.

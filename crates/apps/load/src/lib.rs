@@ -2,9 +2,10 @@
 //!
 //! This crate depends on none of the server's crates, so one build can drive any version of the server.
 //! `client` speaks the protocols, `cluster` finds or starts a cluster and watches its processes, `data`
-//! makes databases whose right answers are known, `pace` decides when requests go, and each of
-//! `scenarios` puts these together and fills a [`Report`].
+//! makes databases whose right answers are known, `apps` has whole applications, `pace` decides when requests
+//! go, and each of `scenarios` puts these together and fills a [`Report`].
 
+mod apps;
 mod client;
 mod cluster;
 mod data;
@@ -48,6 +49,8 @@ enum Command {
     Storm(storm::Options),
     /// Find the highest rate of cold wakes that holds a p99 of one second, and the CPU of a wake
     Capacity(capacity::Options),
+    /// Time a cold application's first page, later pages and write
+    Sessions(sessions::Options),
     /// Run storms that are skewed, meet slow or killed nodes, or overload the cluster
     Strain(strain::Options),
     /// Commit at a steady rate, or as fast as possible
@@ -102,6 +105,7 @@ impl Cli {
             Command::Generate(options) => generate::run(options, bench, report).await,
             Command::Storm(options) => storm::run(options, &bench().await?).await,
             Command::Capacity(options) => capacity::run(options, &bench().await?).await,
+            Command::Sessions(options) => sessions::run(options, &bench().await?).await,
             Command::Strain(options) => strain::run(options, &bench().await?).await,
             Command::Writers(options) => writers::run(options, &bench().await?).await,
             Command::Idle(options) => idle::run(options, &bench().await?).await,

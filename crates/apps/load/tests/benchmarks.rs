@@ -65,6 +65,25 @@ async fn capacity_tries_each_storm_and_checks_its_answers() {
 }
 
 #[tokio::test]
+async fn sessions_time_each_case_and_catch_wrong_rows_and_lost_updates() {
+    let sessions =
+        "sessions --databases 6 --sizes-mb 3 --days 1 --scan-share 0.5 --rate 50 --pause 0.01 --writers 0";
+    let figures = load(&*Mock::start(Flaw::None).await, sessions).await.unwrap();
+    for case in ["import", "returning", "new"] {
+        for line in
+            ["first read: n 6 ", "first page: n 6 ", "later page: n 18 ", "write: n 6 ", "each: requests"]
+        {
+            assert!(figures.contains(&format!("{case}, {line}")), "{case}, {line} is not in {figures}");
+        }
+    }
+    assert!(figures.contains("by app, new forum: n 2 ") && !figures.contains("helpdesk"), "{figures}");
+    for flaw in [Flaw::WrongText, Flaw::LosesUpdates] {
+        let complaints = load(&*Mock::start(flaw).await, &format!("{sessions} --seed 1")).await.unwrap_err();
+        assert!(complaints.contains("wrong answer"), "{complaints}");
+    }
+}
+
+#[tokio::test]
 async fn writers_allow_for_refusals_and_unknown_outcomes() {
     let mock = Mock::start(Flaw::Flaky).await;
     for more in ["--rate 50 --hot 1", "--clients 8 --work order"] {

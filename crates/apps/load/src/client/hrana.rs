@@ -1,6 +1,8 @@
 //! Transactions over libSQL's JSON pipeline. Each one opens and closes a stream, as `@libsql/client` does.
 //! A refusal is retried after its hint, and so is an unknown outcome, which the answer then counts.
 
+mod stream;
+
 use std::{
     borrow::Cow,
     io::Write,
@@ -12,6 +14,7 @@ use anyhow::{Context, Result, anyhow};
 use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD as BASE64};
 use serde::Deserialize;
 
+pub use self::stream::Stream;
 use super::{
     Answer, Outcome, Session, Statement, Value,
     http::{Broken, Pool},
@@ -95,9 +98,14 @@ impl Database {
         .await
     }
 
-    async fn attempt_stepwise(&self, statements: &[Statement]) -> Result<Answer, Failure> {
+    async fn attempt_stepwise(
+        &self,
+        baton: Option<String>,
+        statements: &[Statement],
+    ) -> Result<Answer, Failure> {
         let [begin, commit] = ["BEGIN IMMEDIATE", "COMMIT"].map(|sql| Statement::new(sql, []));
-        let (mut baton, _) = self.send(&pipeline(None, false, |out| write_execute(out, &begin))).await?;
+        let (mut baton, _) =
+            self.send(&pipeline(baton.as_deref(), false, |out| write_execute(out, &begin))).await?;
         let mut outcomes = Vec::new();
         for statement in statements {
             let body = pipeline(baton.as_deref(), false, |out| write_execute(out, statement));
@@ -173,7 +181,7 @@ impl Session for Database {
     }
 
     async fn run_stepwise(&mut self, statements: &[Statement]) -> Result<Answer> {
-        self.retry(|| self.attempt_stepwise(statements)).await
+        self.retry(|| self.attempt_stepwise(None, statements)).await
     }
 }
 

@@ -9,7 +9,7 @@ use std::borrow::Cow;
 
 use anyhow::{Result, bail};
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub enum Value {
     Null,
     Integer(i64),
@@ -23,7 +23,14 @@ impl From<u64> for Value {
     }
 }
 
+impl From<&str> for Value {
+    fn from(text: &str) -> Self {
+        Self::Text(text.into())
+    }
+}
+
 /// One statement. Its parameters are written `?1`, `?2`, ...
+#[derive(Clone)]
 pub struct Statement {
     pub sql: Cow<'static, str>,
     pub args: Vec<Value>,

@@ -1,5 +1,7 @@
 //! A column's value, described so that its length and its order are known without making it.
 
+use std::io::Write;
+
 use crate::{client::Value, pace::mix};
 
 const FILLER: &str = "The parcel left the depot this morning and should arrive before the weekend. ";
@@ -9,18 +11,45 @@ const UUID_BYTES: usize = 36;
 pub enum Field {
     Null,
     Integer(u64),
-    Uuid { seed: u64 },
-    Body { row: u64, bytes: usize, random_bytes: usize },
-    Name { number: u64, table: &'static str },
+    Uuid {
+        seed: u64,
+    },
+    Body {
+        row: u64,
+        bytes: usize,
+        random_bytes: usize,
+    },
+    Name {
+        number: u64,
+        table: &'static str,
+    },
+    /// 32 digits, which sort as `first` does.
+    Hex {
+        first: u64,
+        seed: u64,
+    },
+    Email {
+        seed: u64,
+    },
+    /// As text, in a calendar whose months have 28 days.
+    Time {
+        ms: u64,
+    },
+    /// It sorts by its first eight bytes.
+    Word(&'static str),
 }
 
 impl Field {
     /// Sorts as SQLite sorts the values of an indexed column.
     pub fn order(self) -> u64 {
         match self {
-            Self::Integer(number) => number,
-            Self::Uuid { seed } => mix(seed),
-            _ => unreachable!("no other kind of column is indexed"),
+            Self::Integer(number) | Self::Hex { first: number, .. } | Self::Time { ms: number } => number,
+            Self::Uuid { seed } | Self::Email { seed } => mix(seed),
+            Self::Word(word) => {
+                word.bytes().chain([0; 8]).take(8).fold(0, |order, byte| order << 8 | u64::from(byte))
+            }
+            // These are never indexed. They only follow a table's unique key.
+            Self::Null | Self::Body { .. } | Self::Name { .. } => 0,
         }
     }
 
@@ -38,6 +67,10 @@ impl Field {
             Self::Uuid { .. } => text(UUID_BYTES),
             Self::Body { bytes, .. } => text(bytes),
             Self::Name { .. } => text(self.bytes().len()),
+            Self::Hex { .. } => text(32),
+            Self::Email { .. } => text(28),
+            Self::Time { .. } => text(26),
+            Self::Word(word) => text(word.len()),
         }
     }
 
@@ -69,8 +102,18 @@ impl Field {
                 out.truncate(start + bytes);
             }
             Self::Name { number, table } => {
-                out.extend_from_slice(format!("{:016x} of {table}, number {number}", mix(number)).as_bytes());
+                put(out, format_args!("{:016x} of {table}, number {number}", mix(number)))
             }
+            Self::Hex { first, seed } => put(out, format_args!("{first:016x}{:016x}", mix(seed))),
+            Self::Email { seed } => put(out, format_args!("{:016x}@example.com", mix(seed))),
+            Self::Time { ms } => {
+                let (days, seconds) = (ms / 86_400_000, ms / 1000);
+                let (year, month, day) = (1966 + days / 336, days / 28 % 12 + 1, days % 28 + 1);
+                let (hour, minute, second) = (seconds / 3600 % 24, seconds / 60 % 60, seconds % 60);
+                put(out, format_args!("{year}-{month:02}-{day:02} {hour:02}:{minute:02}:{second:02}"));
+                put(out, format_args!(".{:03}000", ms % 1000));
+            }
+            Self::Word(word) => out.extend_from_slice(word.as_bytes()),
         }
     }
 
@@ -79,6 +122,10 @@ impl Field {
         self.write(&mut bytes);
         bytes
     }
+}
+
+fn put(out: &mut Vec<u8>, text: std::fmt::Arguments) {
+    out.write_fmt(text).expect("a vector takes any bytes");
 }
 
 impl From<Field> for Value {

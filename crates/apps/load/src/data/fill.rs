@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use rusqlite::types::Value as SqliteValue;
+use rusqlite::{Connection, types::Value as SqliteValue};
 
 use super::{
     dataset::Dataset,
@@ -25,6 +25,7 @@ use crate::{
 
 const STEP_BYTES: u64 = 1 << 20;
 const ROWS_PER_INSERT: usize = 50;
+pub const HASTE: &str = "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA locking_mode = EXCLUSIVE; PRAGMA foreign_keys = OFF";
 
 impl From<Value> for SqliteValue {
     fn from(value: Value) -> Self {
@@ -33,6 +34,18 @@ impl From<Value> for SqliteValue {
             Value::Integer(number) => Self::Integer(number),
             Value::Text(text) => Self::Text(text),
             Value::Blob(bytes) => Self::Blob(bytes),
+        }
+    }
+}
+
+impl From<SqliteValue> for Value {
+    fn from(value: SqliteValue) -> Self {
+        match value {
+            SqliteValue::Null => Self::Null,
+            SqliteValue::Integer(number) => Self::Integer(number),
+            SqliteValue::Text(text) => Self::Text(text),
+            SqliteValue::Blob(bytes) => Self::Blob(bytes),
+            SqliteValue::Real(_) => unreachable!("no benchmark selects a real number"),
         }
     }
 }
@@ -89,40 +102,45 @@ fn inserts(dataset: &Dataset, order: &Order, step: u64) -> Vec<Statement> {
     statements
 }
 
-/// Writes a new file. One thread makes rows while this one inserts them.
-///
-/// With `transaction_mb` it commits as an application would, for comparison with [`load`]. Otherwise it makes haste.
-pub fn write_file(dataset: &Dataset, path: &Path, transaction_mb: Option<u64>) -> Result<()> {
+/// Fills a new file within a transaction, and gives it its name once it is whole.
+pub fn new_file(path: &Path, pragmas: &str, fill: impl FnOnce(&Connection) -> Result<()>) -> Result<()> {
     ensure!(!path.exists(), "{} already exists", path.display());
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let unfinished = tempfile::NamedTempFile::new_in(folder)?;
-    let connection = rusqlite::Connection::open(unfinished.path())?;
-    connection.execute_batch(match transaction_mb {
-        Some(_) => "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL",
-        None => "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA locking_mode = EXCLUSIVE",
-    })?;
-    connection.execute_batch("PRAGMA cache_size = -1500000; BEGIN")?;
-    connection.execute_batch(&dataset.schema.statements().join(";"))?;
-    std::thread::scope(|scope| {
-        let (made, ready) = mpsc::sync_channel(8);
-        scope.spawn(move || {
-            (0..steps(dataset)).try_for_each(|step| made.send(inserts(dataset, &Order::default(), step)))
-        });
-        for (statements, steps_done) in ready.into_iter().zip(1u64..) {
-            for Statement { sql, args } in statements {
-                let args = rusqlite::params_from_iter(args.into_iter().map(SqliteValue::from));
-                connection.prepare_cached(&sql)?.execute(args)?;
-            }
-            if transaction_mb.is_some_and(|mb| steps_done.is_multiple_of(mb)) {
-                connection.execute_batch("COMMIT; BEGIN")?;
-            }
-        }
-        anyhow::Ok(())
-    })?;
+    let connection = Connection::open(unfinished.path())?;
+    connection.set_prepared_statement_cache_capacity(100);
+    connection.execute_batch(&format!("{pragmas}; PRAGMA cache_size = -1500000; BEGIN"))?;
+    fill(&connection)?;
     connection.execute_batch("COMMIT")?;
     drop(connection);
     unfinished.persist(path)?;
     Ok(())
+}
+
+/// Writes a new file. One thread makes rows while this one inserts them.
+///
+/// With `transaction_mb` it commits as an application would, for comparison with [`load`]. Otherwise it makes haste.
+pub fn write_file(dataset: &Dataset, path: &Path, transaction_mb: Option<u64>) -> Result<()> {
+    let pragmas = transaction_mb.map_or(HASTE, |_| "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL");
+    new_file(path, pragmas, |connection| {
+        std::thread::scope(|scope| {
+            connection.execute_batch(&dataset.schema.statements().join(";"))?;
+            let (made, ready) = mpsc::sync_channel(8);
+            scope.spawn(move || {
+                (0..steps(dataset)).try_for_each(|step| made.send(inserts(dataset, &Order::default(), step)))
+            });
+            for (statements, steps_done) in ready.into_iter().zip(1u64..) {
+                for Statement { sql, args } in statements {
+                    let args = rusqlite::params_from_iter(args.into_iter().map(SqliteValue::from));
+                    connection.prepare_cached(&sql)?.execute(args)?;
+                }
+                if transaction_mb.is_some_and(|mb| steps_done.is_multiple_of(mb)) {
+                    connection.execute_batch("COMMIT; BEGIN")?;
+                }
+            }
+            Ok(())
+        })
+    })
 }
 
 /// Loads an empty database, in transactions of so many megabytes.

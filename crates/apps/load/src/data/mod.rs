@@ -1,9 +1,9 @@
 //! Databases whose right answers are known without a second copy of them.
 
 pub mod dataset;
-mod field;
+pub mod field;
 pub mod fill;
 pub mod ledger;
 pub mod schema;
 pub mod stream;
-mod tree;
+pub mod tree;

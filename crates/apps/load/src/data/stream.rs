@@ -1,7 +1,7 @@
 //! A dataset's SQLite file as a stream, made page by page without SQLite and without a disk.
 //!
 //! Pages lie where growth would have left them. Those of a table that is appended to are spread over the file in
-//! order, and those of an index are scattered through it at random.
+//! order, and those of an index on a random key are scattered through it.
 
 use std::sync::Arc;
 
@@ -15,7 +15,6 @@ use super::{
     schema::{Layout, Schema},
     tree::{Entries, PAGE_BYTES, Tree},
 };
-use crate::pace::mix;
 
 /// SQLite keeps its locks on this page, and never uses it.
 const LOCK_PAGE: u32 = (1 << 30) / PAGE_BYTES as u32 + 1;
@@ -35,11 +34,13 @@ fn number(place: u32) -> u32 {
     place + u32::from(place >= LOCK_PAGE)
 }
 
-/// Each tree that has rows: its name in the schema, its rows, and their entries.
-fn trees(dataset: Dataset) -> Vec<(String, u64, Entries)> {
+/// A tree that has rows: its name in the schema, its rows, and their entries.
+pub type Source = (String, u64, Entries);
+
+fn trees(dataset: Dataset) -> Vec<Source> {
     let Layout { table, related, owner, lookup, .. } = dataset.schema.layout();
     let (rows, chat) = (dataset.rows(), dataset.schema == Schema::Chat);
-    let mut trees: Vec<(String, u64, Entries)> = Vec::new();
+    let mut trees: Vec<Source> = Vec::new();
     let mut add = |name: String, count, entries| trees.push((name, count, entries));
     fn with(fields: &[Field], out: &mut Vec<Field>, rowid: Option<Field>) -> Option<u64> {
         out.extend_from_slice(fields);
@@ -95,24 +96,26 @@ fn trees(dataset: Dataset) -> Vec<(String, u64, Entries)> {
 }
 
 impl Streamed {
-    /// Sorts the indexes and places every page. It takes about 30 bytes of memory for each row.
     pub fn plan(dataset: Dataset) -> Result<Self> {
+        Self::new(&dataset.schema.statements(), trees(dataset))
+    }
+
+    /// Sorts the indexes and places every page. It takes about 40 bytes of memory for each row.
+    pub fn new(schema: &[String], sources: Vec<Source>) -> Result<Self> {
         let blank = tempfile::NamedTempFile::new()?;
         let connection = rusqlite::Connection::open(blank.path())?;
-        connection.execute_batch(&format!("BEGIN; {}; COMMIT", dataset.schema.statements().join(";")))?;
+        connection.execute_batch(&format!("BEGIN; {}; COMMIT", schema.join(";")))?;
         let mut start = std::fs::read(blank.path())?;
 
         let (mut roots, mut planned, mut births) = (Vec::new(), Vec::new(), Vec::new());
-        for (which, (name, count, entries)) in (0u8..).zip(trees(dataset)) {
+        for (which, (name, count, entries)) in (0u8..).zip(sources) {
             let sql = "SELECT rootpage FROM sqlite_schema WHERE name = ?1";
             roots.push(connection.query_row(sql, [name], |row| row.get::<_, u32>(0))?);
             let tree = Tree::plan(count, entries);
             for (level, nodes) in (0u8..).zip(&tree.levels[..tree.levels.len() - 1]) {
-                let birth = |index: u64| match tree.grows_in_order() {
-                    true => index * (u64::MAX / nodes.len() as u64),
-                    false => mix(index << 16 | u64::from(which) << 8 | u64::from(level)),
-                };
-                births.extend((0..nodes.len() as u32).map(|at| (birth(at.into()), (which, level, at))));
+                births.extend(
+                    nodes.iter().zip(0u32..).map(|(node, at)| (tree.birth(node), (which, level, at))),
+                );
             }
             planned.push(tree);
         }
@@ -132,6 +135,20 @@ impl Streamed {
         let page_count = number(place - 1);
         start[28..32].copy_from_slice(&page_count.to_be_bytes());
         Ok(Self { start, trees: planned, order, bytes: u64::from(page_count) * PAGE_BYTES as u64 })
+    }
+
+    /// Makes one page alone. Pages count from 1, and the lock page can't be asked for.
+    pub fn page(&self, page: u32) -> Vec<u8> {
+        let place = page - u32::from(page > LOCK_PAGE);
+        let node = |&(tree, level, index): &(u8, u8, u32)| {
+            self.trees[usize::from(tree)].levels[usize::from(level)][index as usize]
+        };
+        let Some(at) = self.order.partition_point(|entry| node(entry).place <= place).checked_sub(1) else {
+            return self.start[(place as usize - 1) * PAGE_BYTES..][..PAGE_BYTES].to_vec();
+        };
+        let ((tree, level, index), mut pages) = (self.order[at], Vec::new());
+        self.trees[usize::from(tree)].write(level.into(), index as usize, number, &mut pages);
+        pages[(place - node(&self.order[at]).place) as usize * PAGE_BYTES..][..PAGE_BYTES].to_vec()
     }
 
     fn piece_count(&self) -> usize {
@@ -169,10 +186,9 @@ impl Streamed {
         Ok(plain as f64 / compressed as f64)
     }
 
-    pub fn pieces(self) -> impl Stream<Item = Result<Vec<u8>, tokio::task::JoinError>> + Send {
-        let file = Arc::new(self);
-        let pieces = futures::stream::iter(0..file.piece_count()).map(move |piece| {
-            let file = file.clone();
+    pub fn pieces(self: Arc<Self>) -> impl Stream<Item = Result<Vec<u8>, tokio::task::JoinError>> + Send {
+        let pieces = futures::stream::iter(0..self.piece_count()).map(move |piece| {
+            let file = self.clone();
             tokio::task::spawn_blocking(move || file.piece(piece))
         });
         pieces.buffered(rayon::current_num_threads().min(8))

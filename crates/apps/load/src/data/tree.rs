@@ -21,6 +21,7 @@ pub type Entries = Box<dyn Fn(u64, &mut Vec<Field>) -> Option<u64> + Send + Sync
 
 pub struct Tree {
     entries: Entries,
+    count: u32,
     by_rowid: bool,
     /// The rows in key order. Empty if that is the order in which they arrive.
     rows: Vec<u32>,
@@ -71,16 +72,17 @@ impl Tree {
     pub fn plan(count: u64, entries: Entries) -> Self {
         let count = u32::try_from(count).expect("a table has under 2^32 rows");
         let by_rowid = entries(0, &mut Vec::new()).is_some();
-        let mut tree = Self { entries, by_rowid, rows: Vec::new(), levels: Vec::new() };
+        let mut tree = Self { entries, count, by_rowid, rows: Vec::new(), levels: Vec::new() };
         if !by_rowid {
             let key = |fields: &mut Vec<Field>, row: u32| {
                 tree.entry(row, fields);
-                let order = fields[0].order();
-                [(order >> 32) as u32, order as u32, row]
+                // Any further column grows with the row's number, or the first two are unique.
+                let [first, second] = [fields[0].order(), fields[1].order()];
+                [(first >> 32) as u32, first as u32, (second >> 32) as u32, second as u32, row]
             };
             let mut keys: Vec<_> = (0..count).into_par_iter().map_init(Vec::new, key).collect();
             keys.par_sort_unstable();
-            tree.rows = keys.iter().map(|key| key[2]).collect();
+            tree.rows = keys.iter().map(|key| key[4]).collect();
         }
         let tasks = (count / ENTRIES_A_TASK).max(1);
         let stretch = |task: u32| {
@@ -97,8 +99,11 @@ impl Tree {
         tree
     }
 
-    pub fn grows_in_order(&self) -> bool {
-        self.by_rowid
+    /// When growth would have made a page, from 0 to `u64::MAX`: as one of its rows arrived.
+    pub fn birth(&self, node: &Node) -> u64 {
+        let entry = node.divider.min(self.count - 1);
+        let row = self.rows.get(entry as usize).copied().unwrap_or(entry);
+        u64::from(row) * (u64::MAX / u64::from(self.count))
     }
 
     fn entry(&self, index: u32, fields: &mut Vec<Field>) -> Option<u64> {

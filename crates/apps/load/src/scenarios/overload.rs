@@ -94,6 +94,10 @@ pub async fn run(
     report.figure("overload", "capacity, wakes/s", capacity);
     report.figure("overload", "% of it finished", 100.0 * mean / capacity);
     report.figure("overload", "in the worst second", 100.0 * worst / capacity);
+    let drained = answered.iter().filter(|(at, _)| *at < length).map(|(at, wait)| *at + *wait).max();
+    let drained = drained.unwrap_or_default().max(length);
+    let by_then = answered.iter().filter(|(at, wait)| *at + *wait <= drained).count() as f64;
+    report.figure("overload", "until its last answer", 100.0 * by_then / drained.as_secs_f64() / capacity);
     report.figure("overload", "seconds until normal", seconds_until_normal(&answered, length) as f64);
     report.figure("overload", "seconds watched", options.recovery.as_secs_f64());
     bench.report_peak_memory()?;

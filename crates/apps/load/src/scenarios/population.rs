@@ -3,7 +3,7 @@
 //! A name says exactly what a database holds, so a later run on the same cluster, or another shard, finds
 //! what is there and makes only what is missing.
 
-use std::{path::PathBuf, str::FromStr};
+use std::{path::PathBuf, str::FromStr, sync::Arc};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
@@ -155,7 +155,7 @@ impl Population {
             bench.report.figure("zstd ratio", &dataset.name(), file.compression_ratio()?);
             let (name, length) = (self.template(&dataset), file.bytes);
             bench.say(format!("importing {name}, of {} MiB", length >> 20));
-            let body = reqwest::Body::wrap_stream(file.pieces());
+            let body = reqwest::Body::wrap_stream(Arc::new(file).pieces());
             return bench.cluster.admin.import_body(&name, body, length).await;
         }
         if !self.through_sql {

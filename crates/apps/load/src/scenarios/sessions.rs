@@ -1,0 +1,258 @@
+//! Client sessions: a cold application's whole first page, its later pages and its write.
+//!
+//! A run makes new copies of its templates, since a cluster may learn from what it is asked, and takes them all through
+//! the same days. On a day with a case, each has one measured session. Other days, and the nights, go as fast as they
+//! can, with the store's latency lifted.
+
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use rayon::prelude::*;
+use serde_json::json;
+
+use super::{
+    Bench, SET_UP_WIDTH,
+    crowd::Crowd,
+    fresh_name, positive, seconds,
+    tenant::{Tenant, Timing},
+};
+use crate::{
+    apps::{
+        App, Template,
+        history::{Calendar, Case},
+        model::Image,
+    },
+    data::ledger::Work,
+    pace::{for_each, mix, open_loop, surge},
+    report::Waits,
+};
+
+/// How many databases are awake at once on a day that isn't measured.
+const DAY_WIDTH: usize = 16;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Databases, each of which has one measured session in each case
+    #[arg(long, default_value_t = 210, value_parser = positive())]
+    databases: u64,
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "tracker,market,forum")]
+    apps: Vec<App>,
+    /// Each application is made in each of these sizes, in MiB
+    #[arg(long, value_delimiter = ',', default_value = "1024", value_parser = positive())]
+    sizes_mb: Vec<u64>,
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "import,returning,new")]
+    cases: Vec<Case>,
+    /// Mean sessions a second for each page server. The peak is twice that
+    #[arg(long, default_value_t = 2.0)]
+    rate: f64,
+    /// What the store sends in a second for each page server, in MB
+    #[arg(long, default_value_t = 1000, value_parser = positive())]
+    link_mb: u64,
+    /// The mean pause between a session's pages
+    #[arg(long, default_value = "1.5", value_parser = seconds)]
+    pause: Duration,
+    /// Earlier days, of two to four sessions each, after the import's
+    #[arg(long, default_value_t = 3)]
+    days: usize,
+    /// The share of nights on which a database is scanned
+    #[arg(long, default_value_t = 0.2)]
+    scan_share: f64,
+    /// How much a scan reads, in MiB, if its table is that large
+    #[arg(long, default_value_t = 200)]
+    scan_mb: u64,
+    /// Other databases, each written about once a second during the measured sessions
+    #[arg(long, default_value_t = 20)]
+    writers: usize,
+    /// One part in this many of each text is random
+    #[arg(long, default_value_t = 4, value_parser = positive())]
+    compressibility: u64,
+    /// Have SQLite grow the templates as files in this folder, or use those already there, instead of streaming them
+    #[arg(long)]
+    files: Option<PathBuf>,
+    /// Import the templates and stop
+    #[arg(long)]
+    set_up_only: bool,
+}
+
+pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
+    let admin = &bench.cluster.admin;
+    let templates = templates(options, bench).await?;
+    if options.set_up_only {
+        return Ok(());
+    }
+
+    bench.say("playing each database's history on its model");
+    let calendar = Calendar { earlier_days: options.days, scan_share: options.scan_share };
+    let (seed, prefix) = (bench.plan.seed.unwrap_or_else(|| fastrand::u64(..)), fresh_name("app"));
+    let tenants: Vec<_> = tokio::task::block_in_place(|| {
+        let scans = templates.par_iter().map(|template| template.scan(options.scan_mb));
+        let scans: Vec<_> = scans.collect::<Result<_>>()?;
+        let tenant = |number: u64| {
+            let which = number as usize % templates.len();
+            Ok(Arc::new(Tenant {
+                database: bench.cluster.database(&format!("{prefix}-{number}")),
+                history: calendar.play(&templates[which], mix(seed) ^ number)?,
+                template: templates[which].clone(),
+                scan: scans[which].clone(),
+            }))
+        };
+        (0..options.databases).into_par_iter().map(tenant).collect::<Result<_>>()
+    })?;
+
+    let fast = bench.fast_store().await?;
+    for_each(&tenants, SET_UP_WIDTH, async |tenant| {
+        admin.copy(&tenant.database.name, &format!("template-{}", tenant.template.name)).await?;
+        admin.suspend(&tenant.database.name, true).await
+    })
+    .await?;
+    drop(fast);
+    let writers = Crowd::create(bench, options.writers, 1000, Work::Update).await?;
+
+    let cases: Vec<_> =
+        calendar.cases().map(|case| case.filter(|case| options.cases.contains(case))).collect();
+    let last = cases.iter().rposition(Option::is_some).context("give at least one of --cases")?;
+    for (day, case) in cases[..=last].iter().enumerate() {
+        bench.say(format!("day {day}"));
+        let fast = bench.fast_store().await?;
+        for_each(&tenants, DAY_WIDTH, async |tenant| {
+            tenant.night(day).await?;
+            admin.suspend(&tenant.database.name, true).await?;
+            if case.is_none() {
+                for session in &tenant.history.days[day].sessions {
+                    tenant.session(session, Instant::now(), Duration::ZERO, &Default::default()).await?;
+                }
+                admin.suspend(&tenant.database.name, true).await?;
+            }
+            Ok(())
+        })
+        .await?;
+        drop(fast);
+        if let Some(case) = case {
+            measure(options, bench, &tenants, &writers, day, *case).await?;
+        }
+    }
+
+    bench.say("checking the last writes from cold");
+    let _fast = bench.fast_store().await?;
+    for_each(&tenants, DAY_WIDTH, async |tenant| {
+        tenant.audit(last).await?;
+        admin.delete(&tenant.database.name).await
+    })
+    .await?;
+    bench.report_peak_memory()?;
+    writers.audit(bench).await
+}
+
+/// Makes each template's model, and imports those that the cluster lacks.
+async fn templates(options: &Options, bench: &Bench) -> Result<Vec<Arc<Template>>> {
+    let (admin, _fast) = (&bench.cluster.admin, bench.fast_store().await?);
+    bench.say("planning the templates");
+    let shapes = options.sizes_mb.iter().flat_map(|size| options.apps.iter().map(|app| (*app, *size)));
+    let make = |(app, size)| Template::new(app, size, options.compressibility, options.files.as_deref());
+    let templates: Vec<_> = tokio::task::block_in_place(|| {
+        shapes
+            .collect::<Vec<_>>()
+            .into_par_iter()
+            .map(|shape| make(shape).map(Arc::new))
+            .collect::<Result<_>>()
+    })?;
+    let existing = admin.names("template-").await?;
+    for_each(&templates, 4, async |template| {
+        let name = format!("template-{}", template.name);
+        if existing.contains(&name) {
+            return Ok(());
+        }
+        let (ratio, bytes) = (template.image.compression_ratio()?, template.image.bytes());
+        bench.say(format!("importing {name}, of {} MiB, which compresses {ratio:.1} to 1", bytes >> 20));
+        match &*template.image {
+            Image::File { path, .. } => admin.import(&name, path).await,
+            Image::Streamed(file) => {
+                admin.import_body(&name, reqwest::Body::wrap_stream(file.clone().pieces()), bytes).await
+            }
+        }
+    })
+    .await?;
+    Ok(templates)
+}
+
+/// One session for each database, in a surge. Its costs run to the end of the eviction, so that they include
+/// whatever a cluster uploads in order to remember it.
+async fn measure(
+    options: &Options,
+    bench: &Bench,
+    tenants: &[Arc<Tenant>],
+    writers: &Crowd,
+    day: usize,
+    case: Case,
+) -> Result<()> {
+    let (report, store, admin) = (&bench.report, &bench.cluster.store, &bench.cluster.admin);
+    let case = case.to_possible_value().expect("every case has a name").get_name().to_owned();
+    let nodes = admin.get("nodes").await?;
+    let servers = nodes["nodes"].as_array().into_iter().flatten().filter(|node| node["role"] == "page");
+    let servers = servers.count().max(1) as u64;
+    let length = Duration::try_from_secs_f64(tenants.len() as f64 / options.rate / servers as f64)?;
+
+    // What the nodes and the writers use without any session is taken off.
+    let calm = length.min(Duration::from_secs(3));
+    writers.steady(bench, 1.0, calm / 3, Waits::default()).await?;
+    let (cpu, start) = (bench.cpu_s()?, Instant::now());
+    tokio::join!(writers.steady(bench, 1.0, calm, Waits::default()), tokio::time::sleep(calm)).0?;
+    let background = bench.cpu_s()?.since(&cpu).scaled(1.0 / start.elapsed().as_secs_f64());
+
+    bench.say(format!("{case}: {} sessions in {:.0} s", tenants.len(), length.as_secs_f64()));
+    let rng = &mut bench.plan.seed.map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed);
+    let with_timing = |tenant: &Arc<Tenant>| {
+        let Template { application, size_mb, .. } = &*tenant.template;
+        let mut first_page =
+            vec![format!("{case}, first page"), format!("by app, {case} {}", application.name)];
+        first_page.extend((options.sizes_mb.len() > 1).then(|| format!("by size, {case} {size_mb} MiB")));
+        let timing = Timing {
+            first_read: report.waits(&format!("{case}, first read")),
+            first_page: first_page.iter().map(|name| report.waits(name)).collect(),
+            later_page: report.waits(&format!("{case}, later page")),
+            write: report.waits(&format!("{case}, write")),
+        };
+        (tenant.clone(), timing)
+    };
+    let mut order: Vec<_> = tenants.iter().map(with_timing).collect();
+    rng.shuffle(&mut order);
+    let (schedule, pause) = (surge(rng, tenants.len(), length).into_iter().zip(order), options.pause);
+
+    let link = store.with_faults(json!({"get_bytes_per_s": options.link_mb * servers * 1_000_000})).await?;
+    let (cpu, before, start) = (bench.cpu_s()?, store.stats().await?, Instant::now());
+    let sessions = open_loop(report, schedule, move |(tenant, timing), due| async move {
+        tenant.session(&tenant.history.days[day].sessions[0], due, pause, &timing).await
+    });
+    tokio::try_join!(sessions, writers.steady(bench, 1.0, length, report.waits("writers")))?;
+    drop(link);
+    let fast = bench.fast_store().await?;
+    for_each(tenants, SET_UP_WIDTH, async |tenant| admin.suspend(&tenant.database.name, true).await).await?;
+    drop(fast);
+
+    let (each, group) = (1.0 / tenants.len() as f64, format!("{case}, each"));
+    let (cpu, used) = (bench.cpu_s()?.since(&cpu), store.stats().await?.since(before));
+    if store.is_known() {
+        report.figure(&group, "requests", used.requests() * each);
+        report.figure(&group, "MB", used.bytes_out / 1e6 * each);
+        report.figure(&group, "PUTs", used.put * each);
+        report.figure(&group, "MB up", used.bytes_in / 1e6 * each);
+    }
+    let firsts = || tenants.iter().map(|tenant| &tenant.history.days[day].sessions[0]);
+    report.figure(
+        &group,
+        "first page's pages",
+        firsts().map(|first| first.page_count as f64).sum::<f64>() * each,
+    );
+    report.figure(&group, "% known", firsts().map(|first| first.known_share).sum::<f64>() * each * 100.0);
+    let (gross, group) = (cpu.total(), format!("{case}, CPU ms"));
+    cpu.since(&background.scaled(start.elapsed().as_secs_f64())).scaled(1e3 * each).report(report, &group);
+    if gross > 0.0 {
+        report.figure(&group, "with idle", gross * 1e3 * each);
+    }
+    Ok(())
+}
