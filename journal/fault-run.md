@@ -344,3 +344,32 @@ A verdict says little if the load never reached a promise. This is what seed 318
 | points in history | 1,406 branches and copies (752 by position, 254 by time), 682 restores, 471 exports; 1,186 windows set, and 660 points said to be outside one |
 | tokens and quotas | 12,915 requests turned away, and 9,727 more as expired; 2,764 writes refused by the quotas of 492 teams |
 | streams and management | 5,007 looks at a stream's state, 7,266 at a status, 3,671 at usage, 1,690 lists, 2,040 deletes |
+
+## Real clients, and lost catalogs
+
+**The problem.** a34308e passed every run above, and still committed half a transaction for a Python retry loop, and lost commits when two catalog disks went or the
+store failed during a rebuild. The run's own client never reuses a stream after an error, and its plan loses one disk at a time and rebuilds only in a calm.
+
+**New kinds of episode, and not new draws in the old plan.** One more draw would have changed every recorded seed's schedule. The new kinds have a generator of their own, and a test
+holds the mixed episodes to the old plan.
+
+**Real clients make ordinary writes.** A sum of balances would find half a transfer, and nothing else. Instead the run feeds each client the model's statements one at a time, so each
+try is a write in the record and every check applies. The journal's row goes last: as the first statement, its key would fail the second try and hide the bug behind an error.
+
+**What a rebuild may lose.** Teams, settings and new databases' names aren't promised. Excusing each answer that such a loss can explain would have blunted `Errors`, `Lists`, `Window` and `Quota` for the whole run.
+So those calls are held back for the length of the episode, which makes two databases of its own and accepts either name for them. Only `Usage` has an excuse.
+
+| episode, at the test's size | seed | on a34308e |
+| --- | --- | --- |
+| `lost-gateways` | 1 | `Contents` 81 times: Python's second try committed the first one's changes too |
+| `lost-catalog-disks` | 2 | two databases gone with their commits, and a third stuck |
+| `troubled-rebuild` | 3 | `OneHistory` 367 times, `RealTime` 212, `Access` 4 (a revoked token worked), and five more promises |
+
+**What they found.** The first runs against the rebuild that reads the log nodes lost no commit in ten losses of the catalog. They failed on deletions that the load happened to make while the backup was refused:
+
+| breach | cause |
+| --- | --- |
+| `Lists`, `Deletion`: a database came back after its 204 | The gateway's wait for the backup named no command. It was sent again to the rebuilt catalog, whose backup was whole. Revocations waited in the same way |
+| `Errors`: a database came back as `DAMAGED` | Its objects were purged before the backup had its deletion |
+
+Each episode now begins a deletion and a revocation at that moment.

@@ -122,6 +122,8 @@ pub enum What {
     Torn {
         role: String,
     },
+    /// Most of the catalog's disks were lost at the event's start, and it had been rebuilt by its end.
+    LostCatalog,
     /// A fault, for whoever reads the record.
     Note(String),
     /// A breach that was plain at the time, such as a crash.
@@ -135,6 +137,8 @@ impl What {
     pub const SEPARATELY: &str = "separately";
     /// The `how` of the first request that any replica of the life was sent.
     pub const FIRST: &str = "first";
+    /// Begins the `how` of a write through a published client, whose name follows.
+    pub const THROUGH: &str = "write through ";
     /// Begins the `how` of a request whose token has expired.
     pub const EXPIRED: &str = "expired";
 }

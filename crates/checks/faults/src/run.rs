@@ -4,20 +4,22 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::check::{Report, check};
 use crate::client::Client;
 use crate::lab::{self, Lab};
-use crate::nemesis::Nemesis;
+use crate::nemesis::{Episode, Nemesis};
 use crate::record::{self, Recorder};
 use crate::workload::{self, Database, Session, Workload};
 
 /// Load and faults on a cluster of its own, in `dir`.
 pub async fn in_lab(dir: &Path, lab: &lab::Options, load: &workload::Options) -> Result<Report> {
+    let aimless = lab.episodes.contains(&Episode::LostGateways) && load.clients.is_none();
+    ensure!(!aimless, "the episode lost-gateways needs --clients");
     let lab = Lab::start(dir, lab).await?;
     lab.session.record.note(format!("seed {}", load.seed));
-    let workload = Workload::start(lab.session.clone(), load).with_surges(load);
+    let workload = start(lab.session.clone(), load).await?;
     let recovered = Nemesis::new(&lab, &workload).run(load.seed, load.seconds).await;
     workload.stop().await;
     if recovered && lab.options.rebuild_catalog {
@@ -29,6 +31,13 @@ pub async fn in_lab(dir: &Path, lab: &lab::Options, load: &workload::Options) ->
         lab.require_no_leftovers().await;
     }
     close(&lab).await
+}
+
+async fn start(session: Session, load: &workload::Options) -> Result<Workload> {
+    Workload::start(session, load)
+        .with_surges(load)
+        .with_applications(load.clients.as_deref(), load.seed)
+        .await
 }
 
 /// Reads the databases from cold, stops the lab and checks its record.
@@ -66,7 +75,7 @@ async fn close(lab: &Lab) -> Result<Report> {
 /// Load on someone else's cluster, whose faults must end when the load does.
 pub async fn against(client: Client, path: &Path, load: &workload::Options) -> Result<Report> {
     let session = Session::new(client, Arc::new(Recorder::create(path)?));
-    let workload = Workload::start(session.clone(), load).with_surges(load);
+    let workload = start(session.clone(), load).await?;
     session.record.note(format!("seed {}", load.seed));
     tokio::time::sleep(Duration::from_secs(load.seconds)).await;
     workload.stop().await;

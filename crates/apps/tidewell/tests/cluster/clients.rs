@@ -3,61 +3,26 @@
 //! The applications run side by side. Each pauses three times: for a suspend, for a fail-over, and for another
 //! fail-over, through which some hold a transaction open. Each ends with six rows in its table `notes`.
 
+mod install;
 mod lost_gateway;
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use futures::future::join_all;
+use install::{ROOT, command, install};
 use serde_json::json;
 use tidewell_testkit::{Api, PATIENCE};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
-use tokio::process::{Child, ChildStdout, Command};
+use tokio::process::{Child, ChildStdout};
 use tokio::sync::OnceCell;
 
-use crate::{start, succeeds};
-
-const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
-
-/// Copies a folder of `clients/` to where packages can be installed beside it.
-async fn copy_of(language: &str) -> PathBuf {
-    let scratch = Path::new(env!("CARGO_TARGET_TMPDIR")).join("clients");
-    std::fs::create_dir_all(&scratch).unwrap();
-    succeeds(Command::new("cp").arg("-Rp").arg(format!("{ROOT}/clients/{language}")).arg(&scratch)).await;
-    scratch.join(language)
-}
-
-fn command(dir: &Path, line: &str) -> Command {
-    let mut command = Command::new("sh");
-    command.arg("-c").arg(format!("exec {line}")).current_dir(dir).kill_on_drop(true);
-    command
-}
-
-async fn install(language: &str, lines: &[&str]) -> PathBuf {
-    let dir = copy_of(language).await;
-    for line in lines {
-        succeeds(&mut command(&dir, line)).await;
-    }
-    dir
-}
+use crate::start;
 
 /// The folders for Node.js, Python and Rust.
 async fn installed() -> &'static (PathBuf, PathBuf, PathBuf) {
     static INSTALLED: OnceCell<(PathBuf, PathBuf, PathBuf)> = OnceCell::const_new();
-    INSTALLED.get_or_init(async || {
-    tokio::join!(
-        install(
-            "node",
-            &[
-                "npm install --ignore-scripts --no-audit --no-fund --prefer-offline",
-                // Generating needs no schema engine. Naming one keeps Prisma from downloading its own.
-                "env CHECKPOINT_DISABLE=1 PRISMA_SCHEMA_ENGINE_BINARY=/bin/false node_modules/.bin/prisma generate",
-            ]
-        ),
-        install("python", &["python3 -m venv .venv", ".venv/bin/pip install --quiet -r requirements.txt"]),
-        install("rust", &["cargo build --locked --target-dir ."]),
-    )
-}).await
+    INSTALLED.get_or_init(async || tokio::join!(install("node"), install("python"), install("rust"))).await
 }
 
 struct Application {

@@ -32,6 +32,7 @@ fn churn(scene: &Scene) -> Workload {
         rate: 100.0,
         history_ms: 5000,
         skewed_clocks: false,
+        clients: None,
     };
     Workload::start(scene.lab.session.clone(), &options)
 }

@@ -3,8 +3,11 @@
 //! A test sets a scene. Its verdict comes from [`Scene::conclude`], which reads everything from cold and holds the
 //! whole record against the promises. A failure leaves its folder behind.
 
+mod aimed;
 mod cut_off;
 mod hand_overs;
+#[path = "../cluster/clients/install.rs"]
+mod install;
 mod snapshots;
 mod zombies;
 
@@ -14,6 +17,7 @@ use std::sync::{Arc, LazyLock};
 use serde_json::Value;
 use tidewell_faults::check::{Promise, Report};
 use tidewell_faults::lab::{self, Lab, NodeId};
+use tidewell_faults::nemesis::Episode;
 use tidewell_faults::workload::{self, Database, Operator, Origin, Session};
 use tidewell_faults::{patiently, run};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -30,6 +34,7 @@ fn lab_options() -> lab::Options {
         torn_writes: false,
         rebuild_catalog: false,
         faketime: None,
+        episodes: vec![Episode::Mixed],
         first_episode: 0,
         node_option: Vec::new(),
     }
@@ -46,11 +51,8 @@ fn judge(report: &Report, dir: PathBuf) {
     std::fs::remove_dir_all(dir).unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_short_fault_run_keeps_every_promise() {
-    let _slot = SLOTS.acquire().await.unwrap();
-    let (dir, seed) = (folder(), rand::random::<u32>().into());
-    let load = workload::Options {
+fn short_load(seed: u64) -> workload::Options {
+    workload::Options {
         seed,
         seconds: 50,
         families: 8,
@@ -58,12 +60,24 @@ async fn a_short_fault_run_keeps_every_promise() {
         rate: 150.0,
         history_ms: 5000,
         skewed_clocks: false,
-    };
-    let report = run::in_lab(&dir, &lab_options(), &load).await.unwrap();
+        clients: None,
+    }
+}
+
+async fn short_run(lab: lab::Options, load: workload::Options) -> Report {
+    let _slot = SLOTS.acquire().await.unwrap();
+    let dir = folder();
+    let report = run::in_lab(&dir, &lab, &load).await.unwrap();
     judge(&report, dir);
     for done in ["write: ok", "read: ok", "replica read: ok"] {
         assert!(report.counts.get(done).is_some_and(|count| *count >= 10), "too little ran: {report}");
     }
+    report
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_short_fault_run_keeps_every_promise() {
+    short_run(lab_options(), short_load(rand::random::<u32>().into())).await;
 }
 
 /// No system survives every disk going back in time at once, so here the check must find commits lost.

@@ -30,6 +30,9 @@ pub fn check(events: &[Event], report: &mut Report) {
         let (kind, failure) = match &event.what {
             What::Create { from: None, .. } => ("create", None),
             What::Create { .. } => ("branch or copy", None),
+            What::Write { how, result, .. } if how.starts_with(What::THROUGH) => {
+                (&**how, result.as_ref().err())
+            }
             What::Write { how, result, .. } if how.ends_with("Protobuf") => {
                 ("write in protobuf", result.as_ref().err())
             }
@@ -83,6 +86,10 @@ pub fn check(events: &[Event], report: &mut Report) {
             What::Note(_) | What::FullDisk { .. } | What::Holdings { .. } | What::Expired { .. } => continue,
             What::Torn { role } => {
                 *report.counts.entry(format!("torn files, of the role {role}")).or_default() += 1;
+                continue;
+            }
+            What::LostCatalog => {
+                *report.counts.entry("losses of the catalog".into()).or_default() += 1;
                 continue;
             }
             What::Broken { promise, .. } => {

@@ -41,9 +41,10 @@ pub fn check(events: &[Event], writes: &Writes, report: &mut Report) {
         check_freshness(event, &timelines[&event.life], report);
         check_origin(event, &mut timelines, report);
     }
+    let losses: Vec<_> = events.iter().filter(|event| matches!(event.what, What::LostCatalog)).collect();
     for (life, timeline) in &timelines {
         check_steps(*life, timeline, &by_life[life], writes, report);
-        super::status::check(timeline, &by_life[life], report);
+        super::status::check(timeline, &by_life[life], &losses, report);
         super::quotas::check(&by_life[life], report);
         super::windows::check(&by_life[life], report);
     }

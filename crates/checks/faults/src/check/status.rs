@@ -5,10 +5,11 @@ use super::{Promise, Report};
 use crate::record::{Event, Micros, Usage, What};
 
 /// `events` are one life's, in the order of their ends. Its status is asked for by one caller at a time.
-pub fn check(timeline: &Timeline, events: &[&Event], report: &mut Report) {
+/// Each of the catalog's `losses` may take back the usage that its backup lacked.
+pub fn check(timeline: &Timeline, events: &[&Event], losses: &[&Event], report: &mut Report) {
     let mut suspends: Vec<(Micros, u64)> = Vec::new();
     let (mut term, mut uploaded) = (0, 0);
-    let mut totals = [0; 5];
+    let (mut totals, mut metered) = ([0; 5], 0);
     for event in events {
         match &event.what {
             What::Call { call, failure: None } if ["suspend", "evict"].contains(&&**call) => {
@@ -39,7 +40,9 @@ pub fn check(timeline: &Timeline, events: &[&Event], report: &mut Report) {
                 let Usage { active_ms, cpu_ms, wakes, commits, bytes_written } = *usage;
                 let before =
                     std::mem::replace(&mut totals, [active_ms, cpu_ms, wakes, commits, bytes_written]);
-                if totals.iter().zip(before).any(|(now, before)| *now < before) {
+                let since = std::mem::replace(&mut metered, event.start);
+                let lost = losses.iter().any(|loss| (since..event.end).contains(&loss.start));
+                if !lost && totals.iter().zip(before).any(|(now, before)| *now < before) {
                     report.breach(Promise::Usage, event, format!("the totals were {before:?} before"));
                 }
                 let made = timeline.at_most(event.end).saturating_sub(timeline.first.saturating_sub(1));

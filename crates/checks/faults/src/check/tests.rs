@@ -327,6 +327,8 @@ fn usage_only_rises_and_counts_each_commit_once() {
     History::new().add(1, usage(2, 5)).add(1, usage(3, 5)).read(3, TWO).holds();
     History::new().add(1, usage(3, 5)).add(1, usage(3, 4)).breaks(Promise::Usage);
     History::new().add(1, usage(4, 5)).read(3, TWO).breaks(Promise::Usage);
+    History::new().add(1, usage(3, 5)).add(0, What::LostCatalog).add(1, usage(3, 4)).holds();
+    History::new().add(0, What::LostCatalog).add(1, usage(3, 5)).add(1, usage(3, 4)).breaks(Promise::Usage);
 }
 
 #[test]

@@ -3,11 +3,13 @@
 mod protobuf;
 mod stream;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::{Value, json};
 pub use stream::{Answer, Stream, Transport};
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 
 use crate::record::Failure;
 
@@ -50,13 +52,25 @@ pub struct Client {
     gateways: Vec<String>,
     token: String,
     http: reqwest::Client,
+    /// Read by each call that makes a database or a team, or changes a setting.
+    definitions: Arc<RwLock<()>>,
 }
 
 impl Client {
     /// Each request goes to any one of `gateways`.
     pub fn new(gateways: Vec<String>, token: String) -> Self {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(TIMEOUT).build().unwrap();
-        Self { dialect: Dialect::Json, gateways, token, http }
+        Self { dialect: Dialect::Json, gateways, token, http, definitions: Arc::default() }
+    }
+
+    pub fn gateways(&self) -> Vec<String> {
+        self.gateways.clone()
+    }
+
+    /// Waits for the calls that make databases or teams, or change settings, and holds back any more of them. That binds this
+    /// client's clones too, but not the one that it returns.
+    pub async fn hold_definitions(&self) -> (OwnedRwLockWriteGuard<()>, Self) {
+        (self.definitions.clone().write_owned().await, Self { definitions: Arc::default(), ..self.clone() })
     }
 
     /// A client of one gateway only.
@@ -80,6 +94,8 @@ impl Client {
 
     /// A management call. Null stands for no body.
     pub async fn call(&self, method: &str, path: &str, body: Value) -> Result<Value, Failure> {
+        let defines = matches!((method, path), ("POST", "databases" | "teams") | ("PATCH", _));
+        let _turn = if defines { Some(self.definitions.read().await) } else { None };
         let request = self.request(method, &format!("/api/v1/{path}"));
         let answer = send(if body.is_null() { request } else { request.json(&body) }).await?.bytes().await?;
         if answer.is_empty() { Ok(Value::Null) } else { parse(&answer) }
@@ -87,6 +103,7 @@ impl Client {
 
     /// Creates a database from a SQLite file. `settings` is a query string.
     pub async fn import(&self, name: &str, settings: &str, file: &[u8]) -> Result<(), Failure> {
+        let _turn = self.definitions.read().await;
         let request = self.request("PUT", &format!("/api/v1/databases/{name}/file?{settings}"));
         send(request.body(file.to_vec())).await.map(drop)
     }

@@ -39,6 +39,7 @@ use volume::Volume;
 
 use crate::check::Promise;
 use crate::client::Client;
+use crate::nemesis::Episode;
 use crate::record::{Micros, Recorder};
 use crate::workload::Session;
 use crate::{PATIENCE, patiently, sleep_ms};
@@ -77,6 +78,9 @@ pub struct Options {
     /// Start each process with its clock up to 5 minutes off, using this libfaketimeMT.so
     #[arg(long, value_name = "FILE")]
     pub faketime: Option<PathBuf>,
+    /// The kinds of episode, which take turns
+    #[arg(long, value_name = "KIND,...", value_delimiter = ',', default_value = "mixed")]
+    pub episodes: Vec<Episode>,
     /// Leave out the seed's earlier episodes, to get to a failure sooner
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     pub first_episode: usize,

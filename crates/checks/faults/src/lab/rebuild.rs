@@ -25,12 +25,17 @@ impl Lab {
         }
         self.role("catalog").into_iter().for_each(|node| self.kill(node));
         self.role("catalog").into_iter().for_each(|node| self.wipe(node));
-        self.rebuilding.store(true, Relaxed);
+        self.set_rebuilding(true);
         self.heal().await;
-        self.rebuilding.store(false, Relaxed);
+        self.set_rebuilding(false);
         if self.require_health().await {
             self.session.audit_all(databases).await;
         }
+    }
+
+    /// Whether the first member is to start with `--rebuild`.
+    pub fn set_rebuilding(&self, rebuilding: bool) {
+        self.rebuilding.store(rebuilding, Relaxed);
     }
 
     /// A new leader's count starts at zero, so it means something only once it has been above that.

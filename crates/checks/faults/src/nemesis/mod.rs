@@ -1,16 +1,20 @@
 //! Carries out a [`Plan`] of faults. After each episode everything heals, and the cluster must turn healthy and
 //! commit to every database.
 
+mod aimed;
+mod catalog;
 mod plan;
 mod zombie;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+pub use aimed::Episode;
 use fastrand::Rng;
 use plan::{Harm, Plan, Step, Victims};
 use serde_json::Value;
 
+use crate::check::Promise;
 use crate::lab::{Lab, NodeId, nodes_of};
 use crate::workload::{Database, Operator, Workload};
 use crate::{patiently, sleep_ms};
@@ -24,23 +28,30 @@ pub struct Nemesis<'a> {
     operator: Operator,
     /// Made for this episode.
     databases: Vec<Arc<Database>>,
+    traces: Option<catalog::Traces>,
 }
 
 impl<'a> Nemesis<'a> {
     pub fn new(lab: &'a Lab, workload: &'a Workload) -> Self {
         let operator = Operator::new(lab.session.clone(), 600_000, 1000);
-        Self { lab, workload, drained: Vec::new(), operator, databases: Vec::new() }
+        Self { lab, workload, drained: Vec::new(), operator, databases: Vec::new(), traces: None }
     }
 
     /// Leaves the cluster healed. Returns false if it didn't recover.
     pub async fn run(&mut self, seed: u64, seconds: u64) -> bool {
         let (end, options) = (Instant::now() + Duration::from_secs(seconds), &self.lab.options);
-        let episodes = Plan::new(seed, seconds, options.power_loss).enumerate().skip(options.first_episode);
+        let plan = Plan::new(seed, seconds, options.power_loss);
+        let episodes = aimed::schedule(&options.episodes, plan, seed).enumerate().skip(options.first_episode);
         for (number, steps) in episodes.take_while(|_| Instant::now() < end) {
             self.note(format!("episode {number}"));
             let tearing = options.torn_writes.then(|| plan::tearing(number)).into_iter().flatten();
             for step in steps.into_iter().chain(tearing).chain([Step::Heal]) {
-                self.take(step, end).await;
+                if self.take(step.clone(), end).await.is_none() {
+                    self.traces = None;
+                    self.lab.heal().await;
+                    self.lab.session.record.broken(0, Promise::Progress, format!("{step:?} didn't succeed"));
+                    return false;
+                }
             }
             self.end_drains().await;
             if !(self.lab.require_health().await && self.workload.require_progress().await) {
@@ -54,7 +65,8 @@ impl<'a> Nemesis<'a> {
         true
     }
 
-    async fn take(&mut self, step: Step, end: Instant) {
+    /// Gives `None` if the step needs something of the cluster, and didn't get it.
+    async fn take(&mut self, step: Step, end: Instant) -> Option<()> {
         let lab = self.lab;
         match step {
             Step::Wait { ms } => {
@@ -92,11 +104,18 @@ impl<'a> Nemesis<'a> {
                 self.workload.flood(Duration::from_millis(ms), Rng::with_seed(seed));
             }
             Step::Zombie { seed } => _ = self.make_zombie(Rng::with_seed(seed)).await,
+            Step::AwaitApplications => self.workload.require_applications().await.then_some(())?,
+            Step::HoldDefinitions => self.hold_definitions().await?,
+            Step::Revoke => self.revoke().await?,
+            Step::LeaveTraces { seed } => self.leave_traces(Rng::with_seed(seed)).await?,
+            Step::LoseCatalog { emptied, put_back } => self.lose_catalog(&emptied, &put_back)?,
+            Step::FindTraces => self.find_traces().await?,
             Step::Heal => {
                 self.note("heal".into());
                 lab.heal().await;
             }
         }
+        Some(())
     }
 
     async fn harm(&self, victims: Vec<NodeId>, harm: Harm) {

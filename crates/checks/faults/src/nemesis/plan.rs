@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::lab::{NodeId, nodes_of};
 
 /// A dead node may be listed as healthy for this long, so an earlier list proves nothing.
-const HEALTH_LAG_MS: u64 = 5000;
+pub const HEALTH_LAG_MS: u64 = 5000;
 /// Past a gateway's hold and a writer's wait, and past the history that an awake database always keeps.
 const LONG_FAULTS_S: [u64; 4] = [35, 35, 35, 150];
 /// The roles on the commit path come up most.
@@ -43,6 +43,19 @@ pub enum Step {
     Zombie {
         seed: u64,
     },
+    /// Each application commits once more.
+    AwaitApplications,
+    /// The steps around a loss of most catalog disks, in their order.
+    HoldDefinitions,
+    Revoke,
+    LeaveTraces {
+        seed: u64,
+    },
+    LoseCatalog {
+        emptied: Vec<NodeId>,
+        put_back: Vec<NodeId>,
+    },
+    FindTraces,
     Heal,
 }
 

@@ -3,12 +3,13 @@
 use futures::future::join_all;
 use serde_json::{Value, json};
 
+use super::operator::passing;
 use super::{Database, Session};
 use crate::client::{Client, Statement, Stream, Transport, malformed};
 use crate::model::{self, Change};
 use crate::record::Source::{self, Primary};
 use crate::record::{Failure, Micros, What};
-use crate::{REPLICA_LAG_MS, sleep_ms};
+use crate::{REPLICA_LAG_MS, patiently, sleep_ms};
 
 const QUOTA: usize = 3;
 const TOKEN_LIFE_MS: u64 = 1000;
@@ -138,6 +139,27 @@ impl Session {
         };
         join_all(streams.iter_mut().map(try_late)).await;
         Some(())
+    }
+
+    /// A token that can write, from a team's or a database's `path`.
+    pub async fn issue(&self, path: &str) -> Option<String> {
+        let body = if path.starts_with("teams") { Value::Null } else { json!({"access": "read_write"}) };
+        let issued = patiently(|| async { self.client.call("POST", path, body.clone()).await.ok() }).await?;
+        issued["token"].as_str().map(String::from)
+    }
+
+    /// Tries a token that was revoked at `path`, until it has a final answer.
+    pub async fn try_revoked(&self, database: &Database, path: &str, token: &str) {
+        let attempt = || async {
+            let mut stream =
+                Stream::new(&self.client.with_token(token), &database.name, Primary, Transport::Pipeline);
+            let (start, failure) = self.try_token(&mut stream, "SELECT 1").await;
+            let decided = !failure.as_ref().is_some_and(passing);
+            let how = format!("revoked at {path}, before the catalog was lost");
+            self.record.add(start, database.life, What::Trespass { how, failure });
+            decided.then_some(())
+        };
+        self.require(database, "the check of a token", patiently(attempt).await);
     }
 
     async fn try_token(&self, stream: &mut Stream, sql: &str) -> (Micros, Option<Failure>) {

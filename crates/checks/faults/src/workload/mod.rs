@@ -4,6 +4,7 @@
 //! that suspends, restores, branches, deletes and creates its databases underneath them.
 
 mod accounts;
+mod applications;
 mod fleet;
 mod operator;
 mod probes;
@@ -13,7 +14,9 @@ mod surges;
 mod windows;
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -62,6 +65,9 @@ pub struct Options {
     /// The nodes' clocks may be wrong, so ask for no point in history by its time
     #[arg(long)]
     pub skewed_clocks: bool,
+    /// Also send transactions through the published clients. DIR is a copy of `clients/` with its packages installed
+    #[arg(long, value_name = "DIR")]
+    pub clients: Option<PathBuf>,
 }
 
 #[derive(Default)]
@@ -88,6 +94,8 @@ pub struct Workload {
     /// Left alone between surges.
     resting: Vec<Arc<Mutex<Family>>>,
     herd: Arc<Mutex<Family>>,
+    /// The database of each, and its count of acknowledged commits.
+    applications: Vec<(Arc<Database>, Arc<AtomicU64>)>,
     stop: CancellationToken,
     tasks: TaskTracker,
 }
@@ -115,7 +123,15 @@ impl Workload {
             }
             families.push(family);
         }
-        Self { session, families, resting: Vec::new(), herd: Arc::default(), stop, tasks }
+        Self {
+            session,
+            families,
+            resting: Vec::new(),
+            herd: Arc::default(),
+            applications: Vec::new(),
+            stop,
+            tasks,
+        }
     }
 
     pub fn databases(&self) -> Vec<Arc<Database>> {
@@ -141,6 +157,7 @@ impl Workload {
         };
         let databases = [surges::live(&self.families), self.herd.lock().live.clone()].concat();
         join_all(databases.into_iter().map(commit)).await.into_iter().all(|done| done)
+            && self.require_applications().await
     }
 
     /// Starts nothing more, and waits for what is under way.

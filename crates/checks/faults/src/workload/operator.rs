@@ -40,6 +40,8 @@ pub struct Operator {
     /// Settings of the databases that it creates.
     pub idle_timeout_ms: u64,
     pub history_ms: u64,
+    /// The owner of those that it doesn't import.
+    pub team: Option<String>,
     /// Whether the nodes' clocks agree with the clients'.
     pub clocks_agree: bool,
     /// Its databases' windows change, and are never shorter than `history_ms`.
@@ -54,6 +56,7 @@ impl Operator {
             session,
             idle_timeout_ms,
             history_ms,
+            team: None,
             clocks_agree: true,
             windows_change: false,
             doubtful: Vec::new(),
@@ -74,7 +77,10 @@ impl Operator {
             }
         };
         let (idle, history) = (self.idle_timeout_ms, self.history_ms);
-        let body = json!({"name": name, "idle_timeout_ms": idle, "history_ms": history, "from": from});
+        let mut body = json!({"name": name, "idle_timeout_ms": idle, "history_ms": history, "from": from});
+        if let Some(team) = &self.team {
+            body["team"] = team.clone().into();
+        }
         let (mut unanswered, mut sent) = (false, start);
         let settings = format!("idle_timeout_ms={idle}&history_ms={history}");
         let ask = || async {
@@ -228,7 +234,7 @@ impl Operator {
     }
 }
 
-fn passing(failure: &Failure) -> bool {
+pub(super) fn passing(failure: &Failure) -> bool {
     let codes = [Failure::NOT_SENT, "TRANSACTION_ABORTED", "SQLITE_BUSY"];
     failure.may_have_committed() || failure.is_refusal() || codes.contains(&&*failure.code)
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tokio::sync::OwnedRwLockWriteGuard;
 
 use crate::check::Promise;
 use crate::client::{Answer, Client, Dialect, Statement, Stream, Transport, malformed};
@@ -39,6 +40,11 @@ impl Database {
             newest: 0.into(),
             past: Mutex::default(),
         }
+    }
+
+    /// The same life, under the name that a rebuild gave it.
+    pub fn renamed(&self, name: &str) -> Self {
+        Self { newest: self.newest().into(), ..Self::new(name, self.life, self.is_library) }
     }
 
     pub fn newest(&self) -> u64 {
@@ -103,6 +109,12 @@ impl Session {
 
     pub fn through(&self, gateway: usize) -> Self {
         Self { client: self.client.through(gateway), ..self.clone() }
+    }
+
+    /// See [`Client::hold_definitions`].
+    pub async fn hold_definitions(&self) -> (OwnedRwLockWriteGuard<()>, Self) {
+        let (held, client) = self.client.hold_definitions().await;
+        (held, Self { client, ..self.clone() })
     }
 
     pub(super) fn speaking(&self, dialect: Dialect) -> Self {

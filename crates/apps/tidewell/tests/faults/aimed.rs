@@ -1,0 +1,28 @@
+//! A short run of each kind of episode that a run has only if it asks. The first episode of a kind is its hardest.
+
+use tidewell_faults::check::Report;
+use tidewell_faults::nemesis::Episode;
+use tidewell_faults::{lab, workload};
+
+use crate::install::install;
+use crate::{lab_options, short_load, short_run};
+
+async fn run_of(episode: Episode, load: workload::Options) -> Report {
+    short_run(
+        lab::Options { episodes: vec![episode], ..lab_options() },
+        workload::Options { seconds: 20, ..load },
+    )
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn real_clients_commit_whole_transactions_while_their_gateways_are_killed() {
+    let (node, _) = tokio::join!(install("node"), install("python"));
+    let load = workload::Options { clients: node.parent().map(Into::into), ..short_load(1) };
+    let report = run_of(Episode::LostGateways, load).await;
+    for client in ["Python libsql", "@libsql/client", "@libsql/client on a WebSocket"] {
+        for outcome in ["ok", "NO_ANSWER"] {
+            assert!(report.counts.contains_key(&format!("write through {client}: {outcome}")), "{report}");
+        }
+    }
+}

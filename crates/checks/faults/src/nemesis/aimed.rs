@@ -1,0 +1,127 @@
+//! Episodes that a run has only if it asks for them. Like the mixed ones, they are drawn from the seed alone.
+//!
+//! The rounds of a kind go through its variants in turn, the hardest first, so that a short run meets those.
+
+use fastrand::Rng;
+use serde_json::json;
+
+use super::plan::{HEALTH_LAG_MS, Harm, Plan, Step, Victims};
+use crate::lab::nodes_of;
+
+/// The catalog's witnesses are up to a second behind it, so nothing can notice a disk that goes back by less.
+const WITNESS_LAG_MS: u64 = 2000;
+/// A call gives up waiting for the backup by then, and its client repeats it.
+const BACKUP_WAIT_MS: u64 = 10_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Episode {
+    /// Overlapping faults of every sort, but one lost disk at a time
+    Mixed,
+    /// Gateways are killed under the open transactions of the applications that --clients adds
+    LostGateways,
+    /// Two catalog members get empty or old disks, and the third lacks what they knew
+    LostCatalogDisks,
+    /// Every catalog disk is emptied, and the store fails during the rebuild
+    TroubledRebuild,
+}
+
+/// The `kinds` take turns without end. The mixed episodes are those of `plan`, whatever comes between them.
+pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<Item = Vec<Step>> {
+    let mut rng = Rng::with_seed(seed.rotate_left(48));
+    let turns = (0..).flat_map(move |round| kinds.iter().map(move |kind| (round, kind)));
+    turns.map_while(move |(round, kind)| match kind {
+        Episode::Mixed => plan.next(),
+        Episode::LostGateways => Some(lost_gateways(round, &mut rng)),
+        Episode::LostCatalogDisks => Some(lost_catalog_disks(round, &mut rng)),
+        Episode::TroubledRebuild => Some(troubled_rebuild(round, &mut rng)),
+    })
+}
+
+fn lost_gateways(round: usize, rng: &mut Rng) -> Vec<Step> {
+    let gateways = nodes_of(&["gateway"]);
+    let mut steps = Vec::new();
+    // A gateway that stays away loses its clients' rollbacks too.
+    for (turn, harm) in [Harm::Kill, Harm::Kill, Harm::Restart, Harm::Terminate].into_iter().enumerate() {
+        let victims = if turn == 0 { gateways.clone() } else { vec![gateways[(round + turn) % 2]] };
+        steps.extend([Step::AwaitApplications, wait(0..500, rng), Step::Harm(Victims::Nodes(victims), harm)]);
+        steps.extend([wait(300..1500, rng), Step::Heal]);
+    }
+    steps.push(Step::AwaitApplications);
+    steps
+}
+
+fn lost_catalog_disks(round: usize, rng: &mut Rng) -> Vec<Step> {
+    let mut members = nodes_of(&["catalog"]);
+    rng.shuffle(&mut members);
+    let [survivor, one, other] = members[..] else { unreachable!("the catalog has three members") };
+    let mut steps = vec![Step::HoldDefinitions, Step::SaveDisk(one), Step::SaveDisk(other)];
+    steps.push(wait(WITNESS_LAG_MS..WITNESS_LAG_MS + 1000, rng));
+    let cut = Harm::Cut { company: Vec::new(), others: members, outward: true, both_ways: true };
+    let harm = [Harm::Kill, cut, Harm::Pause][round % 3].clone();
+    steps.push(Step::Harm(Victims::Nodes(vec![survivor]), harm));
+    steps.extend(unseen_work(round.is_multiple_of(2), rng));
+    steps.extend((round % 4 == 2).then_some(Step::Wait { ms: BACKUP_WAIT_MS }));
+    let (emptied, put_back) = match round % 5 {
+        0 | 3 => (vec![one, other], Vec::new()),
+        1 | 4 => (Vec::new(), vec![one, other]),
+        _ => (vec![one], vec![other]),
+    };
+    steps.push(Step::LoseCatalog { emptied, put_back });
+    steps.extend(ending());
+    steps
+}
+
+fn troubled_rebuild(round: usize, rng: &mut Rng) -> Vec<Step> {
+    let members = nodes_of(&["catalog"]);
+    let mut steps = vec![Step::HoldDefinitions];
+    steps.extend(unseen_work(round % 3 != 2, rng));
+    steps.push(Step::LoseCatalog { emptied: members.clone(), put_back: Vec::new() });
+    if round.is_multiple_of(2) {
+        steps.push(Step::Harm(Victims::Nodes(nodes_of(&["compute"])), Harm::Restart));
+    }
+    // A slow store draws the rebuild out, so that each outage finds it at another step.
+    steps.push(Step::Store(json!({"put_error_rate": 0, "latency_ms": [20, 200]})));
+    steps.push(Step::Harm(Victims::Nodes(members.clone()), Harm::Restart));
+    for _ in 0..3 {
+        let error_rate = rng.choice([1.0, 1.0, 0.7]).unwrap();
+        steps.extend([wait(100..1200, rng), Step::Store(json!({"error_rate": error_rate}))]);
+        steps.extend([wait(1000..5000, rng), Step::Store(json!({"error_rate": 0.01}))]);
+        if round % 4 == 3 {
+            steps.push(Step::Harm(Victims::Nodes(vec![*rng.choice(&members).unwrap()]), Harm::Restart));
+        }
+    }
+    steps.extend(ending());
+    steps
+}
+
+/// Commits, wakes and revocations that the disks which remain won't know of, nor perhaps the backup.
+fn unseen_work(backup_behind: bool, rng: &mut Rng) -> Vec<Step> {
+    let refusal = Step::Store(json!({"put_error_rate": 1, "put_error_keys": "catalog/backup/"}));
+    let mut steps = vec![Step::Revoke];
+    steps.extend(backup_behind.then_some(refusal));
+    steps.extend([Step::LeaveTraces { seed: rng.u64(..) }, wait(WITNESS_LAG_MS..WITNESS_LAG_MS + 2000, rng)]);
+    steps
+}
+
+/// The next episode may lose a disk, which it may do only once this loss must show in the list of nodes.
+fn ending() -> [Step; 3] {
+    [Step::Heal, Step::FindTraces, Step::Wait { ms: HEALTH_LAG_MS }]
+}
+
+fn wait(ms: std::ops::Range<u64>, rng: &mut Rng) -> Step {
+    Step::Wait { ms: rng.u64(ms) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn other_kinds_leave_a_seeds_mixed_episodes_as_they_are() {
+        let plan = || Plan::new(7, 1800, true);
+        assert!(schedule(&[Episode::Mixed], plan(), 7).take(50).eq(plan().take(50)));
+        let kinds =
+            [Episode::Mixed, Episode::LostGateways, Episode::LostCatalogDisks, Episode::TroubledRebuild];
+        assert!(schedule(&kinds, plan(), 7).step_by(kinds.len()).take(50).eq(plan().take(50)));
+    }
+}
