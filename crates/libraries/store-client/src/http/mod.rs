@@ -28,7 +28,6 @@ const HEAD_BYTES_MAX: usize = 64 << 10;
 const BODY_BYTES_MAX: usize = 4 << 30;
 /// An unwanted body up to this length is received, to keep its connection.
 const DISCARD_BYTES_MAX: usize = 2 << 20;
-const MSG_TRUNC: i32 = 0x20;
 const SCRATCH_BYTES: usize = 64 << 10;
 
 /// An answer whose head has arrived.
@@ -235,22 +234,6 @@ impl Body for Answer {
         let Some(mut left) = self.content_length.filter(|&length| length <= DISCARD_BYTES_MAX) else {
             return;
         };
-        if let tokio_util::either::Either::Left(socket) = &self.exchange.connection {
-            // The kernel drops the bytes without copying them, so the room is never touched.
-            let mut room = Vec::<u8>::with_capacity(SCRATCH_BYTES * 8);
-            let Some(rest) = left.checked_sub(std::mem::take(&mut self.exchange.ahead).len()) else { return };
-            left = rest;
-            while left > 0 {
-                let room = &mut room.spare_capacity_mut()[..left.min(SCRATCH_BYTES * 8)];
-                let skip = || socket2::SockRef::from(socket).recv_with_flags(room, MSG_TRUNC);
-                match patiently(self.exchange.patience, socket.async_io(tokio::io::Interest::READABLE, skip))
-                    .await
-                {
-                    Ok(skipped @ 1..) => left -= skipped,
-                    _ => return,
-                }
-            }
-        }
         let mut scratch = Vec::new();
         while left > 0 {
             if self.exchange.read_exactly(left.min(SCRATCH_BYTES), &mut scratch).await.is_err() {
