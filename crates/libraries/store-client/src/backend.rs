@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tidewell_core::Timestamp;
 use tokio::sync::OnceCell;
 
 use crate::Error;
@@ -56,14 +55,6 @@ impl From<&Fault> for Error {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Listed {
-    pub key: String,
-    pub length: u64,
-    /// By the store's clock, and on S3 in whole seconds.
-    pub modified: Timestamp,
-}
-
 /// The store's receipt for one part of a multipart upload.
 #[derive(Clone, Debug)]
 pub struct Part(pub(crate) String);
@@ -77,7 +68,7 @@ pub(crate) enum Cursor {
 }
 
 pub(crate) struct Page {
-    pub objects: Vec<Listed>,
+    pub keys: Vec<String>,
     pub next: Option<Cursor>,
 }
 

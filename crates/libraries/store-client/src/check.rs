@@ -73,7 +73,7 @@ impl Check<'_> {
 
     async fn list(&self, cursor: Cursor) -> Checked<Vec<String>> {
         let list = |patience| self.client.backend.list(&self.folder, &cursor, patience);
-        Ok(self.call("ListObjectsV2", list).await?.objects.into_iter().map(|object| object.key).collect())
+        Ok(self.call("ListObjectsV2", list).await?.keys)
     }
 
     async fn whole(&self, key: &str, copy: &str) -> Checked {

@@ -18,7 +18,7 @@ use crate::memory::Memory;
 use crate::pace::{Access, Pace};
 use crate::read::read;
 use crate::s3::S3;
-use crate::{Bucket, Counters, Error, Guard, Listed, Part, Result};
+use crate::{Bucket, Counters, Error, Guard, Part, Result};
 
 const DELETE_KEYS_MAX: usize = 1000;
 /// In an outage thousands of calls fail for one cause.
@@ -186,18 +186,20 @@ impl Client {
 
     /// The keys under a prefix that ends at a `/`, in order.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
-        let mut keys: Vec<_> = self.listing(prefix, None).map_ok(|object| object.key).try_collect().await?;
+        let mut keys: Vec<_> = self.listing(prefix, None).try_collect().await?;
         keys.sort();
         Ok(keys)
     }
 
-    /// The objects under a prefix that ends at a `/`, a page at a time. Each page has its own retries, and an error
+    /// The keys under a prefix that ends at a `/`, a page at a time. Each page has its own retries, and an error
     /// ends the stream. To go on from there, give the last key as `after`.
+    ///
+    /// It gives no times, since S3's are in whole seconds and so can order nothing.
     pub fn listing(
         &self,
         prefix: &str,
         after: Option<String>,
-    ) -> impl Stream<Item = Result<Listed>> + Send + Unpin + use<> {
+    ) -> impl Stream<Item = Result<String>> + Send + Unpin + use<> {
         let (client, prefix) = (self.clone(), prefix.to_owned());
         let pages = stream::try_unfold(Some(after.map_or(Cursor::Start, Cursor::After)), move |cursor| {
             let (client, prefix) = (client.clone(), prefix.clone());
@@ -205,7 +207,7 @@ impl Client {
                 let Some(cursor) = cursor else { return Ok::<_, Error>(None) };
                 let list = |patience| client.backend.list(&prefix, &cursor, patience);
                 let page = client.call(Access::Read, "ListObjectsV2", &prefix, list).await?;
-                Ok(Some((stream::iter(page.objects).map(Ok), page.next)))
+                Ok(Some((stream::iter(page.keys).map(Ok), page.next)))
             }
         });
         pages.try_flatten().boxed()

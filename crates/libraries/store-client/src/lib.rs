@@ -17,7 +17,7 @@ mod pace;
 mod read;
 mod s3;
 
-pub use backend::{Listed, Part};
+pub use backend::Part;
 pub use check::CheckError;
 pub use client::{Client, Fetched, Urgency};
 pub use error::{Error, Result};

@@ -9,9 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutPayload};
-use tidewell_core::Timestamp;
 
-use crate::backend::{Attempt, Backend, Body, Cursor, Fault, Listed, Page, Part, Payload};
+use crate::backend::{Attempt, Backend, Body, Cursor, Fault, Page, Part, Payload};
 
 pub(crate) struct Memory<S>(pub Arc<S>);
 
@@ -90,12 +89,7 @@ impl<S: ObjectStore + MultipartStore> Backend for Memory<S> {
             Cursor::After(key) => self.0.list_with_offset(Some(&prefix.into()), &key.as_str().into()),
             _ => self.0.list(Some(&prefix.into())),
         };
-        let listed = objects.map_ok(|object| Listed {
-            key: object.location.into(),
-            length: object.size,
-            modified: Timestamp(object.last_modified.timestamp_millis() as u64),
-        });
-        Ok(Page { objects: listed.try_collect().await?, next: None })
+        Ok(Page { keys: objects.map_ok(|object| object.location.into()).try_collect().await?, next: None })
     }
 
     async fn delete(&self, keys: &[String], _: Duration) -> Attempt<()> {

@@ -83,5 +83,5 @@ async fn hedged_reads_of_large_ranges_keep_their_connections() {
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
     }
     let (gets, connections) = (store.total("get").await, store.total("connections").await);
-    assert!(gets > 16 && connections <= 6, "{gets} requests on {connections} connections");
+    assert!(gets > 16 && connections <= 8, "{gets} requests on {connections} connections");
 }

@@ -18,13 +18,13 @@ use futures::future::try_join_all;
 use md5::Md5;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode as encode};
 use sha2::{Digest, Sha256};
-use tidewell_core::{DatabaseId, Timestamp, checksum};
+use tidewell_core::{DatabaseId, checksum};
 
 use self::endpoint::Endpoint;
 use self::sign::{Signed, Signer};
 use self::xml::Document;
 use crate::Guard;
-use crate::backend::{Attempt, Backend, Body, Cursor, Fault, Listed, Page, Part, Payload};
+use crate::backend::{Attempt, Backend, Body, Cursor, Fault, Page, Part, Payload};
 use crate::http::{self, Answer};
 
 const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -292,16 +292,7 @@ impl Backend for S3 {
         if is_truncated && next.is_none() {
             return Err(lacks("a token for the rest of the listing"));
         }
-        let listed = |object: xml::Object| {
-            let time: jiff::Timestamp =
-                object.last_modified.parse().map_err(|_| lacks("an object's time"))?;
-            Ok(Listed {
-                key: object.key,
-                length: object.size,
-                modified: Timestamp(time.as_millisecond() as u64),
-            })
-        };
-        Ok(Page { objects: contents.into_iter().map(listed).collect::<Attempt<_>>()?, next })
+        Ok(Page { keys: contents.into_iter().map(|object| object.key).collect(), next })
     }
 
     async fn delete(&self, keys: &[String], patience: Duration) -> Attempt<()> {

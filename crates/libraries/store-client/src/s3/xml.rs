@@ -38,8 +38,6 @@ pub(super) enum Document {
 #[serde(rename_all = "PascalCase")]
 pub(super) struct Object {
     pub key: String,
-    pub size: u64,
-    pub last_modified: String,
 }
 
 #[derive(Default, Deserialize)]

@@ -30,7 +30,7 @@ pub async fn each_key(member: &Member, limit: usize, mut visit: impl FnMut(&str)
         let mut listing = std::pin::pin!(member.store.client().listing(ROOT, after.clone()).take(left));
         while let Some(listed) = listing.next().await {
             match listed {
-                Ok(listed) => visit(after.insert(listed.key)),
+                Ok(key) => visit(after.insert(key)),
                 Err(error) => {
                     tracing::warn!(%error, "can't list the store");
                     sleep(RETRY_PAUSE).await;

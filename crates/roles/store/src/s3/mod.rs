@@ -351,7 +351,8 @@ fn decode(path: &str) -> Result<String, Refusal> {
 }
 
 fn describe(object: Object) -> Result<String> {
-    let modified = Timestamp::from_millisecond(object.modified_ms)?;
+    // In whole seconds, as on S3.
+    let modified = Timestamp::from_second(object.modified_ms / 1000)?;
     Ok(format!("<LastModified>{modified}</LastModified><ETag>\"{:x}\"</ETag>", object.blob))
 }
 
