@@ -49,7 +49,7 @@ is in the wake set as well, and the middle leaf is now asked for. And the bound 
 
 - Two misses in neighbouring children of an index were taken for a scan, and ended the pass. Of twenty random lookups among 37 children, that is likelier than not. It now takes three in a row.
 - A pass waited 3 ms after each arrival, and each level takes two passes. Passes are now only kept 3 ms apart.
-- Decoded branches are kept from one pass to the next. Decoding and searching them had been a fifth of a compute's time.
+- Decoded interior pages are kept from one pass to the next. Decoding and searching them had been a fifth of a compute's time.
 
 ## Not built: part of a group
 

@@ -27,7 +27,7 @@ pages don't depend on each other.
 The sparse case first took 5. I had let rowids run a million past a tree's last key, which is nothing when they are 10^14
 apart. They now run to twice that key.
 
-**Read-ahead** follows a branch's children, not page numbers, since a table that grew beside its indexes is scattered through
+**Read-ahead** follows an interior page's children, not page numbers, since a table that grew beside its indexes is scattered through
 the file.
 
 | scan | pages | trips |
@@ -39,8 +39,8 @@ the file.
 The short scan needs about 85 pages, so it fetches four times too many. That is the price of a window that grows by eight pages
 a step.
 
-**A window that ended with its branch.** A `WITHOUT ROWID` table has about 13 children to a page, so a scan stalled every 13 groups, and ran at 13 MB/s.
-A scan now has a cursor for each level, which crosses from one branch to the next. That table scans at 70 MB/s, and a rowid table went from 96 to 131, though the later runs had a quieter machine.
+**A window that ended with its parent.** A `WITHOUT ROWID` table has about 13 children to a page, so a scan stalled every 13 groups, and ran at 13 MB/s.
+A scan now has a cursor for each level, which crosses from one interior page to the next. That table scans at 70 MB/s, and a rowid table went from 96 to 131, though the later runs had a quieter machine.
 In the simulation above a whole table takes 26 trips, not 49, and 1,000 rows fetch 308 pages.
 
 **What failed.** Fetching the eight pages after the first of an overflow chain should have saved a long row a trip or two. One row in a hundred then took two more rounds instead:

@@ -2,18 +2,18 @@
 //!
 //! Nothing here can change an answer: all that comes of it is calls to [`crate::Snapshot::prefetch`].
 
-mod branch;
+mod bytecode;
 mod clues;
+mod interior;
 mod nearby;
-mod outline;
 mod overflow;
 mod pretend;
 mod read_ahead;
 mod scout;
 mod trail;
 
-pub use branch::read_varint;
 pub use clues::{KEY_COLUMNS_MAX, KeyPart, clue, clues};
+pub use interior::read_varint;
 pub(crate) use nearby::Nearby;
 pub(crate) use read_ahead::ReadAhead;
 pub(crate) use scout::{Lookout, Plan, scout, scout_in_line};

@@ -12,7 +12,7 @@
 
 use tidewell_core::PageNo;
 
-use super::branch::{Branch, INDEX_LEAF, TABLE_LEAF, read_varint};
+use super::interior::{INDEX_LEAF, Interior, TABLE_LEAF, read_varint};
 use super::{cached, existing};
 use crate::Snapshot;
 
@@ -42,7 +42,7 @@ impl Overflow {
     /// SQLite has read this page. Gives whether it is time to [`Self::follow`].
     pub fn note(&mut self, page: u32, image: &[u8], is_jump: bool) -> bool {
         if (self.jumps == 0 && !is_jump)
-            || Branch::is_one(page, image)
+            || Interior::is_one(page, image)
             || [INDEX_LEAF, TABLE_LEAF].contains(&image[0])
         {
             return false;

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_hrana::{Error, code};
 
-use super::branch::{Branch, INDEX_LEAF, TABLE_BRANCH, TABLE_LEAF, long_varint, read_varint};
+use super::interior::{INDEX_LEAF, Interior, TABLE_INTERIOR, TABLE_LEAF, long_varint, read_varint};
 use super::trail::{Slot, Trail};
 use crate::sql::Kind;
 use crate::{Commit, Snapshot, Storage, WriteLock};
@@ -28,7 +28,7 @@ use crate::{Commit, Snapshot, Storage, WriteLock};
 const CELLS: i128 = 16;
 /// Page numbers set aside for made-up subtrees.
 const SPARE_PAGES: u32 = 1 << 14;
-/// A statement is stopped after this many made-up pages other than branches, since it is then scanning them.
+/// A statement is stopped after this many made-up pages other than interior pages, since it is then scanning them.
 const MADE_UP_MAX: usize = 400;
 pub const MISSES_MAX: usize = 64;
 /// For each row that a query with a `LIMIT` is known to have dropped, this many more are tried.
@@ -57,7 +57,7 @@ struct Pretence {
 struct Notes {
     trail: Trail,
     missed: Vec<PageNo>,
-    /// How many rows are worth trying, as in [`super::outline::Outline`].
+    /// How many rows are worth trying, as in [`super::bytecode::QueryHints`].
     rows_wanted: Option<usize>,
     /// The rows that it gave, and its misses, each of which may stand for one.
     rows_likely: usize,
@@ -98,7 +98,7 @@ impl Pretend {
         std::mem::take(&mut self.current.lock().notes.lock().missed)
     }
 
-    /// Whether the statement read this branch.
+    /// Whether the statement read this interior page.
     pub fn has_passed(&self, page: u32) -> bool {
         self.current.lock().notes.lock().trail.has_passed(page)
     }
@@ -146,8 +146,8 @@ impl Snapshot for Pretence {
     fn cached(&self, page: PageNo) -> Option<Bytes> {
         let image = (page.0 <= self.real.page_count()).then(|| self.real.cached(page)).flatten()?;
         let notes = &mut *self.notes.lock();
-        if let Some(branch) = Branch::new(page.0, &image) {
-            notes.trail.pass(page.0, branch);
+        if let Some(parent) = Interior::new(page.0, &image) {
+            notes.trail.pass(page.0, parent);
         } else if let Some(slot) = notes.trail.slot_of(page.0) {
             notes.trail.count_lookup(slot);
             notes.last_leaf = Some(slot);
@@ -197,7 +197,7 @@ impl Pretence {
                 image.into()
             }
         };
-        notes.made_up += usize::from(image[0] != TABLE_BRANCH);
+        notes.made_up += usize::from(image[0] != TABLE_INTERIOR);
         Some(image)
     }
 
@@ -207,7 +207,7 @@ impl Pretence {
         self.real.page_count() + 1 + notes.spares_used - count
     }
 
-    fn index_leaf(&self, parent: &Branch, index: usize) -> Bytes {
+    fn index_leaf(&self, parent: &Interior, index: usize) -> Bytes {
         let copy = || {
             let key = parent.key(index).or_else(|| parent.key(index.checked_sub(1)?))?;
             let (record_bytes, length_bytes) = read_varint(key)?;
@@ -249,8 +249,9 @@ impl Pretence {
             cell[4..].copy_from_slice(&long_varint(key));
             cell
         };
-        let image = self.build(TABLE_BRANCH, (0..CELLS - 1).map(cell), Some(first_child + CELLS as u32 - 1));
-        notes.trail.pass_made_up(page.0, Branch::new(page.0, &image)?, slot, (Some(above), Some(last)));
+        let image =
+            self.build(TABLE_INTERIOR, (0..CELLS - 1).map(cell), Some(first_child + CELLS as u32 - 1));
+        notes.trail.pass_made_up(page.0, Interior::new(page.0, &image)?, slot, (Some(above), Some(last)));
         Some(image)
     }
 

@@ -20,7 +20,7 @@ use tidewell_hrana::{Batch, Error, Step, Stmt, StreamRequest};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::outline::Outline;
+use super::bytecode::QueryHints;
 use super::pretend::Pretend;
 use crate::budget::Budget;
 use crate::connection::Connection;
@@ -41,22 +41,22 @@ const REST_A_PASS_TIME: u32 = 3;
 const MEMORY_BYTES_MAX: u64 = 32 << 20;
 /// Passes are at least this far apart, so that pages that arrive together share one.
 const GATHER: Duration = Duration::from_millis(3);
-/// A query that misses this many pages at once is worth an [`Outline`].
-const MISSES_FOR_OUTLINE_MIN: usize = 4;
+/// A query that misses this many pages at once is worth its [`QueryHints`].
+const MISSES_FOR_HINTS_MIN: usize = 4;
 
 static NO_ARGUMENTS: LazyLock<Stmt> = LazyLock::new(Stmt::default);
 
 /// How a real run tells its scout where it has got to, and that it is stuck.
 #[derive(Default)]
 pub(crate) struct Lookout {
-    place: AtomicU64,
+    progress: AtomicU64,
     stuck: Notify,
 }
 
 impl Lookout {
     /// `step` counts a batch's steps, or a script's statements.
     pub fn reach(&self, request: u32, step: u32) {
-        self.place.store(u64::from(request) << 32 | u64::from(step), Relaxed);
+        self.progress.store(u64::from(request) << 32 | u64::from(step), Relaxed);
     }
 
     pub fn call(&self) {
@@ -87,10 +87,10 @@ impl<'a> Plan<'a> {
         batch.steps.first().filter(|step| step.condition.is_none())?.stmt.sql.as_deref()
     }
 
-    /// The statements from the lookout's place on, whatever their conditions.
+    /// The statements from the lookout's progress on, whatever their conditions.
     fn rest(self, lookout: &Lookout, stored: &'a BTreeMap<i32, Arc<str>>) -> Vec<(&'a str, &'a Stmt)> {
-        let place = lookout.place.load(Relaxed);
-        let (first_request, first_step) = ((place >> 32) as usize, place as u32 as usize);
+        let progress = lookout.progress.load(Relaxed);
+        let (first_request, first_step) = ((progress >> 32) as usize, progress as u32 as usize);
         let mut stored: BTreeMap<_, &str> = stored.iter().map(|(id, text)| (*id, &**text)).collect();
         let mut rest = Vec::new();
         let text_of = |sql: &'a Option<String>, id: Option<i32>, stored: &BTreeMap<i32, &'a str>| {
@@ -153,7 +153,7 @@ pub(crate) async fn scout_in_line(
     stored: &BTreeMap<i32, Arc<str>>,
 ) -> Option<()> {
     database.budget().writer_is_stuck.notified().await;
-    let _place = database.budget().scouts_in_line.acquire().await;
+    let _permit = database.budget().scouts_in_line.acquire().await;
     Box::pin(explore(database, &Lookout::default(), plan, stored, false)).await
 }
 
@@ -177,7 +177,7 @@ async fn explore(
     let mut cpu = Duration::ZERO;
     let pretend = Arc::new(Pretend::new(storage.snapshot().ok()?, storage.page_size()));
     let connection = fiber::run(&budget, &mut cpu, || open(&pretend, &budget)).await.ok()?.ok()?;
-    let mut scout = Scout { connection, pretend, outlines: BTreeMap::new() };
+    let mut scout = Scout { connection, pretend, hints: BTreeMap::new() };
     let mut asked = BTreeSet::new();
     let mut arriving = FuturesUnordered::new();
     let began = Instant::now();
@@ -221,7 +221,7 @@ struct Scout {
     connection: Connection,
     pretend: Arc<Pretend>,
     /// By the addresses of a statement's text and arguments.
-    outlines: BTreeMap<(usize, usize), Outline>,
+    hints: BTreeMap<(usize, usize), QueryHints>,
 }
 
 impl Scout {
@@ -247,18 +247,18 @@ impl Scout {
 
     fn pages_for(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>) -> Vec<PageNo> {
         let key = (trial.text.as_ptr().addr(), std::ptr::from_ref(trial.stmt).addr());
-        let known = self.outlines.get(&key).map(|outline| outline.rows);
+        let known = self.hints.get(&key).map(|hints| hints.rows);
         let mut missed = self.run(real, trial, known.flatten());
-        if known.is_none() && trial.kind == Kind::Query && missed.len() >= MISSES_FOR_OUTLINE_MIN {
-            let outline = self.within_statement(|it| Outline::of(&it.connection, trial.sql, trial.stmt));
-            let outline = outline.unwrap_or_default();
-            if outline.rows.is_some() {
-                missed = self.run(real, trial, outline.rows);
+        if known.is_none() && trial.kind == Kind::Query && missed.len() >= MISSES_FOR_HINTS_MIN {
+            let hints = self.within_statement(|it| QueryHints::of(&it.connection, trial.sql, trial.stmt));
+            let hints = hints.unwrap_or_default();
+            if hints.rows.is_some() {
+                missed = self.run(real, trial, hints.rows);
             }
-            self.outlines.insert(key, outline);
+            self.hints.insert(key, hints);
         }
-        if let Some(outline) = self.outlines.get_mut(&key) {
-            missed.extend(outline.pages_ahead(&**real, missed.len(), |root| self.pretend.has_passed(root)));
+        if let Some(hints) = self.hints.get_mut(&key) {
+            missed.extend(hints.pages_ahead(&**real, missed.len(), |root| self.pretend.has_passed(root)));
         }
         missed
     }

@@ -1,16 +1,16 @@
-//! Where one run of a statement has been in the trees: the branches that it passed, and how often it went down.
+//! Where one run of a statement has been in the trees: the interior pages that it passed, and how often it went down.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::branch::{Branch, read_varint};
+use super::interior::{Interior, read_varint};
 
 const DECODED_MAX: usize = 512;
 
 /// The rowids above the first, up to and with the second. `None` is a tree's edge.
 pub type Bounds = (Option<i64>, Option<i64>);
 
-/// A child of one of a trail's branches.
+/// A child of one of a trail's interior pages.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Slot {
     node: usize,
@@ -19,7 +19,7 @@ pub struct Slot {
 
 struct Node {
     page: u32,
-    branch: Branch,
+    parent: Interior,
     /// Every page that is read is sought among them.
     children: Arc<[u32]>,
     bounds: Bounds,
@@ -31,12 +31,12 @@ struct Node {
 #[derive(Default)]
 pub struct Trail {
     nodes: Vec<Node>,
-    /// The branch read last, which is nearly always the next page's parent.
+    /// The interior page read last, which is nearly always the next page's parent.
     latest: usize,
     /// For each tree, its root's node and how many descents have ended in it.
     trees: Vec<(usize, usize)>,
-    /// Real branches' children, which go on from one run to the next: decoding them is most of a run's work.
-    decoded: BTreeMap<u32, (Branch, Arc<[u32]>)>,
+    /// Real interior pages' children, which go on from one run to the next: decoding them is most of a run's work.
+    decoded: BTreeMap<u32, (Interior, Arc<[u32]>)>,
 }
 
 impl Slot {
@@ -53,33 +53,33 @@ impl Trail {
         Self { decoded: decoded.unwrap_or_default(), ..Self::default() }
     }
 
-    /// Notes that a real branch was read, perhaps not for the first time.
-    pub fn pass(&mut self, page: u32, branch: Branch) {
+    /// Notes that a real interior page was read, perhaps not for the first time.
+    pub fn pass(&mut self, page: u32, parent: Interior) {
         if let Some(known) = self.nodes.iter().position(|node| node.page == page) {
             self.latest = known;
             return;
         }
-        let known = self.decoded.get(&page).filter(|(known, _)| known.is_same_image(&branch));
+        let known = self.decoded.get(&page).filter(|(known, _)| known.is_same_image(&parent));
         let children = known.map(|(_, children)| children.clone()).unwrap_or_else(|| {
-            let children = branch.children();
-            self.decoded.insert(page, (branch.clone(), children.clone()));
+            let children = parent.children();
+            self.decoded.insert(page, (parent.clone(), children.clone()));
             children
         });
         let slot = self.slot_of(page);
-        self.add(page, branch, children, slot, slot.map_or((None, None), |slot| self.bounds(slot)));
+        self.add(page, parent, children, slot, slot.map_or((None, None), |slot| self.bounds(slot)));
     }
 
-    pub fn pass_made_up(&mut self, page: u32, branch: Branch, slot: Slot, bounds: Bounds) {
-        let children = branch.children();
-        self.add(page, branch, children, Some(slot), bounds);
+    pub fn pass_made_up(&mut self, page: u32, parent: Interior, slot: Slot, bounds: Bounds) {
+        let children = parent.children();
+        self.add(page, parent, children, Some(slot), bounds);
     }
 
-    fn add(&mut self, page: u32, branch: Branch, children: Arc<[u32]>, slot: Option<Slot>, bounds: Bounds) {
+    fn add(&mut self, page: u32, parent: Interior, children: Arc<[u32]>, slot: Option<Slot>, bounds: Bounds) {
         self.latest = self.nodes.len();
         let tree = slot.map_or(self.trees.len(), |slot| self.nodes[slot.node].tree);
         self.trees.extend(slot.is_none().then_some((self.latest, 0)));
         let is_leftmost = slot.is_none_or(|slot| self.is_leftmost(slot));
-        self.nodes.push(Node { page, branch, children, bounds, tree, is_leftmost });
+        self.nodes.push(Node { page, parent, children, bounds, tree, is_leftmost });
     }
 
     pub fn has_passed(&self, page: u32) -> bool {
@@ -95,8 +95,8 @@ impl Trail {
         Some(Slot { node, index: self.nodes[node].children.iter().position(|child| *child == page)? })
     }
 
-    pub fn parent(&self, slot: Slot) -> &Branch {
-        &self.nodes[slot.node].branch
+    pub fn parent(&self, slot: Slot) -> &Interior {
+        &self.nodes[slot.node].parent
     }
 
     pub fn is_leftmost(&self, slot: Slot) -> bool {
@@ -104,8 +104,8 @@ impl Trail {
     }
 
     pub fn bounds(&self, slot: Slot) -> Bounds {
-        let Node { branch, bounds: (above, last), .. } = &self.nodes[slot.node];
-        let rowid = |index| Some(read_varint(branch.key(index)?)?.0);
+        let Node { parent, bounds: (above, last), .. } = &self.nodes[slot.node];
+        let rowid = |index| Some(read_varint(parent.key(index)?)?.0);
         (slot.index.checked_sub(1).and_then(rowid).or(*above), rowid(slot.index).or(*last))
     }
 

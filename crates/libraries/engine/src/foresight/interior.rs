@@ -11,17 +11,17 @@ use bytes::Bytes;
 
 use crate::TREE_SHAPE;
 
-pub const TABLE_BRANCH: u8 = 5;
+pub const TABLE_INTERIOR: u8 = 5;
 pub const INDEX_LEAF: u8 = 10;
 pub const TABLE_LEAF: u8 = 13;
 
 #[derive(Clone)]
-pub struct Branch {
+pub struct Interior {
     image: Bytes,
     header: usize,
 }
 
-impl Branch {
+impl Interior {
     pub fn is_one(page: u32, image: &[u8]) -> bool {
         TREE_SHAPE.branch_kinds.contains(&image[header_offset(page)])
     }
@@ -31,7 +31,7 @@ impl Branch {
     }
 
     pub fn is_table(&self) -> bool {
-        self.image[self.header] == TABLE_BRANCH
+        self.image[self.header] == TABLE_INTERIOR
     }
 
     /// One more than its cells.
@@ -50,7 +50,7 @@ impl Branch {
     }
 
     pub fn children(&self) -> Arc<[u32]> {
-        // In a very large file an overflow page can pass for a branch, with any count.
+        // In a very large file an overflow page can pass for an interior page, with any count.
         let count = self.child_count().min(self.image.len() / 2);
         (0..count).map(|index| self.child(index).unwrap_or(0)).collect()
     }

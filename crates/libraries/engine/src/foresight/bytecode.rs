@@ -9,8 +9,8 @@ use std::f64::consts::LN_2;
 use tidewell_core::PageNo;
 use tidewell_hrana::{Stmt, Value};
 
-use super::branch::Branch;
 use super::existing;
+use super::interior::Interior;
 use super::pretend::MISSES_MAX;
 use crate::Snapshot;
 use crate::connection::Connection;
@@ -25,7 +25,7 @@ const ROWS_FOR_WHOLE_TREES_MIN: usize = 8;
 const DEPTH_MAX: usize = 8;
 
 #[derive(Default)]
-pub struct Outline {
+pub struct QueryHints {
     /// How many rows are worth trying at first.
     pub rows: Option<usize>,
     /// The roots of the trees that it opens.
@@ -40,7 +40,7 @@ struct Instruction {
     operands: [i64; 3],
 }
 
-impl Outline {
+impl QueryHints {
     pub fn of(connection: &Connection, sql: &str, stmt: &Stmt) -> Option<Self> {
         let mut explain = Statement::prepare(connection.handle(), &format!("EXPLAIN {sql}")).ok()?;
         let mut program = Vec::new();
@@ -107,7 +107,7 @@ fn rows_to_try(program: &[Instruction], argument: impl Fn(i64) -> Option<i64>) -
     (!has(&GATHERING)).then(|| if has(&TESTS) { rows.saturating_mul(2).saturating_add(4) } else { rows })
 }
 
-/// The missing pages of a tree's levels of up to `width` pages. A page server fetches a lowest branch's leaves
+/// The missing pages of a tree's levels of up to `width` pages. A page server fetches a lowest interior page's leaves
 /// together, so one of them is asked for too: from the middle, since the ends may have come with the wake.
 fn whole_tree(real: &dyn Snapshot, root: u32, width: usize) -> Vec<PageNo> {
     let mut wanted = Vec::new();
@@ -120,21 +120,21 @@ fn whole_tree(real: &dyn Snapshot, root: u32, width: usize) -> Vec<PageNo> {
     };
     let mut level = vec![root];
     for _ in 0..DEPTH_MAX {
-        let branches: Vec<_> = level.iter().filter_map(|&page| Branch::new(page, &image(page)?)).collect();
-        let Some(last) = branches.last() else { break };
-        let children = branches.iter().map(Branch::child_count).sum::<usize>();
-        if children * level.len() > width * branches.len() {
+        let parents: Vec<_> = level.iter().filter_map(|&page| Interior::new(page, &image(page)?)).collect();
+        let Some(last) = parents.last() else { break };
+        let children = parents.iter().map(Interior::child_count).sum::<usize>();
+        if children * level.len() > width * parents.len() {
             // The right edge comes with a wake, so it costs nothing to look at.
             let edge = last.child(last.child_count() - 1);
-            if edge.is_some_and(|page| image(page).is_some_and(|edge| !Branch::is_one(page, &edge))) {
-                branches
+            if edge.is_some_and(|page| image(page).is_some_and(|edge| !Interior::is_one(page, &edge))) {
+                parents
                     .iter()
-                    .filter_map(|branch| branch.child(branch.child_count() / 2))
+                    .filter_map(|parent| parent.child(parent.child_count() / 2))
                     .for_each(|page| _ = image(page));
             }
             break;
         }
-        level = branches.iter().flat_map(|branch| branch.children().to_vec()).collect();
+        level = parents.iter().flat_map(|parent| parent.children().to_vec()).collect();
     }
     wanted
 }
