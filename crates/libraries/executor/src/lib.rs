@@ -8,6 +8,7 @@
 //! whatever they pass to `tokio::spawn` runs there. They get no cooperative budget, so a loop that may never have
 //! to wait must yield by itself.
 
+mod alarm;
 mod desk;
 mod haste;
 mod pool;

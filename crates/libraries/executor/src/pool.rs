@@ -20,11 +20,12 @@ use std::time::{Duration, Instant};
 use std::{io, mem, ptr};
 
 use async_task::{ScheduleInfo, WithInfo};
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
+use crate::alarm::Alarm;
 use crate::desk::{Desk, Held, Manner, Runnable, Watched};
 use crate::haste::Haste;
 use crate::queue::{HasTasks, Queue};
@@ -37,8 +38,6 @@ const REVIEW_EVERY: Duration = Duration::from_micros(100);
 /// It does so at once if the queue would take the threads that are awake this long.
 const BACKLOG_MAX: Duration = Duration::from_micros(1500);
 const WATCH_EVERY: Duration = Duration::from_millis(1);
-/// The watchdog sleeps too, once the leader alone has waited for this long.
-const WATCH_IDLE_FOR: Duration = Duration::from_millis(5);
 /// A thread that the watchdog finds inside the same task this many times is stuck.
 const STUCK_AFTER_LOOKS: u32 = 20;
 /// Further blocked threads get no stand-in.
@@ -76,7 +75,8 @@ pub struct Pool {
     gives_way: bool,
     state: Mutex<State>,
     has_tasks: Arc<HasTasks>,
-    watchdog: Condvar,
+    /// Wakes the watchdog. It is set, under the state's lock, whenever a thread may be inside a task.
+    alarm: Alarm,
     /// The leader's.
     spin: Mutex<Spin>,
     pub may_spin: AtomicBool,
@@ -89,6 +89,8 @@ struct State {
     is_led: bool,
     /// When a leader last came or went.
     led_at: Instant,
+    /// The last leader waited for longer than the watchdog does, so the next probably will too.
+    is_quiet: bool,
     /// Present while the leader sleeps.
     leader: Option<Waker>,
     awake: usize,
@@ -131,6 +133,7 @@ impl Pool {
                 lines: FxHashMap::default(),
                 is_led: false,
                 led_at,
+                is_quiet: false,
                 leader: None,
                 awake: 1,
                 blocked: 0,
@@ -138,7 +141,7 @@ impl Pool {
                 watched: Vec::new(),
                 asleep,
             }),
-            watchdog: Condvar::new(),
+            alarm: Alarm::new()?,
             spin: Mutex::new(Spin::new(spin_max)),
             may_spin: true.into(),
             haste: Haste::new(),
@@ -323,7 +326,11 @@ impl Pool {
     /// Polls the sockets at least once, and until a task is ready.
     fn lead(&self, mut state: Locked<'_>) {
         (state.is_led, state.led_at) = (true, Instant::now());
-        let is_behind = !state.queue.is_empty();
+        let (is_behind, began) = (!state.queue.is_empty(), state.led_at);
+        // A busy pool lets it ring instead: once a millisecond costs less than twice for each message.
+        if state.is_quiet && !is_behind && state.awake == 1 {
+            self.alarm.clear();
+        }
         MutexGuard::unlocked(&mut state, || match is_behind {
             true => _ = self.look(),
             false if self.may_spin.load(Relaxed) && self.haste.is_common() => {
@@ -332,7 +339,8 @@ impl Pool {
             false => self.sleep_on_sockets(),
         });
         (state.is_led, state.led_at, state.leader) = (false, Instant::now(), None);
-        self.watchdog.notify_one();
+        state.is_quiet = state.led_at - began > WATCH_EVERY;
+        self.alarm.set(WATCH_EVERY);
     }
 
     /// Polls the sockets without waiting, and gives whether any task is ready.
@@ -398,15 +406,17 @@ impl Pool {
 
     fn watch(self: &Arc<Self>) {
         loop {
-            thread::sleep(WATCH_EVERY);
+            self.alarm.wait();
             let mut state = self.state.lock();
+            self.alarm.note_rung();
             state.find_stuck();
             let unchanged_for = state.led_at.elapsed();
             let is_neglected = !state.is_led || !state.queue.is_empty();
+            if is_neglected || state.awake > 1 {
+                self.alarm.set(WATCH_EVERY);
+            }
             if is_neglected && unchanged_for > WATCH_EVERY {
                 self.get_help(state);
-            } else if !is_neglected && unchanged_for > WATCH_IDLE_FOR && state.awake == 1 {
-                self.watchdog.wait(&mut state);
             }
         }
     }
