@@ -138,7 +138,12 @@ pub struct Survey {
     pub head: HeadRef,
 }
 
+/// Is answered once the threads that run wakes have come to it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PingWakes;
+
 crate::calls! {
+    0x0420: PingWakes => ();
     0x0410: Survey => Result<Option<Signposts>, ComputeError>;
     0x0400: Sql => Result<SqlAnswer, ComputeError>;
     0x0401: SqlMore => Result<SqlAnswer, ComputeError>;

@@ -19,9 +19,6 @@ pub enum PageError {
     /// Try again: the store or the log isn't answering.
     #[error("{0}")]
     Unavailable(String),
-    /// Try again later: the server has more to read from the store than it can in good time, and takes no new wake.
-    #[error("too many databases are reading from the store")]
-    Overloaded,
     /// Stored data fails its checks. The text names the object.
     #[error("{0}")]
     Damaged(String),
@@ -132,7 +129,18 @@ impl Notice for UploadSoon {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Evict(pub DatabaseId);
 
+/// From a gateway: how many more wakes would get their pages in good time, in all and for each of these teams.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoomForWakes(pub Vec<Option<String>>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WakeRoom {
+    pub all: u64,
+    pub by_team: Vec<u64>,
+}
+
 crate::calls! {
+    0x0330: RoomForWakes => WakeRoom;
     0x0303: ReadPages => Result<Pages, PageError>;
     0x0304: Describe => Result<Description, PageError>;
     0x0305: Flush => Result<Row, PageError>;

@@ -151,15 +151,6 @@ impl Head {
             .is_some_and(|object| store.cache().has::<Root>(Key { database, object, offset: 0 }))
     }
 
-    /// Whether a wake may open this head now. One that has begun always may, so that no work is thrown away.
-    pub fn is_admitted(store: &Store, database: DatabaseId, reference: &HeadRef) -> bool {
-        let is_on_its_way =
-            |object| store.transfers().is_demanded::<Root>(Key { database, object, offset: 0 });
-        store.admits_wake()
-            || ObjectId::parse(database, &reference.object.key).is_some_and(is_on_its_way)
-            || Self::is_cached(store, database, reference)
-    }
-
     pub fn reference(&self) -> &HeadRef {
         &self.reference
     }

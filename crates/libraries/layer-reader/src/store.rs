@@ -142,9 +142,9 @@ impl Store {
         self.shared.scheduler.load()
     }
 
-    /// Whether a new wake of this tenant's would get its pages in good time.
-    pub fn admits_wake(&self) -> bool {
-        self.shared.scheduler.admits(self.tenant)
+    /// How many more wakes would get their pages in good time: in all, and for each of these tenants.
+    pub fn room_for_wakes(&self, tenants: impl Iterator<Item = Tenant>) -> (u64, Vec<u64>) {
+        self.shared.scheduler.room_for_wakes(tenants)
     }
 
     pub fn disk(&self) -> Option<&Arc<DiskCache>> {

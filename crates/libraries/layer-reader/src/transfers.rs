@@ -42,11 +42,6 @@ impl Transfers {
         self.0.lock().retain(|(place, _), _| place.database != database);
     }
 
-    /// Whether a statement is waiting for this piece already.
-    pub fn is_demanded<T: Cached>(&self, place: Key) -> bool {
-        self.0.lock().get(&place.of::<T>()).is_some_and(|shared| shared.class.lock().blocks_a_statement())
-    }
-
     /// Gives false if somebody has joined it meanwhile.
     fn abandon(&self, place: TypedKey, shared: &Arc<Shared>) -> bool {
         let mut listed = self.0.lock();

@@ -26,7 +26,6 @@ use crate::replica::Replica;
 use crate::supervisor::supervise;
 use crate::{Key, failure, wake};
 
-const WAKING_MAX: usize = 4096;
 /// How long a request waits for a wake, a take-over or a suspend. They go on without it.
 const WAIT_MAX: Duration = Duration::from_secs(20);
 const TIDY_AFTER: Duration = Duration::from_millis(500);
@@ -126,13 +125,9 @@ impl Host {
             Entry::Vacant(vacant) => vacant,
         };
         // A take-over is never refused: the database can't even go idle without one.
-        if key.replica || placement.row.open_segment().is_none() {
-            if self.waking.load(Relaxed) >= WAKING_MAX {
-                return Err(failure::overloaded("too many databases are waking"));
-            }
-            if listed >= self.context.options.databases_max {
-                return Err(failure::overloaded("too many databases are awake"));
-            }
+        let is_take_over = !key.replica && placement.row.open_segment().is_some();
+        if !is_take_over && listed >= self.context.options.databases_max {
+            return Err(failure::overloaded("too many databases are awake"));
         }
         let writer = (!key.replica).then(|| wake::begin(&self.context, placement));
         let start = Arc::new(Start { writer, news: Mutex::default(), done: SetOnce::new() });
@@ -295,7 +290,7 @@ impl Host {
         let (databases, waking) = (self.listed.load(Relaxed), self.waking.load(Relaxed));
         metrics.databases.set(databases as i64);
         metrics.cache_bytes.set(cache.budget().used_bytes() as i64);
-        let pressure = (1000 * databases / options.databases_max.max(1)).max(1000 * waking / WAKING_MAX);
+        let pressure = 1000 * databases / options.databases_max.max(1);
         Vitals {
             ready: true,
             databases: databases as u64,

@@ -31,7 +31,7 @@ use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, RowsChanged};
-use tidewell_wire::compute::{ComputeError, Inspect, Recover, Restore, Survey, Suspend, Vouch};
+use tidewell_wire::compute::{ComputeError, Inspect, PingWakes, Recover, Restore, Survey, Suspend, Vouch};
 use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::page::Evict;
 use tidewell_wire::team::QuotaSet;
@@ -115,6 +115,7 @@ fn routes(host: &Arc<Host>) -> Router {
     Router::new()
         .call_in_line(requests::line, move |sql, link| requests::sql(serving.clone(), sql, link.clone()))
         .call(on(host, |host, more| async move { host.context.parts.more(more).await }))
+        .call(on(host, |host, PingWakes| async move { host.context.wakes.executor().run(async {}).await }))
         .call(on(host, |host, Inspect(target)| requests::inspect(host, target)))
         .call(on(host, |host, Vouch(database)| requests::vouch(host, database)))
         .call(on(host, |host, Suspend(target)| async move { host.suspend(target).await }))

@@ -42,10 +42,10 @@ pub struct Options {
     /// The most client connections, of which one team may hold half. Never over seven eighths of the limit on open files
     #[arg(long, default_value_t = 100_000, value_name = "N", value_parser = clap::value_parser!(u32).range(2..))]
     pub connections_max: u32,
-    /// The most wakes that may be under way at once. Fewer are, while computes answer slowly
+    /// The most turns for wakes, which teams share. Fewer are given while computes or page servers are busy
     #[arg(long, default_value_t = 2048, value_name = "N")]
     pub wakes_max: usize,
-    /// How many more may wait their turn
+    /// The most wakes that may wait for a turn
     #[arg(long, default_value_t = 8192, value_name = "N")]
     pub wake_queue_max: usize,
     /// How long a request is held while its database can't be reached, before it is refused

@@ -174,10 +174,6 @@ impl Database {
         self.row.borrow().clone()
     }
 
-    pub fn is_loaded(&self) -> bool {
-        self.progress.borrow().loaded.is_some()
-    }
-
     pub fn row_changed(&self, row: Row) {
         self.row.send_replace(Arc::new(row.clone()));
         let loaded = self.progress.borrow().loaded.clone();

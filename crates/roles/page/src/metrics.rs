@@ -16,7 +16,6 @@ pub struct Metrics {
     pub loading: Gauge,
     pub pages: Counter,
     pub pages_under_way: Gauge,
-    pub wakes_refused: Counter,
     pub read_seconds: Histogram,
     pub records: Counter,
     pub record_bytes: Counter,
@@ -45,10 +44,6 @@ impl Metrics {
             loading: registry.gauge("page_loading", "Databases whose head is being fetched"),
             pages: registry.counter("page_pages", "Pages asked for"),
             pages_under_way: registry.gauge("page_pages_under_way", "Pages that are being read"),
-            wakes_refused: registry.counter(
-                "page_wakes_refused",
-                "Wakes' reads refused because too many bytes wait for the store",
-            ),
             window_bytes: registry
                 .gauge("page_store_window_bytes", "Bytes that may be on their way from the store"),
             in_flight_bytes: registry

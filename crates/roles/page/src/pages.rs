@@ -57,10 +57,6 @@ async fn serve(
     replies: &Replies<ReadPages>,
 ) -> Result<(), PageError> {
     let database = within(request.patience, server, server.find(request.database)).await?;
-    if !database.is_loaded() && !server.admits(&database.row()) {
-        server.metrics.wakes_refused.inc();
-        return Err(PageError::Overloaded);
-    }
     database.touch(request.pages.iter().map(|&(page, _)| page), &server.lessons);
 
     let all_under_way = server.metrics.pages_under_way.inner();

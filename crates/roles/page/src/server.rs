@@ -14,7 +14,7 @@ use tidewell_wire::Call;
 use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::fleet::Vitals;
 use tidewell_wire::log::Trim;
-use tidewell_wire::page::{Clues, Evict, PageError, Prepare, UploadSoon};
+use tidewell_wire::page::{Clues, Evict, PageError, Prepare, RoomForWakes, UploadSoon, WakeRoom};
 use tidewell_wire::rebuild::ListRows;
 use tidewell_wire::row::Row;
 use tokio::sync::Semaphore;
@@ -85,6 +85,7 @@ impl Server {
             .call(self.handler(crate::history::find_time))
             .call(self.handler(crate::history::branch))
             .call(self.handler(Self::evict))
+            .call(self.handler(Self::room))
             .call(self.handler(|server, ListRows| async move {
                 server.all_attached().iter().map(|database| Row::clone(&database.row())).collect()
             }))
@@ -212,18 +213,14 @@ impl Server {
         self.store.for_tenant(Tenant::of(team))
     }
 
-    /// Whether this database's wake may go ahead.
-    pub fn admits(&self, row: &Row) -> bool {
-        row.head
-            .as_ref()
-            .is_none_or(|head| Head::is_admitted(&self.store_for(row.team.as_deref()), row.id, head))
+    async fn room(self: Arc<Self>, RoomForWakes(teams): RoomForWakes) -> WakeRoom {
+        let (all, by_team) = self.store.room_for_wakes(teams.iter().map(|team| Tenant::of(team.as_deref())));
+        WakeRoom { all, by_team }
     }
 
     /// Fetches a head into the cache, so that the catalog's work on a wake hides behind the store's latency.
     fn prepare(&self, row: Row) {
-        if self.admits(&row)
-            && let Some(head) = row.head
-        {
+        if let Some(head) = row.head {
             let store = self.store_for(row.team.as_deref());
             tokio::spawn(async move { Head::open(&store, row.id, &head).await.ok().map(drop) });
         }
@@ -231,9 +228,7 @@ impl Server {
 
     fn follow(&self, Clues { database, team, head, clues }: Clues) {
         let store = self.store_for(team.as_deref());
-        if Head::is_admitted(&store, database, &head)
-            && let Some(fetches) = Head::follow(&store, database, head, &clues)
-        {
+        if let Some(fetches) = Head::follow(&store, database, head, &clues) {
             tokio::spawn(fetches);
         }
     }

@@ -4,8 +4,7 @@
 //! three levels: teams, then the classes of one team's reads, then its databases. So a team's backlog delays only that
 //! team, and its own urgent reads overtake it. A read leaves the queue when its caller's deadline drops its [`Ticket`].
 //!
-//! The length of the queue also decides whether a wake is admitted. Refusing a wake before its first byte is what keeps
-//! every admitted byte useful under overload.
+//! It refuses nothing. Gateways ask what room the queue has, and hold back the wakes that wouldn't fit.
 
 mod fair_queue;
 #[cfg(test)]
@@ -19,7 +18,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, ReadClass, checksum};
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 use self::fair_queue::{FairQueue, Flow, Line, Number};
 use self::window::Window;
@@ -30,11 +28,8 @@ use crate::budget::Budget;
 const TRANSFER_OVERHEAD_BYTES: u64 = 32 << 10;
 /// What a new wake is taken to need, beside its team's reads that are waiting already.
 const WAKE_BYTES: u64 = 256 << 10;
-/// A burst may queue for this many round trips, since no client retries by itself.
-const BURST_WINDOWS: u64 = 16;
-/// A queue that has stood for this long is overload, and a long one would only make every wake late.
-const BURST_TIME: Duration = Duration::from_secs(4);
-const OVERLOAD_WINDOWS: u64 = 2;
+/// A wake may queue for this many round trips, which keeps the window full between two of a gateway's questions.
+const QUEUE_WINDOWS: u64 = 2;
 
 /// Whose turn a read takes: a team, or the databases that have none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,9 +83,8 @@ struct State {
     queue: FairQueue<Tenant, FairQueue<ReadClass, FairQueue<DatabaseId, VecDeque<Number>>>>,
     waiting: BTreeMap<Number, (Request, oneshot::Sender<()>)>,
     last_number: Number,
-    /// The waiting bytes that statements are blocked on, and since when there have been any.
+    /// The waiting bytes that statements are blocked on.
     blocked_bytes: BTreeMap<Tenant, u64>,
-    blocked_since: Instant,
 }
 
 /// A place in the queue, which becomes room in the window. Dropping it gives up either.
@@ -111,7 +105,6 @@ impl Scheduler {
             waiting: BTreeMap::new(),
             last_number: 0,
             blocked_bytes: BTreeMap::new(),
-            blocked_since: Instant::now(),
         })))
     }
 
@@ -133,15 +126,23 @@ impl Scheduler {
         Ticket { scheduler: self.clone(), number, bytes, call }
     }
 
-    /// Whether a wake of this tenant's would get its pages in good time.
-    pub fn admits(&self, tenant: Tenant) -> bool {
+    /// How many more wakes would get their pages in good time: in all, and for each of these tenants.
+    pub fn room_for_wakes(&self, tenants: impl Iterator<Item = Tenant>) -> (u64, Vec<u64>) {
         let state = self.0.lock();
-        let own = state.blocked_bytes.get(&tenant).unwrap_or(&0) + WAKE_BYTES;
-        // Turns are even, so of each tenant's bytes only as many as its own go first.
-        let ahead: u64 = state.blocked_bytes.values().map(|&theirs| theirs.min(own)).sum();
-        let windows =
-            if state.blocked_since.elapsed() < BURST_TIME { BURST_WINDOWS } else { OVERLOAD_WINDOWS };
-        ahead <= windows * state.window.bytes()
+        let mut backlogs: Vec<_> = state.blocked_bytes.values().copied().collect();
+        backlogs.sort_unstable();
+        // Turns are even. So a tenant can count on an even share of the queue, and on what smaller ones leave of theirs.
+        let (mut bytes, mut sharers) = (QUEUE_WINDOWS * state.window.bytes(), backlogs.len() as u64 + 1);
+        for backlog in backlogs {
+            if backlog < bytes / sharers {
+                (bytes, sharers) = (bytes - backlog, sharers - 1);
+            }
+        }
+        let room = |backlog| (bytes / sharers).saturating_sub(backlog) / WAKE_BYTES;
+        (
+            room(0),
+            tenants.map(|tenant| room(state.blocked_bytes.get(&tenant).copied().unwrap_or(0))).collect(),
+        )
     }
 
     /// Whether the window could carry a second copy of everything in it.
@@ -177,9 +178,6 @@ impl State {
     fn enter(&mut self, number: Number, request: Request, caller: oneshot::Sender<()>) {
         let Request { tenant, class, database, bytes } = request;
         if class.blocks_a_statement() {
-            if self.blocked_bytes.is_empty() {
-                self.blocked_since = Instant::now();
-            }
             *self.blocked_bytes.entry(tenant).or_default() += bytes;
         }
         self.queue.push((tenant, (class, (database, ()))), number);

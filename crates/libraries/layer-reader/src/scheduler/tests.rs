@@ -1,5 +1,4 @@
 use futures::FutureExt;
-use tokio::time::advance;
 
 use super::*;
 use crate::budget::Budget;
@@ -81,20 +80,19 @@ fn a_promoted_read_overtakes_and_runs_once_and_an_abandoned_one_never() {
     assert_eq!((scheduler.load().in_flight_bytes, scheduler.load().waiting), (0, 0));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_burst_may_queue_and_lasting_overload_refuses_only_the_team_that_causes_it() {
+#[test]
+fn a_backlog_leaves_no_room_for_its_own_team_and_a_share_for_others() {
     let (scheduler, _fillers) = full();
-    let join = |class, bytes| scheduler.join(request(NOISY, class, 1, bytes));
-    let _guesses = join(ReadClass::Prefetch, 100 * WINDOW_BYTES);
-    let burst = join(ReadClass::Demand, 8 * WINDOW_BYTES);
-    assert!(scheduler.admits(NOISY));
-    let flood = join(ReadClass::Demand, 9 * WINDOW_BYTES);
-    assert!(!scheduler.admits(NOISY) && scheduler.admits(QUIET));
-    drop(flood);
-    advance(BURST_TIME).await;
-    assert!(!scheduler.admits(NOISY) && scheduler.admits(QUIET));
-    drop(burst);
-    assert!(scheduler.admits(NOISY));
+    let join = |tenant, class, bytes| scheduler.join(request(tenant, class, 1, bytes));
+    let room = || scheduler.room_for_wakes([NOISY, QUIET].into_iter());
+    let _guesses = join(NOISY, ReadClass::Prefetch, 100 * WINDOW_BYTES);
+    assert_eq!(room(), (32, vec![32, 32]));
+    let _some = join(NOISY, ReadClass::Demand, WINDOW_BYTES / 2);
+    assert_eq!(room(), (24, vec![16, 24]));
+    let _flood = join(NOISY, ReadClass::Demand, 100 * WINDOW_BYTES);
+    assert_eq!(room(), (16, vec![0, 16]));
+    let _crowd: Vec<_> = (10..50).map(|team| join(Tenant(team), ReadClass::Demand, WAKE_BYTES)).collect();
+    assert_eq!(room(), (0, vec![0, 0]));
 }
 
 /// The store takes 175 ms to answer, and whatever the link can't carry in that time delays every body.

@@ -99,7 +99,6 @@ pub fn refusal(error: PageError) -> ComputeError {
     match error {
         PageError::NotHere => ComputeError::NotHere,
         PageError::TooOld { .. } => failure::unavailable(format_args!("the snapshot has expired: {error}")),
-        PageError::Overloaded => failure::overloaded(error),
         PageError::Unavailable(reason) => failure::unavailable(reason),
         PageError::Damaged(cause) => ComputeError::Damaged(cause),
     }

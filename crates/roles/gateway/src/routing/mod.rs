@@ -1,17 +1,16 @@
 //! Getting a request to the compute that holds its database, through wakes and fail-overs.
 //!
-//! `routes` remembers where databases are and merges lookups. `queue` bounds the wakes, as `pacing` says,
+//! `routes` remembers where databases are and merges lookups. `admission` queues or refuses wakes,
 //! and `peeks` finds out which requests are wakes.
 //! `peers` makes calls and notices a compute that has stopped answering. `deliver` joins them, and holds
 //! the rules for trying again.
 
+mod admission;
 mod backoff;
 mod deliver;
 mod destination;
-mod pacing;
 mod peeks;
 mod peers;
-mod queue;
 mod routes;
 
 pub use backoff::Backoff;

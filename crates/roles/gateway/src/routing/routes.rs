@@ -18,8 +18,8 @@ use tidewell_wire::row::Row;
 use tokio::sync::OnceCell;
 
 use super::Destination;
+use super::admission::{Turn, WakeQueue, pace};
 use super::peeks::Peeks;
-use super::queue::{Turn, WakeQueue};
 use crate::Options;
 use crate::auth::Tenancy;
 use crate::failure::{Failure, Result};
@@ -67,7 +67,7 @@ pub struct Flight {
 impl Routes {
     pub fn new(node: Arc<Node>, options: &Options, metrics: Arc<Metrics>) -> Arc<Self> {
         let queue = WakeQueue::new(options.wakes_max, options.wake_queue_max, metrics.clone());
-        tokio::spawn(super::pacing::pace(queue.clone(), node.clone(), options.wakes_max));
+        tokio::spawn(pace(queue.clone(), node.clone(), options.wakes_max));
         Arc::new(Self {
             queue,
             peeks: Peeks::start(node.clone()),
@@ -156,7 +156,8 @@ impl Routes {
             self.row(to).await?;
             return Err(Failure::unavailable("the catalog's leader is changing"));
         }
-        *flight.turn.lock() = turn.filter(|_| is_idle(&placement.row));
+        *flight.turn.lock() =
+            turn.filter(|_| is_idle(&placement.row)).map(|turn| turn.assigned_to(&placement.row.team));
         let route = self.route(&placement, to.replica);
         Ok((placement, route))
     }

@@ -1,0 +1,226 @@
+//! Which wake goes ahead, which waits and which is refused. No I/O.
+//!
+//! A wake needs a turn, of which there are `limit`, and some of the page servers' [`Room`]. Without them it waits in its
+//! team's line, and the lines take turns. A team with less than an even share of the turns never waits for another's to
+//! end, since those may be long queries.
+//!
+//! A wake is refused as it arrives if it would wait too long, going by how fast the lines have lately moved. A line's
+//! first second is exempt: no client retries by itself, and only time tells a burst from overload.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::ops::Bound;
+use std::time::{Duration, Instant};
+
+/// This many wakes need no room. They keep a slow link busy, and wakes going while page servers don't answer.
+pub const RUNNING_MIN: usize = 32;
+const BURST_TIME: Duration = Duration::from_secs(1);
+/// Short enough for the lines to be gone within seconds of an overload.
+const EXPECTED_WAIT_MAX: Duration = Duration::from_secs(3);
+
+pub type Team = Option<String>;
+
+/// How many more wakes the page servers can take.
+pub struct Room {
+    pub all: usize,
+    /// Less, for teams whose reads are waiting there already.
+    pub teams: HashMap<Team, usize>,
+}
+
+/// `W` is a waiter. One that is dropped has been refused.
+pub struct Lines<W> {
+    limit: usize,
+    room: Room,
+    waiting_max: usize,
+    running: usize,
+    /// Of those, the ones whose team isn't known yet. They count against every team.
+    unassigned: usize,
+    running_by_team: HashMap<Team, usize>,
+    /// No line is empty.
+    lines: BTreeMap<Team, Line<W>>,
+    waiting: usize,
+    waiting_since: Instant,
+    last_ticket: u64,
+    last_served: Team,
+    /// When waiters were called, in the last `EXPECTED_WAIT_MAX`.
+    calls: VecDeque<Instant>,
+}
+
+struct Line<W> {
+    waiters: BTreeMap<u64, W>,
+    since: Instant,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Go,
+    /// With this ticket.
+    Wait(u64),
+    Refuse,
+}
+
+impl Default for Room {
+    fn default() -> Self {
+        Self { all: usize::MAX, teams: HashMap::new() }
+    }
+}
+
+impl<W> Lines<W> {
+    pub fn new(limit: usize, waiting_max: usize, now: Instant) -> Self {
+        Self {
+            limit,
+            room: Room::default(),
+            waiting_max,
+            running: 0,
+            unassigned: 0,
+            running_by_team: HashMap::new(),
+            lines: BTreeMap::new(),
+            waiting: 0,
+            waiting_since: now,
+            last_ticket: 0,
+            last_served: None,
+            calls: VecDeque::new(),
+        }
+    }
+
+    pub fn running(&self) -> usize {
+        self.running
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting
+    }
+
+    /// The teams with the most wakes under way or waiting.
+    pub fn busiest(&self, count: usize) -> Vec<Team> {
+        let mut wakes: HashMap<_, _> =
+            self.running_by_team.iter().map(|(team, &wakes)| (team, wakes)).collect();
+        for (team, line) in &self.lines {
+            *wakes.entry(team).or_default() += line.waiters.len();
+        }
+        let mut teams: Vec<_> = wakes.into_iter().collect();
+        teams.sort_unstable_by_key(|&(_, wakes)| std::cmp::Reverse(wakes));
+        teams.into_iter().take(count).map(|(team, _)| team.clone()).collect()
+    }
+
+    /// Wakes that are already under way go on, even beyond a lower limit.
+    pub fn set_pace(&mut self, limit: usize, room: Room) {
+        (self.limit, self.room) = (limit, room);
+    }
+
+    /// Takes a turn if any team could have it.
+    pub fn take_free_turn(&mut self) -> bool {
+        let has_room = || self.room.all > 0 && self.room.teams.values().all(|&room| room > 0);
+        let is_free = self.running < self.limit && (self.running < RUNNING_MIN || has_room());
+        if is_free {
+            self.begin_turn();
+        }
+        is_free
+    }
+
+    fn begin_turn(&mut self) {
+        self.running += 1;
+        self.unassigned += 1;
+    }
+
+    /// Says whose wake a turn is for.
+    pub fn assign(&mut self, team: &Team) {
+        self.unassigned -= 1;
+        *self.running_by_team.entry(team.clone()).or_default() += 1;
+        for room in self.room.teams.get_mut(team).into_iter().chain([&mut self.room.all]) {
+            *room = room.saturating_sub(1);
+        }
+    }
+
+    pub fn end_turn(&mut self, assigned: Option<&Team>) {
+        self.running -= 1;
+        if let Some(team) = assigned {
+            let running = self.running_by_team.get_mut(team).expect("it was counted");
+            *running -= 1;
+            if *running == 0 {
+                self.running_by_team.remove(team);
+            }
+        } else {
+            self.unassigned -= 1;
+        }
+    }
+
+    pub fn arrive(&mut self, team: &Team, waiter: W, now: Instant) -> Verdict {
+        if self.may_go(team) {
+            self.begin_turn();
+            self.assign(team);
+            return Verdict::Go;
+        }
+        if self.waiting == 0 {
+            self.waiting_since = now;
+            self.calls.clear();
+        }
+        if self.would_wait_too_long(team, now) {
+            return Verdict::Refuse;
+        }
+        self.last_ticket += 1;
+        let line = self.lines.entry(team.clone()).or_insert(Line { waiters: BTreeMap::new(), since: now });
+        line.waiters.insert(self.last_ticket, waiter);
+        self.waiting += 1;
+        if self.waiting > self.waiting_max {
+            // The longest line loses its newest, so one team's storm costs that team.
+            let ends =
+                self.lines.iter().map(|(team, line)| (line.waiters.len(), line.waiters.keys().last(), team));
+            if let Some((_, Some(&newest), team)) = ends.max() {
+                self.leave(&team.clone(), newest);
+            }
+        }
+        Verdict::Wait(self.last_ticket)
+    }
+
+    pub fn leave(&mut self, team: &Team, ticket: u64) -> Option<W> {
+        let line = self.lines.get_mut(team)?;
+        let waiter = line.waiters.remove(&ticket)?;
+        if line.waiters.is_empty() {
+            self.lines.remove(team);
+        }
+        self.waiting -= 1;
+        Some(waiter)
+    }
+
+    /// Gives a turn to the head of the next line that may have one. Any change may allow some.
+    pub fn call_next(&mut self, now: Instant) -> Option<W> {
+        let later = self.lines.range::<Team, _>((Bound::Excluded(&self.last_served), Bound::Unbounded));
+        let mut in_turn = later.chain(self.lines.range::<Team, _>(..=&self.last_served));
+        let (team, line) = in_turn.find(|(team, _)| self.may_go(team))?;
+        let (team, first) = (team.clone(), *line.waiters.keys().next().expect("no line is empty"));
+        self.begin_turn();
+        self.assign(&team);
+        self.forget_calls(now);
+        self.calls.push_back(now);
+        let waiter = self.leave(&team, first);
+        self.last_served = team;
+        waiter
+    }
+
+    fn may_go(&self, team: &Team) -> bool {
+        let own = self.running_by_team.get(team).copied().unwrap_or(0);
+        let teams = (self.running_by_team.len() + usize::from(own == 0)).max(self.lines.len());
+        let is_within = |turns| self.running < turns || (own + self.unassigned + 1) * teams <= turns;
+        let has_room = self.room.all > 0 && self.room.teams.get(team) != Some(&0);
+        is_within(self.limit) && (has_room || is_within(RUNNING_MIN))
+    }
+
+    fn would_wait_too_long(&mut self, team: &Team, now: Instant) -> bool {
+        let stood = now - self.waiting_since;
+        if stood < BURST_TIME {
+            return false;
+        }
+        self.forget_calls(now);
+        let in_time = self.calls.len() as f64 * EXPECTED_WAIT_MAX.div_duration_f64(stood).max(1.0);
+        let own = self.lines.get(team).filter(|line| now - line.since >= BURST_TIME);
+        let rounds = own.map_or(0, |line| line.waiters.len()) + 1;
+        let ahead: usize = self.lines.values().map(|line| line.waiters.len().min(rounds)).sum();
+        // However long nothing has moved, as many are called as are running once those end.
+        ahead > (in_time as usize).max(self.running)
+    }
+
+    fn forget_calls(&mut self, now: Instant) {
+        let old = self.calls.partition_point(|&call| now - call > EXPECTED_WAIT_MAX);
+        self.calls.drain(..old);
+    }
+}
