@@ -1,5 +1,7 @@
 //! The wake queue. A paused store keeps wakes under way for as long as a test needs.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use serde_json::json;
 
@@ -56,5 +58,30 @@ async fn a_full_queue_refuses_wakes_forgets_clients_that_left_and_passes_awake_d
     for never_woken in ["c", "d"] {
         let shown = api.show(never_woken).await;
         assert_eq!((&shown["term"], &shown["position"]), (&json!(1), &json!(1)));
+    }
+}
+
+#[tokio::test]
+async fn wakes_wait_at_the_gateway_until_a_page_server_has_room() {
+    let cluster = start(&["--page-servers", "1"]).await;
+    let api = cluster.api();
+    let names: Vec<_> = (0..100).map(|n| format!("db-{n}")).collect();
+    join_all(names.iter().map(async |name| {
+        api.create(name).await.run("CREATE TABLE t AS SELECT 7 AS n").await;
+        api.evict(name).await;
+    }))
+    .await;
+    let server = cluster.names("page").remove(0);
+    cluster.pause(&server);
+    let (mut wakes, mut names) = (Vec::new(), names.iter());
+    while cluster.metric("gateway-1", WAITING).await == Some(0.0) {
+        let database =
+            api.database(names.next().expect("far fewer than the limit fill a server without room"));
+        wakes.push(tokio::spawn(async move { database.value("SELECT n FROM t").await }));
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    cluster.resume(&server);
+    for wake in wakes {
+        assert_eq!(wake.await.unwrap(), 7);
     }
 }
