@@ -3,6 +3,7 @@
 mod cores;
 pub mod delay;
 pub mod postgres;
+mod store;
 pub mod usage;
 
 use std::{
@@ -36,6 +37,9 @@ pub struct Target {
     /// Flags for its `tidewell up`, such as --up "--computes 4"
     #[arg(long, global = true, allow_hyphen_values = true, default_value = "", hide_default_value = true)]
     up: String,
+    /// Run its stand-in store from this other binary, such as one that has a profile which the first lacks
+    #[arg(long, global = true, value_name = "BINARY")]
+    store_from: Option<PathBuf>,
     /// Keep its nodes on these cores, such as 0-3. The store and this program get the others that it may use
     #[arg(long, global = true, value_name = "CORES")]
     node_cores: Option<Cores>,
@@ -130,6 +134,7 @@ impl Drop for Process {
 /// A `tidewell up` of our own.
 struct Own {
     process: Mutex<Option<Process>>,
+    _store: Option<Process>,
     binary: PathBuf,
     flags: String,
     dir: PathBuf,
@@ -151,10 +156,7 @@ impl Own {
         command.args(self.flags.split_whitespace()).stdin(Stdio::null());
         command.stdout(output.try_clone()?).stderr(output);
         let child = match &self.cores {
-            Some((nodes, others)) => {
-                command.arg(format!("--node-option=store=--threads={}", others.count()));
-                nodes.inherited_by(|| command.spawn())?
-            }
+            Some((nodes, _)) => nodes.inherited_by(|| command.spawn())?,
             None => command.spawn(),
         };
         let child = child.with_context(|| format!("starting {}", self.binary.display()))?;
@@ -202,7 +204,8 @@ pub struct Cluster {
 impl Cluster {
     pub async fn open(target: &Target) -> Result<Self> {
         let (mut dir, mut own) = (target.dir.clone(), None);
-        let mut cores = None;
+        let (mut cores, mut store_urls) = (None, target.store_url.clone());
+        ensure!(target.store_from.is_none() || target.tidewell.is_some(), "--store-from needs --tidewell");
         if let Some(nodes) = target.node_cores.clone() {
             ensure!(target.tidewell.is_some(), "--node-cores needs --tidewell");
             let others = nodes.others()?;
@@ -212,8 +215,16 @@ impl Cluster {
         if let Some(binary) = target.tidewell.clone() {
             let scratch = dir.is_none().then(tempfile::tempdir).transpose()?;
             let dir = dir.get_or_insert_with(|| scratch.iter().map(|made| made.path()).collect()).clone();
-            let (process, flags, relays) = (Mutex::default(), target.up.clone(), target.relays());
-            own.insert(Own { process, binary, flags, dir, relays, cores, _scratch: scratch })
+            let (process, mut flags, relays) = (Mutex::default(), target.up.clone(), target.relays());
+            let mut _store = None;
+            if let Some(other) = &target.store_from {
+                let (store, url) = store::start(other, &binary, &dir).await?;
+                flags += &format!(" --store-url {url}");
+                (_store, store_urls) = (Some(store), vec![url]);
+            } else if let Some((_, others)) = &cores {
+                flags += &format!(" --node-option=store=--threads={}", others.count());
+            }
+            own.insert(Own { process, _store, binary, flags, dir, relays, cores, _scratch: scratch })
                 .start(0)
                 .await?;
         }
@@ -227,11 +238,7 @@ impl Cluster {
                 // A real store has no faults to set, and no counters.
                 let stand_in =
                     found.store_url.filter(|_| found.nodes.iter().any(|node| node.role == "store"));
-                (
-                    found.gateways,
-                    found.admin_token,
-                    stand_in.map_or(target.store_url.clone(), |url| vec![url]),
-                )
+                (found.gateways, found.admin_token, stand_in.map_or(store_urls, |url| vec![url]))
             }
             (None, Some(token)) => (target.url.clone(), token.trim().to_owned(), target.store_url.clone()),
             (None, None) => bail!("name a cluster: --tidewell BINARY, --dir DIR, or --url with --token"),
@@ -242,7 +249,8 @@ impl Cluster {
         let store = Store::new(&stores, target.store_key.as_deref())?;
         if let Some(profile) = &target.store_profile {
             ensure!(store.is_known(), "--store-profile needs a stand-in store");
-            store.set_faults(&serde_json::json!({"profile": profile})).await?;
+            let set = store.set_faults(&serde_json::json!({"profile": profile})).await;
+            set.context("this store has no such profile: give --store-from a newer binary")?;
         }
         Ok(Self { admin: Admin::new(first, &token)?, store, pool, port, description, own })
     }

@@ -33,7 +33,7 @@ use crate::{
 };
 
 /// How many databases are awake at once on a day that isn't measured.
-const DAY_WIDTH: usize = 16;
+const DAY_WIDTH: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Options {
