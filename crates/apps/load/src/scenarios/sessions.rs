@@ -89,7 +89,8 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     bench.say("playing each database's history on its model");
     let calendar = Calendar { earlier_days: options.days, scan_share: options.scan_share };
     let (seed, prefix) = (bench.plan.seed.unwrap_or_else(|| fastrand::u64(..)), fresh_name("app"));
-    let tenants: Vec<_> = tokio::task::block_in_place(|| {
+    let spare = options.databases.min(DAY_WIDTH as u64);
+    let mut tenants: Vec<_> = tokio::task::block_in_place(|| {
         let scans = templates.par_iter().map(|template| template.scan(options.scan_mb));
         let scans: Vec<_> = scans.collect::<Result<_>>()?;
         let tenant = |number: u64| {
@@ -101,7 +102,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
                 scan: scans[which].clone(),
             }))
         };
-        (0..options.databases).into_par_iter().map(tenant).collect::<Result<_>>()
+        (0..options.databases + spare).into_par_iter().map(tenant).collect::<Result<_>>()
     })?;
 
     let fast = bench.fast_store().await?;
@@ -110,8 +111,17 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         admin.suspend(&tenant.database.name, true).await
     })
     .await?;
-    drop(fast);
     let writers = Crowd::create(bench, options.writers, 1000, Work::Update).await?;
+    // Otherwise the first case alone would pay for the nodes' first connections and the growth of their heaps.
+    bench.say("warming up, on other databases");
+    for_each(tenants.split_off(options.databases as usize), DAY_WIDTH, async |tenant| {
+        tenant
+            .session(&tenant.history.days[0].sessions[0], Instant::now(), Duration::ZERO, &Timing::default())
+            .await?;
+        admin.delete(&tenant.database.name).await
+    })
+    .await?;
+    drop(fast);
 
     let cases: Vec<_> =
         calendar.cases().map(|case| case.filter(|case| options.cases.contains(case))).collect();
