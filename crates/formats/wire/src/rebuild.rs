@@ -45,12 +45,22 @@ pub struct Stamp {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListRows;
 
-/// Answered once the store has the backup of every change so far, or `Unavailable` after some seconds.
+/// The catalog's era, which rises with each rebuild.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AwaitBackup;
+pub struct ReadEra;
+
+/// Answered once the store has the backup of every change so far, or `Unavailable` after some seconds.
+///
+/// `era` must have been read before the change that matters was made or seen. The answer is false if the catalog has
+/// been rebuilt since, and so may never have had that change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitBackup {
+    pub era: u64,
+}
 
 crate::calls! {
-    0x0121: AwaitBackup => Answer<()>;
+    0x0121: AwaitBackup => Answer<bool>;
+    0x012f: ReadEra => Answer<u64>;
     0x0203: SealAll => Result<(NodeInfo, Vec<HeldSegment>), String>;
     0x03f0: ListRows => Vec<Row>;
 }

@@ -15,7 +15,8 @@ use tidewell_wire::catalog::{
 use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, Progress, Role, Suspect};
 use tidewell_wire::log::PollRows;
-use tidewell_wire::rebuild::AwaitBackup;
+use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
+use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
 
 use crate::backup;
@@ -86,7 +87,11 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             Ok(())
         })
         .call(|leader, FindProbe(probe)| async move { identity::find_probe(&leader.member, probe).await })
-        .call(|leader, AwaitBackup| async move { backup::catch_up(&leader.member).await })
+        .call(|leader, ReadEra| async move { Ok(leader.era) })
+        .call(|leader, AwaitBackup { era }| async move {
+            backup::catch_up(&leader.member).await.map(|()| era == leader.era)
+        })
+        .call(poll_rows)
         .call(|leader, ListNodes| async move { Ok(leader.list_nodes().await) })
         .call(|leader, join: Join| async move {
             leader.member.barrier.pass().await?;
@@ -94,7 +99,6 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         })
         .read(|table, ReadRows(ids)| ids.into_iter().map(|id| read::row(table, id)).collect())
         .read(|table, ReadCrashes(database)| read::crashes(table, database))
-        .read(|table, PollRows(ids)| ids.into_iter().map(|id| read::row_or_tombstone(table, id)).collect())
         .read(|table, ReadPins(database)| read::pins(table, database))
         .read(|table, Lookup(name)| read::lookup(table, &name).map(|entry| entry.row))
         .read(|table, list: List| read::list(table, &list))
@@ -133,6 +137,18 @@ async fn command(leader: Arc<Leader>, command: Command) -> Answer<Applied> {
         applied.row = leader.member.state.read(|table| read::row(table, id));
     }
     Ok(applied)
+}
+
+/// A log node drops a deleted database's records, so it hears of no deletion that a rebuild could still undo.
+async fn poll_rows(leader: Arc<Leader>, PollRows(ids): PollRows) -> Answer<Vec<Option<Row>>> {
+    let member = &leader.member;
+    member.barrier.pass().await?;
+    let mut rows: Vec<_> =
+        member.state.read(|table| ids.into_iter().map(|id| read::row_or_tombstone(table, id)).collect());
+    if rows.iter().flatten().any(|row| row.deleted) && backup::catch_up(member).await.is_err() {
+        rows.iter_mut().for_each(|row| drop(row.take_if(|row| row.deleted)));
+    }
+    Ok(rows)
 }
 
 async fn buried(leader: &Leader, id: DatabaseId) -> Answer<()> {

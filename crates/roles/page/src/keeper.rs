@@ -63,6 +63,8 @@ pub trait Station {
     async fn apply(&self, command: &Command) -> Answer<Applied>;
     /// Tries once to read the row, and learns from it.
     async fn reread(&self);
+    /// Whether the catalog's backup has the database's deletion. Until then a rebuild would bring it back.
+    async fn deletion_is_backed_up(&self) -> Answer<bool>;
     /// Has a compute make signposts. Gives them with the surveyed head's [`Head::images_written`], or `None` if that
     /// failed. If the future is dropped the survey goes on, and the next call joins it.
     async fn survey(&self, head: &Head) -> Option<(Option<Signposts>, u64)>;
@@ -367,6 +369,9 @@ async fn until_answered(station: &impl Station, command: &Command) -> Applied {
 /// Deletes the objects of a tombstone, which the catalog assigns only once nothing pins it. The catalog
 /// assigns it once more, much later, in case an upload lands after this, and then drops its row.
 pub async fn purge(station: &impl Station) {
+    while !matches!(station.deletion_is_backed_up().await, Ok(true)) {
+        station.pause(RETRY_PAUSE, 0.5..=1.5).await;
+    }
     let (row, mut rounds) = (station.row(), 0);
     loop {
         let turn = station.turn().await;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidewell_core::{PageNo, Position, Signposts, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_wire::catalog::{Answer, Applied, Command, ReadPins};
+use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use tidewell_wire::row::{Pin, Row};
 use tokio::time::{sleep, timeout};
 
@@ -130,6 +131,16 @@ impl Station for Assignment {
 
     async fn apply(&self, command: &Command) -> Answer<Applied> {
         self.server.node.catalog.call(command).await
+    }
+
+    async fn deletion_is_backed_up(&self) -> Answer<bool> {
+        let catalog = &self.server.node.catalog;
+        let era = catalog.call(&ReadEra).await?;
+        if let Some(row) = catalog.row(self.database.id).await?.filter(|row| !row.deleted) {
+            self.server.learn(row);
+            return Ok(false);
+        }
+        catalog.call(&AwaitBackup { era }).await
     }
 
     async fn reread(&self) {

@@ -325,3 +325,36 @@ async fn an_acknowledged_revocation_or_deletion_is_in_the_backup() {
     assert_eq!(names(&api).await, ["revoked", "unsaved"]);
     assert_eq!(revoked.execute("SELECT 1", &[]).await.unwrap_err().status, 401);
 }
+
+#[tokio::test]
+async fn a_deletion_that_the_backup_lacks_is_never_acknowledged_and_destroys_nothing() {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let (api, store) = (cluster.api(), cluster.store());
+    for name in ["repeated", "waiting"] {
+        create(&api, name).await;
+        api.suspend(name).await;
+        add(&api, name, 2).await;
+    }
+    let (backup, objects) = (whole_backup(&cluster).await, keys(&store.bucket(), "db").await);
+    store.set_faults(json!({"put_error_rate": 1.0, "put_error_keys": BACKUP})).await;
+    for _ in 0..2 {
+        let refusal = api.call("DELETE", "databases/repeated", Value::Null).await.unwrap_err();
+        assert!(refusal.outcome_unknown(), "{refusal:?}");
+    }
+    let left = keys(&store.bucket(), "db").await;
+    assert!(objects.iter().all(|object| left.contains(object)));
+
+    let rebuild = async {
+        eventually("the deletion is in force", async || names(&api).await.is_empty()).await;
+        lose_the_catalog(&cluster, &backup).await;
+        restart_all(&mut cluster, "page").await;
+        store.set_faults(json!({"put_error_rate": 0.0})).await;
+        start_members(&cluster, &[])
+    };
+    let (deletion, _members) = tokio::join!(api.call("DELETE", "databases/waiting", Value::Null), rebuild);
+    assert!(deletion.unwrap_err().outcome_unknown());
+    api.wait_until_healthy().await;
+    for name in ["repeated", "waiting"] {
+        holds(&api, name, 2).await;
+    }
+}

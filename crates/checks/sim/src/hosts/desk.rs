@@ -250,6 +250,11 @@ impl Station for Desk {
         *answer
     }
 
+    /// The simulated catalog is never lost, and has no backup.
+    async fn deletion_is_backed_up(&self) -> Answer<bool> {
+        Ok(true)
+    }
+
     async fn reread(&self) {
         self.wait(Wait::Question(Question::ReadRow)).await;
     }

@@ -12,10 +12,11 @@ use tidewell_wire::row::{Row, Settings};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Caller, Database, Input, Query, cut_page, page_length, rfc3339};
+use super::extract::{Caller, Database, Input, Name, Query, cut_page, page_length, rfc3339};
 use super::state::{Activity, Present};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
+use crate::routing::Meant;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const IDLE_TIMEOUT_MS_MAX: u64 = 366 * DAY_MS;
@@ -189,15 +190,28 @@ pub async fn configure(
 /// Delete a database. Its branches live on
 #[utoipa::path(delete, path = "/api/v1/databases/{name}", params(("name" = String, Path)),
     responses((status = 204)))]
-pub async fn delete(State(gateway): Shared, Database { row, .. }: Database) -> Result<StatusCode> {
-    // Its computes can report nothing afterwards.
-    let row = gateway.read_meters(row).await?;
-    let applied = gateway.propose(&Command::Delete { database: row.id }).await?;
-    if applied.row.as_ref().is_some_and(|after| !after.deleted) {
-        applied.verdict?;
-    }
-    gateway.routes.forget_database(&row.name);
-    gateway.announce(&row, applied.row).await;
-    gateway.await_backup().await?;
+pub async fn delete(
+    State(gateway): Shared,
+    meant: Meant,
+    Caller(grant): Caller,
+    Name(name): Name,
+) -> Result<StatusCode> {
+    let deletion = async {
+        let row = match gateway.lookup(&grant, &name, meant).await {
+            // A client that repeats an unanswered deletion takes this for its success, so it must be as durable.
+            Err(absent) if absent.status == StatusCode::NOT_FOUND => return Ok(Err(absent)),
+            row => row?,
+        };
+        // Its computes can report nothing afterwards.
+        let row = gateway.read_meters(row).await?;
+        let applied = gateway.propose(&Command::Delete { database: row.id }).await?;
+        if applied.row.as_ref().is_some_and(|after| !after.deleted) {
+            applied.verdict?;
+        }
+        gateway.routes.forget_database(&row.name);
+        gateway.announce(&row, applied.row).await;
+        Ok(Ok(()))
+    };
+    gateway.durably(deletion).await??;
     Ok(StatusCode::NO_CONTENT)
 }

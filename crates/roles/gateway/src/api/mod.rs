@@ -23,7 +23,7 @@ use axum::routing::get;
 use bytes::Bytes;
 use tidewell_hrana::code;
 use tidewell_wire::catalog::{Applied, CatalogError, Command};
-use tidewell_wire::rebuild::AwaitBackup;
+use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use utoipa::OpenApi;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -132,18 +132,25 @@ impl Gateway {
         Ok(verdict.map(|()| row)?)
     }
 
-    /// Ends a revocation or a deletion. Nothing but the catalog's backup could tell a rebuild of one.
-    async fn await_backup(&self) -> Result<()> {
-        let mut saved = self.node.catalog.call(&AwaitBackup).await;
+    /// Makes a revocation or a deletion, and waits until the catalog's backup has it. Nothing else could tell a rebuild.
+    async fn durably<T>(&self, change: impl Future<Output = Result<T>>) -> Result<T> {
+        let era = self.node.catalog.call(&ReadEra).await?;
+        let outcome = change.await?;
+        let mut saved = self.node.catalog.call(&AwaitBackup { era }).await;
         if let Err(CatalogError::Unavailable(_)) = saved {
             // A backup of the whole table may have been in the way.
-            saved = self.node.catalog.call(&AwaitBackup).await;
+            saved = self.node.catalog.call(&AwaitBackup { era }).await;
         }
-        saved.map_err(|why| {
-            let message =
-                format!("the change is in force, but would not yet survive the loss of the catalog: {why}");
-            Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message)
-        })
+        let message = match saved {
+            Ok(true) => return Ok(outcome),
+            Ok(false) => {
+                "the catalog was rebuilt meanwhile, and may lack the change; repeat the call".to_owned()
+            }
+            Err(why) => {
+                format!("the change is in force, but would not yet survive the loss of the catalog: {why}")
+            }
+        };
+        Err(Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message))
     }
 
     /// Runs work to its end even if its client goes away, so that it never leaves objects half made.

@@ -72,8 +72,7 @@ pub async fn issue(
 #[utoipa::path(delete, path = "/api/v1/databases/{name}/tokens", params(("name" = String, Path)),
     responses((status = 204)))]
 pub async fn revoke(State(gateway): Shared, Database { row, .. }: Database) -> Result<StatusCode> {
-    gateway.revoke_tokens(row).await?;
-    gateway.await_backup().await?;
+    gateway.durably(gateway.revoke_tokens(row)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -97,20 +96,23 @@ pub async fn revoke_for_team(
     Name(name): Name,
     Query(TeamRevocation { keep_database_tokens }): Query<TeamRevocation>,
 ) -> Result<StatusCode> {
-    let epoch = gateway.team(&Grant::Admin, &name).await?.token_epoch;
-    gateway.command(&Command::RevokeTeamTokens { name: name.clone(), epoch }).await?;
-    // The margin is for clocks that run at different rates.
-    let leases_end = tokio::time::sleep(TEAM_LEASE.mul_f32(1.02));
-    if keep_database_tokens != Some(true) {
-        gateway.for_each_database(&name, |row| gateway.revoke_tokens(row)).await.map_err(|failure| {
-            unfinished(format!(
-                "some of the team's databases may still take their tokens ({})",
-                failure.message
-            ))
-        })?;
-    }
-    leases_end.await;
-    gateway.await_backup().await?;
+    let revocation = async {
+        let epoch = gateway.team(&Grant::Admin, &name).await?.token_epoch;
+        gateway.command(&Command::RevokeTeamTokens { name: name.clone(), epoch }).await?;
+        // The margin is for clocks that run at different rates.
+        let leases_end = tokio::time::sleep(TEAM_LEASE.mul_f32(1.02));
+        if keep_database_tokens != Some(true) {
+            gateway.for_each_database(&name, |row| gateway.revoke_tokens(row)).await.map_err(|failure| {
+                unfinished(format!(
+                    "some of the team's databases may still take their tokens ({})",
+                    failure.message
+                ))
+            })?;
+        }
+        leases_end.await;
+        Ok(())
+    };
+    gateway.durably(revocation).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
