@@ -64,7 +64,11 @@ pub struct Part(pub(crate) String);
 pub(crate) enum Cursor {
     Start,
     After(String),
-    Token(String),
+    /// On this endpoint, at its token or else at its start.
+    Next {
+        shard: usize,
+        token: Option<String>,
+    },
 }
 
 pub(crate) struct Page {

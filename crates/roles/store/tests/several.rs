@@ -1,5 +1,6 @@
 //! Several stand-in stores behind one client.
 
+use futures::TryStreamExt;
 use tidewell_node::{Credentials, StoreArgs};
 use tidewell_store::{Faults, Keys, Mirror, Store};
 use tidewell_store_client::{Error, Urgency};
@@ -40,6 +41,10 @@ async fn copies_reach_every_store_and_each_fetches_the_source_once() {
         gets += stats["get"].as_u64().unwrap();
     }
     assert_eq!(gets, 4, "two stores each ask for the size, and then for one piece");
+
+    let all: Vec<_> = s3.listing("db/", None).try_collect().await.unwrap();
+    let resumed: Vec<_> = s3.listing("db/", Some(all[14].clone())).try_collect().await.unwrap();
+    assert_eq!((all.len(), &all[15..]), (30, &resumed[..]));
 
     for n in 0..30 {
         assert_eq!(s3.get(&key(n), Urgency::Background).await.unwrap(), vec![7; 100_000]);

@@ -29,6 +29,7 @@ use crate::http::{self, Answer};
 
 const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
+const DATABASES: &str = "db/";
 const USER_AGENT: &str = concat!("user-agent: tidewell/", env!("CARGO_PKG_VERSION"), "\r\n");
 const HASH_OF_NOTHING: &str = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
 /// Hashing more would hold up other tasks.
@@ -58,8 +59,8 @@ struct Request<'a> {
     method: &'a str,
     /// Empty for a call on the bucket.
     key: &'a str,
-    /// A key or a prefix that picks the endpoint, for a call on the bucket.
-    about: &'a str,
+    /// The endpoint, for a call on the bucket.
+    shard: usize,
     /// Sorted by name.
     query: &'a [(&'a str, &'a str)],
     copy_source: Option<&'a str>,
@@ -101,14 +102,14 @@ impl S3 {
 
     /// All that belongs to no database is on the first endpoint.
     fn shard(&self, key: &str) -> usize {
-        let id = key.strip_prefix("db/").and_then(|rest| rest.get(..2 * size_of::<DatabaseId>()));
+        let id = key.strip_prefix(DATABASES).and_then(|rest| rest.get(..2 * size_of::<DatabaseId>()));
         id.map_or(0, |id| checksum(id.as_bytes()) as usize % self.endpoints.len())
     }
 
     /// Gives an answer whose status says success.
     async fn send(&self, request: Request<'_>, patience: Duration) -> Attempt<Answer> {
-        let Request { method, key, about, query, copy_source, header, payload } = request;
-        let endpoint = &self.endpoints[self.shard(if key.is_empty() { about } else { key })];
+        let Request { method, key, shard, query, copy_source, header, payload } = request;
+        let endpoint = &self.endpoints[if key.is_empty() { shard } else { self.shard(key) }];
         let is_read = matches!(method, "GET" | "HEAD") && !key.is_empty();
         if !is_read {
             self.guard.pass().await?;
@@ -177,7 +178,7 @@ impl S3 {
         let payload = Some(&Payload::new(vec![xml.into()]));
         let request = Request {
             method: "POST",
-            about: keys[0],
+            shard: self.shard(keys[0]),
             query: &[("delete", "")],
             header,
             payload,
@@ -276,22 +277,31 @@ impl Backend for S3 {
 
     async fn list(&self, prefix: &str, cursor: &Cursor, patience: Duration) -> Attempt<Page> {
         let mut query = vec![("list-type", "2"), ("prefix", prefix)];
-        match cursor {
+        let shard = match cursor {
             // SeaweedFS lists nothing if it is told to start after a key that lacks the prefix.
-            Cursor::Start => {}
-            Cursor::After(key) => query.push(("start-after", key)),
-            Cursor::Token(token) => query.insert(0, ("continuation-token", token)),
-        }
-        let request = Request { method: "GET", about: prefix, query: &query, ..Request::default() };
+            Cursor::Start => self.shard(prefix),
+            Cursor::After(key) => {
+                query.push(("start-after", key));
+                self.shard(key)
+            }
+            Cursor::Next { shard, token } => {
+                query.splice(..0, token.as_deref().map(|token| ("continuation-token", token)));
+                *shard
+            }
+        };
+        let request = Request { method: "GET", shard, query: &query, ..Request::default() };
         let Some(Document::Listed { contents, is_truncated, next_continuation_token: token }) =
             self.document(request, patience).await?
         else {
             return Err(lacks("a listing"));
         };
-        let next = token.filter(|token| !token.is_empty()).map(Cursor::Token);
-        if is_truncated && next.is_none() {
+        let token = token.filter(|token| !token.is_empty());
+        if is_truncated && token.is_none() {
             return Err(lacks("a token for the rest of the listing"));
         }
+        // A listing of all databases goes through the endpoints in turn.
+        let has_more = token.is_some() || (prefix == DATABASES && shard + 1 < self.endpoints.len());
+        let next = has_more.then(|| Cursor::Next { shard: shard + usize::from(token.is_none()), token });
         Ok(Page { keys: contents.into_iter().map(|object| object.key).collect(), next })
     }
 
