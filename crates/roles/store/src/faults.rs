@@ -184,6 +184,10 @@ impl Injector {
         limit.is_none_or(|per_s| self.rates.lock()[direction as usize].admits(per_s))
     }
 
+    pub fn caps_all_gets(&self) -> bool {
+        self.faults.borrow().get_bytes_per_s.is_some()
+    }
+
     /// Waits until a request may move `bytes` more. `own` is when its own cap had let the bytes before through.
     pub async fn pace(&self, direction: Direction, own: &mut Instant, bytes: usize) {
         let mut changes = self.faults.subscribe();

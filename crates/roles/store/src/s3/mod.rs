@@ -219,10 +219,16 @@ impl<'a> Call<'a> {
             }
             Content::File(file) => {
                 posix_fadvise(&file, start as i64, length as i64, PosixFadviseAdvice::POSIX_FADV_WILLNEED)?;
+                // On a full link it is the body that is late. Otherwise the two go together, which saves a wake-up.
+                let is_head_first = self.store.injector.caps_all_gets();
+                if is_head_first {
+                    wait_until(self.due).await;
+                    self.connection.respond(status, &headers, length, b"").await?;
+                }
                 for at in (start..end).step_by(PIECE_BYTES) {
                     let until = end.min(at + PIECE_BYTES as u64);
                     self.turn_to_send(until - at).await?;
-                    if at == start {
+                    if at == start && !is_head_first {
                         self.connection.respond(status, &headers, length, b"").await?;
                     }
                     self.connection.send_file(&file, at..until, sent).await?;
