@@ -5,7 +5,8 @@
 //! end, since those may be long queries.
 //!
 //! A wake is refused as it arrives if it would wait too long, going by how fast the lines have lately moved. A line's
-//! first second is exempt: no client retries by itself, and only time tells a burst from overload.
+//! first second is exempt: no client retries by itself, and only time tells a burst from overload. Once a team
+//! is being refused, a long line would gain it nothing and outlast the overload, so its line is kept short.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Bound;
@@ -14,8 +15,9 @@ use std::time::{Duration, Instant};
 /// This many wakes need no room. They keep a slow link busy, and wakes going while page servers don't answer.
 pub const RUNNING_MIN: usize = 32;
 const BURST_TIME: Duration = Duration::from_secs(1);
-/// Short enough for the lines to be gone within seconds of an overload.
 const EXPECTED_WAIT_MAX: Duration = Duration::from_secs(3);
+/// For a team that has been refused in the last `BURST_TIME`.
+const OVERLOAD_WAIT_MAX: Duration = Duration::from_millis(500);
 
 pub type Team = Option<String>;
 
@@ -41,8 +43,10 @@ pub struct Lines<W> {
     waiting_since: Instant,
     last_ticket: u64,
     last_served: Team,
-    /// When waiters were called, in the last `EXPECTED_WAIT_MAX`.
+    /// When teams that wait or are being refused got turns, in the last `EXPECTED_WAIT_MAX`.
     calls: VecDeque<Instant>,
+    /// Who has been refused in the last `BURST_TIME`, and when.
+    refused: HashMap<Team, Instant>,
 }
 
 struct Line<W> {
@@ -79,6 +83,7 @@ impl<W> Lines<W> {
             last_ticket: 0,
             last_served: None,
             calls: VecDeque::new(),
+            refused: HashMap::new(),
         }
     }
 
@@ -103,7 +108,8 @@ impl<W> Lines<W> {
     }
 
     /// Wakes that are already under way go on, even beyond a lower limit.
-    pub fn set_pace(&mut self, limit: usize, room: Room) {
+    pub fn set_pace(&mut self, limit: usize, room: Room, now: Instant) {
+        self.refused.retain(|_, at| now - *at < BURST_TIME);
         (self.limit, self.room) = (limit, room);
     }
 
@@ -123,7 +129,11 @@ impl<W> Lines<W> {
     }
 
     /// Says whose wake a turn is for.
-    pub fn assign(&mut self, team: &Team) {
+    pub fn assign(&mut self, team: &Team, now: Instant) {
+        if self.lines.contains_key(team) || self.refused.contains_key(team) {
+            self.forget_calls(now);
+            self.calls.push_back(now);
+        }
         self.unassigned -= 1;
         *self.running_by_team.entry(team.clone()).or_default() += 1;
         for room in self.room.teams.get_mut(team).into_iter().chain([&mut self.room.all]) {
@@ -147,14 +157,15 @@ impl<W> Lines<W> {
     pub fn arrive(&mut self, team: &Team, waiter: W, now: Instant) -> Verdict {
         if self.may_go(team) {
             self.begin_turn();
-            self.assign(team);
+            self.assign(team, now);
             return Verdict::Go;
         }
-        if self.waiting == 0 {
+        if self.waiting == 0 && self.refused.is_empty() {
             self.waiting_since = now;
             self.calls.clear();
         }
         if self.would_wait_too_long(team, now) {
+            self.refused.insert(team.clone(), now);
             return Verdict::Refuse;
         }
         self.last_ticket += 1;
@@ -189,9 +200,7 @@ impl<W> Lines<W> {
         let (team, line) = in_turn.find(|(team, _)| self.may_go(team))?;
         let (team, first) = (team.clone(), *line.waiters.keys().next().expect("no line is empty"));
         self.begin_turn();
-        self.assign(&team);
-        self.forget_calls(now);
-        self.calls.push_back(now);
+        self.assign(&team, now);
         let waiter = self.leave(&team, first);
         self.last_served = team;
         waiter
@@ -211,12 +220,19 @@ impl<W> Lines<W> {
             return false;
         }
         self.forget_calls(now);
-        let in_time = self.calls.len() as f64 * EXPECTED_WAIT_MAX.div_duration_f64(stood).max(1.0);
-        let own = self.lines.get(team).filter(|line| now - line.since >= BURST_TIME);
+        let calls_per_s = self.calls.len() as f64 / stood.min(EXPECTED_WAIT_MAX).as_secs_f64();
+        let is_overloading = self.refused.contains_key(team);
+        let own = self.lines.get(team).filter(|line| is_overloading || now - line.since >= BURST_TIME);
         let rounds = own.map_or(0, |line| line.waiters.len()) + 1;
         let ahead: usize = self.lines.values().map(|line| line.waiters.len().min(rounds)).sum();
+        let called_in = |time: Duration| (calls_per_s * time.as_secs_f64()) as usize;
         // However long nothing has moved, as many are called as are running once those end.
-        ahead > (in_time as usize).max(self.running)
+        ahead
+            > if is_overloading {
+                called_in(OVERLOAD_WAIT_MAX)
+            } else {
+                called_in(EXPECTED_WAIT_MAX).max(self.running)
+            }
     }
 
     fn forget_calls(&mut self, now: Instant) {

@@ -108,7 +108,7 @@ impl Turn {
     /// Counts it against a team, unless it is counted already.
     pub fn assigned_to(mut self, team: &Team) -> Self {
         if self.assigned.is_none() {
-            self.queue.update(|lines| lines.assign(team));
+            self.queue.update(|lines| lines.assign(team, Instant::now()));
             self.assigned = Some(team.clone());
         }
         self

@@ -45,7 +45,7 @@ pub async fn pace(queue: Arc<WakeQueue>, node: Arc<Node>, running_max: usize) {
     loop {
         limit = limit.min(running_max);
         let (running, teams) = queue.update(|lines| {
-            lines.set_pace(limit, std::mem::take(&mut room));
+            lines.set_pace(limit, std::mem::take(&mut room), Instant::now().into_std());
             (lines.running(), lines.busiest(TEAMS_ASKED_ABOUT))
         });
         if running < RUNNING_MIN / 2 {

@@ -48,7 +48,7 @@ async fn teams_take_turns() {
 #[tokio::test]
 async fn a_new_limit_calls_waiters_or_holds_them_back() {
     let queue = queue(10);
-    let set_limit = |limit| queue.update(|lines| lines.set_pace(limit, Room::default()));
+    let set_limit = |limit| queue.update(|lines| lines.set_pace(limit, Room::default(), Instant::now()));
     let first = queue.try_enter().map(|turn| turn.assigned_to(&team("a")));
     let [second, mut third] = ["a"; 2].map(|team| wait(&queue, team));
     set_limit(2);
@@ -100,10 +100,10 @@ fn a_team_has_its_share_while_another_holds_every_turn() {
 fn a_team_whose_reads_fill_the_page_servers_waits_alone() {
     let mut lines = Lines::new(200, 8192, Instant::now());
     let room = |noisy| Room { all: 50, teams: [(team("noisy"), noisy)].into() };
-    lines.set_pace(200, room(0));
+    lines.set_pace(200, room(0), Instant::now());
     assert_eq!(admitted(&mut lines, "noisy", 100), RUNNING_MIN);
     assert!(!lines.take_free_turn());
-    lines.set_pace(200, room(5));
+    lines.set_pace(200, room(5), Instant::now());
     assert_eq!(std::iter::from_fn(|| lines.call_next(Instant::now())).count(), 5);
     assert_eq!(admitted(&mut lines, "quiet", 100), 45);
 }
@@ -116,6 +116,7 @@ fn waits(teams: usize, arrivals_at: impl Fn(u64) -> usize) -> Vec<(u64, Option<u
     let (mut running, mut waits, mut count) = (VecDeque::<(u64, Team)>::new(), Vec::new(), 0);
     for ms in 0..30_000 {
         let now = start + Duration::from_millis(ms);
+        lines.set_pace(WAKE_MS as usize, Room::default(), now);
         if let Some((_, team)) = running.pop_front_if(|(began, _)| *began + WAKE_MS <= ms) {
             lines.end_turn(Some(&team));
         }
@@ -149,11 +150,11 @@ fn a_burst_is_queued() {
 #[test]
 fn overload_is_refused_on_arrival_and_over_within_seconds() {
     for teams in [1, 50] {
-        let waits = waits(teams, |ms| if ms < 10_000 { 5 } else { usize::from(ms % 4 == 0) });
+        let waits = waits(teams, |ms| if ms < 15_000 { 5 } else { usize::from(ms % 5 > 0) });
         let among = |moments: std::ops::Range<u64>| waits.iter().filter(move |(at, _)| moments.contains(at));
-        let served: Vec<_> = among(5000..10_000).filter_map(|(_, wait)| *wait).collect();
+        let served: Vec<_> = among(10_000..15_000).filter_map(|(_, wait)| *wait).collect();
         assert!((4900..=5100).contains(&served.len()), "{teams}: {}", served.len());
-        assert!(served.iter().all(|&wait| wait < 3500));
-        assert!(among(14_500..30_000).all(|&(_, wait)| wait == Some(0)));
+        assert!(served.iter().all(|&wait| wait < 700));
+        assert!(among(19_000..30_000).all(|&(_, wait)| wait == Some(0)));
     }
 }
