@@ -138,9 +138,9 @@ pub struct Survey {
     pub head: HeadRef,
 }
 
-/// Is answered once the threads that run wakes have come to it.
+/// Is answered once the threads that run wakes have come to it, in this team's turn.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PingWakes;
+pub struct PingWakes(pub Option<String>);
 
 crate::calls! {
     0x0420: PingWakes => ();

@@ -17,6 +17,7 @@ pub struct Manner {
     pub is_patient: bool,
     /// Zero is none.
     pub line: AtomicU64,
+    pub group: Option<u32>,
 }
 
 impl Manner {

@@ -64,8 +64,25 @@ impl Executor {
         &self,
         task: F,
     ) -> impl Future<Output = T> + use<T, F> {
+        self.run_in_manner(task, Manner::default())
+    }
+
+    /// The same for one of a `group`. Groups take turns, so a flood of one's tasks waits behind itself.
+    pub fn run_in_group<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        group: u32,
+        task: F,
+    ) -> impl Future<Output = T> + use<T, F> {
+        self.run_in_manner(task, Manner { group: Some(group), ..Manner::default() })
+    }
+
+    fn run_in_manner<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        task: F,
+        manner: Manner,
+    ) -> impl Future<Output = T> + use<T, F> {
         let (done, outcome) = tokio::sync::oneshot::channel();
-        self.spawn(async move { _ = done.send(task.await) });
+        self.launch(async move { _ = done.send(task.await) }, manner);
         async { outcome.await.expect("a task runs to its end") }
     }
 
@@ -78,7 +95,7 @@ impl Executor {
     /// at a time, as a rule by one thread. That is no lock: a poll that lasts a millisecond is passed. A task that
     /// yields leaves its line for good.
     pub fn spawn_in_line(&self, line: u64, task: impl Future<Output = ()> + Send + 'static) {
-        self.launch(task, Manner { line: line.max(1).into(), is_patient: false });
+        self.launch(task, Manner { line: line.max(1).into(), ..Manner::default() });
     }
 
     /// For a task that gains from running after all that are ready, such as one that writes out what they queue.

@@ -1,15 +1,23 @@
 //! The tasks that are ready for any thread.
+//!
+//! Each group of tasks has one place in the queue, however many of them are ready.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+
+use rustc_hash::FxHashMap;
 
 use crate::desk::Runnable;
 
 #[derive(Default)]
 pub struct Queue {
     tasks: VecDeque<Runnable>,
+    /// For each group that has a task in `tasks`, those behind it.
+    groups: FxHashMap<u32, VecDeque<Runnable>>,
+    in_groups: usize,
     has_tasks: Arc<HasTasks>,
 }
 
@@ -30,7 +38,7 @@ impl Queue {
     }
 
     pub fn len(&self) -> usize {
-        self.tasks.len()
+        self.tasks.len() + self.in_groups
     }
 
     pub fn is_empty(&self) -> bool {
@@ -38,6 +46,14 @@ impl Queue {
     }
 
     pub fn push_back(&mut self, task: Runnable) {
+        match task.metadata().group.map(|group| self.groups.entry(group)) {
+            Some(Entry::Occupied(mut behind)) => {
+                self.in_groups += 1;
+                return behind.get_mut().push_back(task);
+            }
+            Some(Entry::Vacant(behind)) => _ = behind.insert(VecDeque::new()),
+            None => {}
+        }
         if self.tasks.is_empty() {
             self.has_tasks.0.store(true, Relaxed);
         }
@@ -50,9 +66,38 @@ impl Queue {
 
     pub fn pop_front(&mut self) -> Option<Runnable> {
         let task = self.tasks.pop_front()?;
+        if let Some(group) = task.metadata().group {
+            match self.groups.get_mut(&group).and_then(VecDeque::pop_front) {
+                Some(next) => {
+                    self.in_groups -= 1;
+                    self.tasks.push_back(next);
+                }
+                None => _ = self.groups.remove(&group),
+            }
+        }
         if self.tasks.is_empty() {
             self.has_tasks.0.store(false, Relaxed);
         }
         Some(task)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::desk::Manner;
+
+    #[test]
+    fn groups_take_turns() {
+        let mut queue = Queue::default();
+        queue.extend([Some(1), Some(1), Some(1), Some(1), None, Some(2), Some(2)].map(|group| {
+            let manner = Manner { group, ..Manner::default() };
+            async_task::Builder::new().metadata(manner).spawn(|_| async {}, |_| {}).0
+        }));
+        assert_eq!(queue.len(), 7);
+        let order: Vec<_> =
+            std::iter::from_fn(|| queue.pop_front()).map(|task| task.metadata().group).collect();
+        assert_eq!(order, [Some(1), None, Some(2), Some(1), Some(2), Some(1), Some(1)]);
+        assert!(queue.groups.is_empty() && !queue.has_tasks().get());
     }
 }

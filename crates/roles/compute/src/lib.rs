@@ -115,7 +115,9 @@ fn routes(host: &Arc<Host>) -> Router {
     Router::new()
         .call_in_line(requests::line, move |sql, link| requests::sql(serving.clone(), sql, link.clone()))
         .call(on(host, |host, more| async move { host.context.parts.more(more).await }))
-        .call(on(host, |host, PingWakes| async move { host.context.wakes.executor().run(async {}).await }))
+        .call(on(host, |host, PingWakes(team)| async move {
+            host.context.wakes.executor().run_in_group(wake::group(team.as_deref()), async {}).await
+        }))
         .call(on(host, |host, Inspect(target)| requests::inspect(host, target)))
         .call(on(host, |host, Vouch(database)| requests::vouch(host, database)))
         .call(on(host, |host, Suspend(target)| async move { host.suspend(target).await }))

@@ -19,6 +19,11 @@ use crate::pages::{Pages, Snapshot, server};
 use crate::primary::Primary;
 use crate::replica::Replica;
 
+/// Teams take turns on the threads for wakes, where one's first requests may be hundreds of long queries.
+pub fn group(team: Option<&str>) -> u32 {
+    tidewell_core::checksum(team.unwrap_or_default().as_bytes())
+}
+
 /// Starts a primary's term. The page server fetches the head meanwhile, which takes far longer.
 pub fn begin(context: &Context, placement: &Placement) -> Writer {
     prepare(context, placement);

@@ -48,8 +48,9 @@ pub async fn sql(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
         return answer(host, sql, gateway).await;
     }
     // Opening a database takes as long as thirty commits, so it has threads of its own, and no commit queues behind it.
-    let wakes = host.context.wakes.executor().clone();
-    Box::pin(wakes.run(answer(host, sql, gateway))).await
+    let team = sql.target.placement.as_ref().and_then(|placement| placement.row.team.as_deref());
+    let (wakes, group) = (host.context.wakes.executor().clone(), crate::wake::group(team));
+    Box::pin(wakes.run_in_group(group, answer(host, sql, gateway))).await
 }
 
 async fn answer(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {

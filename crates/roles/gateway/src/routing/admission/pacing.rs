@@ -53,8 +53,8 @@ pub async fn pace(queue: Arc<WakeQueue>, node: Arc<Node>, running_max: usize) {
             sleep(ROUND).await;
             continue;
         }
-        let near = Neighbours::of(&node);
-        let (times, wakes_time) = tokio::join!(pings(&node, &near), ping(&node, &near, &PingWakes));
+        let (near, busiest) = (Neighbours::of(&node), PingWakes(teams.first().cloned().flatten()));
+        let (times, wakes_time) = tokio::join!(pings(&node, &near), ping(&node, &near, &busiest));
         // Last, so that it is fresh.
         room = ask_for_room(&node, &near, teams).await;
         // The network's own round trip. It creeps up, in case that changes.
