@@ -234,7 +234,7 @@ impl Store {
         range: Range<u64>,
     ) -> Result<Bytes> {
         let Shared { client, options, scheduler, .. } = &*self.shared;
-        let may_hedge = options.hedge && class != ReadClass::Background && scheduler.has_spare();
+        let may_hedge = options.hedge && class != ReadClass::Background && scheduler.has_spare(self.tenant);
         let urgency = if may_hedge { Urgency::Awaited } else { Urgency::Background };
         let answer = client.get_range(key, range, urgency).await.map_err(about(key))?;
         ticket.finish(answer.body_time);

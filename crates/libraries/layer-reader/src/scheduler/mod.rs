@@ -30,6 +30,7 @@ const TRANSFER_OVERHEAD_BYTES: u64 = 32 << 10;
 const WAKE_BYTES: u64 = 256 << 10;
 /// A wake may queue for this many round trips, which keeps the window full between two of a gateway's questions.
 const QUEUE_WINDOWS: u64 = 2;
+const BACKLOG_READS_MIN: usize = 32;
 
 /// Whose turn a read takes: a team, or the databases that have none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,6 +83,7 @@ struct State {
     memory: Share,
     queue: FairQueue<Tenant, FairQueue<ReadClass, FairQueue<DatabaseId, VecDeque<Number>>>>,
     waiting: BTreeMap<Number, (Request, oneshot::Sender<()>)>,
+    waiting_by_tenant: BTreeMap<Tenant, usize>,
     last_number: Number,
     /// The waiting bytes that statements are blocked on.
     blocked_bytes: BTreeMap<Tenant, u64>,
@@ -103,6 +105,7 @@ impl Scheduler {
             memory: budget.share(),
             queue: FairQueue::default(),
             waiting: BTreeMap::new(),
+            waiting_by_tenant: BTreeMap::new(),
             last_number: 0,
             blocked_bytes: BTreeMap::new(),
         })))
@@ -145,10 +148,14 @@ impl Scheduler {
         )
     }
 
-    /// Whether the window could carry a second copy of everything in it.
-    pub fn has_spare(&self) -> bool {
+    /// Whether a tenant's read may be sent twice: the window could carry a second copy of everything in it, or it is
+    /// full of one other tenant's backlog.
+    pub fn has_spare(&self, tenant: Tenant) -> bool {
         let state = self.0.lock();
-        2 * state.in_flight_bytes <= state.window.bytes()
+        let is_hog = |(&other, &reads): (&Tenant, &usize)| {
+            other != tenant && reads >= BACKLOG_READS_MIN && 16 * reads >= 15 * state.waiting.len()
+        };
+        2 * state.in_flight_bytes <= state.window.bytes() || state.waiting_by_tenant.iter().any(is_hog)
     }
 
     pub fn load(&self) -> Load {
@@ -180,6 +187,7 @@ impl State {
         if class.blocks_a_statement() {
             *self.blocked_bytes.entry(tenant).or_default() += bytes;
         }
+        *self.waiting_by_tenant.entry(tenant).or_default() += 1;
         self.queue.push((tenant, (class, (database, ()))), number);
         self.waiting.insert(number, (request, caller));
     }
@@ -187,6 +195,11 @@ impl State {
     /// Its number stays in the queue, and is passed over there.
     fn leave(&mut self, number: Number) -> Option<(Request, oneshot::Sender<()>)> {
         let (request, caller) = self.waiting.remove(&number)?;
+        let reads = self.waiting_by_tenant.get_mut(&request.tenant).expect("it was counted");
+        *reads -= 1;
+        if *reads == 0 {
+            self.waiting_by_tenant.remove(&request.tenant);
+        }
         if request.class.blocks_a_statement() {
             let blocked = self.blocked_bytes.get_mut(&request.tenant).expect("it was counted");
             *blocked -= request.bytes;

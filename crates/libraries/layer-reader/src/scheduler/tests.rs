@@ -95,6 +95,18 @@ fn a_backlog_leaves_no_room_for_its_own_team_and_a_share_for_others() {
     assert_eq!(room(), (0, vec![0, 0]));
 }
 
+#[test]
+fn only_one_neighbours_backlog_leaves_a_team_its_second_copies() {
+    let (scheduler, _fillers) = full();
+    let backlog =
+        |tenant| [(); 100].map(|()| scheduler.join(request(tenant, ReadClass::Prefetch, 1, 1 << 16)));
+    assert!(!scheduler.has_spare(QUIET));
+    let _noisy = backlog(NOISY);
+    assert!(scheduler.has_spare(QUIET) && !scheduler.has_spare(NOISY));
+    let _another = backlog(Tenant(3));
+    assert!(!scheduler.has_spare(QUIET));
+}
+
 /// The store takes 175 ms to answer, and whatever the link can't carry in that time delays every body.
 #[test]
 fn the_window_follows_the_link_down_and_up() {
