@@ -1,5 +1,5 @@
 //! One budget for a process's memory. Records, checkpoints and transfers take what they need of it, each up to a limit
-//! of its own, and the cache has the rest.
+//! of its own, and the cache has the rest. When that leaves the cache its least, transfers make way too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -61,10 +61,48 @@ impl Share {
         self.budget.used_bytes.fetch_add(change, Relaxed);
         self.budget.fit_cache();
     }
+
+    /// Takes whatever of the process's memory no other share accounts for, and the cache doesn't.
+    pub fn set_to_rest_of(&mut self, process_bytes: u64) {
+        self.set(process_bytes.saturating_sub(self.others_bytes() + self.budget.cache.bytes()));
+    }
+
+    /// How large the share of transfers may be just now.
+    pub(crate) fn room_for_transfers(&self) -> u64 {
+        let Budget { bytes, cache_step_bytes, .. } = *self.budget;
+        let left = bytes.saturating_sub(self.others_bytes() + CACHE_STEPS_MIN * cache_step_bytes);
+        left.max(self.budget.transfer_bytes_max() / 4)
+    }
+
+    fn others_bytes(&self) -> u64 {
+        self.budget.used_bytes.load(Relaxed) - self.bytes
+    }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
         self.set(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_that_nobody_counts_shrinks_the_cache_and_then_transfers() {
+        const MB: u64 = 1 << 20;
+        let cache = Arc::new(Cache::new(64 * MB));
+        let budget = Budget::new(120 * MB, cache.clone());
+        let [mut records, mut rest, transfers] = [(); 3].map(|()| budget.share());
+        records.set(30 * MB);
+        let mut with_process_at = |mb| {
+            rest.set_to_rest_of(mb * MB);
+            [cache.capacity(), transfers.room_for_transfers()].map(|bytes| bytes / MB)
+        };
+        assert_eq!(
+            [50, 80, 94, 200, 50].map(&mut with_process_at),
+            [[64, 54], [40, 24], [26, 10], [16, 5], [64, 54]]
+        );
     }
 }

@@ -6,6 +6,7 @@
 
 mod damage;
 mod database;
+mod footprint;
 mod history;
 mod ingest;
 pub mod keeper;
@@ -48,10 +49,17 @@ pub struct Options {
     pub no_hedge: bool,
 }
 
+impl Options {
+    fn budget_bytes(&self) -> u64 {
+        (self.cache_mb + self.ingest_mb) << 20
+    }
+}
+
 /// `shape` describes the pages of databases that start empty. A stored database carries its own.
 pub async fn run(args: NodeArgs, options: Options, shape: TreeShape) -> anyhow::Result<()> {
     let node = Node::start(args, Role::Page).await?;
     let server = Server::new(node.clone(), options, shape)?;
+    footprint::watch(server.store.share(), server.options.budget_bytes())?;
     node.serve(server.routes())?;
     let reporter = server.clone();
     node.report(move || reporter.vitals());

@@ -51,7 +51,7 @@ impl Server {
         let ingest_bytes = options.ingest_mb << 20;
         let limits = StoreOptions {
             hedge: !options.no_hedge,
-            memory_bytes: (options.cache_mb << 20) + ingest_bytes,
+            memory_bytes: options.budget_bytes(),
             cache_bytes: options.cache_mb << 20,
             work_bytes: ingest_bytes / 2,
             ..StoreOptions::default()

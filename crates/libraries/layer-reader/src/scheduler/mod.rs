@@ -179,7 +179,7 @@ impl Scheduler {
 impl State {
     /// The last transfer may overshoot, so a large one is never passed over.
     fn has_room(&self) -> bool {
-        self.in_flight_bytes < self.window.bytes()
+        self.in_flight_bytes < self.window.bytes().min(self.memory.room_for_transfers())
     }
 
     fn enter(&mut self, number: Number, request: Request, caller: oneshot::Sender<()>) {

@@ -1,0 +1,41 @@
+//! Holds the whole process to its budget of memory, going by what the kernel says it has.
+//!
+//! Much is counted by nobody: tasks, connections, replies, values that outlive their place in the cache, and what the
+//! allocator keeps. So that rest is measured, and takes its share of the budget like any other.
+
+use std::time::Duration;
+
+use tidewell_layer_reader::Share;
+
+/// One part in this many stays free, for what arrives between two looks.
+const PARTS: u64 = 8;
+/// As fast as a server can fill memory, which sets how often it must look.
+const FILL_BYTES_PER_S: f64 = 4e9;
+const PAUSE_MIN: Duration = Duration::from_millis(20);
+
+/// Has a thread of its own, since it matters most when the others are behind.
+pub fn watch(mut rest: Share, budget_bytes: u64) -> std::io::Result<()> {
+    let ceiling = budget_bytes - budget_bytes / PARTS;
+    let mut look = move || {
+        let mut resident = resident_bytes()?;
+        if resident > ceiling {
+            // What the allocator keeps for later goes before the cache does.
+            mimalloc::collect(true);
+            resident = resident_bytes()?;
+        }
+        rest.set_to_rest_of(resident + budget_bytes / PARTS);
+        Some(Duration::from_secs_f64(ceiling.saturating_sub(resident) as f64 / FILL_BYTES_PER_S))
+    };
+    let work = move || {
+        while let Some(pause) = look() {
+            std::thread::sleep(pause.max(PAUSE_MIN));
+        }
+    };
+    std::thread::Builder::new().name("footprint".into()).spawn(work).map(drop)
+}
+
+fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.trim().strip_suffix(" kB"))?;
+    Some(kib.parse::<u64>().ok()? << 10)
+}
