@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use rustix::process::{Resource, getrlimit};
+use tidewell_engine::{TREE_SHAPE, follow_route};
 use tidewell_executor::give_way;
 use tidewell_node::NodeArgs;
 
@@ -58,9 +59,8 @@ pub fn run(role: Role) -> Result<()> {
         // A commit waits for a log node, and as a rule not for a page server.
         Role::Page(arguments) => {
             mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PAGE_PURGE_DELAY_MS);
-            Arguments { gives_way: true, blocking_threads_max: PAGE_BLOCKING_THREADS_MAX, ..arguments }.run(
-                async |node, options| tidewell_page::run(node, options, tidewell_engine::TREE_SHAPE).await,
-            )
+            Arguments { gives_way: true, blocking_threads_max: PAGE_BLOCKING_THREADS_MAX, ..arguments }
+                .run(async |node, options| tidewell_page::run(node, options, TREE_SHAPE, follow_route).await)
         }
         Role::Catalog(arguments) => arguments.run(tidewell_catalog::run),
         Role::Store(arguments) => arguments.run(tidewell_store::run),

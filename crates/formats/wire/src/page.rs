@@ -59,12 +59,16 @@ pub struct ReadPages {
     pub class: ReadClass,
     /// The server gives up once no page has become ready for this long.
     pub patience: Duration,
+    /// With one page: what leads on from it, for the server's [`tidewell_core::Guide`].
+    pub route: Option<Bytes>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pages {
     pub database: DatabaseId,
     pub pages: Vec<(PageNo, Position, Bytes)>,
+    /// Pages that weren't asked for, each with the committed position at which it was read.
+    pub onward: Vec<(PageNo, Position, Bytes)>,
 }
 
 /// The page count at a position, which a take-over and a replica start from.

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
-use tidewell_hrana::{Error, Value, code};
+use tidewell_hrana::{Error, Stmt, Value, code};
 
 use crate::budget::Budget;
 use crate::ffi::{Handle, SqliteError, Statement, fiber, sys};
 use crate::files::DatabaseFile;
+use crate::foresight::{Lookups, Routes};
 use crate::hooks::Hooks;
 use crate::sql::{self, Kind, Mode, pragmas};
 use crate::{SessionState, Storage};
@@ -38,8 +39,21 @@ pub(crate) struct Prepared {
     pub kind: Kind,
     pub checks_integrity: bool,
     pub matches_patterns: bool,
+    /// Absent until it has been run on a cold database.
+    lookups: Option<Box<Lookups>>,
     /// The text as the client sent it, if the statement is worth keeping.
     key: Option<Box<str>>,
+}
+
+impl Prepared {
+    /// The first call prepares `text`, which is its own, a second time.
+    pub fn routes(&mut self, connection: &Connection, text: &str, stmt: &Stmt) -> Routes {
+        self.lookups.get_or_insert_with(|| Lookups::of(connection, text).into()).routes(&self.statement, stmt)
+    }
+
+    pub fn is_one_row(&self) -> bool {
+        self.lookups.as_ref().is_some_and(|lookups| lookups.is_one_row)
+    }
 }
 
 impl Connection {
@@ -160,6 +174,7 @@ impl Connection {
             kind,
             checks_integrity,
             matches_patterns: policy.matches_patterns.get(),
+            lookups: None,
             key,
         })
     }

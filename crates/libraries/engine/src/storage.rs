@@ -42,6 +42,10 @@ pub trait Snapshot: Send + Sync {
     /// Starts to bring pages into the cache, all at once, and returns without waiting. A `read` of one of them
     /// should join the fetch that is under way.
     fn prefetch(&self, pages: &[PageNo]);
+
+    /// Starts to fetch one page, with any that [`crate::follow_route`] leads to from it. A `read` in the same class
+    /// should join that fetch.
+    fn fetch_along(&self, _page: PageNo, _class: ReadClass, _route: Bytes) {}
 }
 
 /// Dropping it releases the lock.

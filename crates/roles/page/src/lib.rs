@@ -15,13 +15,14 @@ mod memory;
 mod metrics;
 mod pages;
 mod reads;
+mod routes;
 pub mod schedule;
 mod server;
 mod station;
 mod survey;
 mod turns;
 
-use tidewell_core::TreeShape;
+use tidewell_core::{Guide, TreeShape};
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::fleet::Role;
 
@@ -56,9 +57,9 @@ impl Options {
 }
 
 /// `shape` describes the pages of databases that start empty. A stored database carries its own.
-pub async fn run(args: NodeArgs, options: Options, shape: TreeShape) -> anyhow::Result<()> {
+pub async fn run(args: NodeArgs, options: Options, shape: TreeShape, guide: Guide) -> anyhow::Result<()> {
     let node = Node::start(args, Role::Page).await?;
-    let server = Server::new(node.clone(), options, shape)?;
+    let server = Server::new(node.clone(), options, shape, guide)?;
     footprint::watch(server.store.share(), server.options.budget_bytes())?;
     node.serve(server.routes())?;
     let reporter = server.clone();

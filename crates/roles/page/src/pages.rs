@@ -58,6 +58,9 @@ async fn serve(
 ) -> Result<(), PageError> {
     let database = within(request.patience, server, server.find(request.database)).await?;
     database.touch(request.pages.iter().map(|&(page, _)| page), &server.lessons);
+    if let (Some(route), &[page]) = (&request.route, &request.pages[..]) {
+        return crate::routes::serve(server, &database, request, page, route.clone(), replies).await;
+    }
 
     let all_under_way = server.metrics.pages_under_way.inner();
     let pages_a_reply = REPLY_BYTES_MAX / database.row().page_size.bytes();
@@ -96,7 +99,7 @@ async fn serve(
             continue;
         }
         unsent -= pages.len();
-        replies.send(&Ok(Pages { database: database.id, pages }));
+        replies.send(&Ok(Pages { database: database.id, pages, onward: Vec::new() }));
         if unsent > 0 {
             tokio::task::yield_now().await;
         }

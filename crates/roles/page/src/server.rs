@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
-use tidewell_core::{DatabaseId, Timestamp, TreeShape};
+use tidewell_core::{DatabaseId, Guide, Timestamp, TreeShape};
 use tidewell_layer_reader::{DiskCache, Head, Store, StoreOptions, Tenant};
 use tidewell_log_client::LogClient;
 use tidewell_net::Router;
@@ -34,6 +34,7 @@ pub struct Server {
     pub node: Arc<Node>,
     pub options: Options,
     pub shape: TreeShape,
+    pub guide: Guide,
     pub log: LogClient,
     pub store: Store,
     pub lessons: Lessons,
@@ -47,7 +48,12 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(node: Arc<Node>, options: Options, shape: TreeShape) -> anyhow::Result<Arc<Self>> {
+    pub fn new(
+        node: Arc<Node>,
+        options: Options,
+        shape: TreeShape,
+        guide: Guide,
+    ) -> anyhow::Result<Arc<Self>> {
         let ingest_bytes = options.ingest_mb << 20;
         let limits = StoreOptions {
             hedge: !options.no_hedge,
@@ -70,6 +76,7 @@ impl Server {
             node,
             options,
             shape,
+            guide,
         }))
     }
 

@@ -117,6 +117,17 @@ impl Statement {
         (0..self.column_count()).map(column).collect()
     }
 
+    /// One column of the current row, converted as SQLite does.
+    pub fn integer(&mut self, index: c_int) -> i64 {
+        // SAFETY: the statement is live.
+        unsafe { sys::sqlite3_column_int64(self.raw.as_ptr(), index) }
+    }
+
+    pub fn text(&mut self, index: c_int) -> Option<String> {
+        // SAFETY: the statement is live, and the text is null or a C string.
+        unsafe { string_of(sys::sqlite3_column_text(self.raw.as_ptr(), index).cast()) }
+    }
+
     /// The current row, and its size in memory. `None` if that would pass `bytes_max` or SQLite's memory limit.
     pub fn row(&mut self, bytes_max: usize) -> Option<(Vec<Value>, usize)> {
         let count = self.column_count();

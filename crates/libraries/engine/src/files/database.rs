@@ -20,8 +20,11 @@ use super::{File, Outcome, header};
 use crate::budget::Budget;
 use crate::ffi::fiber::{self, Cancelled};
 use crate::ffi::sys;
-use crate::foresight::{Lookout, Nearby, ReadAhead};
+use crate::foresight::{Lookout, Nearby, ReadAhead, Routes};
 use crate::{Access, Report, Snapshot, Storage, WriteLock};
+
+/// A connection counts as cold for this many statements after a miss.
+const COLD_STATEMENTS: u8 = 8;
 
 pub(crate) struct DatabaseFile {
     storage: Arc<dyn Storage>,
@@ -35,6 +38,10 @@ pub(crate) struct DatabaseFile {
     pub failure: Option<Error>,
     /// Absent on the scout's own connection.
     pub lookout: Option<Arc<Lookout>>,
+    /// The running statement is all of its request, and a scout could find nothing for it.
+    pub needs_no_scout: bool,
+    pub routes: Routes,
+    cold_statements_left: u8,
     read_ahead: ReadAhead,
     nearby: Nearby,
 
@@ -74,6 +81,9 @@ impl DatabaseFile {
             own_commits: 0,
             failure: None,
             lookout: None,
+            needs_no_scout: false,
+            routes: Routes::default(),
+            cold_statements_left: 0,
             read_ahead: ReadAhead::default(),
             nearby: Nearby::default(),
             snapshot: None,
@@ -111,6 +121,13 @@ impl DatabaseFile {
         self.failure.clone().map_or(Ok(()), Err)
     }
 
+    /// Counts a statement, and gives whether it is likely to miss pages.
+    pub fn expects_misses(&mut self) -> bool {
+        let left = self.cold_statements_left;
+        self.cold_statements_left = left.saturating_sub(1);
+        left > 0
+    }
+
     pub fn distrust_schema(&mut self) {
         self.schema = None;
     }
@@ -125,6 +142,7 @@ impl DatabaseFile {
             (self.write_lock, self.nearby) = Default::default();
         }
         self.read_ahead.end_statement();
+        (self.needs_no_scout, self.routes) = Default::default();
         self.is_observed &= !is_autocommit;
         if !self.is_shared && !self.is_observed {
             self.snapshot = None;
@@ -197,6 +215,11 @@ impl DatabaseFile {
                     return Err(failure.clone());
                 }
                 let class = if self.holds_write_lock() { ReadClass::LockHolder } else { ReadClass::Demand };
+                self.cold_statements_left = COLD_STATEMENTS;
+                match self.schema {
+                    None if page == 1 => Routes::fetch_schema(snapshot, class),
+                    _ => self.routes.fetch(snapshot, PageNo(page), class),
+                }
                 let mut read = snapshot.read(PageNo(page), class);
                 if let Some(lock) = &self.write_lock
                     && self.lookout.is_some()
@@ -206,6 +229,7 @@ impl DatabaseFile {
                 }
                 let line = self.holds_write_lock().then_some(&self.budget.writer_is_stuck);
                 let watch = self.lookout.as_deref().zip(self.budget.config.scout_after);
+                let watch = watch.filter(|_| !self.needs_no_scout);
                 fiber::block_on(async {
                     if let Some((lookout, patience)) = watch {
                         if let Ok(image) = tokio::time::timeout(patience, &mut read).await {

@@ -35,31 +35,39 @@ pub struct QueryHints {
     width: Option<usize>,
 }
 
-struct Instruction {
-    name: String,
-    operands: [i64; 3],
+pub struct Instruction {
+    pub name: String,
+    pub operands: [i64; 3],
+    /// Its fourth operand, as SQLite shows it.
+    pub detail: String,
+}
+
+/// A statement's program, and a statement that has its parameters.
+pub fn explain(connection: &Connection, sql: &str) -> Option<(Statement, Vec<Instruction>)> {
+    let mut explain = Statement::prepare(connection.handle(), &format!("EXPLAIN {sql}")).ok()?;
+    let mut program = Vec::new();
+    while explain.step().ok()? {
+        let (operands, detail) = ([2, 3, 4].map(|column| explain.integer(column)), explain.text(5));
+        program.push(Instruction { name: explain.text(1)?, operands, detail: detail.unwrap_or_default() });
+    }
+    Some((explain, program))
+}
+
+/// The value of a parameter, which counts from one.
+pub fn argument<'a>(statement: &Statement, stmt: &'a Stmt, number: i64) -> Option<&'a Value> {
+    let index = usize::try_from(number - 1).ok()?;
+    stmt.args.get(index).or_else(|| {
+        let name = statement.parameter_name(index)?;
+        Some(&stmt.named_args.iter().find(|arg| arg.name == name || arg.name == name[1..])?.value)
+    })
 }
 
 impl QueryHints {
     pub fn of(connection: &Connection, sql: &str, stmt: &Stmt) -> Option<Self> {
-        let mut explain = Statement::prepare(connection.handle(), &format!("EXPLAIN {sql}")).ok()?;
-        let mut program = Vec::new();
-        while explain.step().ok()? {
-            let (row, _) = explain.row(usize::MAX)?;
-            let operands = [2, 3, 4].map(|column| row[column].as_integer().unwrap_or_default());
-            program.push(Instruction { name: row[1].as_text()?.to_owned(), operands });
-        }
-        let argument = |number: i64| {
-            let index = usize::try_from(number - 1).ok()?;
-            let by_name = || {
-                let name = explain.parameter_name(index)?;
-                let named = stmt.named_args.iter().find(|arg| arg.name == name || arg.name == name[1..])?;
-                Some(&named.value)
-            };
-            match stmt.args.get(index).or_else(by_name)? {
-                Value::Float(float) => Some(*float as i64),
-                value => value.as_integer(),
-            }
+        let (explain, program) = explain(connection, sql)?;
+        let argument = |number| match argument(&explain, stmt, number)? {
+            Value::Float(float) => Some(*float as i64),
+            value => value.as_integer(),
         };
         let in_main = named(&program, "OpenRead").filter(|[.., schema]| *schema == 0);
         let mut roots: Vec<_> = in_main.filter_map(|[_, root, _]| root.try_into().ok()).collect();

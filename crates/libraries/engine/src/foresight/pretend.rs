@@ -169,6 +169,12 @@ impl Snapshot for Pretence {
     }
 
     fn prefetch(&self, _: &[PageNo]) {}
+
+    fn fetch_along(&self, page: PageNo, class: ReadClass, route: Bytes) {
+        if self.kind.is_none() {
+            self.real.fetch_along(page, class, route);
+        }
+    }
 }
 
 impl Pretence {

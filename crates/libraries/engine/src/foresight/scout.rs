@@ -20,6 +20,7 @@ use tidewell_hrana::{Batch, Error, Step, Stmt, StreamRequest};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::Routes;
 use super::bytecode::QueryHints;
 use super::pretend::Pretend;
 use crate::budget::Budget;
@@ -85,6 +86,20 @@ impl<'a> Plan<'a> {
             }
         };
         batch.steps.first().filter(|step| step.condition.is_none())?.stmt.sql.as_deref()
+    }
+
+    /// Whether it has one statement and no more.
+    pub fn is_single(self) -> bool {
+        let count = |request: &StreamRequest| match request {
+            StreamRequest::Execute { .. } => 1,
+            StreamRequest::Batch { batch } => batch.steps.len(),
+            StreamRequest::Sequence { .. } => STATEMENTS_MAX,
+            _ => 0,
+        };
+        match self {
+            Self::Cursor(batch) => batch.steps.len() == 1,
+            Self::Pipeline(requests) => requests.iter().map(count).sum::<usize>() == 1,
+        }
     }
 
     /// The statements from the lookout's progress on, whatever their conditions.
@@ -177,7 +192,7 @@ async fn explore(
     let mut cpu = Duration::ZERO;
     let pretend = Arc::new(Pretend::new(storage.snapshot().ok()?, storage.page_size()));
     let connection = fiber::run(&budget, &mut cpu, || open(&pretend, &budget)).await.ok()?.ok()?;
-    let mut scout = Scout { connection, pretend, hints: BTreeMap::new() };
+    let mut scout = Scout { connection, pretend, routes: Routes::default(), hints: BTreeMap::new() };
     let mut asked = BTreeSet::new();
     let mut arriving = FuturesUnordered::new();
     let began = Instant::now();
@@ -220,6 +235,8 @@ fn open(pretend: &Arc<Pretend>, budget: &Arc<Budget>) -> Result<Connection, Erro
 struct Scout {
     connection: Connection,
     pretend: Arc<Pretend>,
+    /// Of the statement that ran last.
+    routes: Routes,
     /// By the addresses of a statement's text and arguments.
     hints: BTreeMap<(usize, usize), QueryHints>,
 }
@@ -238,6 +255,8 @@ impl Scout {
             }
             if matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete) {
                 let pages = self.pages_for(real, Trial { text, sql, kind, stmt });
+                let mut routes = std::mem::take(&mut self.routes);
+                pages.iter().for_each(|&page| routes.fetch(&**real, page, ReadClass::Prefetch));
                 real.prefetch(&pages);
                 missed.extend(pages);
             }
@@ -287,6 +306,7 @@ impl Scout {
             self.set_lenient(false);
             self.connection.prepare(text, &past_constraints(sql), kind).ok()
         })?;
+        self.routes = prepared.routes(&self.connection, sql, stmt);
         if kind != Kind::Query {
             self.set_lenient(true);
         }

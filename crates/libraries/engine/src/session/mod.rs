@@ -77,6 +77,8 @@ struct Stream {
     has_lost_temp_objects: bool,
     is_readonly_transaction: bool,
     is_closed: bool,
+    /// The running request has one statement.
+    is_single: bool,
     report: Report,
     commit_marks: Vec<CommitMark>,
     lookout: Arc<Lookout>,
@@ -94,6 +96,7 @@ impl Session {
             connection: None,
             is_readonly_transaction: false,
             is_closed: false,
+            is_single: false,
             report: Report::default(),
             commit_marks: Vec::new(),
             lookout: Arc::default(),
@@ -130,6 +133,7 @@ impl Session {
     ) -> Result<T, Error> {
         (self.cpu, self.stream.report, self.stream.is_closed) = Default::default();
         self.stream.commit_marks.clear();
+        self.stream.is_single = plan.is_single();
         // Writers queue before they have a fiber, so that they all use the same warm stack in turn.
         let is_fresh = self.stream.connection.is_none() && self.stream.aborted.is_none();
         let locks_first = is_fresh

@@ -9,7 +9,7 @@ use super::request::Request;
 use super::room::{Room, too_large};
 use super::{Access, CommitMark, KeysOff, Report, alter, rebuild};
 use crate::connection::{Connection, Prepared};
-use crate::ffi::{fiber, sys};
+use crate::ffi::{SqliteError, fiber, sys};
 use crate::sql::{self, Kind, Mode};
 
 /// Failures on which SQLite may roll back a whole transaction, though no rule of SQL's says so.
@@ -65,7 +65,8 @@ impl Request<'_> {
 
         let used_bytes = self.room.used_bytes();
         let result = loop {
-            let result = Run { connection, keys_off, room: &mut self.room, cursor: cursor.as_deref_mut() }
+            let (room, is_alone) = (&mut self.room, self.stream.is_single);
+            let result = Run { connection, keys_off, room, cursor: cursor.as_deref_mut(), is_alone }
                 .attempt(text, kind, stmt);
             let Err(error) = &result else { break result };
             self.room.shrink_to(used_bytes);
@@ -172,6 +173,8 @@ struct Run<'a, 'b> {
     keys_off: &'a KeysOff,
     room: &'a mut Room,
     cursor: Option<&'a mut Cursor<'b>>,
+    /// Its request has no other statement.
+    is_alone: bool,
 }
 
 impl Run<'_, '_> {
@@ -188,13 +191,26 @@ impl Run<'_, '_> {
                 .prepare(text, only_statement(text)?, kind)
                 .map_err(|error| connection.explain(error))?,
         };
+        let was_autocommit = connection.handle().is_autocommit();
+        let has_keys = matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete);
+        if has_keys && connection.file().expects_misses() {
+            let routes = prepared.routes(connection, text, stmt);
+            // Even listing a program makes SQLite roll back if memory runs out.
+            if connection.handle().is_autocommit() != was_autocommit {
+                let (extended_code, message) = (sys::SQLITE_NOMEM, "out of memory".to_owned());
+                return Err(connection.explain(SqliteError { extended_code, message, has_offset: false }));
+            }
+            let mut file = connection.file();
+            // Those who wait for a lock learn from its holder's watch that they should scout.
+            file.needs_no_scout = self.is_alone && prepared.is_one_row() && !file.holds_write_lock();
+            file.routes = routes;
+        }
         if prepared.matches_patterns {
             fiber::expect_patterns();
         }
         if prepared.checks_integrity {
             connection.refresh_text_indexes()?;
         }
-        let was_autocommit = connection.handle().is_autocommit();
         let ignores_keys = rebuild::before(connection, self.keys_off, kind, text)?;
         if ignores_keys {
             connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);

@@ -11,6 +11,7 @@ mod patterns;
 mod protocol;
 mod random_sql;
 mod rebuilds;
+mod routes;
 mod sandbox;
 mod storage;
 mod streams;

@@ -7,8 +7,8 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
+use tidewell_engine::fields;
 
-use super::tree_page::fields;
 use super::{damaged, take_varint};
 use crate::Error;
 

@@ -5,10 +5,10 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use rusqlite::Connection;
+use tidewell_engine::fields;
 use tidewell_engine::tokens;
 
 use super::index::{Rules, rules};
-use super::tree_page::fields;
 use super::{Header, damaged};
 use crate::Error;
 

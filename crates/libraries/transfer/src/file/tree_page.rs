@@ -1,5 +1,7 @@
 //! One page of a b-tree, and the records in its cells.
 
+use tidewell_engine::fields;
+
 use super::{HEADER_BYTES, take_varint, u16_at, u32_at};
 
 const PAYLOAD_BYTES_MAX: u64 = i32::MAX as u64;
@@ -98,18 +100,6 @@ fn local_bytes(total: usize, usable: usize, by_rowid: bool) -> usize {
         return total;
     }
     Some(least + (total - least) % (usable - 4)).filter(|&local| local <= most).unwrap_or(least)
-}
-
-/// A record's header: its length, and each field's type and length. `None` if it isn't all within `record`.
-pub fn fields(record: &[u8]) -> Option<(usize, impl Iterator<Item = (u64, u64)>)> {
-    let mut rest = record;
-    let header_bytes = take_varint(&mut rest)? as usize;
-    let mut types = record.get(record.len() - rest.len()..header_bytes)?;
-    let sized = |kind: u64| match kind {
-        0..12 => (kind, [0, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0][kind as usize]),
-        _ => (kind, (kind - 12) / 2),
-    };
-    Some((header_bytes, std::iter::from_fn(move || take_varint(&mut types)).map(sized)))
 }
 
 impl Payload<'_> {

@@ -14,12 +14,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewell_core::{Clue, Generation, PageNo, Signposts};
 use tidewell_engine::crash::{blamed, suspect};
-use tidewell_engine::{KeyPart, clue};
+use tidewell_engine::{KeyPart, clue, key_parts};
 use tidewell_layer_writer::{SignpostWriter, Trees};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::indexes::{Index, Table};
-use crate::file::{Header, SCHEMA_BYTES_MAX, SchemaRow, TreePage, fields, with_schema};
+use crate::file::{Header, SCHEMA_BYTES_MAX, SchemaRow, TreePage, with_schema};
 use crate::{Error, work};
 
 const GROUPS_IN_FLIGHT: usize = 48;
@@ -182,24 +182,6 @@ impl Walker {
         let is_tall = seen.iter().any(|&page| !self.trees.travels_with_head(PageNo(page)));
         Ok(Groups { leaders, bounds: bounds.into_iter().flatten().collect(), key_fields, is_tall })
     }
-}
-
-/// A record's fields, as far as they are on its page. NULLs and reals are no part of any clue.
-fn key_parts(record: &[u8]) -> impl Iterator<Item = Option<KeyPart<'_>>> {
-    let (mut body, kinds) = fields(record).map(|(header, kinds)| (&record[header..], kinds)).unzip();
-    kinds.into_iter().flatten().map_while(move |(kind, length)| {
-        let bytes = body.as_mut()?.split_off(..length as usize)?;
-        Some(match kind {
-            1..=6 => {
-                let sign = i64::from(bytes[0] as i8) >> 8;
-                Some(KeyPart::Integer(bytes.iter().fold(sign, |value, &byte| value << 8 | i64::from(byte))))
-            }
-            8 | 9 => Some(KeyPart::Integer(kind as i64 - 8)),
-            12.. if kind % 2 == 0 => Some(KeyPart::Blob(bytes)),
-            13.. => Some(KeyPart::Text(bytes)),
-            _ => None,
-        })
-    })
 }
 
 impl Groups {

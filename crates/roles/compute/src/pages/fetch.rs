@@ -19,6 +19,7 @@ use tidewell_wire::page::{self, PageError, ReadPages};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
+use super::versions::Snapshot;
 use super::{Pages, server};
 
 /// A prefetch that brings nothing for this long is given up.
@@ -38,14 +39,15 @@ pub struct Fetch {
 
 impl Pages {
     /// Asks in this class for up to `room` of these, in their order, unless they are on their way as urgently already.
-    /// They are for the snapshot at `snapshot`.
+    /// They are for `snapshot`. A lone page may have a route.
     pub(super) fn fetch(
         self: &Arc<Self>,
         fetching: &mut Fetching,
-        snapshot: Position,
+        snapshot: Snapshot,
         versions: &[Version],
         class: ReadClass,
         room: usize,
+        route: Option<Bytes>,
     ) {
         let start = |&version: &Version| {
             let fetch = fetching.entry(version).or_default();
@@ -57,18 +59,25 @@ impl Pages {
         };
         let wanted: Vec<_> = versions.iter().filter_map(start).take(room).collect();
         if !wanted.is_empty() {
-            self.claim.context.spawn(self.clone().run(snapshot, wanted, class));
+            self.claim.context.spawn(self.clone().run(snapshot, wanted, class, route));
         }
     }
 
-    async fn run(self: Arc<Self>, snapshot: Position, wanted: Vec<(Version, Arc<Fetch>)>, class: ReadClass) {
+    async fn run(
+        self: Arc<Self>,
+        snapshot: Snapshot,
+        wanted: Vec<(Version, Arc<Fetch>)>,
+        class: ReadClass,
+        route: Option<Bytes>,
+    ) {
         let (started, claim) = (Instant::now(), &self.claim);
         // Another term may fill an uncommitted position with other changes, and older snapshots share what is fetched.
-        let unchanged_until = snapshot.min(self.versions().committed());
+        let unchanged_until = snapshot.position.min(self.versions().committed());
         let call = |link, patience| {
             let left = wanted.iter().filter(|(_, fetch)| !fetch.image.initialized());
             let (pages, wanted) = left.map(|wanted| (wanted.0, wanted.clone())).unzip();
-            let request = ReadPages { database: claim.database(), pages, unchanged_until, class, patience };
+            let (database, route) = (claim.database(), route.clone());
+            let request = ReadPages { database, pages, unchanged_until, class, patience, route };
             self.receive(link, request, snapshot, wanted)
         };
         let outcome = if class.blocks_a_statement() {
@@ -99,7 +108,7 @@ impl Pages {
         &self,
         link: Link,
         request: ReadPages,
-        snapshot: Position,
+        snapshot: Snapshot,
         mut wanted: Fetching,
     ) -> Result<Result<(), PageError>, CallError> {
         let mut replies = pin!(link.stream(&request));
@@ -119,7 +128,7 @@ impl Pages {
     /// Moves a reply's pages from `wanted` to the cache and to those who wait.
     fn take_in(
         &self,
-        snapshot: Position,
+        snapshot: Snapshot,
         reply: page::Pages,
         wanted: &mut Fetching,
     ) -> Result<(), PageError> {
@@ -133,11 +142,16 @@ impl Pages {
             tracing::error!(database = %self.claim.database(), "a page server answered with other pages than those asked for");
             return Err(PageError::Unavailable("the page server answered with the wrong pages".to_owned()));
         }
-        self.claim.context.metrics.fetched_pages.inc_by(reply.pages.len() as u64);
+        self.claim.context.metrics.fetched_pages.inc_by((reply.pages.len() + reply.onward.len()) as u64);
         let (mut fetching, mut versions) = (self.fetching.lock(), self.versions());
+        for (page, at, image) in
+            reply.onward.iter().filter(|(.., image)| image.len() == self.page_size.bytes())
+        {
+            versions.offered(*page, snapshot, *at, image);
+        }
         for (page, at, image) in reply.pages {
             if let Some(fetch) = wanted.remove(&(page, at)).filter(|fetch| !fetch.image.initialized()) {
-                versions.fetched(page, snapshot, at, &image);
+                versions.fetched(page, snapshot.position, at, &image);
                 end(&mut fetching, (page, at), &fetch, Ok(image));
             }
         }

@@ -61,6 +61,14 @@ struct View {
 }
 
 impl View {
+    fn pages_in(&self, bytes: usize) -> u32 {
+        (bytes / self.pages.page_size.bytes()) as u32
+    }
+
+    fn is_small(&self) -> bool {
+        self.at.page_count <= self.pages_in(SMALL_BYTES_MAX)
+    }
+
     fn missing(&self, pages: impl Iterator<Item = PageNo>) -> impl Iterator<Item = Version> {
         pages
             .filter(|page| (1..=self.at.page_count).contains(&page.0))
@@ -95,14 +103,13 @@ impl tidewell_engine::Snapshot for View {
     fn read(&self, page: PageNo, class: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>> {
         let mut fetching = self.pages.fetching.lock();
         let found = self.find(page).map_err(|version| {
-            let pages_in = |bytes| (bytes / self.pages.page_size.bytes()) as u32;
             let mut versions = vec![version];
-            if self.at.page_count <= pages_in(SMALL_BYTES_MAX) {
+            if self.is_small() {
                 let start =
-                    (1..=pages_in(HeadRef::FILE_START_BYTES)).map(PageNo).filter(|&other| other != page);
+                    (1..=self.pages_in(HeadRef::FILE_START_BYTES)).map(PageNo).filter(|&other| other != page);
                 self.first_miss.call_once(|| versions.extend(self.missing(start)));
             }
-            self.pages.fetch(&mut fetching, self.at.position, &versions, class, usize::MAX);
+            self.pages.fetch(&mut fetching, self.at, &versions, class, usize::MAX, None);
             fetching[&version].clone()
         });
         Box::pin(async move {
@@ -113,12 +120,19 @@ impl tidewell_engine::Snapshot for View {
         })
     }
 
+    fn fetch_along(&self, page: PageNo, class: ReadClass, route: Bytes) {
+        let mut fetching = self.pages.fetching.lock();
+        if let Some(version) = self.missing([page].into_iter()).next().filter(|_| !self.is_small()) {
+            self.pages.fetch(&mut fetching, self.at, &[version], class, 1, Some(route));
+        }
+    }
+
     fn prefetch(&self, pages: &[PageNo]) {
         let page_bytes = self.pages.page_size.bytes();
         let mut fetching = self.pages.fetching.lock();
         let room = (FETCHING_BYTES_MAX / page_bytes).saturating_sub(fetching.len());
         let missing: Vec<_> = self.missing(pages.iter().copied()).collect();
-        self.pages.fetch(&mut fetching, self.at.position, &missing, ReadClass::Prefetch, room);
+        self.pages.fetch(&mut fetching, self.at, &missing, ReadClass::Prefetch, room, None);
         let (mut ahead, all) = (self.ahead.lock(), &self.pages.claim.context.cache.room_ahead);
         for (version, fetch) in missing.iter().filter_map(|version| fetching.get_key_value(version)) {
             ahead.keep(version.0, fetch.clone(), page_bytes, all);

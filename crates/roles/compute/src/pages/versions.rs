@@ -155,6 +155,16 @@ impl Versions {
         }
     }
 
+    /// Keeps an image that wasn't asked for, if the page hasn't changed between the position of the image and the snapshot.
+    pub fn offered(&mut self, page: PageNo, snapshot: Snapshot, read_at: Position, image: &Bytes) {
+        if (1..=snapshot.page_count).contains(&page.0)
+            && let Found::At(at) = self.find(page, snapshot.position)
+            && (at..=snapshot.position).contains(&read_at)
+        {
+            self.fetched(page, snapshot.position, at, image);
+        }
+    }
+
     /// Adds the next transaction, which is not committed yet.
     pub fn push(&mut self, tip: Snapshot, changes: impl IntoIterator<Item = (PageNo, Option<Bytes>)>) {
         assert_eq!(tip.position, self.tip.position.next(), "positions are consecutive");
@@ -353,6 +363,11 @@ mod tests {
                             fetches.swap_remove(random.random_range(0..fetches.len()));
                         let image = &states[named.0 as usize][index as usize];
                         versions.fetched(page(index), snapshot, named, image);
+                        // Another page comes unasked, as of any committed position.
+                        let (other, read_at) = (step % PAGES, u64::from(step) % (versions.committed().0 + 1));
+                        let image = &states[read_at as usize][other as usize];
+                        let snapshot = Snapshot { position: snapshot, page_count: u32::MAX };
+                        versions.offered(page(other), snapshot, Position(read_at), image);
                     }
                     _ if !open.is_empty() => {
                         let snapshot = open[random.random_range(0..open.len())];
