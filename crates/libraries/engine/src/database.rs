@@ -10,6 +10,7 @@ use tidewell_hrana::Error;
 
 use crate::budget::{Budget, Reservation};
 use crate::connection::Connection;
+use crate::foresight::Spare;
 use crate::session::KeysOff;
 use crate::{Config, Session, SessionState, Storage};
 
@@ -28,6 +29,7 @@ struct Shared {
     /// The most recently used is last, and goes out first, since its caches are the warmest.
     idle: Mutex<VecDeque<(Instant, Connection)>>,
     keys_off: KeysOff,
+    spare: Spare,
 }
 
 impl Database {
@@ -37,6 +39,7 @@ impl Database {
             budget: Budget::new(config).into(),
             idle: Mutex::default(),
             keys_off: KeysOff::default(),
+            spare: Spare::default(),
         }))
     }
 
@@ -77,6 +80,10 @@ impl Database {
 
     pub(crate) fn keys_off(&self) -> &KeysOff {
         &self.0.keys_off
+    }
+
+    pub(crate) fn spare(&self) -> &Spare {
+        &self.0.spare
     }
 
     pub(crate) fn take_connection(&self) -> Result<Connection, Error> {

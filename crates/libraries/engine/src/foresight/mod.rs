@@ -14,6 +14,7 @@ mod read_ahead;
 mod record;
 mod route;
 mod scout;
+mod spare;
 mod trail;
 
 pub use clues::{KEY_COLUMNS_MAX, KeyPart, clue, clues};
@@ -25,6 +26,7 @@ pub use record::{fields, key_parts};
 pub(crate) use route::Routes;
 pub use route::follow_route;
 pub(crate) use scout::{Lookout, Plan, scout, scout_in_line};
+pub(crate) use spare::Spare;
 
 use bytes::Bytes;
 use tidewell_core::PageNo;

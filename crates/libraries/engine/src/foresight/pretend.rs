@@ -89,6 +89,13 @@ impl Pretend {
         *current = Pretence { real: real.clone(), position, page_bytes, kind: Some(kind), notes }.into();
     }
 
+    /// Until the next [`Pretend::begin`], pages are `real`'s, and are waited for.
+    pub fn stop_pretending(&self, real: Arc<dyn Snapshot>) {
+        let mut current = self.current.lock();
+        let (position, page_bytes) = (current.position.next(), current.page_bytes);
+        *current = Pretence { real, position, page_bytes, kind: None, notes: Mutex::default() }.into();
+    }
+
     pub fn count_row(&self) {
         self.current.lock().notes.lock().rows_likely += 1;
     }

@@ -1,10 +1,10 @@
 //! The scout: a throwaway run of the rest of a request, which finds the page faults that don't depend on each other.
 //!
 //! It starts only when a real fault has lasted long enough to be a trip to the store, and runs beside the real
-//! statement, which never waits for it. A pass runs each statement on [`Pretend`] and asks for all the pages that it
+//! statement, which never waits for it. A pass runs each statement on [`super::pretend`] and asks for all the pages that it
 //! missed. When some have arrived, the next pass gets further. It can't shorten a chain of dependent faults.
 //!
-//! It has a connection, a storage and a budget of its own, and is dropped with the request.
+//! It has a connection, a storage and a budget of its own, and ends with the request.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,21 +16,18 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewell_core::{PageNo, ReadClass};
-use tidewell_hrana::{Batch, Error, Step, Stmt, StreamRequest};
+use tidewell_hrana::{Batch, Step, Stmt, StreamRequest};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::Routes;
 use super::bytecode::QueryHints;
-use super::pretend::Pretend;
-use crate::budget::Budget;
-use crate::connection::Connection;
+use super::spare::{Rig, STATEMENT_TIME};
 use crate::ffi::{fiber, sys};
 use crate::sql::{self, Kind};
-use crate::{Access, Config, Database, Snapshot};
+use crate::{Database, Snapshot};
 
 const STATEMENTS_MAX: usize = 256;
-const STATEMENT_TIME: Duration = Duration::from_millis(10);
 /// Each pass starts from a statement's beginning, so one that has been waiting for long gets this part of its wait too.
 const WAIT_A_STATEMENT_TIME: u32 = 16;
 const STATEMENT_TIME_MAX: Duration = Duration::from_millis(250);
@@ -39,7 +36,6 @@ const PASS_TIME_MAX: Duration = Duration::from_millis(50);
 /// finds pages. A join makes a pass for nearly every page that arrives.
 const EAGER_TIME: Duration = Duration::from_millis(250);
 const REST_A_PASS_TIME: u32 = 3;
-const MEMORY_BYTES_MAX: u64 = 32 << 20;
 /// Passes are at least this far apart, so that pages that arrive together share one.
 const GATHER: Duration = Duration::from_millis(3);
 /// A query that misses this many pages at once is worth its [`QueryHints`].
@@ -181,25 +177,24 @@ async fn explore(
     stay: bool,
 ) -> Option<()> {
     let storage = database.storage();
-    let budget = Arc::new(database.budget().beside(Config {
-        statement_time_max: STATEMENT_TIME,
-        statement_time_per_gib: Duration::ZERO,
-        database_memory_bytes_max: MEMORY_BYTES_MAX,
-        database_bytes_max: u64::MAX,
-        scout_after: None,
-        ..Config::clone(&database.budget().config)
-    }));
     let mut cpu = Duration::ZERO;
-    let pretend = Arc::new(Pretend::new(storage.snapshot().ok()?, storage.page_size()));
-    let connection = fiber::run(&budget, &mut cpu, || open(&pretend, &budget)).await.ok()?.ok()?;
-    let mut scout = Scout { connection, pretend, routes: Routes::default(), hints: BTreeMap::new() };
+    let rig = Rig::take(database, &mut cpu).await?;
+    let budget = rig.budget.clone();
+    let mut scout = scopeguard::guard(
+        Scout { rig, routes: Routes::default(), hints: BTreeMap::new(), was_cut_short: false },
+        |scout| {
+            if !scout.was_cut_short {
+                scout.rig.keep(database);
+            }
+        },
+    );
     let mut asked = BTreeSet::new();
     let mut arriving = FuturesUnordered::new();
     let began = Instant::now();
     loop {
         let (real, cpu_before) = (storage.snapshot().ok()?, cpu);
         let time = STATEMENT_TIME + began.elapsed() / WAIT_A_STATEMENT_TIME;
-        scout.connection.hooks().time_base.set(time.min(STATEMENT_TIME_MAX));
+        scout.rig.connection.hooks().time_base.set(time.min(STATEMENT_TIME_MAX));
         let pass = || scout.pass(&real, &plan.rest(lookout, stored));
         for page in fiber::run(&budget, &mut cpu, pass).await.ok()? {
             if asked.insert(page) {
@@ -222,19 +217,10 @@ async fn explore(
     }
 }
 
-/// The first statement's beginning reads the schema, from real pages.
-fn open(pretend: &Arc<Pretend>, budget: &Arc<Budget>) -> Result<Connection, Error> {
-    let mut connection = Connection::open(pretend.clone(), budget)?;
-    connection.file().access = Access::ReadWrite;
-    connection.begin_statement()?;
-
-    connection.end_statement();
-    Ok(connection)
-}
-
 struct Scout {
-    connection: Connection,
-    pretend: Arc<Pretend>,
+    rig: Rig,
+    /// Its request ended during a pass, which may have left the connection in any state.
+    was_cut_short: bool,
     /// Of the statement that ran last.
     routes: Routes,
     /// By the addresses of a statement's text and arguments.
@@ -261,6 +247,7 @@ impl Scout {
                 missed.extend(pages);
             }
         }
+        self.was_cut_short = fiber::is_cancelled();
         missed
     }
 
@@ -269,7 +256,7 @@ impl Scout {
         let known = self.hints.get(&key).map(|hints| hints.rows);
         let mut missed = self.run(real, trial, known.flatten());
         if known.is_none() && trial.kind == Kind::Query && missed.len() >= MISSES_FOR_HINTS_MIN {
-            let hints = self.within_statement(|it| QueryHints::of(&it.connection, trial.sql, trial.stmt));
+            let hints = self.within_statement(|it| QueryHints::of(&it.rig.connection, trial.sql, trial.stmt));
             let hints = hints.unwrap_or_default();
             if hints.rows.is_some() {
                 missed = self.run(real, trial, hints.rows);
@@ -277,36 +264,36 @@ impl Scout {
             self.hints.insert(key, hints);
         }
         if let Some(hints) = self.hints.get_mut(&key) {
-            missed.extend(hints.pages_ahead(&**real, missed.len(), |root| self.pretend.has_passed(root)));
+            missed.extend(hints.pages_ahead(&**real, missed.len(), |root| self.rig.pretend.has_passed(root)));
         }
         missed
     }
 
     fn within_statement<T>(&mut self, work: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
-        let outcome = self.connection.begin_statement().ok().and_then(|()| work(self));
-        self.connection.end_statement();
+        let outcome = self.rig.connection.begin_statement().ok().and_then(|()| work(self));
+        self.rig.connection.end_statement();
         outcome
     }
 
     fn run(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>, rows_wanted: Option<usize>) -> Vec<PageNo> {
-        self.pretend.begin(real, trial.kind, rows_wanted);
+        self.rig.pretend.begin(real, trial.kind, rows_wanted);
         self.within_statement(|it| {
             if rows_wanted.is_none() {
                 return it.step_through(trial);
             }
-            it.connection.run_own("PRAGMA cache_size = 0", &[]).ok()?;
+            it.rig.connection.run_own("PRAGMA cache_size = 0", &[]).ok()?;
             it.step_through(trial);
-            it.connection.run_own("PRAGMA cache_size = -2000", &[]).ok().map(drop)
+            it.rig.connection.run_own("PRAGMA cache_size = -2000", &[]).ok().map(drop)
         });
-        self.pretend.take_missed()
+        self.rig.pretend.take_missed()
     }
 
     fn step_through(&mut self, Trial { text, sql, kind, stmt }: Trial<'_>) -> Option<()> {
-        let mut prepared = self.connection.take_cached(text).or_else(|| {
+        let mut prepared = self.rig.connection.take_cached(text).or_else(|| {
             self.set_lenient(false);
-            self.connection.prepare(text, &past_constraints(sql), kind).ok()
+            self.rig.connection.prepare(text, &past_constraints(sql), kind).ok()
         })?;
-        self.routes = prepared.routes(&self.connection, sql, stmt);
+        self.routes = prepared.routes(&self.rig.connection, sql, stmt);
         if kind != Kind::Query {
             self.set_lenient(true);
         }
@@ -315,18 +302,18 @@ impl Scout {
         }
         if sql::bind(&mut prepared.statement, stmt).is_ok() {
             while prepared.statement.step().is_ok_and(|has_row| has_row) {
-                self.pretend.count_row();
+                self.rig.pretend.count_row();
             }
         }
-        self.connection.put_back(prepared);
+        self.rig.connection.put_back(prepared);
         Some(())
     }
 
     /// While lenient, SQLite goes on when an index lacks a row's entry, as a made-up leaf does. It would then also
     /// accept writes to the schema, so a statement is always first prepared without it.
     fn set_lenient(&self, on: bool) {
-        self.connection.handle().set_flag(sys::SQLITE_DBCONFIG_DEFENSIVE, !on);
-        self.connection.handle().set_flag(sys::SQLITE_DBCONFIG_WRITABLE_SCHEMA, on);
+        self.rig.connection.handle().set_flag(sys::SQLITE_DBCONFIG_DEFENSIVE, !on);
+        self.rig.connection.handle().set_flag(sys::SQLITE_DBCONFIG_WRITABLE_SCHEMA, on);
     }
 }
 

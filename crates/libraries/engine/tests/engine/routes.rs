@@ -22,6 +22,7 @@ struct Tally {
     calls: usize,
     /// A scout makes one for each statement of each pass.
     prefetches: usize,
+    prefetched: HashSet<PageNo>,
 }
 
 struct Remote<T>(T, Arc<Mutex<Tally>>);
@@ -65,8 +66,10 @@ impl Snapshot for Remote<Arc<dyn Snapshot>> {
         tokio::time::sleep(Duration::from_millis(100)).then(move |()| self.0.read(page, class)).boxed()
     }
 
-    fn prefetch(&self, _: &[PageNo]) {
-        self.1.lock().prefetches += 1;
+    fn prefetch(&self, pages: &[PageNo]) {
+        let mut tally = self.1.lock();
+        tally.prefetches += 1;
+        tally.prefetched.extend(pages);
     }
 
     fn fetch_along(&self, page: PageNo, _: ReadClass, mut route: Bytes) {
@@ -155,4 +158,27 @@ async fn a_key_that_sqlite_converts_ends_its_route_and_changes_no_answer() {
     assert_eq!(stream.ok("SELECT seen FROM users WHERE mail = 4000").await, "");
     let tally = tally.lock();
     assert!(tally.arrived.iter().all(|page| tally.used.contains(page)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_scouts_read_the_schema_only_if_it_has_changed() {
+    let (database, tally) = cold(&application().await);
+    let mut stream = database.session(SessionState::default());
+    stream.ok("SELECT 1").await;
+    let schema_leaf = *tally.lock().arrived.iter().max().unwrap();
+    let mut schema_reads = async |sql: &str, ddl: &str| {
+        stream.script(ddl).await;
+        let before = tally.lock().used.len();
+        tally.lock().prefetched.clear();
+        assert_eq!(stream.ok(sql).await, "3");
+        let tally = tally.lock();
+        assert!(!tally.prefetched.is_empty(), "no scout found anything for {sql}");
+        tally.used[before..].iter().filter(|page| **page == schema_leaf).count()
+    };
+    let count =
+        |table, n| format!("SELECT count(bio) FROM {table} WHERE id IN ({n}, {n} + 6000, {n} + 12000)");
+    assert_eq!(schema_reads(&count("users", 1000), "").await, 1);
+    assert_eq!(schema_reads(&count("users", 2000), "").await, 0);
+    assert!(schema_reads(&count("people", 3000), "ALTER TABLE users RENAME TO people").await > 0);
+    assert_eq!(schema_reads(&count("people", 4000), "").await, 0);
 }
