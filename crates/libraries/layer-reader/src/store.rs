@@ -237,7 +237,7 @@ impl Store {
         let may_hedge = options.hedge && class != ReadClass::Background && scheduler.has_spare(self.tenant);
         let urgency = if may_hedge { Urgency::Awaited } else { Urgency::Background };
         let answer = client.get_range(key, range, urgency).await.map_err(about(key))?;
-        ticket.finish(answer.body_time);
+        ticket.finish(answer.body_time, client.lateness());
         Ok(answer.bytes)
     }
 

@@ -75,6 +75,11 @@ impl Client {
         &self.pace.counters
     }
 
+    /// How late this process has lately come to its reads, for want of a core.
+    pub fn lateness(&self) -> Duration {
+        self.pace.congestion.lateness()
+    }
+
     /// The one place where a fault's details are parted from it. They go to the log.
     fn report(&self, call: &str, key: &str, fault: &Fault) -> Error {
         let mut logged_at = self.logged_at.lock();

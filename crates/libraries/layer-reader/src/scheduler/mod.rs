@@ -245,10 +245,10 @@ impl Ticket {
         });
     }
 
-    /// Ends a transfer whose body took this long.
-    pub fn finish(self, body_time: Duration) {
+    /// Ends a transfer whose body took this long, while tasks wait `lateness` for a core.
+    pub fn finish(self, body_time: Duration, lateness: Duration) {
         let state = &mut *self.scheduler.0.lock();
-        state.window.note(self.bytes, body_time, state.in_flight_bytes);
+        state.window.note(self.bytes, body_time, lateness, state.in_flight_bytes);
     }
 }
 

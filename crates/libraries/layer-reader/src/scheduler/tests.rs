@@ -117,10 +117,22 @@ fn the_window_follows_the_link_down_and_up() {
         while elapsed_s < 60.0 {
             let round_s = (window.bytes() as f64 / link_bytes_per_s).max(LATENCY_S);
             let body_time = Duration::from_secs_f64(round_s - LATENCY_S + 0.002);
-            window.note(200_000, body_time, window.bytes());
+            window.note(200_000, body_time, Duration::ZERO, window.bytes());
             elapsed_s += round_s * 200e3 / window.bytes() as f64;
         }
         let round_s = window.bytes() as f64 / link_bytes_per_s;
         assert!((LATENCY_S..LATENCY_S + 0.1).contains(&round_s), "{link_bytes_per_s}: {round_s}");
     }
+}
+
+#[test]
+fn late_tasks_shrink_the_window_to_a_floor_though_bodies_take_no_time() {
+    let mut window = Window::new(256 << 20);
+    let mib = [1, 40, 1].map(|lateness_ms| {
+        for _ in 0..5000 {
+            window.note(200_000, Duration::ZERO, Duration::from_millis(lateness_ms), window.bytes());
+        }
+        (window.bytes() as f64 / f64::from(1 << 20)).round() as u64
+    });
+    assert_eq!(mib, [256, 32, 256]);
 }

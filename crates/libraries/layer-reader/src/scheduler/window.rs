@@ -2,7 +2,8 @@
 //!
 //! Whatever the network or this node can't carry should wait in the scheduler, where it can be overtaken, and not on
 //! the wire. The wait for an answer's first byte is the store's own and says nothing of that. The time that its body
-//! takes does: it grows as transfers share a full link or a busy core. So the window shrinks while bodies are late.
+//! takes does: it grows as transfers share a full link. So the window shrinks while bodies are late. A node that is short
+//! of cores finds each body whole when it comes to it, so there the window goes by how late tasks run.
 
 use std::time::Duration;
 
@@ -15,6 +16,10 @@ const BODY_BYTES_PER_S: f64 = 20e6;
 const DELAY_TARGET: Duration = Duration::from_millis(60);
 /// The rest of a round trip. It sets only how quickly the window shrinks.
 const FIRST_BYTE_TIME: Duration = Duration::from_millis(150);
+/// Tasks may run late by this part of the target, since a wake meets that delay several times in each round trip.
+const LATENESS_WEIGHT: u32 = 4;
+/// Late tasks shrink the window no further, since the cores may be busy with something else.
+const LATE_BYTES_MIN: u64 = 32 << 20;
 
 pub(super) struct Window {
     bytes: u64,
@@ -38,8 +43,9 @@ impl Window {
 
     /// Takes in a finished transfer, which `in_flight` still counts. Over one round trip a full window at most
     /// doubles, or else sheds what was late.
-    pub fn note(&mut self, bytes: u64, body_time: Duration, in_flight: u64) {
-        let delay = (body_time.as_secs_f64() - bytes as f64 / BODY_BYTES_PER_S).max(0.0);
+    pub fn note(&mut self, bytes: u64, body_time: Duration, lateness: Duration, in_flight: u64) {
+        let for_cores = if self.bytes > LATE_BYTES_MIN { lateness * LATENESS_WEIGHT } else { Duration::ZERO };
+        let delay = (body_time.as_secs_f64() - bytes as f64 / BODY_BYTES_PER_S).max(for_cores.as_secs_f64());
         let target = DELAY_TARGET.as_secs_f64();
         let step = |of: f64| (bytes as f64 * (target - delay).abs() / of) as u64;
         self.bytes = if delay > target {

@@ -45,6 +45,10 @@ impl Congestion {
         Duration::from_micros(self.lateness.0.load(Relaxed) + self.body_delay.0.load(Relaxed)) > DELAY_MAX
     }
 
+    pub fn lateness(&self) -> Duration {
+        Duration::from_micros(self.lateness.0.load(Relaxed))
+    }
+
     /// Notes how late a timer fires while `request` waits.
     pub async fn watch<T>(&self, request: impl Future<Output = T>) -> T {
         let mut request = pin!(request);
