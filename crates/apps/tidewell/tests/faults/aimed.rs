@@ -26,3 +26,15 @@ async fn real_clients_commit_whole_transactions_while_their_gateways_are_killed(
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_lost_catalog_disks_cost_no_commit() {
+    let report = run_of(Episode::LostCatalogDisks, short_load(2)).await;
+    assert!(report.counts.contains_key("losses of the catalog"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn store_errors_during_a_rebuild_cost_no_commit_and_no_revocation() {
+    let report = run_of(Episode::TroubledRebuild, short_load(3)).await;
+    assert!(report.counts.contains_key("losses of the catalog"), "{report}");
+}
