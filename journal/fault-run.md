@@ -372,4 +372,4 @@ So those calls are held back for the length of the episode, which makes two data
 | `Lists`, `Deletion`: a database came back after its 204 | The gateway's wait for the backup named no command. It was sent again to the rebuilt catalog, whose backup was whole. Revocations waited in the same way |
 | `Errors`: a database came back as `DAMAGED` | Its objects were purged before the backup had its deletion |
 
-Each episode now begins a deletion and a revocation at that moment.
+Each episode now begins a deletion and two revocations at that moment.

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
+use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::sync::OwnedRwLockWriteGuard;
 use tokio::task::JoinHandle;
@@ -32,9 +33,14 @@ pub(super) struct Traces {
     late: Vec<(Arc<Database>, String)>,
     /// Each with the path at which it was revoked.
     revoked_tokens: Vec<(String, String)>,
-    /// A deletion and a revocation, which wait for the backup and so may outlast the catalog. It gives the token, if that was revoked.
-    last_calls: Option<JoinHandle<Option<(String, String)>>>,
+    /// A deletion and revocations, which wait for the backup and so may outlast the catalog. It gives the tokens that were revoked.
+    last_calls: Option<JoinHandle<Vec<(String, String)>>>,
     lost_at: Micros,
+}
+
+/// A team's revocation covers its databases' tokens, so it comes first.
+fn token_paths(database: &Database) -> [String; 2] {
+    ["teams", "databases"].map(|kind| format!("{kind}/{}/tokens", database.name))
 }
 
 impl Nemesis<'_> {
@@ -68,8 +74,7 @@ impl Nemesis<'_> {
     pub(super) async fn revoke(&mut self) -> Option<()> {
         self.note("revoke tokens".into());
         let traces = self.traces.as_mut()?;
-        // A team's revocation covers its databases' tokens, so it comes first.
-        for path in ["teams", "databases"].map(|kind| format!("{kind}/{}/tokens", traces.known.name)) {
+        for path in token_paths(&traces.known) {
             let token = traces.session.issue(&path).await?;
             patiently(|| async { traces.session.client.call("DELETE", &path, Value::Null).await.ok() })
                 .await?;
@@ -98,13 +103,19 @@ impl Nemesis<'_> {
         if rng.bool() {
             commit(&late[0].0).await?;
         }
-        let path = format!("databases/{}/tokens", known.name);
-        let token = session.issue(&path).await?;
+        let mut tokens = Vec::new();
+        for path in token_paths(known) {
+            let token = session.issue(&path).await?;
+            tokens.push((path, token));
+        }
         let (client, doomed) = (session.client.clone(), doomed.clone());
         *last_calls = Some(tokio::spawn(async move {
+            let revoke = async |(path, token): (String, String)| {
+                client.call("DELETE", &path, Value::Null).await.ok().map(|_| (path, token))
+            };
             let (revoked, ()) =
-                tokio::join!(client.call("DELETE", &path, Value::Null), operator.delete(&doomed));
-            revoked.ok().map(|_| (path, token))
+                tokio::join!(join_all(tokens.into_iter().map(revoke)), operator.delete(&doomed));
+            revoked.into_iter().flatten().collect()
         }));
         Some(())
     }
