@@ -372,4 +372,8 @@ So those calls are held back for the length of the episode, which makes two data
 | `Lists`, `Deletion`: a database came back after its 204 | The gateway's wait for the backup named no command. It was sent again to the rebuilt catalog, whose backup was whole. Revocations waited in the same way |
 | `Errors`: a database came back as `DAMAGED` | Its objects were purged before the backup had its deletion |
 
-Each episode now begins a deletion and two revocations at that moment.
+Each episode now begins a deletion and two revocations at that moment. With both mended, seeds 2 and 3 held for 150 s each, through seven losses of the catalog.
+
+A run of 5 minutes with real clients, and with lost gateways as every fourth episode, held, with 2,314 commits through those clients. An ordinary run of 10 minutes (seed 1536901001, debug nodes, on a machine at ten times its
+cores' load) failed `Progress` alone. The last read of a 64 MB database with 1 KiB pages outlasted its client's 45 s, since `integrity_check` follows scattered overflow chains in 25,000 fetches, one after another. I took it for a regression, but
+a debug build of a34308e needs 49 s for the same file, where this one needs 46.
