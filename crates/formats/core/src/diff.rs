@@ -74,13 +74,7 @@ pub fn apply(mut ranges: &[u8], page: &mut [u8]) -> Result<(), FormatError> {
     Ok(())
 }
 
-/// Whether any range writes the byte at `at`.
-pub fn touches(mut ranges: &[u8], at: usize) -> Result<bool, FormatError> {
-    while !ranges.is_empty() {
-        let (offset, bytes) = take(&mut ranges)?;
-        if (offset..offset + bytes.len()).contains(&at) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+/// Each range's offset and bytes. Nothing follows an error.
+pub fn ranges(mut ranges: &[u8]) -> impl Iterator<Item = Result<(usize, &[u8]), FormatError>> {
+    std::iter::from_fn(move || (!ranges.is_empty()).then(|| take(&mut ranges).inspect_err(|_| ranges = &[])))
 }

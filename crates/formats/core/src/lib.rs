@@ -15,7 +15,7 @@ pub use ids::*;
 pub use object::{Clue, HeadRef, ObjectRef, Signposts};
 pub use read_class::ReadClass;
 pub use record::{Body, Content, PageChange, Record};
-pub use shape::TreeShape;
+pub use shape::{CellShape, Chain, OverflowShape, PageShare, TreeShape};
 
 /// Takes a reader's route past a page, and gives the pages that the reader will need next.
 pub type Guide = fn(route: &mut bytes::Bytes, page: PageNo, image: &bytes::Bytes) -> Vec<PageNo>;

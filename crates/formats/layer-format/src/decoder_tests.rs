@@ -58,7 +58,11 @@ fn damaged_inside<T: Format>(value: &T, damage: &Damage) -> Vec<u8> {
 fn read_all(block: &Block) {
     for (page, entry) in block.entries() {
         assert_eq!(block.get(page).as_ref(), Some(&entry));
-        _ = (entry.page(size()), entry.touches(0, size()), Entry::fold([&entry, &entry].into_iter(), size()));
+        _ = (
+            entry.page(size()),
+            entry.touches(0..1, size()),
+            Entry::fold([&entry, &entry].into_iter(), size()),
+        );
     }
 }
 

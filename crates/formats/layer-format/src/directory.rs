@@ -1,8 +1,9 @@
 //! The directory: which group each page lives in. It alone is authoritative, and a wake seldom needs it.
 //!
-//! It is stored in sheets, each `| "TWd1" | zstd of a u32 for each of 16,384 pages |`. The `u32` is the page that
-//! leads the group, or zero for the page's bucket. Its top bit marks an *inner* page: a branch page under a leader.
-//! A sheet of zeros isn't stored.
+//! It is stored in sheets of 16,384 pages, each `| "TWd2" | zstd of every page's group: u32, then its role: u8 |`.
+//! The group is zero for the page's own bucket. A sheet of zeros isn't stored.
+//!
+//! A `TWd1` sheet has no roles, and names no bucket. The top bit of a group marks an inner page there.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,54 +13,84 @@ use tidewell_core::{FormatError, PageNo, PageSize};
 
 use crate::{GroupKey, Result};
 
-const MAGIC: &[u8; 4] = b"TWd1";
-const SHEET_PAGES: u32 = 16_384;
-const INNER_BIT: u32 = 1 << 31;
+const NAME: &str = "directory sheet";
+const MAGIC: &[u8; 4] = b"TWd2";
+const FIRST_MAGIC: &[u8; 4] = b"TWd1";
+const FIRST_INNER_BIT: u32 = 1 << 31;
+const SHEET_PAGES: usize = 16_384;
+
+/// What a page was when it was last placed. It tells a checkpoint which pages it must read to place others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Plain,
+    /// An interior page under a leader.
+    Inner,
+    /// A leaf that has chains.
+    Owner,
+    /// A page of a chain.
+    Overflow,
+}
+
+const ROLES: [Role; 4] = [Role::Plain, Role::Inner, Role::Owner, Role::Overflow];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Sheet(Vec<u32>);
+pub struct Sheet {
+    groups: Vec<u32>,
+    roles: Vec<Role>,
+}
+
+fn slot(page: PageNo) -> usize {
+    page.0 as usize % SHEET_PAGES
+}
 
 impl Sheet {
     /// The number of the sheet that lists a page.
     pub fn number(page: PageNo) -> u32 {
-        page.0 / SHEET_PAGES
+        page.0 / SHEET_PAGES as u32
     }
 
     pub fn blank() -> Self {
-        Self(vec![0; SHEET_PAGES as usize])
+        Self { groups: vec![0; SHEET_PAGES], roles: vec![Role::Plain; SHEET_PAGES] }
     }
 
     pub fn is_blank(&self) -> bool {
-        self.0.iter().all(|&leader| leader == 0)
+        self.groups.iter().all(|&group| group == 0) && self.roles.iter().all(|&role| role == Role::Plain)
     }
 
     pub fn home(&self, page: PageNo, size: PageSize) -> GroupKey {
-        match self.0[(page.0 % SHEET_PAGES) as usize] & !INNER_BIT {
+        match self.groups[slot(page)] {
             0 => GroupKey::bucket_of(page, size),
-            leader => GroupKey(leader),
+            group => GroupKey(group),
         }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let plain: Vec<u8> = self.0.iter().flat_map(|leader| leader.to_le_bytes()).collect();
+        let mut plain: Vec<u8> = self.groups.iter().flat_map(|group| group.to_le_bytes()).collect();
+        plain.extend(self.roles.iter().map(|&role| role as u8));
         [&MAGIC[..], &zstd::bulk::compress(&plain, 1).expect("the buffer is ample")].concat()
     }
 
     pub fn decode(bytes: Bytes) -> Result<Self, FormatError> {
-        const NAME: &str = "directory sheet";
-        let packed = bytes.strip_prefix(MAGIC).ok_or(FormatError::Magic(NAME))?;
-        match zstd::bulk::decompress(packed, SHEET_PAGES as usize * 4) {
-            Ok(plain) if plain.len() == SHEET_PAGES as usize * 4 => {
-                Ok(Self(plain.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect()))
-            }
-            _ => Err(FormatError::Malformed(NAME)),
-        }
+        let (magic, packed) = bytes.split_first_chunk().ok_or(FormatError::Length(NAME))?;
+        let length = match magic {
+            MAGIC => SHEET_PAGES * 5,
+            FIRST_MAGIC => SHEET_PAGES * 4,
+            _ => return Err(FormatError::Magic(NAME)),
+        };
+        let plain = zstd::bulk::decompress(packed, length).ok().filter(|plain| plain.len() == length);
+        let plain = plain.ok_or(FormatError::Malformed(NAME))?;
+        let (words, roles) = plain.split_at(SHEET_PAGES * 4);
+        let words = words.as_chunks().0.iter().copied().map(u32::from_le_bytes);
+        let (groups, roles) = if magic == FIRST_MAGIC {
+            words.map(|word| (word & !FIRST_INNER_BIT, ROLES[usize::from(word >= FIRST_INNER_BIT)])).unzip()
+        } else {
+            (words.collect(), roles.iter().map(|&role| ROLES[usize::from(role) % ROLES.len()]).collect())
+        };
+        Ok(Self { groups, roles })
     }
-}
 
-impl Sheet {
     pub fn memory_bytes(&self) -> usize {
-        self.0.len() * 4
+        SHEET_PAGES * 5
     }
 }
 
@@ -71,28 +102,34 @@ pub struct Directory {
 }
 
 impl Directory {
+    pub fn lists(&self, page: PageNo) -> bool {
+        self.sheets.contains_key(&Sheet::number(page))
+    }
+
     pub fn home(&self, page: PageNo) -> GroupKey {
         self.sheets[&Sheet::number(page)].home(page, self.size)
     }
 
-    pub fn leads(&self, page: PageNo) -> bool {
-        self.home(page).leader() == Some(page)
+    pub fn role(&self, page: PageNo) -> Role {
+        self.sheets[&Sheet::number(page)].roles[slot(page)]
     }
 
-    fn word(&self, page: PageNo) -> u32 {
-        self.sheets[&Sheet::number(page)].0[(page.0 % SHEET_PAGES) as usize]
+    /// Whether it is the top of a subtree that makes a group.
+    pub fn leads_subtree(&self, page: PageNo) -> bool {
+        self.home(page).leader() == Some(page) && self.role(page) != Role::Overflow
     }
 
-    pub fn is_inner(&self, page: PageNo) -> bool {
-        self.word(page) & INNER_BIT != 0
-    }
-
-    /// Puts a page in a leader's group, or with `None` in its bucket.
-    pub fn assign(&mut self, page: PageNo, leader: Option<PageNo>, inner: bool) {
-        let word = leader.map_or(0, |leader| leader.0 | if inner { INNER_BIT } else { 0 });
-        if self.word(page) != word {
-            let sheet = self.sheets.get_mut(&Sheet::number(page)).expect("the sheet was just read");
-            Arc::make_mut(sheet).0[(page.0 % SHEET_PAGES) as usize] = word;
+    pub fn assign(&mut self, page: PageNo, home: GroupKey, role: Role) {
+        let group = if home == GroupKey::bucket_of(page, self.size) { 0 } else { home.0 };
+        let sheet = self.sheets.get_mut(&Sheet::number(page)).expect("the sheet was just read");
+        if (sheet.groups[slot(page)], sheet.roles[slot(page)]) != (group, role) {
+            let sheet = Arc::make_mut(sheet);
+            (sheet.groups[slot(page)], sheet.roles[slot(page)]) = (group, role);
         }
+    }
+
+    /// Puts a page back in its bucket.
+    pub fn release(&mut self, page: PageNo) {
+        self.assign(page, GroupKey::bucket_of(page, self.size), Role::Plain);
     }
 }

@@ -3,6 +3,7 @@
 //! Each is compressed on its own, so a read expands one page and a merge moves untouched pages as they are.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use bytes::Bytes;
 use tidewell_core::{Content, FormatError, PageChange, PageSize, checksum, diff};
@@ -143,9 +144,15 @@ impl Entry {
         Ok(entry)
     }
 
-    /// Whether a difference writes the byte at `offset`.
-    pub fn touches(&self, offset: usize, size: PageSize) -> Result<bool, FormatError> {
-        diff::touches(&self.plain(size)?, offset)
+    /// Whether a difference writes any of these bytes.
+    pub fn touches(&self, offsets: Range<usize>, size: PageSize) -> Result<bool, FormatError> {
+        for range in diff::ranges(&self.plain(size)?) {
+            let (start, bytes) = range?;
+            if start < offsets.end && offsets.start < start + bytes.len() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

@@ -14,7 +14,7 @@ pub struct LargeManifest {
 }
 
 impl Format for LargeManifest {
-    const NAME: &'static str = "manifest";
+    const NAME: &'static str = "manifest of a large transaction";
     const MAGIC: [u8; 4] = *b"TWmf";
     const VERSION: u16 = 1;
 }

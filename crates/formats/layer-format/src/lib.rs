@@ -2,8 +2,8 @@
 //!
 //! - A *head* names a *snapshot*, which is every page at one position, and the log records since. For an idle
 //!   database one object holds the head, those records, the snapshot's manifest and its *wake set* of pages.
-//! - A snapshot keeps pages in *groups*: a branch page with all that is below it, or else a bucket of page numbers.
-//!   A group is a short stack of *blocks*, an image layer under delta layers, all fetched in one round.
+//! - A snapshot keeps pages in *groups*: an interior page with all that is below it, a segment of a long chain of
+//!   overflow pages, or else a bucket of page numbers. A group is a short stack of *blocks*, an image layer under delta layers, all fetched in one round.
 //! - *Signposts* lead from a value that is sought to its group, and are read beside the head.
 //! - A *checkpoint* folds records into a new snapshot. It places pages, and merges the stacks that need it.
 //! - A head's *ledger* lists earlier snapshots and their records, which are the history, and every object that the
@@ -22,12 +22,13 @@ mod large;
 mod ledger;
 mod manifest;
 mod object;
+mod old_outline;
 mod records;
 pub mod signposts;
 mod table;
 
 pub use block::{Block, SLOT_BYTES, flatten, word};
-pub use directory::{Directory, Sheet};
+pub use directory::{Directory, Role, Sheet};
 pub use entry::{Entry, Kind};
 pub use error::{Error, ObjectName, Result};
 pub use head::{Epoch, Point, Root};

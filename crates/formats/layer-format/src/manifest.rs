@@ -12,6 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, FormatError, PageNo, PageSize, TreeShape};
 
+use crate::old_outline::OutlineV3;
 use crate::{Block, Entry, Extent, GroupKey, Layer, ObjectId, Result, Row, Table, word};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,15 +28,20 @@ pub struct Pack {
 pub struct Crown {
     /// Ascending, like the next two.
     pub roots: Vec<PageNo>,
-    /// Branch pages whose children are branch pages.
+    /// Interior pages whose children are interior pages.
     pub upper: Vec<PageNo>,
-    /// Lowest branch pages with too many bytes below them to make one group.
+    /// Lowest interior pages with too many bytes below them to make one group.
     pub wide: Vec<PageNo>,
-    /// By leader: the first and last page of a stretch of the file where its leaves lie thinly. What lies between
-    /// them is often their overflow.
-    pub stretches: Vec<(PageNo, PageNo, PageNo)>,
+    /// Where a chain takes several groups: each one's leader, in ascending order, and the next one's.
+    pub sequels: Vec<(PageNo, PageNo)>,
     /// Pages that earlier wakes needed, the latest first.
     pub learned: Vec<PageNo>,
+}
+
+impl Crown {
+    pub fn sequel(&self, leader: PageNo) -> Option<PageNo> {
+        self.sequels.binary_search_by_key(&leader, |pair| pair.0).ok().map(|at| self.sequels[at].1)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,9 +58,9 @@ pub struct Outline {
 }
 
 impl Format for Outline {
-    const NAME: &'static str = "snapshot";
+    const NAME: &'static str = "manifest";
     const MAGIC: [u8; 4] = *b"TWsn";
-    const VERSION: u16 = 3;
+    const VERSION: u16 = 4;
 }
 
 pub struct Manifest {
@@ -84,7 +90,11 @@ impl Manifest {
             return Err(FormatError::Length(Outline::NAME));
         }
         let mut rest = encoded.slice(8..);
-        let outline = Outline::decode(&rest.split_to(word(&encoded, 0) as usize))?;
+        let outline = rest.split_to(word(&encoded, 0) as usize);
+        let outline = match Outline::decode(&outline) {
+            Err(FormatError::Version(_, OutlineV3::VERSION)) => OutlineV3::decode(&outline)?.into(),
+            outline => outline?,
+        };
         if outline.sheets.values().any(|&(pack, ..)| usize::from(pack) >= outline.packs.len()) {
             return Err(FormatError::Malformed(Outline::NAME));
         }

@@ -16,7 +16,7 @@ const BUCKET_BIT: u32 = 1 << 31;
 /// The span of the file that one bucket covers.
 const BUCKET_BYTES: usize = 512 << 10;
 
-/// A group's name: the number of the branch page that leads it, or a bucket's number with the top bit set.
+/// A group's name: the number of the page that leads it, or a bucket's number with the top bit set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GroupKey(pub u32);
 

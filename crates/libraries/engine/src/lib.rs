@@ -36,11 +36,5 @@ pub use state::SessionState;
 pub use storage::{Snapshot, Storage, WriteLock};
 use tidewell_core::TreeShape;
 
-/// Where the children are in SQLite's interior pages, for the roles that don't know SQLite.
-pub const TREE_SHAPE: TreeShape = TreeShape {
-    first_page_header_offset: 100,
-    branch_kinds: [2, 5],
-    count_offset: 3,
-    last_child_offset: 8,
-    pointers_offset: 12,
-};
+/// Where SQLite's pages name other pages, for the roles that don't know SQLite.
+pub const TREE_SHAPE: TreeShape = TreeShape::SQLITE;

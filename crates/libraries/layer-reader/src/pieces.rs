@@ -99,10 +99,6 @@ fn runs(mut extents: Vec<Extent>) -> Vec<(Range<u64>, Vec<Extent>)> {
     runs
 }
 
-pub fn requests_for(extents: &[Extent]) -> usize {
-    runs(extents.to_vec()).len()
-}
-
 /// Fetches many pieces past the cache, neighbours in one request. Gives them in their extents' order.
 pub async fn fetch_many<T>(
     store: &Store,

@@ -1,52 +1,52 @@
 //! Finds a snapshot's pages in as few rounds of requests as possible.
 //!
 //! A group says when a page has left it, so a guess at a page's group is safe: either the page is there, or the
-//! directory is asked. A leader's group is in the table, and a leaf's is that of the leader just read.
+//! directory is asked. A leader's group is in the table, a leaf's is that of the leader just read, and an overflow
+//! page's is that of the leaf or the overflow page before it.
 
 use std::collections::VecDeque;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, PageNo, PageSize, ReadClass};
 use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Kind, Manifest, Result, Sheet};
 
-use crate::pieces::{load_piece, requests_for, transfer_piece};
-use crate::{CacheKey, Cached, Store, fetch_many};
+use crate::pieces::{load_piece, transfer_piece};
+use crate::{CacheKey, Cached, Store};
 
-/// How many leaders' children are remembered, so that a leaf is found without the directory.
-const LEADERS_REMEMBERED: usize = 64;
+/// How many groups are remembered, so that their other pages are found without the directory.
+const GROUPS_REMEMBERED: usize = 64;
 /// A snapshot's first fetches are a wake's. Keeping those on disk would make a storm compete with the log's syncs.
 const FETCHES_BEFORE_DISK: u32 = 96;
-/// Fetching a group's stretch saves a round for several times the bytes, which only a wake's first read is worth.
-const STRETCHES_FETCHED: u32 = 1;
-const STRETCH_BYTES_MAX: u32 = 4 << 20;
-const STRETCH_REQUESTS_MAX: usize = 3;
-/// A scan of rows that overflow reads one bucket after another. One long row spans a few, and is no scan.
-const BUCKET_STEPS_BEFORE_TRUST: u32 = 2;
-const BUCKETS_AHEAD_MAX: u32 = 48;
+/// How many groups of a long chain are fetched ahead of its reader. SQLite reads as many in about one round.
+const SEQUELS_AHEAD: usize = 48;
 
 /// What a snapshot's reads have been, since it was loaded.
 #[derive(Default)]
 pub struct Habits {
-    /// The newest first, each with its children in ascending order.
-    recent_leaders: Mutex<VecDeque<(GroupKey, Vec<PageNo>)>>,
+    /// The newest first, each with the children of one of its interior pages, if any, in ascending order.
+    recent: Mutex<VecDeque<(GroupKey, Vec<PageNo>)>>,
     fetches: AtomicU32,
-    stretches: AtomicU32,
-    /// Held while a stretch is on its way.
-    stretching: tokio::sync::Mutex<()>,
-    /// The last bucket read, and how many ascending steps led to it.
-    buckets: Mutex<(u32, u32)>,
 }
 
 impl Habits {
     /// A database that has a new snapshot is no more waking than it was.
     pub fn go_on_from(&self, earlier: &Self) {
         self.fetches.store(earlier.fetches.load(Relaxed).min(FETCHES_BEFORE_DISK), Relaxed);
-        self.stretches.store(earlier.stretches.load(Relaxed), Relaxed);
+    }
+
+    fn remember(&self, group: GroupKey, children: Vec<PageNo>) {
+        let mut recent = self.recent.lock();
+        recent.retain(|(other, others)| *other != group || !others.is_empty() && *others != children);
+        recent.truncate(GROUPS_REMEMBERED - 1);
+        recent.push_front((group, children));
+    }
+
+    fn parents_group(&self, page: PageNo) -> Option<GroupKey> {
+        self.recent.lock().iter().find(|(_, children)| children.binary_search(&page).is_ok()).map(|it| it.0)
     }
 }
 
@@ -96,6 +96,7 @@ impl Reader {
 
     /// A page's image, perhaps still compressed.
     pub async fn image(&self, page: PageNo) -> Result<Entry> {
+        self.prefetch_sequels(page);
         if let Some(entry) = self.snapshot.wake_set.get(page) {
             return Ok(entry);
         }
@@ -116,13 +117,17 @@ impl Reader {
     }
 
     async fn search_by_guess(&self, sheet: Extent, bucket: GroupKey, page: PageNo) -> Result<Option<Entry>> {
-        if let Some(group) = self.guess(page)
+        let parents = self.snapshot.habits.parents_group(page);
+        if parents.is_none()
+            && let Some(entry) = self.search_recent(page)?
+        {
+            return Ok(Some(entry));
+        }
+        if let Some(group) = self.group_led_by(page).or(parents)
             && let Some(entry) = self.search(group, page).await?
         {
             return Ok(Some(entry));
         }
-        // A signpost may have sent for the stretch that holds it.
-        drop(self.snapshot.habits.stretching.lock().await);
         // A page that no leader names is probably in its bucket, so that is fetched beside the directory.
         let exact = async { self.search(self.sheet(sheet).await?.home(page, self.size()), page).await };
         tokio::select! {
@@ -132,14 +137,13 @@ impl Reader {
         }
     }
 
-    fn guess(&self, page: PageNo) -> Option<GroupKey> {
-        self.group_led_by(page).or_else(|| {
-            let leaders = self.snapshot.habits.recent_leaders.lock();
-            leaders
-                .iter()
-                .find(|(_, children)| children.binary_search(&page).is_ok())
-                .map(|&(group, _)| group)
-        })
+    /// Looks in the groups that were read lately, as far as they are in memory.
+    fn search_recent(&self, page: PageNo) -> Result<Option<Entry>> {
+        let cached = |extent: Extent| self.store.cache().get::<Block>(extent.cache_key(self.database));
+        let groups: Vec<_> = self.snapshot.habits.recent.lock().iter().map(|recent| recent.0).collect();
+        let mut stacks =
+            groups.into_iter().filter_map(|it| self.extents(it).map(cached).collect::<Option<Vec<_>>>());
+        stacks.find_map(|stack| self.find_in(&stack, page).transpose()).transpose()
     }
 
     pub fn group_led_by(&self, page: PageNo) -> Option<GroupKey> {
@@ -157,13 +161,10 @@ impl Reader {
     pub fn remember(&self, page: PageNo, image: &[u8]) {
         if let Some(mut children) = self.snapshot.outline.shape.and_then(|shape| shape.children(page, image))
             && self.snapshot.outline.crown.upper.binary_search(&page).is_err()
-            && let Some(group) = self.guess(page)
+            && let Some(group) = self.group_led_by(page).or_else(|| self.snapshot.habits.parents_group(page))
         {
             children.sort_unstable();
-            let mut leaders = self.snapshot.habits.recent_leaders.lock();
-            leaders.retain(|(_, others)| *others != children);
-            leaders.truncate(LEADERS_REMEMBERED - 1);
-            leaders.push_front((group, children));
+            self.snapshot.habits.remember(group, children);
         }
     }
 
@@ -190,55 +191,18 @@ impl Reader {
         self.store.load(extent.cache_key(self.database), begin).await
     }
 
-    /// The blocks of the buckets among a group's leaves, if they are worth fetching beside it.
-    fn stretch(&self, group: GroupKey) -> Option<Vec<Extent>> {
-        let (stretches, habits) = (&self.snapshot.outline.crown.stretches, &self.snapshot.habits);
-        let (_, first, last) =
-            stretches[stretches.binary_search_by_key(&group.0, |stretch| stretch.0.0).ok()?];
-        let cached = |extent: &Extent| self.store.cache().has::<Block>(extent.cache_key(self.database));
-        if habits.stretches.load(Relaxed) >= STRETCHES_FETCHED || cached(&self.extents(group).next()?) {
-            return None;
-        }
-        let [first, last] = [first, last].map(|page| GroupKey::bucket_of(page, self.size()).0);
-        let extents: Vec<_> = (first..=last).flat_map(|bucket| self.extents(GroupKey(bucket))).collect();
-        let bytes: u32 = extents.iter().map(|extent| extent.length).sum();
-        let own: u32 = self.extents(group).map(|extent| extent.length).sum();
-        let worth_it =
-            (own / 4..=STRETCH_BYTES_MAX).contains(&bytes) && requests_for(&extents) <= STRETCH_REQUESTS_MAX;
-        (worth_it && habits.stretches.fetch_add(1, Relaxed) < STRETCHES_FETCHED).then_some(extents)
-    }
-
     /// Fetches a group's whole stack in one round.
     async fn stack(&self, group: GroupKey) -> Result<Vec<Arc<Block>>> {
         let extents: Vec<_> = self.extents(group).collect();
-        let stack = try_join_all(extents.into_iter().map(|extent| self.block(extent)));
-        let Some(stretch) = self.stretch(group) else { return stack.await };
-        let _stretching = self.snapshot.habits.stretching.try_lock();
-        // Copied, or the one block that stays in the cache would keep the whole answer alive.
-        let decode = |piece: Bytes| Block::decode(Bytes::copy_from_slice(&piece));
-        let stretch = fetch_many(&self.store, stretch, |extent| extent.key(self.database), decode);
-        let (stack, stretch) = tokio::join!(stack, Box::pin(stretch));
-        for (extent, block) in stretch.unwrap_or_default() {
-            self.store.cache().insert(extent.cache_key(self.database), Arc::new(block));
-        }
-        stack
+        try_join_all(extents.into_iter().map(|extent| self.block(extent))).await
     }
 
-    /// Notes that a page was found in a bucket, and fetches ahead if that goes on a run of them.
-    fn read_ahead(&self, bucket: GroupKey) {
-        let steps = {
-            let (last, steps) = &mut *self.snapshot.habits.buckets.lock();
-            match bucket.0.wrapping_sub(*last) as i32 {
-                -8..=0 => return,
-                1..=8 => *steps += 1,
-                _ => *steps = 0,
-            }
-            *last = bucket.0;
-            steps.saturating_sub(BUCKET_STEPS_BEFORE_TRUST)
-        };
-        let ahead =
-            (1..=(steps * 4).min(BUCKETS_AHEAD_MAX)).map(|ahead| GroupKey(bucket.0.saturating_add(ahead)));
-        for extent in ahead.flat_map(|bucket| self.extents(bucket)) {
+    /// If a page leads part of a long chain, sends for the parts that follow.
+    fn prefetch_sequels(&self, page: PageNo) {
+        let crown = &self.snapshot.outline.crown;
+        let first = crown.sequel(page).filter(|_| self.store.class() != ReadClass::Background);
+        let sequels = std::iter::successors(first, |&leader| crown.sequel(leader)).take(SEQUELS_AHEAD);
+        for extent in sequels.filter_map(GroupKey::led_by).flat_map(|group| self.extents(group)) {
             if !self.store.cache().has::<Block>(extent.cache_key(self.database)) {
                 let reader = Self { store: self.store.in_class(ReadClass::Prefetch), ..self.clone() };
                 tokio::spawn(async move { reader.block(extent).await.ok() });
@@ -247,12 +211,18 @@ impl Reader {
     }
 
     async fn search(&self, group: GroupKey, page: PageNo) -> Result<Option<Entry>> {
-        let entries: Vec<_> = self.stack(group).await?.iter().filter_map(|block| block.get(page)).collect();
+        let found = self.find_in(&self.stack(group).await?, page)?;
+        let habits = &self.snapshot.habits;
+        if found.is_some() && habits.recent.lock().iter().all(|recent| recent.0 != group) {
+            habits.remember(group, Vec::new());
+        }
+        Ok(found)
+    }
+
+    fn find_in(&self, stack: &[Arc<Block>], page: PageNo) -> Result<Option<Entry>> {
+        let entries: Vec<_> = stack.iter().filter_map(|block| block.get(page)).collect();
         if entries.last().is_none_or(|entry| entry.kind == Kind::Gone) {
             return Ok(None);
-        }
-        if group.leader().is_none() && self.store.class() != ReadClass::Background {
-            self.read_ahead(group);
         }
         Entry::fold(entries.iter(), self.size()).map(Some).map_err(Error::in_page(page))
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_layer_format::{Entry, Error, Kind, LargeManifest, Point, Records, Result};
 
@@ -67,6 +68,15 @@ impl View {
         let image = self.image(page).await?.page(self.page_size()).map_err(Error::in_page(page))?;
         self.reader.remember(page, &image);
         Ok(image)
+    }
+
+    /// The pages that follow this one in its chain, as far as they can be read without waiting.
+    pub fn rest_of_chain(&self, page: PageNo, image: &Bytes) -> impl Iterator<Item = (PageNo, Bytes)> {
+        let next = |(page, image): &(PageNo, Bytes)| {
+            let next = self.reader.snapshot.outline.shape?.next_in_chain(*page, image)?;
+            Some((next, self.read(next).now_or_never()?.ok()?))
+        };
+        std::iter::successors(Some((page, image.clone())), next).skip(1)
     }
 
     async fn image(&self, page: PageNo) -> Result<Entry> {

@@ -7,7 +7,7 @@
 //! each page: | tag: u8 | checksum: u32 | bytes |
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -18,9 +18,11 @@ use parking_lot::RwLock;
 use tidewell_core::{PageNo, PageSize, TreeShape};
 use tidewell_layer_format::{Entry, Error, Result, word};
 
+use crate::layout::Links;
+
 const HEADER_BYTES: usize = 5;
 const LENGTH_BITS: u32 = 17;
-const SPARE_CHILDREN: usize = 8 << 20;
+const SPARE_NAMES: usize = 8 << 20;
 
 /// Its calls block, and several threads may make them at once. The file has no name, so it goes with the process.
 pub struct Spool {
@@ -35,9 +37,11 @@ pub struct Spool {
 struct Index {
     /// By page number: the offset above the length, or zero.
     places: Vec<u64>,
-    branches: BTreeMap<PageNo, Vec<PageNo>>,
-    /// The children ever noted. In real trees a page has one parent, so far more than the pages means a bad file.
-    children: usize,
+    links: Links,
+    /// How many pages those name. In real trees a page is named once, so far more than the pages means a bad file.
+    named: usize,
+    /// The pages that have been written again, whose links are out of date.
+    rewritten: BTreeSet<PageNo>,
 }
 
 impl Spool {
@@ -65,13 +69,13 @@ impl Spool {
 
     pub(crate) fn write_entries(&self, images: impl Iterator<Item = (PageNo, Entry)>) -> Result<()> {
         let (mut bytes, mut written) = (Vec::new(), Vec::new());
+        let mut links = Links::default();
         for (page, entry) in images {
-            let children = match self.shape {
-                Some(shape) => shape.children(page, &entry.page(self.size).map_err(Error::in_page(page))?),
-                None => None,
-            };
+            if let Some(shape) = &self.shape {
+                links.note(shape, page, &entry.page(self.size).map_err(Error::in_page(page))?);
+            }
             let entry = entry.pack();
-            written.push((page, bytes.len() as u64, (HEADER_BYTES + entry.bytes.len()) as u64, children));
+            written.push((page, bytes.len() as u64, (HEADER_BYTES + entry.bytes.len()) as u64));
             bytes.push(entry.tag());
             bytes.extend_from_slice(&entry.checksum.to_le_bytes());
             bytes.extend_from_slice(&entry.bytes);
@@ -79,26 +83,28 @@ impl Spool {
         let start = self.end.fetch_add(bytes.len() as u64, Relaxed);
         self.file.write_all_at(&bytes, start)?;
         let mut index = self.index.write();
-        for (page, offset, length, children) in written {
+        for (page, offset, length) in written {
             if index.places.len() <= page.0 as usize {
                 index.places.resize(page.0 as usize + 1, 0);
             }
-            index.places[page.0 as usize] = (start + offset) << LENGTH_BITS | length;
-            index.children += children.as_ref().map_or(0, Vec::len);
-            let plausible = index.children <= index.places.len() * 2 + SPARE_CHILDREN;
-            match children.filter(|_| plausible) {
-                Some(children) => index.branches.insert(page, children),
-                None => index.branches.remove(&page),
-            };
+            let place = (start + offset) << LENGTH_BITS | length;
+            if std::mem::replace(&mut index.places[page.0 as usize], place) != 0 {
+                index.rewritten.insert(page);
+            }
+        }
+        index.named += links.named();
+        if index.named <= index.places.len() * 2 + SPARE_NAMES {
+            index.links.extend(links);
         }
         Ok(())
     }
 
     /// Forgets the pages above `page_count`.
     pub fn truncate(&self, page_count: u32) {
-        let mut index = self.index.write();
+        let index = &mut *self.index.write();
+        let cut_off = (page_count as usize + 1..index.places.len()).filter(|&page| index.places[page] != 0);
+        index.rewritten.extend(cut_off.map(|page| PageNo(page as u32)));
         index.places.truncate(page_count as usize + 1);
-        index.branches.retain(|page, _| page.0 <= page_count);
     }
 
     pub fn read(&self, page: PageNo) -> Result<Option<Bytes>> {
@@ -132,7 +138,17 @@ impl Spool {
         self.shape
     }
 
-    pub(crate) fn branches(&self) -> BTreeMap<PageNo, Vec<PageNo>> {
-        self.index.read().branches.clone()
+    pub(crate) fn take_links(&self) -> Result<Links> {
+        let (mut links, rewritten) = {
+            let index = &mut *self.index.write();
+            (std::mem::take(&mut index.links), std::mem::take(&mut index.rewritten))
+        };
+        links.retain(|page| !rewritten.contains(&page));
+        for page in rewritten {
+            if let Some((shape, image)) = self.shape.zip(self.read(page)?) {
+                links.note(&shape, page, &image);
+            }
+        }
+        Ok(links)
     }
 }

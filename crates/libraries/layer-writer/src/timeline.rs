@@ -52,7 +52,7 @@ pub struct Upload<'a> {
     pub log_bytes_max: usize,
     pub generation: Generation,
     pub retention: &'a Retention,
-    /// For a database whose snapshot has none yet.
+    /// For a database whose snapshot has none yet, or one that says nothing of overflow.
     pub shape: Option<TreeShape>,
     /// The first pages that this wake read.
     pub touched: &'a [PageNo],
@@ -372,7 +372,7 @@ impl Timeline {
 
     async fn fold(&self, mut base: Reader, span: &Span, upload: &Upload<'_>) -> Result<Arc<Snapshot>> {
         let size = self.shelf.page_size;
-        let shape = base.snapshot.outline.shape.or(upload.shape);
+        let shape = base.snapshot.outline.shape.filter(|shape| shape.overflow.is_some()).or(upload.shape);
         let learned = learned(&base.snapshot, upload.touched);
         let changes = match span {
             Span::Records(records) => {

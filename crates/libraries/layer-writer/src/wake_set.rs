@@ -1,16 +1,17 @@
 //! Chooses the pages that travel with the head.
 //!
-//! In order of worth: the first tree, which describes the others; each tree's root and right edge, where appends
-//! land; the upper branch pages; what earlier wakes needed; the start of the file; and wide branch pages.
+//! In order of worth: the first tree, which describes the others, with its overflow; each tree's root and right edge,
+//! where appends land; the upper interior pages; what earlier wakes needed; the start of the file; and wide interior pages.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::Future;
 
 use futures::future::try_join_all;
-use tidewell_core::{HeadRef, PageNo};
+use tidewell_core::{Chain, HeadRef, PageNo, TreeShape};
 use tidewell_layer_format::{Entry, Error, Outline, Result};
 
 use crate::layout::DEPTH_MAX;
+use crate::layout::chains::is_short;
 
 const BYTES_MAX: usize = 2 << 20;
 pub(crate) const LEARNED_MAX: usize = 24;
@@ -32,8 +33,16 @@ pub(crate) async fn gather<F: Future<Output = Result<Entry>>>(
 ) -> Result<BTreeMap<PageNo, Entry>> {
     let crown = &outline.crown;
     let mut set = Gatherer { outline, image, entries: BTreeMap::new(), bytes: 0 };
-    set.add(vec![PageNo(1)]).await?;
-    set.add(set.children(PageNo(1))?).await?;
+    let mut level = vec![PageNo(1)];
+    while !level.is_empty() {
+        level.sort_unstable();
+        level.dedup();
+        level.retain(|page| !set.entries.contains_key(page));
+        set.add(level.clone()).await?;
+        set.add_chains(&level, |_| true).await?;
+        level = level.iter().map(|&page| set.children(page)).collect::<Result<Vec<_>>>()?.concat();
+    }
+    set.add(set.parse(PageNo(1), TreeShape::free_list)?.into_iter().collect()).await?;
     let is_upper = |page: &PageNo| crown.upper.binary_search(page).is_ok();
     let mut edge = crown.roots.clone();
     for _ in 0..DEPTH_MAX {
@@ -46,7 +55,8 @@ pub(crate) async fn gather<F: Future<Output = Result<Entry>>>(
                 siblings.extend(children.iter().rev().take(EDGE_LEAVES));
             }
         }
-        set.add(siblings).await?;
+        set.add(siblings.clone()).await?;
+        set.add_chains(&siblings, |chain| is_short(chain, outline.page_size.bytes())).await?;
         edge = next;
     }
     // A tree's level at a time, the smallest first. Part of a level would cost every wake and help few.
@@ -104,12 +114,31 @@ impl<F: Fn(PageNo) -> R, R: Future<Output = Result<Entry>>> Gatherer<'_, F> {
         Ok(fits)
     }
 
-    /// The children of a page that is in the set.
+    /// Adds some of the chains of pages that are in the set.
+    async fn add_chains(&mut self, owners: &[PageNo], wanted: impl Fn(Chain) -> bool) -> Result<()> {
+        let mut pages = Vec::new();
+        for &owner in owners {
+            let chains = self.parse(owner, |shape, image| shape.chains(owner, image))?;
+            pages.extend(chains.into_iter().filter(|&chain| wanted(chain)).map(|chain| chain.first));
+        }
+        while !pages.is_empty() {
+            pages.retain(|page| !self.entries.contains_key(page));
+            self.add(pages.clone()).await?;
+            let next = |&page| self.parse(page, |shape, image| shape.next_in_chain(page, image)).transpose();
+            pages = pages.iter().filter_map(next).collect::<Result<_>>()?;
+        }
+        Ok(())
+    }
+
     fn children(&self, page: PageNo) -> Result<Vec<PageNo>> {
-        let (Some(entry), Some(shape)) = (self.entries.get(&page), self.outline.shape) else {
-            return Ok(Vec::new());
+        Ok(self.parse(page, |shape, image| shape.children(page, image))?.unwrap_or_default())
+    }
+
+    /// What a page says, if it is in the set.
+    fn parse<T: Default>(&self, page: PageNo, read: impl Fn(&TreeShape, &[u8]) -> T) -> Result<T> {
+        let (Some(entry), Some(shape)) = (self.entries.get(&page), &self.outline.shape) else {
+            return Ok(T::default());
         };
-        let image = entry.page(self.outline.page_size).map_err(Error::in_page(page))?;
-        Ok(shape.children(page, &image).unwrap_or_default())
+        Ok(read(shape, &entry.page(self.outline.page_size).map_err(Error::in_page(page))?))
     }
 }

@@ -1,7 +1,7 @@
 //! Random commits, uploads, crashes, branches, restores and deletions, checked against plain copies of every page.
 //!
-//! The "trees" are nonsense on purpose: branch pages name random children, with cycles and double claims. No answer
-//! may depend on layout. `SEED=n` replays one run, and `SEEDS=n` makes more.
+//! The "trees" are nonsense on purpose: interior pages name random children, with cycles and double claims, and chains
+//! of overflow pages are written over anything. No answer may depend on layout. `SEED=n` replays one run, and `SEEDS=n` makes more.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,14 +16,28 @@ use tidewell_layer_writer::*;
 
 const SHAPE: TreeShape = TreeShape {
     first_page_header_offset: 16,
-    branch_kinds: [2, 5],
+    interior_kinds: [2, 5],
     count_offset: 1,
     last_child_offset: 3,
     pointers_offset: 7,
+    overflow: Some(OverflowShape {
+        cells: [cell_shape(13, 0), cell_shape(10, 0), cell_shape(2, 4)],
+        local_min: PageShare { less: 0, per_255: 4, minus: 0 },
+        reserved_bytes: 0,
+        free_list_offset: 0,
+    }),
 };
 const PAGE_BYTES: usize = 512;
 const HISTORY_MS: u64 = 20_000;
 const GRACE_MS: u64 = 3_000;
+
+/// What a cell keeps of a payload that overflows.
+const LOCAL_BYTES: usize = 8;
+
+const fn cell_shape(kind: u8, length_offset: u8) -> CellShape {
+    let local_max = PageShare { less: 0, per_255: 8, minus: 0 };
+    CellShape { kind, pointers_offset: 7, length_offset, varints: 0, local_max }
+}
 
 fn size() -> PageSize {
     PageSize::try_from(PAGE_BYTES as u32).unwrap()
@@ -75,6 +89,32 @@ impl World {
         bytes.into()
     }
 
+    /// A leaf and the chain of its one cell, in random pages.
+    fn chain(&mut self, page_count: usize) -> Vec<(usize, Bytes)> {
+        let length = *[1, 3, 30, 200, 600, 2500].choose(&mut self.rng).unwrap();
+        let mut pages = (2..=page_count).sample(&mut self.rng, length + 1);
+        pages.shuffle(&mut self.rng);
+        let Some(&first) = pages.get(1) else { return Vec::new() };
+        let payload = LOCAL_BYTES + (pages.len() - 1) * (PAGE_BYTES - 4);
+        let mut leaf = vec![0; PAGE_BYTES];
+        leaf[..9].copy_from_slice(&[13, 0, 1, 0, 0, 0, 0, 0, 100]);
+        leaf[100..103].copy_from_slice(&[
+            (payload >> 14) as u8 | 128,
+            (payload >> 7) as u8 | 128,
+            payload as u8 & 127,
+        ]);
+        leaf[103 + LOCAL_BYTES..][..4].copy_from_slice(&(first as u32).to_be_bytes());
+        let mut written = vec![(pages[0], leaf.into())];
+        for (at, &page) in pages.iter().enumerate().skip(1) {
+            let mut bytes = vec![0; PAGE_BYTES];
+            bytes[..4].copy_from_slice(&(*pages.get(at + 1).unwrap_or(&0) as u32).to_be_bytes());
+            let filled = *[8, PAGE_BYTES].choose(&mut self.rng).unwrap();
+            self.rng.fill(&mut bytes[4..filled]);
+            written.push((page, bytes.into()));
+        }
+        written
+    }
+
     async fn add(&mut self, id: DatabaseId, head: Option<HeadRef>, state: (Timestamp, Arc<Vec<Bytes>>)) {
         let timeline = Timeline::open(&self.store, id, size(), head.as_ref()).await.unwrap();
         let states = BTreeMap::from([(timeline.applied().position, state)]);
@@ -96,7 +136,10 @@ impl World {
         let Some(&count) = [0, 0, 300, 3000, 17_000].choose(&mut self.rng).filter(|&&count| count > 0) else {
             return self.add(id, None, Default::default()).await;
         };
-        let pages: Vec<_> = (1..=count).map(|page| self.page(page, count)).collect();
+        let mut pages: Vec<_> = (1..=count).map(|page| self.page(page, count)).collect();
+        for _ in 0..4 {
+            self.chain(count).into_iter().for_each(|(page, image)| pages[page - 1] = image);
+        }
         let spool = Spool::new(std::env::temp_dir(), size(), Some(SHAPE)).unwrap();
         spool.write(PageNo(1), &pages.concat()).unwrap();
         let roots = (1..=count as u32).step_by(2).map(PageNo).collect();
@@ -143,6 +186,9 @@ impl World {
             new.insert(page, image);
         }
         new.extend((old.len() + 1..=count).map(|page| (page, self.page(page, count))));
+        while self.rng.random_ratio(1, 6) {
+            new.extend(self.chain(count));
+        }
         let pages: Vec<_> =
             (1..=count).map(|page| new.get(&page).unwrap_or_else(|| &old[page - 1]).clone()).collect();
         let body = if large {

@@ -74,7 +74,7 @@ async fn a_tree_with_few_children_to_a_page_is_grouped_several_levels_deep() {
         shop.commit(if round == 19 { Depth::Settle } else { Depth::Checkpoint }).await;
     }
     assert_quick(&mut shop, 3).await;
-    assert!(shop.cold_read(&[]).await.bytes < 256 << 10, "its branch pages fill the wake set");
+    assert!(shop.cold_read(&[]).await.bytes < 256 << 10, "its interior pages fill the wake set");
 }
 
 #[tokio::test(start_paused = true)]

@@ -83,7 +83,7 @@ async fn receive(
     let mut body = pin!(body.fuse());
     let mut buffer = BytesMut::new();
     fill(&mut body, &mut buffer, HEADER_BYTES).await?;
-    let Header { page_size, page_count, .. } = Header::parse(&buffer)?;
+    let Header { page_size, page_count, usable_bytes, .. } = Header::parse(&buffer)?;
     let page_bytes = page_size.bytes() as u64;
     let bytes_max = bytes_max.min(u64::from(u32::MAX - 1) * page_bytes);
     let stated_bytes = page_count.map(|count| u64::from(count) * page_bytes);
@@ -91,7 +91,8 @@ async fn receive(
         return Err(Error::TooLarge { bytes_max });
     }
 
-    let spool = Arc::new(Spool::new(temp_dir, page_size, Some(TREE_SHAPE))?);
+    let shape = TREE_SHAPE.reserving((page_size.bytes() - usable_bytes) as u8);
+    let spool = Arc::new(Spool::new(temp_dir, page_size, Some(shape))?);
     let mut writes = JoinSet::new();
     let mut received = 0;
     while !buffer.is_empty() {

@@ -23,7 +23,7 @@ pub struct Interior {
 
 impl Interior {
     pub fn is_one(page: u32, image: &[u8]) -> bool {
-        TREE_SHAPE.branch_kinds.contains(&image[header_offset(page)])
+        TREE_SHAPE.interior_kinds.contains(&image[header_offset(page)])
     }
 
     pub fn new(page: u32, image: &Bytes) -> Option<Self> {

@@ -9,13 +9,14 @@ use tidewell_layer_format::{Entry, Error, Kind, Point, Records, Result};
 use tidewell_layer_reader::blocking;
 
 use crate::Spool;
+use crate::layout::Links;
 
 const PAGES_A_TASK: usize = 1024;
 const TASKS: usize = 6;
 
 pub(crate) enum Changes {
-    /// With the children of those images that are branch pages.
-    Memory(BTreeMap<PageNo, Entry>, BTreeMap<PageNo, Vec<PageNo>>),
+    /// With the links of the images among them.
+    Memory(BTreeMap<PageNo, Entry>, Links),
     Spool(Arc<Spool>),
 }
 
@@ -29,20 +30,32 @@ impl Changes {
         let batches: Vec<_> = records.pages(at).chunks(PAGES_A_TASK).map(<[_]>::to_vec).collect();
         let fold = |pages: Vec<PageNo>| {
             let records = records.clone();
-            let fold = move |page| {
-                let entry = records.entry(page, at.position, size)?.expect("it changed");
-                // Looked at before it is compressed, since few are branch pages.
-                let children = match shape.filter(|_| entry.kind == Kind::Image) {
-                    Some(shape) => shape.children(page, &entry.page(size).map_err(Error::in_page(page))?),
-                    None => None,
-                };
-                Ok(((page, entry.pack()), children.map(|children| (page, children))))
-            };
-            blocking(move || pages.into_iter().map(fold).collect::<Result<Vec<_>>>())
+            blocking(move || {
+                let (mut entries, mut links) = (Vec::new(), Links::default());
+                for page in pages {
+                    let entry = records.entry(page, at.position, size)?.expect("it changed");
+                    // Looked at before it is compressed.
+                    if let Some(shape) = shape.filter(|_| entry.kind == Kind::Image) {
+                        links.note(&shape, page, &entry.page(size).map_err(Error::in_page(page))?);
+                    }
+                    entries.push((page, entry.pack()));
+                }
+                Ok((entries, links))
+            })
         };
-        let folded = stream::iter(batches).map(fold).buffer_unordered(TASKS).try_concat().await?;
-        let (entries, branches): (Vec<_>, Vec<_>) = folded.into_iter().unzip();
-        Ok(Self::Memory(entries.into_iter().collect(), branches.into_iter().flatten().collect()))
+        let folded: Vec<_> = stream::iter(batches).map(fold).buffer_unordered(TASKS).try_collect().await?;
+        let (entries, parts): (Vec<_>, Vec<_>) = folded.into_iter().unzip();
+        let mut links = Links::default();
+        parts.into_iter().for_each(|part| links.extend(part));
+        Ok(Self::Memory(entries.into_iter().flatten().collect(), links))
+    }
+
+    /// The links of the changed images. A spool gives its own up, so this is asked once.
+    pub fn links(&self) -> Result<Links> {
+        match self {
+            Self::Memory(_, links) => Ok(links.clone()),
+            Self::Spool(spool) => spool.take_links(),
+        }
     }
 
     /// Ascending.

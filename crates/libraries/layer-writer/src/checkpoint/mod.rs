@@ -1,10 +1,11 @@
 //! Makes a new snapshot from an old one and some changes. Imports, compaction and restores all come through here.
 //!
-//! 1. Find the changed branch pages, and let [`layout`] place pages in groups.
+//! 1. Find the changed interior pages and chains, and let [`crate::layout`] place pages in groups.
 //! 2. Give each group with traffic a new block, merged with as much of its stack as [`crate::merge`] says.
 //! 3. Store the directory sheets that changed, and gather the wake set.
 
 mod changes;
+mod placement;
 mod rewrite;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +20,7 @@ use tidewell_layer_format::{
 use tidewell_layer_reader::{CacheKey, Reader, Snapshot, blocking, fetch_many};
 
 pub(crate) use self::changes::Changes;
-use crate::layout::{self, Changed, Layout};
+use crate::layout::Layout;
 use crate::wake_set;
 
 const READS_IN_FLIGHT: usize = 32;
@@ -50,7 +51,11 @@ impl Checkpoint {
     /// Uploads the new snapshot's packs. The snapshot itself goes into a head.
     pub async fn run(self) -> Result<Snapshot> {
         let this = Arc::new(self);
-        let Layout { directory, traffic, mut crown } = this.clone().place().await?;
+        let layout = this.clone().place().await?;
+        let (traffic, layout) = blocking(|| Ok((layout.traffic(), layout))).await?;
+        let Layout { before, after: mut directory, mut crown, .. } = layout;
+        directory.sheets.retain(|number, sheet| !Arc::ptr_eq(sheet, &before.sheets[number]));
+        drop(before);
         crown.learned.clone_from(&this.learned);
         if let Some(roots) = &this.roots {
             crown.roots = roots.iter().copied().collect::<BTreeSet<_>>().into_iter().collect();
@@ -111,46 +116,6 @@ impl Checkpoint {
         stream::iter(pages).map(read).buffer_unordered(READS_IN_FLIGHT).try_collect().await
     }
 
-    async fn place(self: Arc<Self>) -> Result<Layout> {
-        let old_count = self.base.snapshot.outline.page_count;
-        let mut pages = self.changes.pages();
-        pages.retain(|page| page.0 <= self.page_count);
-        let mut added = (old_count..self.page_count).map(|before| PageNo(before + 1));
-        if let Some(page) = added.find(|&page| !self.changes.is_image(page)) {
-            return Err(Error::never_written(page));
-        }
-
-        let mut directory = Directory { size: self.base.size(), sheets: BTreeMap::new() };
-        let cut_off = (self.page_count..old_count).map(|before| PageNo(before + 1));
-        self.load_sheets(&mut directory, sheets_of(pages.iter().copied().chain(cut_off))).await?;
-        let mut branches = self.branches(&directory).await?;
-        if let Some(roots) = &self.roots {
-            layout::keep_reachable(&mut branches, roots);
-        }
-        let exists = |page: &PageNo| (1..=self.page_count).contains(&page.0);
-        let mut read = BTreeSet::new();
-        loop {
-            branches.retain(|page, children| exists(page) && children.iter().all(exists));
-            self.load_sheets(&mut directory, sheets_of(branches.values().flatten().copied())).await?;
-            let unread = &layout::unread_branches(&self.base.snapshot, &directory, &pages, &branches) - &read;
-            if unread.is_empty() {
-                break;
-            }
-            read.extend(&unread);
-            branches.extend(self.children_of(unread.into_iter().collect()).await?);
-        }
-
-        blocking(move || {
-            let is_image = &|page| self.changes.is_image(page);
-            let changed =
-                Changed { page_count: self.page_count, pages: &pages, is_image, branches: &branches };
-            let mut layout = layout::place(&self.base.snapshot, &directory, &changed);
-            layout.directory.sheets.retain(|number, sheet| !Arc::ptr_eq(sheet, &directory.sheets[number]));
-            Ok(layout)
-        })
-        .await
-    }
-
     async fn load_sheets(&self, directory: &mut Directory, numbers: BTreeSet<u32>) -> Result<()> {
         let Reader { store, database, snapshot } = &self.base;
         let mut missing = BTreeMap::new();
@@ -174,46 +139,4 @@ impl Checkpoint {
         }
         Ok(())
     }
-
-    /// The changed branch pages. A difference is replayed only if its page was one, or has changed its kind.
-    async fn branches(&self, directory: &Directory) -> Result<BTreeMap<PageNo, Vec<PageNo>>> {
-        let (entries, among_images, shape) = match (&self.changes, self.shape) {
-            (Changes::Spool(spool), _) => return Ok(spool.branches()),
-            (Changes::Memory(entries, branches), Some(shape)) => (entries, branches, shape),
-            (Changes::Memory(..), None) => return Ok(BTreeMap::new()),
-        };
-        let size = self.base.size();
-        let mut candidates = Vec::new();
-        for (&page, entry) in entries.iter().filter(|(_, entry)| entry.kind != Kind::Image) {
-            if layout::is_branch(&self.base.snapshot.outline.crown, directory, page)
-                || entry.touches(shape.kind_offset(page), size).map_err(Error::in_page(page))?
-            {
-                candidates.push(page);
-            }
-        }
-        let mut branches = self.children_of(candidates).await?;
-        branches.extend(among_images.clone());
-        Ok(branches)
-    }
-
-    /// The children of those of these pages that have any.
-    async fn children_of(&self, pages: Vec<PageNo>) -> Result<BTreeMap<PageNo, Vec<PageNo>>> {
-        let (Some(shape), size) = (self.shape, self.base.size()) else { return Ok(BTreeMap::new()) };
-        let images = self.images(pages).await?;
-        blocking(move || {
-            let mut branches = BTreeMap::new();
-            for (page, image) in images {
-                let children = shape.children(page, &image.page(size).map_err(Error::in_page(page))?);
-                branches.extend(children.map(|children| (page, children)));
-            }
-            Ok(branches)
-        })
-        .await
-    }
-}
-
-fn sheets_of(pages: impl Iterator<Item = PageNo>) -> BTreeSet<u32> {
-    let mut numbers = BTreeSet::new();
-    numbers.extend(pages.map(Sheet::number));
-    numbers
 }

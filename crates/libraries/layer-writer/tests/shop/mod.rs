@@ -1,6 +1,8 @@
 //! A real B-tree database, and a store whose every read takes one tick of a paused clock, so that the time which a
 //! cold read takes is its number of requests in series.
 
+#![allow(dead_code, reason = "each test uses a part")]
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -15,13 +17,7 @@ use tidewell_layer_format::Retention;
 use tidewell_layer_reader::*;
 use tidewell_layer_writer::*;
 
-pub const SHAPE: TreeShape = TreeShape {
-    first_page_header_offset: 100,
-    branch_kinds: [2, 5],
-    count_offset: 3,
-    last_child_offset: 8,
-    pointers_offset: 12,
-};
+pub const SHAPE: TreeShape = TreeShape::SQLITE;
 pub const ID: DatabaseId = DatabaseId(1);
 pub const TICK: Duration = Duration::from_secs(1);
 
@@ -29,7 +25,7 @@ pub struct Shop {
     pub store: Store,
     pub rng: StdRng,
     pub head: Option<HeadRef>,
-    sql: Connection,
+    pub sql: Connection,
     folder: tempfile::TempDir,
     size: PageSize,
     shape: Option<TreeShape>,
@@ -102,8 +98,11 @@ impl Shop {
         self.reread();
         let spool = Spool::new(self.folder.path(), self.size, self.shape).unwrap();
         spool.write(PageNo(1), &self.file).unwrap();
-        let import = Import::begin(&self.store, ID, spool.into(), [1, 2, 3].map(PageNo).into());
+        let mut roots = self.sql.prepare("SELECT 1 UNION SELECT rootpage FROM sqlite_schema").unwrap();
+        let roots = roots.query_map([], |row| row.get(0).map(PageNo)).unwrap().map(Result::unwrap).collect();
+        let import = Import::begin(&self.store, ID, spool.into(), roots);
         self.head = Some(import.await.unwrap().finish(None).await.unwrap());
+        self.timeline = None;
     }
 
     /// Commits all that has been written as one record, and uploads it, keeping no history.
@@ -157,7 +156,14 @@ impl Shop {
         timeline.backlog().settled
     }
 
+    async fn checked(&self, view: &View, page: PageNo) -> Bytes {
+        let image = view.read(page).await.unwrap();
+        assert!(Some(&image[..]) == self.file.chunks(self.size.bytes()).nth(page.0 as usize - 1));
+        image
+    }
+
     /// Wakes the database with nothing cached, and descends to a random leaf of each tree in turn.
+    /// It reads each leaf's overflow too.
     pub async fn cold_read(&mut self, roots: &[u32]) -> Cost {
         let store = self.store.with_own_cache();
         let totals =
@@ -169,10 +175,16 @@ impl Shop {
         for &root in [1].iter().chain(roots) {
             let mut next = Some(PageNo(root));
             while let Some(page) = next {
-                let image = view.read(page).await.unwrap();
-                assert!(Some(&image[..]) == self.file.chunks(self.size.bytes()).nth(page.0 as usize - 1));
+                let image = self.checked(&view, page).await;
                 next =
                     SHAPE.children(page, &image).and_then(|children| children.choose(&mut self.rng).copied());
+                for chain in SHAPE.chains(page, &image) {
+                    let mut page = chain.first;
+                    for _ in 0..chain.pages {
+                        page = SHAPE.next_in_chain(page, &self.checked(&view, page).await).unwrap();
+                    }
+                    assert_eq!(page, PageNo(0));
+                }
             }
         }
         let after = totals();

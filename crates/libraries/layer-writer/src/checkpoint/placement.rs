@@ -1,0 +1,209 @@
+//! Reads what [`layout`] needs to know of the changed pages and their neighbours, and no more: most changes are
+//! differences, and replaying one may take a request.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tidewell_core::{PageNo, diff};
+use tidewell_layer_format::{Directory, Entry, Error, Kind, Result, Role, Sheet};
+use tidewell_layer_reader::blocking;
+
+use super::{Changes, Checkpoint, READS_IN_FLIGHT};
+use crate::layout::trees::{self, Changed};
+use crate::layout::{Layout, Links};
+
+const NUMBER_BYTES: usize = size_of::<u32>();
+
+/// The links of the changed images, and of the other pages that have been read.
+struct Known {
+    links: Links,
+    read: BTreeSet<PageNo>,
+}
+
+impl Checkpoint {
+    pub(super) async fn place(self: Arc<Self>) -> Result<Layout> {
+        let this = self.clone();
+        let links = blocking(move || {
+            let mut links = this.changes.links()?;
+            links.tidy(this.page_count);
+            Ok(links)
+        });
+        let known = Known { links: links.await?, read: BTreeSet::new() };
+        let (mut layout, mut known) = self.clone().place_trees(known).await?;
+        self.read_chains(&mut layout, &mut known).await?;
+        blocking(move || {
+            layout.place_chains(&self.base.snapshot.table, &known.links);
+            Ok(layout)
+        })
+        .await
+    }
+
+    async fn place_trees(self: Arc<Self>, mut known: Known) -> Result<(Layout, Known)> {
+        let old_count = self.base.snapshot.outline.page_count;
+        let mut pages = self.changes.pages();
+        pages.retain(|page| page.0 <= self.page_count);
+        let mut added = (old_count..self.page_count).map(|before| PageNo(before + 1));
+        if let Some(page) = added.find(|&page| !self.changes.is_image(page)) {
+            return Err(Error::never_written(page));
+        }
+
+        let mut directory = Directory { size: self.base.size(), sheets: BTreeMap::new() };
+        let cut_off = (self.page_count..old_count).map(|before| PageNo(before + 1));
+        self.load_sheets(&mut directory, sheets_of(pages.iter().copied().chain(cut_off))).await?;
+        self.read(&mut known, self.relinked(&directory)?).await?;
+        if let Some(roots) = &self.roots {
+            trees::keep_reachable(&mut known.links.interiors, roots);
+        }
+        loop {
+            let interiors = &known.links.interiors;
+            self.load_sheets(&mut directory, sheets_of(interiors.values().flatten().copied())).await?;
+            let unread = trees::unread_interiors(&self.base.snapshot, &directory, &pages, interiors);
+            if !self.read(&mut known, unread).await? {
+                break;
+            }
+        }
+
+        blocking(move || {
+            let is_image = &|page| self.changes.is_image(page);
+            let changed =
+                Changed { page_count: self.page_count, pages: &pages, is_image, links: &known.links };
+            Ok((trees::place(&self.base.snapshot, directory, &changed), known))
+        })
+        .await
+    }
+
+    /// Reads the owners of the chains that may have to move, and then those chains.
+    async fn read_chains(&self, layout: &mut Layout, known: &mut Known) -> Result<()> {
+        self.read(known, layout.moved_owners().collect()).await?;
+        // Appends land on the right edge, which costs no request.
+        let at_hand = self.differences().map(|(page, _)| page);
+        if !layout.unowned(&known.links).is_empty() {
+            self.read(
+                known,
+                at_hand.filter(|&page| self.base.snapshot.wake_set.get(page).is_some()).collect(),
+            )
+            .await?;
+        }
+        self.read(known, self.likely_owners(layout, &layout.unowned(&known.links))?).await?;
+        self.extend_sheets(layout, known.links.chains.iter().map(|(_, chain)| chain.first)).await?;
+        if layout.unread_overflow(&known.links).is_empty() {
+            return Ok(());
+        }
+        // A chain in reused pages may be all differences, which can be read together. The rest is read link by link.
+        let changed = self.differences().map(|(page, _)| page);
+        self.read(known, changed.filter(|&page| layout.before.role(page) == Role::Overflow).collect())
+            .await?;
+        let seen = Mutex::default();
+        let follow = |page| self.follow(page, &known.links, &seen);
+        let followed: Vec<_> = layout.unread_overflow(&known.links).into_iter().map(follow).collect();
+        let next: Vec<_> = stream::iter(followed).buffer_unordered(READS_IN_FLIGHT).try_concat().await?;
+        self.extend_sheets(layout, next.iter().map(|link| link.0)).await?;
+        known.links.next.extend(next);
+        known.links.tidy(self.page_count);
+        Ok(())
+    }
+
+    /// The links of a chain from this page on, but for those that are known, and up to one that has been seen.
+    async fn follow(
+        &self,
+        mut page: PageNo,
+        known: &Links,
+        seen: &Mutex<BTreeSet<PageNo>>,
+    ) -> Result<Vec<(PageNo, PageNo)>> {
+        let mut links = Vec::new();
+        while (1..=self.page_count).contains(&page.0) && seen.lock().insert(page) {
+            tokio::task::consume_budget().await;
+            if let Some(next) = known.next_of(page) {
+                page = next;
+                continue;
+            }
+            let image = self.image(page).await?.page(self.base.size()).map_err(Error::in_page(page))?;
+            let Some(next) = self.shape.and_then(|shape| shape.next_in_chain(page, &image)) else { break };
+            links.push((std::mem::replace(&mut page, next), next));
+        }
+        Ok(links)
+    }
+
+    fn differences(&self) -> impl Iterator<Item = (PageNo, &Entry)> {
+        let entries = match &self.changes {
+            Changes::Memory(entries, _) => Some(entries),
+            Changes::Spool(_) => None,
+        };
+        let entries = entries.into_iter().flatten().map(|(&page, entry)| (page, entry));
+        entries.filter(|(page, entry)| entry.kind != Kind::Image && page.0 <= self.page_count)
+    }
+
+    /// The differences of interior pages, and those that change a page's kind or its place in a chain.
+    fn relinked(&self, directory: &Directory) -> Result<BTreeSet<PageNo>> {
+        let mut pages = BTreeSet::new();
+        let Some(shape) = self.shape else { return Ok(pages) };
+        for (page, entry) in self.differences() {
+            let kind = shape.kind_offset(page);
+            let header = kind..kind + if directory.role(page) == Role::Overflow { NUMBER_BYTES } else { 1 };
+            if trees::is_interior(&self.base.snapshot.outline.crown, directory, page)
+                || entry.touches(header, self.base.size()).map_err(Error::in_page(page))?
+            {
+                pages.insert(page);
+            }
+        }
+        Ok(pages)
+    }
+
+    /// The differences that write the number of one of these pages. A number that replaces another may be written
+    /// only in part, so if any of the pages has been in use before, also those of leaves that have chains.
+    fn likely_owners(&self, layout: &Layout, unowned: &BTreeSet<PageNo>) -> Result<BTreeSet<PageNo>> {
+        let mut pages = BTreeSet::new();
+        let Some((lowest, highest)) = unowned.first().zip(unowned.last()) else { return Ok(pages) };
+        let is_reuse = lowest.0 <= self.base.snapshot.outline.page_count;
+        for (page, entry) in self.differences() {
+            let ranges = entry.plain(self.base.size()).map_err(Error::in_page(page))?;
+            // A range leaves out the zeros that it would start with.
+            let names_one = |(_, bytes): (usize, &[u8])| {
+                let mut number = PageNo(0);
+                bytes.iter().enumerate().any(|(at, &byte)| {
+                    number.0 = number.0 << 8 | u32::from(byte);
+                    at > 0 && (lowest..=highest).contains(&&number) && unowned.contains(&number)
+                })
+            };
+            if is_reuse && layout.before.role(page) == Role::Owner
+                || diff::ranges(&ranges).map_while(Result::ok).any(names_one)
+            {
+                pages.insert(page);
+            }
+        }
+        Ok(pages)
+    }
+
+    /// Adds these pages' links, and gives whether any was still unread.
+    async fn read(&self, known: &mut Known, mut pages: BTreeSet<PageNo>) -> Result<bool> {
+        pages.retain(|&page| !self.changes.is_image(page) && known.read.insert(page));
+        let Some(shape) = self.shape.filter(|_| !pages.is_empty()) else { return Ok(false) };
+        let (images, size) = (self.images(pages.into_iter().collect()).await?, self.base.size());
+        let note = move || {
+            let mut links = Links::default();
+            for (page, image) in images {
+                links.note(&shape, page, &image.page(size).map_err(Error::in_page(page))?);
+            }
+            Ok(links)
+        };
+        known.links.extend(blocking(note).await?);
+        known.links.tidy(self.page_count);
+        Ok(true)
+    }
+
+    async fn extend_sheets(&self, layout: &mut Layout, pages: impl Iterator<Item = PageNo>) -> Result<()> {
+        self.load_sheets(&mut layout.before, sheets_of(pages)).await?;
+        for (&number, sheet) in &layout.before.sheets {
+            layout.after.sheets.entry(number).or_insert_with(|| sheet.clone());
+        }
+        Ok(())
+    }
+}
+
+fn sheets_of(pages: impl Iterator<Item = PageNo>) -> BTreeSet<u32> {
+    let mut numbers = BTreeSet::new();
+    numbers.extend(pages.map(Sheet::number));
+    numbers
+}

@@ -1,0 +1,90 @@
+//! Decides which group each page belongs in after some changes. No I/O.
+//!
+//! [`trees`] places interior pages and leaves, and [`chains`] then puts overflow pages with them. Both only ever infer
+//! their structures from the pages, and no answer depends on the inference being right.
+
+pub mod chains;
+mod links;
+pub mod trees;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_core::PageNo;
+use tidewell_layer_format::{Crown, Directory, GroupKey};
+
+pub(crate) use self::links::Links;
+
+/// Pages that only look like interior pages can form a cycle.
+pub(crate) const DEPTH_MAX: usize = 20;
+/// Freed pages stay in their group until they are used again. A group this full takes no more.
+const MEMBERS_MAX: usize = 16_384;
+
+/// What happens to one group's pages.
+#[derive(Default)]
+pub(crate) struct Traffic {
+    pub changed: Vec<PageNo>,
+    /// New, or from another group. These need whole images.
+    pub arrived: Vec<PageNo>,
+    pub left: Vec<PageNo>,
+}
+
+pub(crate) struct Layout {
+    pub before: Directory,
+    pub after: Directory,
+    pub crown: Crown,
+    old_count: u32,
+    page_count: u32,
+    /// Changed, or cut off the end of the file.
+    touched: PageSet,
+    /// Those, and the others that may have changed group.
+    considered: PageSet,
+    /// The groups in which an overflow page has changed.
+    overflow_changed: BTreeSet<GroupKey>,
+}
+
+impl Layout {
+    /// Each page that was considered, with its old group and its new.
+    fn moves(&self) -> impl Iterator<Item = (PageNo, Option<GroupKey>, Option<GroupKey>)> {
+        self.considered.iter().map(|page| {
+            let from = (page.0 <= self.old_count).then(|| self.before.home(page));
+            (page, from, (page.0 <= self.page_count).then(|| self.after.home(page)))
+        })
+    }
+
+    pub fn traffic(&self) -> BTreeMap<GroupKey, Traffic> {
+        let mut traffic = BTreeMap::<_, Traffic>::new();
+        for (page, from, to) in self.moves() {
+            if from != to {
+                from.inspect(|&group| traffic.entry(group).or_default().left.push(page));
+                to.inspect(|&group| traffic.entry(group).or_default().arrived.push(page));
+            } else if self.touched.contains(page) {
+                to.inspect(|&group| traffic.entry(group).or_default().changed.push(page));
+            }
+        }
+        traffic
+    }
+}
+
+#[derive(Clone)]
+struct PageSet(Vec<u64>);
+
+impl PageSet {
+    fn new(page_count: u32) -> Self {
+        Self(vec![0; page_count as usize / 64 + 1])
+    }
+
+    fn contains(&self, page: PageNo) -> bool {
+        self.0.get(page.0 as usize / 64).is_some_and(|word| word >> (page.0 % 64) & 1 == 1)
+    }
+
+    fn insert(&mut self, page: PageNo) {
+        self.0[page.0 as usize / 64] |= 1 << (page.0 % 64);
+    }
+
+    fn iter(&self) -> impl Iterator<Item = PageNo> {
+        let words = (0u32..).zip(&self.0).filter(|&(_, &word)| word != 0);
+        words.flat_map(|(at, word)| {
+            (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| PageNo(at * 64 + bit))
+        })
+    }
+}
