@@ -90,6 +90,23 @@ proptest! {
     }
 
     #[test]
+    fn tables(stacks in btree_map(any::<u32>(), vec(any::<(Option<(u16, u32)>, u32, u16)>(), 1..12), 0..60), absent: u32) {
+        let (mut rows, mut end) = (Vec::new(), (0, 0));
+        for (&group, stack) in &stacks {
+            for &(place, length, members) in stack {
+                let (object, offset) = place.unwrap_or(end);
+                rows.push(Row { group: GroupKey(group), offset, length, object, members });
+                end = (object, offset.wrapping_add(length));
+            }
+        }
+        let table = Table::encode(rows.iter().copied());
+        prop_assert!(table.rows().eq(rows.iter().copied()));
+        for group in stacks.into_keys().chain([absent]).map(GroupKey) {
+            prop_assert!(table.stack(group).eq(rows.iter().copied().filter(|row| row.group == group)));
+        }
+    }
+
+    #[test]
     fn sheets(damage in damage()) {
         let bytes = Sheet::blank().encode();
         prop_assert!(Sheet::decode(bytes.clone().into()).unwrap().is_blank());

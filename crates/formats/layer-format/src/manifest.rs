@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, FormatError, PageNo, PageSize, TreeShape};
 
-use crate::old_outline::OutlineV3;
+use crate::manifest_v3::{self, OutlineV3};
 use crate::{Block, Entry, Extent, GroupKey, Layer, ObjectId, Result, Row, Table, word};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,14 +91,18 @@ impl Manifest {
         }
         let mut rest = encoded.slice(8..);
         let outline = rest.split_to(word(&encoded, 0) as usize);
-        let outline = match Outline::decode(&outline) {
-            Err(FormatError::Version(_, OutlineV3::VERSION)) => OutlineV3::decode(&outline)?.into(),
-            outline => outline?,
+        let table = rest.split_to(word(&encoded, 4) as usize);
+        let (table, outline) = match Outline::decode(&outline) {
+            Ok(outline) => (Table::decode(table, outline.packs.len())?, outline),
+            Err(FormatError::Version(_, OutlineV3::VERSION)) => {
+                let outline = Outline::from(OutlineV3::decode(&outline)?);
+                (manifest_v3::table(&table, outline.packs.len())?, outline)
+            }
+            Err(error) => return Err(error),
         };
         if outline.sheets.values().any(|&(pack, ..)| usize::from(pack) >= outline.packs.len()) {
             return Err(FormatError::Malformed(Outline::NAME));
         }
-        let table = Table::decode(rest.split_to(word(&encoded, 4) as usize), outline.packs.len())?;
         Ok(Self { outline, table, wake_set: Block::decode(rest)?, encoded })
     }
 
@@ -130,10 +134,13 @@ impl Manifest {
 
     /// The blocks that a later snapshot no longer has.
     pub fn superseded_by(&self, later: &Self) -> impl Iterator<Item = Extent> {
-        let kept = |row: &Row| {
-            later.table.stack(row.group).any(|other| later.layer(other).extent == self.layer(*row).extent)
+        let kept: Vec<_> = later.table.rows().collect();
+        let is_kept = move |row: &Row| {
+            let from_group = &kept[kept.partition_point(|other| other.group < row.group)..];
+            let mut stack = from_group.iter().take_while(|other| other.group == row.group);
+            stack.any(|&other| later.layer(other).extent == self.layer(*row).extent)
         };
-        self.table.rows().filter(move |row| !kept(row)).map(|row| self.layer(row).extent)
+        self.table.rows().filter(move |row| !is_kept(row)).map(|row| self.layer(row).extent)
     }
 
     pub fn sheet_extents(&self) -> BTreeMap<u32, Extent> {

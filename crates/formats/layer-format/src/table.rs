@@ -1,17 +1,23 @@
-//! A snapshot's table of groups. It is searched in place, so a wake pays nothing to decode it.
+//! A snapshot's table of groups. Every wake fetches it, so it is packed tightly, and searched in place.
 //!
 //! ```text
-//! each block: | group: u32 | offset: u32 | length: u32 | object: u16 | members: u16 |
+//! table: | count: u32 | count × (a run's first group: u32, where its rows start: u32) | rows |
+//! row:   | step × 2 + is elsewhere | if so, the object and the offset | length | members |      all varints
 //! ```
 //!
-//! Rows ascend by group, and within a group from the bottom of its stack up. `object` indexes the snapshot's list.
+//! There is a row for each block. Rows ascend by group, and within a group from the bottom of its stack up. `step` is
+//! from the last row's group. A block usually starts where the last one of its depth in that run ends, and is
+//! otherwise *elsewhere*. `object` indexes the snapshot's list.
 
 use bytes::Bytes;
+use tidewell_core::format::append_postcard;
 use tidewell_core::{FormatError, PageNo, PageSize};
 
 use crate::{Extent, Result, word};
 
-const ROW_BYTES: usize = 16;
+/// A run ends with the stack that takes it to this many rows. A search decodes one run.
+const RUN_ROWS: usize = 48;
+const FENCE_BYTES: usize = 8;
 const BUCKET_BIT: u32 = 1 << 31;
 /// The span of the file that one bucket covers.
 const BUCKET_BYTES: usize = 512 << 10;
@@ -43,7 +49,7 @@ pub struct Layer {
     pub members: u16,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Row {
     pub group: GroupKey,
     pub offset: u32,
@@ -52,37 +58,108 @@ pub struct Row {
     pub members: u16,
 }
 
-#[derive(Clone, Debug, Default)]
-pub struct Table(Bytes);
+/// What the rows of a run so far lead one to expect of the next.
+#[derive(Default)]
+struct Expected {
+    group: u32,
+    depth: usize,
+    /// By depth, the object and the offset.
+    places: [(u16, u32); 8],
+}
+
+impl Expected {
+    /// Moves on to a row, and gives where its block should start.
+    fn step(&mut self, step: u32) -> &mut (u16, u32) {
+        self.group = self.group.wrapping_add(step);
+        self.depth = if step == 0 { (self.depth + 1).min(self.places.len() - 1) } else { 0 };
+        &mut self.places[self.depth]
+    }
+}
+
+fn take<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    Some(value)
+}
+
+#[derive(Clone, Debug)]
+pub struct Table {
+    bytes: Bytes,
+    /// How many objects its rows may name.
+    objects: usize,
+}
+
+impl Default for Table {
+    fn default() -> Self {
+        Self::encode([].into_iter())
+    }
+}
 
 impl Table {
     pub fn encode(rows: impl Iterator<Item = Row>) -> Self {
-        let words = |row: Row| {
-            [row.group.0, row.offset, row.length, u32::from(row.object) | u32::from(row.members) << 16]
-        };
-        Self(rows.flat_map(words).flat_map(u32::to_le_bytes).collect())
+        let (mut fences, mut body) = (Vec::new(), Vec::new());
+        let (mut expected, mut run_rows) = (Expected::default(), 0);
+        for row in rows {
+            if fences.is_empty() || run_rows >= RUN_ROWS && row.group.0 != expected.group {
+                fences.extend([row.group.0, body.len() as u32]);
+                (expected, run_rows) = (Expected::default(), 0);
+            }
+            let step = row.group.0.wrapping_sub(expected.group);
+            let place = expected.step(step);
+            let is_elsewhere = *place != (row.object, row.offset);
+            body = append_postcard(&(u64::from(step) * 2 + u64::from(is_elsewhere)), body);
+            if is_elsewhere {
+                body = append_postcard(&(row.object, row.offset), body);
+            }
+            body = append_postcard(&(row.length, row.members), body);
+            *place = (row.object, row.offset.wrapping_add(row.length));
+            run_rows += 1;
+        }
+        let words = [fences.len() as u32 / 2].into_iter().chain(fences);
+        Self { bytes: words.flat_map(u32::to_le_bytes).chain(body).collect(), objects: usize::MAX }
     }
 
+    /// Rows are checked only as they are read, and a run ends at one that is malformed.
     pub fn decode(bytes: Bytes, objects: usize) -> Result<Self, FormatError> {
-        let table = Self(bytes);
-        let sound = table.0.len().is_multiple_of(ROW_BYTES)
-            && table.rows().all(|row| usize::from(row.object) < objects);
-        if sound { Ok(table) } else { Err(FormatError::Malformed("table of groups")) }
+        let is_sound = bytes.len() >= 4 && word(&bytes, 0) as usize <= (bytes.len() - 4) / FENCE_BYTES;
+        if is_sound { Ok(Self { bytes, objects }) } else { Err(FormatError::Malformed("table of groups")) }
     }
 
     pub fn bytes(&self) -> &[u8] {
-        &self.0
+        &self.bytes
+    }
+
+    fn fences(&self) -> &[[u8; FENCE_BYTES]] {
+        &self.bytes[4..].as_chunks().0[..word(&self.bytes, 0) as usize]
+    }
+
+    fn run(&self, number: usize) -> impl Iterator<Item = Row> {
+        let fences = self.fences();
+        let body = &self.bytes[4 + size_of_val(fences)..];
+        let start = |number: usize| fences.get(number).map_or(body.len(), |fence| word(fence, 4) as usize);
+        let mut rest = body.get(start(number)..start(number + 1)).unwrap_or_default();
+        let mut expected = Expected::default();
+        let row = move || {
+            let first: u64 = take(&mut rest)?;
+            let place = expected.step((first / 2) as u32);
+            let (object, offset) = if first % 2 == 1 { take(&mut rest)? } else { *place };
+            let (length, members) = take(&mut rest)?;
+            *place = (object, offset.wrapping_add(length));
+            let row = Row { group: GroupKey(expected.group), offset, length, object, members };
+            (usize::from(object) < self.objects).then_some(row)
+        };
+        std::iter::from_fn(row).fuse()
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {
-        self.0.as_chunks().0.iter().map(row)
+        (0..self.fences().len()).flat_map(|number| self.run(number))
     }
 
     /// A group's rows, from the bottom up.
     pub fn stack(&self, group: GroupKey) -> impl Iterator<Item = Row> {
-        let rows = self.0.as_chunks::<ROW_BYTES>().0;
-        let start = rows.partition_point(|bytes| word(bytes, 0) < group.0);
-        rows[start..].iter().map(row).take_while(move |row| row.group == group)
+        let run =
+            self.run(self.fences().partition_point(|fence| word(fence, 0) <= group.0).saturating_sub(1));
+        run.skip_while(move |row| row.group < group).take_while(move |row| row.group == group)
     }
 
     pub fn has(&self, group: GroupKey) -> bool {
@@ -97,9 +174,4 @@ impl Table {
     pub fn deeper_than(&self, blocks: usize) -> bool {
         self.rows().zip(self.rows().skip(blocks)).any(|(low, high)| low.group == high.group)
     }
-}
-
-fn row(bytes: &[u8; ROW_BYTES]) -> Row {
-    let [group, offset, length, rest] = [0, 4, 8, 12].map(|at| word(bytes, at));
-    Row { group: GroupKey(group), offset, length, object: rest as u16, members: (rest >> 16) as u16 }
 }

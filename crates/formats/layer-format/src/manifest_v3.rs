@@ -1,11 +1,11 @@
-//! Version 3 of a manifest's outline, from before chains were placed.
+//! Version 3 of a manifest, from before chains were placed and the table was packed.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, PageNo, PageSize, TreeShape};
+use tidewell_core::{Format, FormatError, PageNo, PageSize, TreeShape};
 
-use crate::{Crown, Outline, Pack};
+use crate::{Crown, GroupKey, Outline, Pack, Row, Table, word};
 
 #[derive(Serialize, Deserialize)]
 pub struct OutlineV3 {
@@ -42,4 +42,14 @@ impl From<OutlineV3> for Outline {
         let crown = Crown { roots, upper, wide, sequels: Vec::new(), learned };
         Self { page_size, page_count, shape, packs, sheets, crown, images }
     }
+}
+
+/// Its table has `| group: u32 | offset: u32 | length: u32 | object: u16 | members: u16 |` for each block.
+pub fn table(bytes: &[u8], objects: usize) -> Result<Table, FormatError> {
+    let (rows, []) = bytes.as_chunks::<16>() else { return Err(FormatError::Length("table of groups")) };
+    let row = |bytes: &[u8; 16]| {
+        let [group, offset, length, rest] = [0, 4, 8, 12].map(|at| word(bytes, at));
+        Row { group: GroupKey(group), offset, length, object: rest as u16, members: (rest >> 16) as u16 }
+    };
+    Table::decode(Table::encode(rows.iter().map(row)).bytes().to_vec().into(), objects)
 }
