@@ -2,7 +2,7 @@
 //!
 //! - A *head* names a *snapshot*, which is every page at one position, and the log records since. For an idle
 //!   database one object holds the head, those records, the snapshot's manifest and its *wake set* of pages.
-//! - A snapshot keeps pages in *groups*: an interior page with all that is below it, a segment of a long chain of
+//! - A snapshot keeps pages in *groups*: an interior page with all that is below it, a section of a long chain of
 //!   overflow pages, or else a bucket of page numbers. A group is a short stack of *blocks*, an image layer under delta layers, all fetched in one round.
 //! - *Signposts* lead from a value that is sought to its group, and are read beside the head.
 //! - A *checkpoint* folds records into a new snapshot. It places pages, and merges the stacks that need it.

@@ -1,12 +1,12 @@
 //! A snapshot's table of groups. Every wake fetches it, so it is packed tightly, and searched in place.
 //!
 //! ```text
-//! table: | count: u32 | count × (a run's first group: u32, where its rows start: u32) | rows |
+//! table: | count: u32 | count × (a slice's first group: u32, where its rows start: u32) | rows |
 //! row:   | step × 2 + is elsewhere | if so, the object and the offset | length | members |      all varints
 //! ```
 //!
 //! There is a row for each block. Rows ascend by group, and within a group from the bottom of its stack up. `step` is
-//! from the last row's group. A block usually starts where the last one of its depth in that run ends, and is
+//! from the last row's group. A block usually starts where the last one of its depth in that slice ends, and is
 //! otherwise *elsewhere*. `object` indexes the snapshot's list.
 
 use bytes::Bytes;
@@ -15,8 +15,8 @@ use tidewell_core::{FormatError, PageNo, PageSize};
 
 use crate::{Extent, Result, word};
 
-/// A run ends with the stack that takes it to this many rows. A search decodes one run.
-const RUN_ROWS: usize = 48;
+/// A slice ends with the stack that takes it to this many rows. A search decodes one slice.
+const SLICE_ROWS: usize = 48;
 const FENCE_BYTES: usize = 8;
 const BUCKET_BIT: u32 = 1 << 31;
 /// The span of the file that one bucket covers.
@@ -58,7 +58,7 @@ pub struct Row {
     pub members: u16,
 }
 
-/// What the rows of a run so far lead one to expect of the next.
+/// What the rows of a slice so far lead one to expect of the next.
 #[derive(Default)]
 struct Expected {
     group: u32,
@@ -98,11 +98,11 @@ impl Default for Table {
 impl Table {
     pub fn encode(rows: impl Iterator<Item = Row>) -> Self {
         let (mut fences, mut body) = (Vec::new(), Vec::new());
-        let (mut expected, mut run_rows) = (Expected::default(), 0);
+        let (mut expected, mut slice_rows) = (Expected::default(), 0);
         for row in rows {
-            if fences.is_empty() || run_rows >= RUN_ROWS && row.group.0 != expected.group {
+            if fences.is_empty() || slice_rows >= SLICE_ROWS && row.group.0 != expected.group {
                 fences.extend([row.group.0, body.len() as u32]);
-                (expected, run_rows) = (Expected::default(), 0);
+                (expected, slice_rows) = (Expected::default(), 0);
             }
             let step = row.group.0.wrapping_sub(expected.group);
             let place = expected.step(step);
@@ -113,13 +113,13 @@ impl Table {
             }
             body = append_postcard(&(row.length, row.members), body);
             *place = (row.object, row.offset.wrapping_add(row.length));
-            run_rows += 1;
+            slice_rows += 1;
         }
         let words = [fences.len() as u32 / 2].into_iter().chain(fences);
         Self { bytes: words.flat_map(u32::to_le_bytes).chain(body).collect(), objects: usize::MAX }
     }
 
-    /// Rows are checked only as they are read, and a run ends at one that is malformed.
+    /// Rows are checked only as they are read, and a slice ends at one that is malformed.
     pub fn decode(bytes: Bytes, objects: usize) -> Result<Self, FormatError> {
         let is_sound = bytes.len() >= 4 && word(&bytes, 0) as usize <= (bytes.len() - 4) / FENCE_BYTES;
         if is_sound { Ok(Self { bytes, objects }) } else { Err(FormatError::Malformed("table of groups")) }
@@ -133,7 +133,7 @@ impl Table {
         &self.bytes[4..].as_chunks().0[..word(&self.bytes, 0) as usize]
     }
 
-    fn run(&self, number: usize) -> impl Iterator<Item = Row> {
+    fn slice(&self, number: usize) -> impl Iterator<Item = Row> {
         let fences = self.fences();
         let body = &self.bytes[4 + size_of_val(fences)..];
         let start = |number: usize| fences.get(number).map_or(body.len(), |fence| word(fence, 4) as usize);
@@ -152,14 +152,14 @@ impl Table {
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {
-        (0..self.fences().len()).flat_map(|number| self.run(number))
+        (0..self.fences().len()).flat_map(|number| self.slice(number))
     }
 
     /// A group's rows, from the bottom up.
     pub fn stack(&self, group: GroupKey) -> impl Iterator<Item = Row> {
-        let run =
-            self.run(self.fences().partition_point(|fence| word(fence, 0) <= group.0).saturating_sub(1));
-        run.skip_while(move |row| row.group < group).take_while(move |row| row.group == group)
+        let slice =
+            self.slice(self.fences().partition_point(|fence| word(fence, 0) <= group.0).saturating_sub(1));
+        slice.skip_while(move |row| row.group < group).take_while(move |row| row.group == group)
     }
 
     pub fn has(&self, group: GroupKey) -> bool {

@@ -3,7 +3,7 @@
 //! 1. A short one joins its owner's group, so a row arrives whole with its leaf.
 //! 2. A middling one goes whole into the bucket of its first page, which a reader finds with no directory. Beside
 //!    its leaf it would slow every read of the row's other columns.
-//! 3. A long one is cut into *segments*, each a group that its first page leads. The crown lists each one's *sequel*,
+//! 3. A long one is cut into *sections*, each a group that its first page leads. The crown lists each one's *sequel*,
 //!    so that they can be fetched side by side.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,8 +15,8 @@ use super::{Layout, Links, MEMBERS_MAX, PageSet};
 
 const SHORT_BYTES_MAX: usize = 16 << 10;
 /// A group for each shorter chain would make the table of groups too long.
-const SEGMENT_BYTES_MIN: usize = 256 << 10;
-const SEGMENT_BYTES_MAX: usize = 1 << 20;
+const SECTION_BYTES_MIN: usize = 256 << 10;
+const SECTION_BYTES_MAX: usize = 1 << 20;
 /// A group takes chains until it holds this much, uncompressed. Beyond that, moving it takes as long as another round.
 const GROUP_BYTES_MAX: usize = 6 << 20;
 
@@ -87,8 +87,8 @@ impl Layout {
                 && home != self.after.home(owner);
         }
         let sequel = |group: &GroupKey| GroupKey::led_by(self.crown.sequel(group.leader()?)?);
-        let segments = (chain.pages as usize * page_bytes).div_ceil(SEGMENT_BYTES_MAX);
-        std::iter::successors(Some(home), sequel).take(segments).any(|it| self.overflow_changed.contains(&it))
+        let sections = (chain.pages as usize * page_bytes).div_ceil(SECTION_BYTES_MAX);
+        std::iter::successors(Some(home), sequel).take(sections).any(|it| self.overflow_changed.contains(&it))
     }
 
     /// The pages at which unplaced chains can't be followed further until they are read.
@@ -103,13 +103,13 @@ impl Layout {
 
     /// The directories must have the sheets of every page that `links` knows or names as a chain's first.
     pub fn place_chains(&mut self, base: &Table, links: &Links) {
-        let is_same_segment = |leader: PageNo, next| {
+        let is_same_section = |leader: PageNo, next| {
             self.after.lists(next) && next.0 != 0 && self.after.home(next).leader() == Some(leader)
         };
         let still_leads = |leader| {
             !self.considered.contains(leader)
                 || self.after.role(leader) == Role::Overflow
-                    && links.next_of(leader).is_none_or(|next| is_same_segment(leader, next))
+                    && links.next_of(leader).is_none_or(|next| is_same_section(leader, next))
         };
         let sequels = self.crown.sequels.iter().copied().filter(|&(leader, _)| still_leads(leader)).collect();
         let mut placer =
@@ -193,18 +193,18 @@ impl Placer<'_> {
     fn place_apart(&mut self, layout: &mut Layout, pages: &[PageNo]) {
         let (Some(&first), size) = (pages.first(), layout.after.size) else { return };
         let bucket = GroupKey::bucket_of(first, size);
-        if pages.len() * size.bytes() < SEGMENT_BYTES_MIN && self.has_room(bucket, pages.len(), size.bytes())
+        if pages.len() * size.bytes() < SECTION_BYTES_MIN && self.has_room(bucket, pages.len(), size.bytes())
         {
             return self.take(layout, pages, bucket);
         }
-        let count = (pages.len() * size.bytes()).div_ceil(SEGMENT_BYTES_MAX);
-        let segments: Vec<_> = pages.chunks(pages.len().div_ceil(count)).collect();
-        for segment in &segments {
-            if let Some(group) = GroupKey::led_by(segment[0]).filter(|&it| self.members(it) < MEMBERS_MAX) {
-                self.take(layout, segment, group);
+        let count = (pages.len() * size.bytes()).div_ceil(SECTION_BYTES_MAX);
+        let sections: Vec<_> = pages.chunks(pages.len().div_ceil(count)).collect();
+        for section in &sections {
+            if let Some(group) = GroupKey::led_by(section[0]).filter(|&it| self.members(it) < MEMBERS_MAX) {
+                self.take(layout, section, group);
             }
         }
-        self.sequels.extend(segments.windows(2).map(|pair| (pair[0][0], pair[1][0])));
+        self.sequels.extend(sections.windows(2).map(|pair| (pair[0][0], pair[1][0])));
     }
 
     fn take(&mut self, layout: &mut Layout, pages: &[PageNo], home: GroupKey) {
