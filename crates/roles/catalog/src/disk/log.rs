@@ -15,7 +15,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 use parking_lot::Mutex;
 use tidewell_core::format::append_postcard;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use super::OrIo;
 use super::log_file::{LogFile, Write};
@@ -58,6 +58,7 @@ pub struct LogStore {
     log: Arc<Mutex<Log>>,
     /// Raft's own limits on entries in flight bound this queue.
     writes: mpsc::Sender<(Vec<Write>, Done)>,
+    grown: Arc<Notify>,
 }
 
 impl LogStore {
@@ -70,12 +71,23 @@ impl LogStore {
         std::thread::Builder::new()
             .name("catalog-log".into())
             .spawn(move || write_all(file, synced, &queue))?;
-        Ok(Self { log: Arc::new(Mutex::new(log)), writes })
+        Ok(Self { log: Arc::new(Mutex::new(log)), writes, grown: Arc::default() })
     }
 
     /// What the log held at the start, and all that has been added since.
     pub fn written_bytes(&self) -> u64 {
         self.log.lock().written_bytes
+    }
+
+    /// Waits until it has an entry at `index` or beyond.
+    pub async fn reaches(&self, index: u64) {
+        loop {
+            let grown = self.grown.notified();
+            if self.log.lock().entries.last_key_value().is_some_and(|(last, _)| *last >= index) {
+                return;
+            }
+            grown.await;
+        }
     }
 
     fn queue(&self, writes: Vec<Write>, done: Done) -> io::Result<()> {
@@ -156,6 +168,7 @@ impl RaftLogStorage<Types> for LogStore {
         };
         let writes: Vec<_> = entries.into_iter().map(encode).collect();
         writes.iter().for_each(|write| self.log.lock().apply(write));
+        self.grown.notify_waiters();
         self.queue(writes, Box::new(|result| flushed.io_completed(result)))
     }
 

@@ -270,8 +270,10 @@ impl Gate {
         }
         self.directory.learn(&self.seat());
         *self.floor.lock() = Some(round.others.last_log);
-        let (config, peers) =
-            (Arc::new(super::config().validate()?), Peers(self.node.network.clone(), self.directory.clone()));
+        let (config, peers) = (
+            Arc::new(super::config().validate()?),
+            Peers(self.node.network.clone(), self.directory.clone(), self.log.clone()),
+        );
         let raft = Raft::new(id, config, peers, self.log.clone(), self.state.clone()).await?;
         if founding {
             let seat = |address| round.answered.get(address).cloned().unwrap_or_else(|| self.seat());

@@ -52,11 +52,15 @@ fn config() -> openraft::Config {
         // A follower waits out the longest timeout and then a random one, so it stands 0.8 to 1 s after the
         // leader's last word. The pre-vote keeps one slow follower from unseating a working leader.
         heartbeat_interval: 100,
+        // An entry does a heartbeat's work.
+        heartbeat_min_interval: Some(100),
         election_timeout_min: 300,
         election_timeout_max: 500,
         enable_pre_vote: Some(true),
         backoff: Some("20ms 40ms ...100ms".into()),
         max_payload_entries: 64,
+        // `Peer` asks for an entry as soon as the log has it.
+        broadcast_submitted_on_append: Some(true),
         install_snapshot_timeout: 600_000,
         // The log is cut by bytes, in `disk::keep`.
         snapshot_policy: SnapshotPolicy::Never,

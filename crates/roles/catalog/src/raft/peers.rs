@@ -4,14 +4,17 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
+use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use openraft::{RaftNetworkFactory, RaftNetworkV2, Snapshot};
+use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2, Snapshot};
 use serde::{Deserialize, Serialize};
 use tidewell_core::ClusterId;
 use tidewell_net::{Network, Router};
@@ -21,11 +24,14 @@ use tokio::task::spawn_blocking;
 use super::gate::{Gate, Holdings};
 use super::members::Directory;
 use super::{LogId, Seat, SnapshotMeta, Types, Vote};
-use crate::disk::{Image, Pairs, Transfer};
+use crate::disk::{Image, LogStore, Pairs, Transfer};
 
 /// Far above Raft's own deadlines, so that a slow disk slows replication and doesn't stop it.
 const CALL_TIME: Duration = Duration::from_secs(10);
 const SNAPSHOT_CALL_TIME: Duration = Duration::from_secs(60);
+/// How long the news of a commit waits for the next entry to carry it. Followers answer nobody, so nothing waits for
+/// them to apply, and a message of its own would double an entry's packets.
+const COMMIT_NEWS_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
 pub struct Ask {
@@ -123,20 +129,26 @@ async fn vote(gate: Arc<Gate>, To(id, Ballot { request, trial }): To<Ballot>) ->
     if trial { raft.pre_vote(request).await.ok() } else { raft.vote(request).await.ok() }
 }
 
-pub struct Peers(pub Network, pub Directory);
+pub struct Peers(pub Network, pub Directory, pub LogStore);
 
 pub struct Peer {
     network: Network,
     directory: Directory,
     id: u64,
     seat: Seat,
+    /// Present if it carries entries, and not heartbeats.
+    log: Option<LogStore>,
 }
 
 impl RaftNetworkFactory<Types> for Peers {
     type Network = Peer;
 
     async fn new_client(&mut self, id: u64, seat: &Seat) -> Peer {
-        Peer { network: self.0.clone(), directory: self.1.clone(), id, seat: seat.clone() }
+        Peer { log: Some(self.2.clone()), ..self.new_heartbeat_client(id, seat).await }
+    }
+
+    async fn new_heartbeat_client(&mut self, id: u64, seat: &Seat) -> Peer {
+        Peer { network: self.0.clone(), directory: self.1.clone(), id, seat: seat.clone(), log: None }
     }
 }
 
@@ -185,6 +197,27 @@ impl RaftNetworkV2<Types> for Peer {
             }
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         })
+    }
+
+    /// Raft makes each request when it is asked for one, so this asks only once there is a further entry to send.
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Sent<BoxStream<'s, Sent<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let start = (requests, self.log.clone(), None);
+        let paced = stream::unfold(start, |(mut requests, log, unsent)| async move {
+            if let Some((log, unsent)) = log.as_ref().zip(unsent) {
+                tokio::time::timeout(COMMIT_NEWS_DELAY, log.reaches(unsent)).await.ok();
+            }
+            let request = requests.next().await?;
+            let unsent = request.prev_log_id.next_index() + request.entries.len() as u64;
+            Some((request, (requests, log, Some(unsent))))
+        });
+        stream_append_sequential(self, paced.boxed(), option)
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
