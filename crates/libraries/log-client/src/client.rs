@@ -72,7 +72,12 @@ impl LogClient {
         Writer::new(Cell::start(&self.0, database, tidewell_writer::Writer::new(start)))
     }
 
-    /// Follows the committed records after `after`.
+    /// Follows the committed records after `after`, for a read replica.
+    pub fn follow_closely(&self, row: Row, after: Position) -> Follower {
+        Follower::new(Cell::start(&self.0, row.id, tidewell_writer::Follower::for_replica(row, after)))
+    }
+
+    /// The same for a page server.
     pub fn follow(&self, row: Row, after: Position) -> Follower {
         Follower::new(Cell::start(&self.0, row.id, tidewell_writer::Follower::new(row, after)))
     }

@@ -17,6 +17,8 @@ const READ_BYTES_MAX: u32 = 1 << 20;
 /// How long a node waits for a commit. It doubles while the database is quiet.
 const WAIT: Duration = Duration::from_secs(1);
 const WAIT_MAX: Duration = Duration::from_secs(8);
+/// The wait for a segment's first commit, where no client reads what is followed. Many wakes never make one.
+const WAIT_FOR_FIRST: Duration = Duration::from_secs(40);
 /// How long a node may take over a record that is known to be committed, before another is asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(40);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -34,6 +36,8 @@ pub struct Follower {
     next: Position,
     /// Someone knows this to be committed, and waits for it.
     wanted: Position,
+    /// Clients read whatever it has got, so a node that hears nothing of the writer mustn't hold it up for long.
+    is_replica: bool,
     /// The consumer is waiting for more.
     hungry: bool,
     ready: Option<Followed>,
@@ -62,6 +66,7 @@ impl Follower {
         Self {
             next: after.next(),
             wanted: after,
+            is_replica: false,
             hungry: false,
             ready: None,
             asked: None,
@@ -73,6 +78,11 @@ impl Follower {
             rereading: None,
             row,
         }
+    }
+
+    /// The same for a read replica, which asks another node sooner.
+    pub fn for_replica(row: Row, after: Position) -> Self {
+        Self { is_replica: true, ..Self::new(row, after) }
     }
 
     /// The newest copy seen.
@@ -203,7 +213,11 @@ impl Follower {
             holders.extend(segment.holders());
         }
         let node = holders[self.turn % holders.len()].clone();
-        let wait = backoff(WAIT, self.quiet, WAIT_MAX);
+        let may_stay_empty = self.next == segment.first && self.row.segments.len() == 1;
+        let wait = match may_stay_empty && !self.is_replica {
+            true => WAIT_FOR_FIRST,
+            false => backoff(WAIT, self.quiet, WAIT_MAX),
+        };
         let until = segment.end.map_or(Until::Committed { wait_ms: wait.as_millis() as u32 }, Until::End);
         let patience = if segment.end.is_some() || self.wanted >= self.next {
             backoff(HEDGE_AFTER, self.misses, WAIT_MAX)

@@ -76,7 +76,7 @@ impl Replica {
             })?,
         };
         let start = newest(&claim, current.position).await?;
-        let follower = claim.context.log.follow(Row::clone(&claim.row()), start.position);
+        let follower = claim.context.log.follow_closely(Row::clone(&claim.row()), start.position);
         Ok(Arc::new(Self {
             pages: Pages::new(claim, start),
             follower,

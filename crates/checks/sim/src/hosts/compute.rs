@@ -71,7 +71,7 @@ impl ComputeHost {
         io.ask(database, Asker::Host, Question::apply(command));
         let position = row.uploaded();
         let mut reader =
-            Reader { cell: Cell::start(io, database, Follower::new(row, position)), claim, position };
+            Reader { cell: Cell::start(io, database, Follower::for_replica(row, position)), claim, position };
         reader.read(io);
         self.replicas.insert(database, reader);
     }

@@ -26,6 +26,9 @@ const POLLED_MAX: usize = 4096;
 const POLL_DOUBLINGS_MAX: u32 = 3;
 /// A database that is being written is polled this many times less often, in case its `Trim`s are being lost.
 const BUSY_POLL_FACTOR: u32 = 40;
+/// An open segment with no records costs almost nothing to keep, and is as a rule a database's that is only being read.
+/// After its first poll it counts as stale this many times later, by when that has usually been suspended.
+const UNWRITTEN_POLL_FACTOR: u32 = 15;
 /// Commits wait while a sweep runs, so it goes in steps.
 const SWEPT_AT_ONCE: usize = 512;
 const CACHED_LOOKED_AT_MAX: usize = 4096;
@@ -158,7 +161,11 @@ impl<P: Clone + PartialEq> LogNode<P> {
         let some = sweep.left.split_off(sweep.left.len().saturating_sub(SWEPT_AT_ONCE));
         for (id, database) in some.iter().filter_map(|id| self.databases.get_key_value(id)) {
             let waited = now.saturating_sub(database.checked_at);
-            let stale = |id: &SegmentId| now >= self.segments[id].heard_at + stale_after;
+            let stale = |id: &SegmentId| {
+                let segment = &self.segments[id];
+                let is_unwritten = segment.is_open() && segment.records.is_empty() && database.polls > 0;
+                now >= segment.heard_at + stale_after * if is_unwritten { UNWRITTEN_POLL_FACTOR } else { 1 }
+            };
             if self.is_urgent(database.live_bytes) {
                 sweep.urgent.push((Reverse(database.live_bytes), *id));
             } else if sweep.due.len() < POLLED_MAX
