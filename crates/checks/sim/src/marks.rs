@@ -29,6 +29,8 @@ marks! {
     /// A writer appended or read after a later term had begun to serve.
     Zombie,
     ZombieAfterDelete,
+    /// A read that waited for a wake or a take-over was answered without a round of its own.
+    ReadConfirmedByStart,
     ZombieMeetsForgetfulNode,
     ZombiePageServer,
     TornWrite,

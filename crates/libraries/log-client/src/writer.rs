@@ -80,6 +80,11 @@ impl Writer {
         }
     }
 
+    /// Whether [`Writer::serving`] will prove as much as a [`Writer::confirm`] that began now.
+    pub fn start_will_confirm(&self) -> bool {
+        self.0.read(State::start_will_confirm)
+    }
+
     /// Whether the log nodes have room for another `bytes` now.
     pub fn admits(&self, bytes: u64) -> bool {
         self.0.read(|state| state.admits(bytes))

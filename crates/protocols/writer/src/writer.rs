@@ -202,6 +202,12 @@ impl Writer {
         })
     }
 
+    /// Whether a request that has arrived by now needs no round, if this writer comes to serve. The `Switch` that lets it
+    /// has yet to be proposed, and takes effect only if there is no later term.
+    pub fn start_will_confirm(&self) -> bool {
+        self.status == Status::Starting && !matches!(self.phase, Phase::Joint(_, Some(_)))
+    }
+
     /// Checks that the segment's members still hold their handles, and rolls over if one doesn't.
     pub fn probe(&mut self, cx: &mut Context<'_>) {
         self.confirm(cx);

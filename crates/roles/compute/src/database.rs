@@ -98,13 +98,13 @@ impl Database {
     }
 
     /// Admits a request, which keeps the database awake. `stream` is the held one that it continues, if any.
-    pub fn enter(self: &Arc<Self>, stream: Option<u64>) -> Result<Visit, ComputeError> {
+    pub fn enter(self: &Arc<Self>, stream: Option<u64>, is_confirmed: bool) -> Result<Visit, ComputeError> {
         let continues = stream.is_some_and(|stream| self.streams.holds(stream));
         if self.claim().has_ended() {
             return Err(ComputeError::NotHere);
         }
         self.activity.lock().enter(self.context(), continues)?;
-        Ok(Visit { database: self.clone(), buffered_bytes: 0 })
+        Ok(Visit { database: self.clone(), buffered_bytes: 0, is_confirmed })
     }
 }
 
@@ -112,6 +112,8 @@ impl Database {
 pub struct Visit {
     database: Arc<Database>,
     buffered_bytes: usize,
+    /// The catalog made this compute the writer after the request arrived, which is as good as the log nodes' word.
+    pub is_confirmed: bool,
 }
 
 impl Visit {

@@ -66,8 +66,8 @@ impl Host {
         target: &Target,
         stream: Option<u64>,
     ) -> Result<Visit, ComputeError> {
-        let database = self.find(target).await?;
-        match database.enter(stream) {
+        let (database, is_confirmed) = self.reach(target).await?;
+        match database.enter(stream, is_confirmed) {
             Err(ComputeError::NotHere) => {
                 Box::pin(until_gone(&database)).await.and(Err(ComputeError::NotHere))
             }
@@ -83,10 +83,15 @@ impl Host {
 
     /// The database may be on its way out.
     pub async fn find(self: &Arc<Self>, target: &Target) -> Result<Arc<Database>, ComputeError> {
+        Ok(self.reach(target).await?.0)
+    }
+
+    /// Also gives whether its primary's start showed that no later term had begun when this was called.
+    async fn reach(self: &Arc<Self>, target: &Target) -> Result<(Arc<Database>, bool), ComputeError> {
         let key = Key { database: target.database, replica: target.replica };
         let slot = self.slots.read().get(&key).cloned();
         match (slot, target.placement.as_deref()) {
-            (Some(Slot::Awake(database)), None) => Ok(database),
+            (Some(Slot::Awake(database)), None) => Ok((database, false)),
             (None, None) => Err(ComputeError::NotHere),
             (_, placement) => Box::pin(self.bring(key, placement)).await,
         }
@@ -96,19 +101,24 @@ impl Host {
         self: &Arc<Self>,
         key: Key,
         placement: Option<&Placement>,
-    ) -> Result<Arc<Database>, ComputeError> {
+    ) -> Result<(Arc<Database>, bool), ComputeError> {
         if let Some(placement) = placement {
             assert_eq!(placement.row.id, key.database, "a placement is for its target");
             self.start(key, placement)?;
         }
+        let mut confirming = None;
         loop {
             let slot = self.slots.read().get(&key).cloned();
             match slot.ok_or(ComputeError::NotHere)? {
-                Slot::Awake(database) => return Ok(database),
-                Slot::Starting(start) => match timeout(WAIT_MAX, start.done.wait()).await {
-                    Ok(done) => done.clone()?,
-                    Err(_) => return Err(wake::held_up(start.writer.as_ref())),
-                },
+                Slot::Awake(database) => {
+                    let is_confirmed = confirming == Some(database.claim().id);
+                    return Ok((database, is_confirmed));
+                }
+                Slot::Starting(start) => {
+                    let writer = start.writer.as_ref();
+                    confirming = writer.filter(|writer| writer.start_will_confirm()).map(Writer::claim);
+                    timeout(WAIT_MAX, start.done.wait()).await.map_err(|_| wake::held_up(writer))?.clone()?;
+                }
             }
         }
     }
@@ -211,7 +221,8 @@ impl Host {
     pub async fn recover(self: &Arc<Self>, placement: Placement) -> Result<(), ComputeError> {
         if placement.row.open_segment().is_some() {
             let key = Key { database: placement.row.id, replica: false };
-            self.bring(key, Some(&placement)).await?.primary().inspect(|primary| primary.writer.probe());
+            let (database, _) = self.bring(key, Some(&placement)).await?;
+            database.primary().inspect(|primary| primary.writer.probe());
         }
         Ok(())
     }

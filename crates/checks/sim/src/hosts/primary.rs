@@ -78,6 +78,9 @@ impl Primary {
     fn request(&mut self, io: &mut Io<'_>) {
         io.after(io.env.weather.request_gap, Message::Client(self.cell.tag));
         if !self.serving {
+            if self.cell.machine.start_will_confirm() {
+                self.begin_read(io, 0);
+            }
             return;
         }
         if io.env.oracle.history(self.cell.database).recovered || io.env.mishap(io.env.weather.suspend) {
@@ -168,7 +171,12 @@ impl Primary {
     }
 
     fn read(&mut self, io: &mut Io<'_>) {
-        let Some(round) = self.cell.with(io, Writer::confirm) else { return };
+        if let Some(round) = self.cell.with(io, Writer::confirm) {
+            self.begin_read(io, round);
+        }
+    }
+
+    fn begin_read(&mut self, io: &mut Io<'_>, round: u64) {
         self.reads.push_back(Read {
             round,
             shows: self.cell.machine.appended(),
@@ -189,6 +197,8 @@ impl Primary {
                 "a writer serves with its recovered tail uncommitted"
             );
             io.env.oracle.serving(database, writer.term(), writer.claim(), writer.committed());
+            self.reads.iter_mut().for_each(|read| read.shows = writer.committed());
+            io.env.mark(Mark::ReadConfirmedByStart, !self.reads.is_empty());
             io.env.mark(Mark::TakeOverWithTail, writer.committed() > writer.row().position);
         }
         while let Some(commit) = self.commits.pop_front_if(|commit| commit.position <= writer.committed()) {
@@ -196,7 +206,9 @@ impl Primary {
             io.env.oracle.seen(database, commit.position, commit.serial);
             self.committed_since_healing |= commit.after_healing;
         }
-        let is_done = |read: &mut Read| read.round <= writer.confirmed() && read.shows <= writer.committed();
+        let is_done = |read: &mut Read| {
+            self.serving && read.round <= writer.confirmed() && read.shows <= writer.committed()
+        };
         while let Some(Read { shows, must_show, by_zombie, proves_recovery, .. }) =
             self.reads.pop_front_if(is_done)
         {

@@ -86,6 +86,7 @@ impl Exchange {
         let was_in_transaction = session.state().in_transaction();
         let transaction_at = baton.filter(|_| was_in_transaction).map(|baton| baton.position);
         let confirmation = match visit.primary() {
+            Some(_) if visit.is_confirmed => Confirmation::Given,
             Some(_) if session.holds_write_lock() && visit.may_inherit_confirmation() => {
                 Confirmation::Inherited
             }
