@@ -190,6 +190,10 @@ pub enum Command {
     },
 }
 
+/// Several `Switch`es, of different databases, answered in order. An error speaks for all of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commands(pub Vec<Command>);
+
 /// What a head's floor and due time were worked out from. Any of it may have changed by the time of the swap.
 ///
 /// If more must be kept by then, a head that gives it up is refused. If less, the head is recorded as due at once.
@@ -321,6 +325,7 @@ pub struct EvictEverywhere(pub DatabaseId);
 
 crate::calls! {
     0x0100: Command => Answer<Applied>;
+    0x0107: Commands => Answer<Vec<Applied>>;
     0x0101: ReadRows => Answer<Vec<Option<Row>>>;
     0x0102: ReadPins => Answer<Vec<Pin>>;
     0x0103: Lookup => Answer<Option<Row>>;

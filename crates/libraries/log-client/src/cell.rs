@@ -13,6 +13,7 @@ use tidewell_writer::{Context, Input, Machine, Output};
 use tokio::sync::Notify;
 
 use crate::client::Shared;
+use crate::proposals::Proposal;
 use crate::timers::Alarms;
 
 thread_local! {
@@ -132,13 +133,7 @@ impl<M: Watched> Cell<M> {
                     self.shared.link_down(to);
                 }
             }
-            Output::Propose { ticket, command } => {
-                let shared = self.shared.clone();
-                tokio::spawn(async move {
-                    let answer = shared.node.catalog.call(&command).await;
-                    shared.step(tag, Input::Applied { ticket, answer });
-                });
-            }
+            Output::Propose { ticket, command } => self.shared.propose(Proposal { tag, ticket, command }),
             Output::ReadRow { ticket } => {
                 let shared = self.shared.clone();
                 tokio::spawn(async move {

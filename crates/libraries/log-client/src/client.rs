@@ -16,8 +16,9 @@ use tidewell_writer::{Input, Start};
 use tokio::sync::Notify;
 
 use crate::cell::{Cell, Stepped};
+use crate::proposals::{COMMANDS_A_CALL_MAX, Proposal};
 use crate::timers::Timers;
-use crate::{Follower, Writer};
+use crate::{Batcher, Follower, Writer};
 
 /// News of broken links and of the fleet goes to every machine, so it is gathered for this long in between.
 const SWEEP_PAUSE: Duration = Duration::from_millis(50);
@@ -39,6 +40,7 @@ pub struct Shared {
     cells: Vec<Part>,
     pub machines: AtomicU64,
     pub timers: Timers,
+    pub proposals: Batcher<Proposal>,
     down: Mutex<BTreeSet<NodeName>>,
     went_down: Notify,
 }
@@ -48,7 +50,9 @@ impl LogClient {
     pub fn new(node: Arc<Node>) -> Self {
         let (machines, down, went_down) = Default::default();
         let cells = (0..PARTS).map(|_| Part::default()).collect();
-        let shared = Arc::new(Shared { node, cells, machines, timers: Timers::new(), down, went_down });
+        let (timers, proposals) = (Timers::new(), Batcher::new(COMMANDS_A_CALL_MAX));
+        let shared = Arc::new(Shared { node, cells, machines, timers, proposals, down, went_down });
+        shared.node.network.executor().spawn_patient(shared.clone().send_proposals());
         tokio::spawn(shared.clone().tick());
         tokio::spawn(shared.clone().sweep());
         Self(shared)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewell_core::DatabaseId;
 use tidewell_net::{CallError, Network};
 use tidewell_wire::Call;
-use tidewell_wire::catalog::{Answer, CatalogError, ReadRows};
+use tidewell_wire::catalog::{Answer, CatalogError, Command, Commands, ReadRows};
 use tidewell_wire::row::Row;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -117,7 +117,7 @@ impl Catalog {
                 }
                 // An earlier copy may have run, so a refusal of this one proves nothing.
                 Some(Ok(Err(_)))
-                    if may_have_run && C::METHOD == <tidewell_wire::catalog::Command>::METHOD =>
+                    if may_have_run && [Command::METHOD, Commands::METHOD].contains(&C::METHOD) =>
                 {
                     next = Some(address);
                 }

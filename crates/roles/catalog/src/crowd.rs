@@ -25,7 +25,7 @@ pub fn gap(node: &Node, took: Duration) -> Duration {
     GAP_MAX.min(GAP_FOR_EACH_NODE * nodes_beyond_few(node)).min(GAP_EXCHANGES * took)
 }
 
-pub fn nodes_beyond_few(node: &Node) -> u32 {
+fn nodes_beyond_few(node: &Node) -> u32 {
     node.fleet().nodes.len().saturating_sub(GAP_FROM_NODES) as u32
 }
 

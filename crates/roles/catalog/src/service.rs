@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tidewell_catalog_state::leader::Want;
 use tidewell_catalog_state::read;
 use tidewell_core::{DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::Router;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{
-    Answer, Applied, CatalogError, Command, EvictEverywhere, List, Lookup, Peek, Placement, ReadPins,
-    ReadRows, Route, Spread,
+    Answer, Applied, CatalogError, Command, Commands, EvictEverywhere, List, Lookup, Peek, Placement,
+    ReadPins, ReadRows, Route, Spread,
 };
 use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, Progress, Role, Suspect};
@@ -69,6 +70,9 @@ impl Routes<'_> {
 pub fn routes(router: Router, slot: &Slot) -> Router {
     let Routes(router, _) = Routes(router, slot)
         .call(command)
+        .call(|leader, Commands(commands)| async move {
+            as_one(join_all(commands.into_iter().map(|each| command(leader.clone(), each))).await)
+        })
         .call(|leader, Route { name, replica, gateway }| {
             route(leader, name, if replica { Want::Replica } else { Want::Primary }, gateway)
         })
@@ -151,6 +155,16 @@ async fn poll_rows(leader: Arc<Leader>, PollRows(ids): PollRows) -> Answer<Vec<O
     Ok(rows)
 }
 
+/// A refusal promises that nothing was done. So if only some were refused, their sender must send all of them again.
+fn as_one(answers: Vec<Answer<Applied>>) -> Answer<Vec<Applied>> {
+    let are_alike = answers.windows(2).all(|pair| pair[0].as_ref().err() == pair[1].as_ref().err());
+    if are_alike {
+        answers.into_iter().collect()
+    } else {
+        Err(CatalogError::NotLeader { leader_address: None })
+    }
+}
+
 async fn buried(leader: &Leader, id: DatabaseId) -> Answer<()> {
     let sealed = async {
         while leader.member.state.read(|table| read::entry(table, id)).is_some_and(|entry| entry.deleting) {
@@ -192,4 +206,14 @@ async fn remove_member(leader: &Leader, name: &NodeName, disk: DiskId) -> Answer
     let alive: Vec<_> =
         members.iter().filter(|node| node.alive).map(|node| node.info.name.as_str()).collect();
     members::remove(&leader.member.raft, name.as_str(), &alive).await
+}
+
+#[test]
+fn commands_are_refused_together_only_if_none_can_have_run() {
+    let (applied, refused) = (Applied { verdict: Ok(()), row: None }, Err(CatalogError::Overloaded));
+    let unknown = CatalogError::NotLeader { leader_address: None };
+    assert_eq!(as_one(vec![Ok(applied.clone()); 2]), Ok(vec![applied.clone(); 2]));
+    assert_eq!(as_one(vec![refused.clone(); 2]), Err(CatalogError::Overloaded));
+    assert_eq!(as_one(vec![refused.clone(), Ok(applied)]), Err(unknown.clone()));
+    assert_eq!(as_one(vec![refused, Err(unknown.clone())]), Err(unknown));
 }

@@ -15,7 +15,6 @@ use tidewell_wire::fleet::Role;
 use tidewell_wire::row::Row;
 
 use super::{Desk, Leader};
-use crate::crowd::nodes_beyond_few;
 
 const ROWS_PER_CALL: usize = 256;
 const TIMED_MAX: usize = 32;
@@ -46,9 +45,9 @@ impl Leader {
         if before.is_some_and(|before| acted_on(before) == acted_on(after)) {
             return;
         }
-        // An owner has the answer to its own wake or suspend, so in a large fleet these go later, many to a call.
+        // An owner has the answer to its own wake or suspend, so these go later, many to a call.
         let own_doing = before.is_some_and(|before| before.owner.is_some() != after.owner.is_some());
-        let owner_knows = own_doing && !after.deleted && nodes_beyond_few(&self.member.node) > 0;
+        let owner_knows = own_doing && !after.deleted;
         for (node, duty) in before.into_iter().chain([after]).flat_map(duties) {
             match duty {
                 Duty::Log => {}
