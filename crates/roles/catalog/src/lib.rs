@@ -72,13 +72,19 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let gate_open = Arc::clone(&gate);
     node.report(move || Vitals { ready: gate_open.is_open(), ..Vitals::default() });
 
-    let elections = async {
-        gate.open().await?;
-        tokio::try_join!(
-            elections::pace(&member.raft),
-            elections::succeed_the_dead(&member.raft, &node.network, &gate.directory)
-        )
-    };
-    tokio::try_join!(elections, member.watch_raft(), disk::keep(&member), leader::take_turns(&member))?;
+    // Raft's metrics change with every message from the leader, so a worker watches them, and the main thread sleeps on.
+    let watched = member.clone();
+    let watch = tokio::spawn(async move {
+        let Member { raft, node, .. } = &*watched;
+        let elections = async {
+            gate.open().await?;
+            tokio::try_join!(
+                elections::pace(raft),
+                elections::succeed_the_dead(raft, &node.network, &gate.directory)
+            )
+        };
+        tokio::try_join!(elections, watched.watch_raft())
+    });
+    tokio::try_join!(async { watch.await? }, disk::keep(&member), leader::take_turns(&member))?;
     Ok(())
 }

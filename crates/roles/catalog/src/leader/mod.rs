@@ -18,7 +18,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use openraft::ServerState;
-use openraft::alias::WatchReceiverOf;
 use openraft::async_runtime::WatchReceiver;
 use openraft::metrics::RaftServerMetrics;
 use parking_lot::Mutex;
@@ -28,6 +27,7 @@ use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::{Answer, CatalogError, Change, Command, Placement};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::disk::Watcher;
 use crate::member::Member;
@@ -67,20 +67,10 @@ struct Desk {
 
 /// Leads whenever Raft says so.
 pub async fn take_turns(member: &Arc<Member>) -> anyhow::Result<()> {
-    let mut metrics = member.raft.server_metrics();
-    let leading = |metrics: &mut WatchReceiverOf<Types, RaftServerMetrics<Types>>| {
-        let metrics = metrics.borrow_and_update();
-        (metrics.state == ServerState::Leader).then_some(metrics.vote.leader_id.term)
-    };
     loop {
-        let Some(term) = leading(&mut metrics) else {
-            metrics.changed().await?;
-            continue;
-        };
-        let deposed =
-            async { while metrics.changed().await.is_ok() && leading(&mut metrics) == Some(term) {} };
+        let Some(term) = leads_in_other_than(member, None).await? else { continue };
         tokio::select! {
-            () = deposed => {}
+            deposed = leads_in_other_than(member, Some(term)) => { deposed?; }
             ended = lead(member, term) => ended?,
         }
         if let Some(leader) = member.leader.write().take() {
@@ -96,6 +86,16 @@ pub async fn take_turns(member: &Arc<Member>) -> anyhow::Result<()> {
             gauge.set(0);
         }
     }
+}
+
+/// Waits until the term in which this member leads, if any, is not `known`. A worker watches, as for elections.
+async fn leads_in_other_than(member: &Member, known: Option<u64>) -> anyhow::Result<Option<u64>> {
+    let leading = |now: &RaftServerMetrics<Types>| {
+        (now.state == ServerState::Leader).then_some(now.vote.leader_id.term)
+    };
+    let mut metrics = member.raft.server_metrics();
+    let watch = tokio::spawn(async move { metrics.wait_until(|now| leading(now) != known).await });
+    Ok(leading(&AbortOnDropHandle::new(watch).await??))
 }
 
 /// Returns if the catalog turns out to be behind, so as to start again with its recovery.
