@@ -14,6 +14,7 @@ mod scheduler;
 mod signposts;
 mod store;
 mod transfers;
+pub mod usage;
 mod view;
 
 pub use budget::Share;

@@ -15,6 +15,7 @@ use tidewell_core::{DatabaseId, PageNo, PageSize, ReadClass};
 use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Kind, Manifest, Result, Sheet};
 
 use crate::pieces::{load_piece, transfer_piece};
+use crate::usage::{Predictor, Usage};
 use crate::{CacheKey, Cached, Store};
 
 /// How many groups are remembered, so that their other pages are found without the directory.
@@ -30,6 +31,8 @@ pub struct Habits {
     /// The newest first, each with the children of one of its interior pages, if any, in ascending order.
     recent: Mutex<VecDeque<(GroupKey, Vec<PageNo>)>>,
     fetches: AtomicU32,
+    /// Absent until a statement has read from it.
+    usage: Mutex<Option<Usage>>,
 }
 
 impl Habits {
@@ -98,6 +101,7 @@ impl Reader {
     pub async fn image(&self, page: PageNo) -> Result<Entry> {
         self.prefetch_sequels(page);
         if let Some(entry) = self.snapshot.wake_set.get(page) {
+            self.count(|usage| usage.read_wake_set(page, entry.bytes.len() as u64));
             return Ok(entry);
         }
         let bucket = GroupKey::bucket_of(page, self.size());
@@ -109,7 +113,10 @@ impl Reader {
         let found = match self.snapshot.sheet_extent(Sheet::number(page)) {
             None => self.search(bucket, page).await?,
             Some(extent) => match self.store.cache().get::<Sheet>(extent.cache_key(self.database)) {
-                Some(sheet) => self.search(sheet.home(page, self.size()), page).await?,
+                Some(sheet) => {
+                    self.count(|usage| usage.read(extent));
+                    self.search(sheet.home(page, self.size()), page).await?
+                }
                 None => self.search_by_guess(extent, bucket, page).await?,
             },
         };
@@ -129,6 +136,7 @@ impl Reader {
             return Ok(Some(entry));
         }
         // A page that no leader names is probably in its bucket, so that is fetched beside the directory.
+        self.extents(bucket).for_each(|extent| _ = self.predict::<Block>(Predictor::Bucket, extent));
         let exact = async { self.search(self.sheet(sheet).await?.home(page, self.size()), page).await };
         tokio::select! {
             biased;
@@ -153,6 +161,7 @@ impl Reader {
     /// Brings the group that a page leads into the cache.
     pub async fn prefetch(&self, page: PageNo) {
         if let Some(group) = self.group_led_by(page) {
+            self.extents(group).for_each(|extent| _ = self.predict::<Block>(Predictor::Signposts, extent));
             self.stack(group).await.ok();
         }
     }
@@ -164,7 +173,38 @@ impl Reader {
             && let Some(group) = self.group_led_by(page).or_else(|| self.snapshot.habits.parents_group(page))
         {
             children.sort_unstable();
+            self.prefetch_sheets(&children);
             self.snapshot.habits.remember(group, children);
+        }
+    }
+
+    /// A statement that fetches more groups ahead than are remembered will need the directory to find their leaves.
+    fn prefetch_sheets(&self, children: &[PageNo]) {
+        let is_busy = self.snapshot.habits.recent.lock().len() == GROUPS_REMEMBERED;
+        let ends = [children.first(), children.last()].into_iter().flatten();
+        let ends = ends.filter(|_| is_busy && self.store.class() == ReadClass::Prefetch);
+        for extent in ends.filter_map(|&page| self.snapshot.sheet_extent(Sheet::number(page))) {
+            if self.predict::<Sheet>(Predictor::Directory, extent) {
+                let reader = self.clone();
+                tokio::spawn(async move { reader.sheet(extent).await.ok() });
+            }
+        }
+    }
+
+    /// Gives whether a piece has to be fetched, and if so counts it.
+    fn predict<T: Cached>(&self, predictor: Predictor, extent: Extent) -> bool {
+        let is_missing = !self.store.cache().has::<T>(extent.cache_key(self.database));
+        if is_missing {
+            self.count(|usage| usage.ask(predictor, extent));
+        }
+        is_missing
+    }
+
+    fn count(&self, note: impl FnOnce(&mut Usage)) {
+        if self.store.class() != ReadClass::Background {
+            let new =
+                || Usage::new(self.store.prefetched().clone(), self.snapshot.wake_set.memory_bytes() as u64);
+            note(self.snapshot.habits.usage.lock().get_or_insert_with(new));
         }
     }
 
@@ -203,7 +243,7 @@ impl Reader {
         let first = crown.sequel(page).filter(|_| self.store.class() != ReadClass::Background);
         let sequels = std::iter::successors(first, |&leader| crown.sequel(leader)).take(SEQUELS_AHEAD);
         for extent in sequels.filter_map(GroupKey::led_by).flat_map(|group| self.extents(group)) {
-            if !self.store.cache().has::<Block>(extent.cache_key(self.database)) {
+            if self.predict::<Block>(Predictor::Sequels, extent) {
                 let reader = Self { store: self.store.in_class(ReadClass::Prefetch), ..self.clone() };
                 tokio::spawn(async move { reader.block(extent).await.ok() });
             }
@@ -213,6 +253,9 @@ impl Reader {
     async fn search(&self, group: GroupKey, page: PageNo) -> Result<Option<Entry>> {
         let found = self.find_in(&self.stack(group).await?, page)?;
         let habits = &self.snapshot.habits;
+        if found.is_some() {
+            self.count(|usage| self.extents(group).for_each(|extent| usage.read(extent)));
+        }
         if found.is_some() && habits.recent.lock().iter().all(|recent| recent.0 != group) {
             habits.remember(group, Vec::new());
         }

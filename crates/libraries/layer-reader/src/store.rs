@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use crate::budget::Budget;
 use crate::scheduler::{Request, Scheduler, Ticket};
 use crate::transfers::Transfers;
+use crate::usage::Totals;
 use crate::{Cache, DiskCache, Load, Share, Tenant};
 
 /// Uploads, listings and deletions that nobody waits for.
@@ -63,6 +64,7 @@ struct Shared {
     budget: Arc<Budget>,
     background: Semaphore,
     work_mib: Semaphore,
+    prefetched: Arc<Totals>,
 }
 
 struct Caches {
@@ -91,6 +93,7 @@ impl Store {
             budget,
             background: Semaphore::new(BACKGROUND_CALLS),
             work_mib: Semaphore::new((options.work_bytes >> 20) as usize),
+            prefetched: Arc::default(),
             options,
         };
         Self {
@@ -100,6 +103,10 @@ impl Store {
             class: ReadClass::Demand,
             packs_in_flight: PACKS_IN_FLIGHT_MAX,
         }
+    }
+
+    pub fn prefetched(&self) -> &Arc<Totals> {
+        &self.shared.prefetched
     }
 
     #[must_use]

@@ -4,7 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tidewell_layer_reader::Store;
-use tidewell_node::metrics::{self, Counter, Gauge, Histogram, RecentTimes};
+use tidewell_layer_reader::usage::Predictor;
+use tidewell_node::metrics::{self, Counter, Family, Gauge, Histogram, RecentTimes};
 
 use crate::memory::Memory;
 
@@ -32,6 +33,7 @@ pub struct Metrics {
     ingest_bytes: Gauge,
     unuploaded_bytes: Gauge,
     store: [Counter; 4],
+    prefetched: [Family<[(&'static str, &'static str); 1], Counter>; 3],
 }
 
 /// Counts a load of a head for as long as it lasts.
@@ -80,6 +82,12 @@ impl Metrics {
                 registry.counter("page_store_read_bytes", "Bytes read from the store"),
                 registry.counter("page_store_written_bytes", "Bytes written to the store"),
             ],
+            prefetched: [
+                ("page_prefetch_asked_bytes", "Stored bytes that a predictor fetched"),
+                ("page_prefetch_used_bytes", "Those that a read then needed"),
+                ("page_prefetch_wasted_bytes", "Those still unread when their snapshot left the cache"),
+            ]
+            .map(|(name, help)| registry.register(name, help, Family::default())),
         }
     }
 
@@ -97,6 +105,11 @@ impl Metrics {
         let totals = [&totals.requests, &totals.errors, &totals.bytes_read, &totals.bytes_written];
         for (counter, total) in self.store.iter().zip(totals) {
             counter.inner().store(total.load(Relaxed), Relaxed);
+        }
+        for ((_, name), bytes) in Predictor::ALL.into_iter().zip(&**store.prefetched()) {
+            for (family, total) in self.prefetched.iter().zip([&bytes.asked, &bytes.used, &bytes.wasted]) {
+                family.get_or_create(&[("predictor", name)]).inner().store(total.load(Relaxed), Relaxed);
+            }
         }
     }
 
