@@ -59,7 +59,8 @@ pub struct ReadPages {
     pub class: ReadClass,
     /// The server gives up once no page has become ready for this long.
     pub patience: Duration,
-    /// With one page: what leads on from it, for the server's [`tidewell_core::Guide`].
+    /// With one page: what leads on from it, for the server's [`tidewell_core::Guide`]. Any route, even an empty
+    /// one, also leads along a chain of overflow pages.
     pub route: Option<Bytes>,
 }
 

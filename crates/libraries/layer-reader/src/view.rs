@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_layer_format::{Entry, Error, Kind, LargeManifest, Point, Records, Result};
 
@@ -70,13 +69,9 @@ impl View {
         Ok(image)
     }
 
-    /// The pages that follow this one in its chain, as far as they can be read without waiting.
-    pub fn rest_of_chain(&self, page: PageNo, image: &Bytes) -> impl Iterator<Item = (PageNo, Bytes)> {
-        let next = |(page, image): &(PageNo, Bytes)| {
-            let next = self.reader.snapshot.outline.shape?.next_in_chain(*page, image)?;
-            Some((next, self.read(next).now_or_never()?.ok()?))
-        };
-        std::iter::successors(Some((page, image.clone())), next).skip(1)
+    /// The page that follows this one, if it is part of a chain.
+    pub fn next_in_chain(&self, page: PageNo, image: &[u8]) -> Option<PageNo> {
+        self.reader.snapshot.outline.shape?.next_in_chain(page, image).filter(|next| next.0 != 0)
     }
 
     async fn image(&self, page: PageNo) -> Result<Entry> {

@@ -1,4 +1,5 @@
-//! Serves one page with those that its reader will need next, which saves a call for each.
+//! Serves one page with those that its reader will need next, which saves a call for each: the rest of a descent, or of
+//! a chain of overflow pages.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -36,7 +37,10 @@ pub async fn serve(
     let (image, view) =
         within(request.patience, server, with_view(server, database, positions, read)).await?;
 
-    let mut next = VecDeque::from((server.guide)(&mut route, page, &image));
+    let mut after = |page, image: &Bytes| {
+        (server.guide)(&mut route, page, image).into_iter().chain(view.next_in_chain(page, image))
+    };
+    let mut next: VecDeque<_> = after(page, &image).collect();
     let (mut onward, mut unfinished) = (Vec::new(), None);
     while let Some(page) = next.pop_front()
         && onward.len() < ONWARD_PAGES_MAX.min(ONWARD_BYTES_MAX / image.len())
@@ -48,7 +52,7 @@ pub async fn serve(
         };
         // If the reader does need this page, it will hear of the failure when it asks.
         let Ok(image) = image else { break };
-        next.extend((server.guide)(&mut route, page, &image));
+        next.extend(after(page, &image));
         onward.push((page, view.point().position, image));
     }
     database.touch(onward.iter().map(|&(page, ..)| page), &server.lessons);

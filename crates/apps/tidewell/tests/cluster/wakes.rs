@@ -115,3 +115,36 @@ async fn a_small_databases_pages_come_in_one_call() {
     assert_eq!(database.value(&format!("SELECT count(*) FROM {}", tables.join(","))).await, 1);
     assert_eq!(calls().await - before, 1.0);
 }
+
+#[tokio::test]
+async fn a_blob_in_reused_pages_reaches_the_compute_in_a_few_calls() {
+    let cluster = start(&NO_HEDGE).await;
+    let database = cluster.api().create("aged").await;
+    database
+        .run(
+            "CREATE TABLE files (data); CREATE TABLE old (k, pad); CREATE INDEX by_k ON old (k);
+             WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 3000)
+             INSERT INTO old SELECT i * 7919 % 3001, zeroblob(3000) FROM n",
+        )
+        .await;
+    for part in 0..16 {
+        database.run(&format!("DELETE FROM old WHERE k % 32 = {part}")).await;
+    }
+    database.run("INSERT INTO files VALUES (randomblob(4000000))").await;
+    let read = "SELECT hex(substr(data, 1, 8) || substr(data, 2000000, 8) || substr(data, -8)) FROM files";
+    let written = database.value(read).await;
+    cluster.api().evict("aged").await;
+
+    let calls = async || {
+        let mut calls = 0.0;
+        for page_server in cluster.nodes().iter().filter(|node| node.role == "page") {
+            let count = cluster.metric(&page_server.name, "tidewell_page_read_seconds_count").await;
+            calls += count.unwrap_or(0.0);
+        }
+        calls
+    };
+    let before = calls().await;
+    assert_eq!(database.value(read).await, written);
+    let made = calls().await - before;
+    assert!((1.0..100.0).contains(&made), "{made} calls for 980 pages");
+}

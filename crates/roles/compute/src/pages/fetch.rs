@@ -73,6 +73,11 @@ impl Pages {
         let (started, claim) = (Instant::now(), &self.claim);
         // Another term may fill an uncommitted position with other changes, and older snapshots share what is fetched.
         let unchanged_until = snapshot.position.min(self.versions().committed());
+        // The page may be part of a chain. If the cache turned the rest down, each of those would bring them again.
+        let follows_chains = class.blocks_a_statement()
+            && wanted.len() == 1
+            && !claim.context.cache.budget().is_far_exceeded();
+        let route = route.or(follows_chains.then(Bytes::new));
         let call = |link, patience| {
             let left = wanted.iter().filter(|(_, fetch)| !fetch.image.initialized());
             let (pages, wanted) = left.map(|wanted| (wanted.0, wanted.clone())).unzip();
