@@ -1,4 +1,4 @@
-//! Compares layouts by what a cold read costs: `cargo run --release -p tidewell-layer-writer --example layouts [ROWS]`.
+//! Compares layouts by what a cold read costs: `cargo run --release -p tidewell-layer-writer --example layouts [ROWS] [PART OF A NAME]`.
 
 #[path = "../tests/shop/mod.rs"]
 mod shop;
@@ -36,12 +36,15 @@ async fn main() {
     println!(
         "| layout | read | rounds | worst | requests | KiB | µs |\n| --- | --- | --- | --- | --- | --- | --- |"
     );
-    for (name, page_bytes, shape) in [
-        ("page order", 4096, None),
-        ("tree order", 4096, Some(SHAPE)),
-        ("tree order, 16 KiB", 16_384, Some(SHAPE)),
-    ] {
-        let mut shop = Shop::new(page_bytes, shape, true);
+    let wanted = std::env::args().nth(2).unwrap_or_default();
+    let layouts = [
+        ("page order", 4096, None, true),
+        ("tree order, 4 KiB", 4096, Some(SHAPE), true),
+        ("tree order, 4 KiB, no rowids", 4096, Some(SHAPE), false),
+        ("tree order, 16 KiB", 16_384, Some(SHAPE), true),
+    ];
+    for (name, page_bytes, shape, rowids) in layouts.into_iter().filter(|layout| layout.0.contains(&wanted)) {
+        let mut shop = Shop::new(page_bytes, shape, rowids);
         shop.write(rows, 0);
         shop.import().await;
         report(&mut shop, &format!("{name}, imported")).await;
