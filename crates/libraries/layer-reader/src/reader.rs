@@ -130,10 +130,11 @@ impl Reader {
         {
             return Ok(Some(entry));
         }
-        if let Some(group) = self.group_led_by(page).or(parents)
-            && let Some(entry) = self.search(group, page).await?
-        {
-            return Ok(Some(entry));
+        // A group outlives its leader if that is freed, so a parent is the better witness.
+        for group in parents.into_iter().chain(self.group_led_by(page)) {
+            if let Some(entry) = self.search(group, page).await? {
+                return Ok(Some(entry));
+            }
         }
         // A page that no leader names is probably in its bucket, so that is fetched beside the directory.
         self.extents(bucket).for_each(|extent| _ = self.predict::<Block>(Predictor::Bucket, extent));

@@ -22,6 +22,9 @@ struct Known {
     read: BTreeSet<PageNo>,
 }
 
+/// Chooses pages to read. It may go through every page of the database, so it runs where it can block.
+type Choice = fn(&Checkpoint, &Layout, &Links) -> Result<BTreeSet<PageNo>>;
+
 impl Checkpoint {
     pub(super) async fn place(self: Arc<Self>) -> Result<Layout> {
         let this = self.clone();
@@ -31,8 +34,8 @@ impl Checkpoint {
             Ok(links)
         });
         let known = Known { links: links.await?, read: BTreeSet::new() };
-        let (mut layout, mut known) = self.clone().place_trees(known).await?;
-        self.read_chains(&mut layout, &mut known).await?;
+        let (layout, known) = self.clone().place_trees(known).await?;
+        let (mut layout, known) = self.read_chains(layout, known).await?;
         blocking(move || {
             layout.place_chains(&self.base.snapshot.table, &known.links);
             Ok(layout)
@@ -75,34 +78,42 @@ impl Checkpoint {
     }
 
     /// Reads the owners of the chains that may have to move, and then those chains.
-    async fn read_chains(&self, layout: &mut Layout, known: &mut Known) -> Result<()> {
-        self.read(known, layout.moved_owners().collect()).await?;
-        // Appends land on the right edge, which costs no request.
-        let at_hand = self.differences().map(|(page, _)| page);
-        if !layout.unowned(&known.links).is_empty() {
-            self.read(
-                known,
-                at_hand.filter(|&page| self.base.snapshot.wake_set.get(page).is_some()).collect(),
-            )
-            .await?;
+    async fn read_chains(self: &Arc<Self>, mut layout: Layout, mut known: Known) -> Result<(Layout, Known)> {
+        let mut pages;
+        let owners: [Choice; 3] =
+            [|_, layout, _| Ok(layout.moved_owners().collect()), Self::owners_at_hand, Self::likely_owners];
+        for choice in owners {
+            (layout, known, pages) = self.choose(layout, known, choice).await?;
+            self.read(&mut known, pages).await?;
         }
-        self.read(known, self.likely_owners(layout, &layout.unowned(&known.links))?).await?;
-        self.extend_sheets(layout, known.links.chains.iter().map(|(_, chain)| chain.first)).await?;
-        if layout.unread_overflow(&known.links).is_empty() {
-            return Ok(());
+        self.extend_sheets(&mut layout, known.links.chains.iter().map(|(_, chain)| chain.first)).await?;
+        let unread: Choice = |_, layout, links| Ok(layout.unread_overflow(links));
+        (layout, known, pages) = self.choose(layout, known, unread).await?;
+        if pages.is_empty() {
+            return Ok((layout, known));
         }
         // A chain in reused pages may be all differences, which can be read together. The rest is read link by link.
         let changed = self.differences().map(|(page, _)| page);
-        self.read(known, changed.filter(|&page| layout.before.role(page) == Role::Overflow).collect())
-            .await?;
+        let changed = changed.filter(|&page| layout.before.role(page) == Role::Overflow).collect();
+        self.read(&mut known, changed).await?;
+        (layout, known, pages) = self.choose(layout, known, unread).await?;
         let seen = Mutex::default();
-        let follow = |page| self.follow(page, &known.links, &seen);
-        let followed: Vec<_> = layout.unread_overflow(&known.links).into_iter().map(follow).collect();
+        let followed: Vec<_> = pages.into_iter().map(|page| self.follow(page, &known.links, &seen)).collect();
         let next: Vec<_> = stream::iter(followed).buffer_unordered(READS_IN_FLIGHT).try_concat().await?;
-        self.extend_sheets(layout, next.iter().map(|link| link.0)).await?;
+        self.extend_sheets(&mut layout, next.iter().map(|link| link.0)).await?;
         known.links.next.extend(next);
         known.links.tidy(self.page_count);
-        Ok(())
+        Ok((layout, known))
+    }
+
+    async fn choose(
+        self: &Arc<Self>,
+        layout: Layout,
+        known: Known,
+        choice: Choice,
+    ) -> Result<(Layout, Known, BTreeSet<PageNo>)> {
+        let this = self.clone();
+        blocking(move || choice(&this, &layout, &known.links).map(|pages| (layout, known, pages))).await
     }
 
     /// The links of a chain from this page on, but for those that are known, and up to one that has been seen.
@@ -151,10 +162,18 @@ impl Checkpoint {
         Ok(pages)
     }
 
-    /// The differences that write the number of one of these pages. A number that replaces another may be written
-    /// only in part, so if any of the pages has been in use before, also those of leaves that have chains.
-    fn likely_owners(&self, layout: &Layout, unowned: &BTreeSet<PageNo>) -> Result<BTreeSet<PageNo>> {
-        let mut pages = BTreeSet::new();
+    /// If a chain lacks an owner, the differences of the wake set's pages. Appends land there, and it takes no request.
+    fn owners_at_hand(&self, layout: &Layout, links: &Links) -> Result<BTreeSet<PageNo>> {
+        let changed = self.differences().map(|(page, _)| page);
+        let at_hand: BTreeSet<_> =
+            changed.filter(|&page| self.base.snapshot.wake_set.get(page).is_some()).collect();
+        Ok(if at_hand.is_empty() || layout.unowned(links).is_empty() { BTreeSet::new() } else { at_hand })
+    }
+
+    /// The differences that write the number of an unowned chain. A number that replaces another may be written
+    /// only in part, so if any such chain starts in a reused page, also those of leaves that have chains.
+    fn likely_owners(&self, layout: &Layout, links: &Links) -> Result<BTreeSet<PageNo>> {
+        let (mut pages, unowned) = (BTreeSet::new(), layout.unowned(links));
         let Some((lowest, highest)) = unowned.first().zip(unowned.last()) else { return Ok(pages) };
         let is_reuse = lowest.0 <= self.base.snapshot.outline.page_count;
         for (page, entry) in self.differences() {
