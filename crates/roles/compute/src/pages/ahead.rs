@@ -16,7 +16,7 @@ use super::fetch::Fetch;
 /// Twice what a scan reads ahead.
 const BYTES_MAX: usize = 4 << 20;
 /// For all snapshots together. It is outside the cache's budget, but as a rule these are the cache's own images.
-pub const ALL_BYTES_MAX: usize = 64 << 20;
+pub const ALL_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Default)]
 pub struct Ahead {

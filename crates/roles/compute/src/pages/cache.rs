@@ -2,12 +2,16 @@
 //!
 //! Each database keeps its pages in a map of its own, so a read takes no global lock and an eviction of one
 //! database visits no other's pages. That map stays when the database is suspended, until the clock empties it.
+//!
+//! A page that a lock holder misses delays every writer behind it. So while a database has writers waiting, its pages
+//! are charged to a small *reserve* beside the budget, and the clock passes over those that the reserve covers.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -19,18 +23,27 @@ use crate::Key;
 
 /// What a database's entry costs with no page in it.
 const DATABASE_BYTES: usize = 3 << 10;
+const RESERVE_BYTES: usize = 32 << 20;
 
 pub struct Budget {
     used_bytes: AtomicUsize,
     /// The part of that which is changes not yet settled.
     recent_bytes: AtomicUsize,
+    /// What the reserve covers, which `used_bytes` leaves out.
+    reserved_bytes: AtomicUsize,
     bytes_max: usize,
     exceeded: Notify,
 }
 
 impl Budget {
     pub fn new(bytes_max: usize) -> Arc<Self> {
-        Arc::new(Self { used_bytes: 0.into(), recent_bytes: 0.into(), bytes_max, exceeded: Notify::new() })
+        Arc::new(Self {
+            used_bytes: 0.into(),
+            recent_bytes: 0.into(),
+            reserved_bytes: 0.into(),
+            bytes_max,
+            exceeded: Notify::new(),
+        })
     }
 
     pub fn change(&self, added: usize, removed: usize) {
@@ -46,6 +59,12 @@ impl Budget {
     pub fn change_recent(&self, added: usize, removed: usize) {
         self.recent_bytes.fetch_add(added.wrapping_sub(removed), Relaxed);
         self.change(added, removed);
+    }
+
+    /// Changes one database's part of the reserve from `held` to `wanted`, or as near as it can, and gives the new part.
+    pub fn reserve(&self, held: usize, wanted: usize) -> usize {
+        let part = |all: usize| wanted.min(RESERVE_BYTES - (all - held));
+        part(self.reserved_bytes.update(Relaxed, Relaxed, |all| all - held + part(all)))
     }
 
     /// Changes that old snapshots hold back would otherwise push out every page, of every database.
@@ -130,7 +149,7 @@ impl Cache {
         let next = |(key, versions): (&Key, &Arc<_>)| (*key, Arc::clone(versions));
         let (key, versions): (_, Arc<Mutex<Versions>>) =
             self.databases.lock().range((hand, Bound::Unbounded)).next().map(next)?;
-        versions.lock().sweep();
+        versions.lock().sweep(Instant::now());
         drop(versions);
         self.remove_if_unused(key);
         Some(key)

@@ -1,6 +1,7 @@
 //! Snapshots as the engine reads them.
 
 use std::sync::{Arc, Once};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -38,6 +39,12 @@ impl Pages {
         self.versions.lock()
     }
 
+    /// Counts a writer as waiting for the lock until the result is dropped, which keeps these pages in the cache.
+    pub fn note_waiter(&self) -> Waiter<'_> {
+        self.versions().begin_wait();
+        Waiter(self)
+    }
+
     /// A snapshot at the tip.
     pub fn snapshot(self: &Arc<Self>) -> Arc<dyn tidewell_engine::Snapshot> {
         let mut versions = self.versions();
@@ -48,6 +55,14 @@ impl Pages {
             first_miss: Once::new(),
             ahead: Mutex::default(),
         })
+    }
+}
+
+pub struct Waiter<'a>(&'a Pages);
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.0.versions().end_wait(Instant::now());
     }
 }
 

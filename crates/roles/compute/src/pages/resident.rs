@@ -12,6 +12,8 @@ use super::cache::Budget;
 
 /// What a page costs beyond its image, in the map, the ring and the allocator.
 const ENTRY_BYTES: usize = 112;
+/// The most of the reserve that one database takes.
+const RESERVED_BYTES_MAX: usize = 16 << 20;
 
 struct Held {
     /// Empty once the page has changed in a way that this compute didn't see.
@@ -27,12 +29,22 @@ pub struct Resident {
     /// The clock: each key of `pages` once, with the hand at the front.
     ring: VecDeque<PageNo>,
     bytes: usize,
+    /// The part of those that is charged to the reserve, and not to the budget.
+    reserved_bytes: usize,
+    uses_reserve: bool,
     budget: Arc<Budget>,
 }
 
 impl Resident {
     pub fn new(budget: Arc<Budget>) -> Self {
-        Self { pages: FxHashMap::default(), ring: VecDeque::new(), bytes: 0, budget }
+        Self {
+            pages: FxHashMap::default(),
+            ring: VecDeque::new(),
+            bytes: 0,
+            reserved_bytes: 0,
+            uses_reserve: false,
+            budget,
+        }
     }
 
     pub fn budget(&self) -> &Arc<Budget> {
@@ -41,6 +53,16 @@ impl Resident {
 
     pub fn is_empty(&self) -> bool {
         self.pages.is_empty()
+    }
+
+    pub fn use_reserve(&mut self, uses_reserve: bool) {
+        self.uses_reserve = uses_reserve;
+        self.account(0, 0);
+    }
+
+    /// Whether a page that has been fetched is worth keeping.
+    pub fn has_room(&self) -> bool {
+        self.uses_reserve || !self.budget.is_far_exceeded()
     }
 
     pub fn get(&mut self, page: PageNo, at: Position) -> Option<&Bytes> {
@@ -81,7 +103,8 @@ impl Resident {
     pub fn sweep(&mut self) {
         let mut removed = 0;
         for _ in 0..self.ring.len().div_ceil(16).min(4096) {
-            let Some(page) = self.ring.pop_front() else { break };
+            let is_over = |_: &mut PageNo| self.bytes - removed > self.reserved_bytes;
+            let Some(page) = self.ring.pop_front_if(is_over) else { break };
             let Entry::Occupied(mut slot) = self.pages.entry(page) else {
                 unreachable!("the ring lists keys")
             };
@@ -105,13 +128,18 @@ impl Resident {
     }
 
     fn account(&mut self, added: usize, removed: usize) {
+        let charged = self.bytes - self.reserved_bytes;
         self.bytes = self.bytes + added - removed;
-        self.budget.change(added, removed);
+        let wanted = if self.uses_reserve { self.bytes.min(RESERVED_BYTES_MAX) } else { 0 };
+        if wanted != self.reserved_bytes {
+            self.reserved_bytes = self.budget.reserve(self.reserved_bytes, wanted);
+        }
+        self.budget.change(self.bytes - self.reserved_bytes, charged);
     }
 }
 
 impl Drop for Resident {
     fn drop(&mut self) {
-        self.budget.change(0, self.bytes);
+        self.account(0, self.bytes);
     }
 }

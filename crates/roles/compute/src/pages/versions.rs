@@ -15,6 +15,7 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -26,6 +27,8 @@ const HELD_BACK_BYTES_MAX: usize = 8 << 20;
 /// Pages share this many entries of `last_changed`.
 const BUCKETS: usize = 256;
 const CHANGE_BYTES: usize = 64;
+/// A line that has just emptied is likely to form again, the more so if its pages are dropped.
+const RESERVE_LINGERS: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Snapshot {
@@ -60,6 +63,9 @@ pub struct Versions {
     last_changed: Vec<Position>,
     start: Position,
     resident: Resident,
+    /// The writers that are waiting for the lock, and when the last one stopped.
+    waiters: u32,
+    waited_until: Option<Instant>,
 }
 
 impl Versions {
@@ -75,6 +81,8 @@ impl Versions {
             last_changed: Vec::new(),
             start: start.position,
             resident,
+            waiters: 0,
+            waited_until: None,
         }
     }
 
@@ -139,7 +147,7 @@ impl Versions {
     /// Keeps an image that a snapshot fetched at the position that [`Versions::find`] named.
     pub fn fetched(&mut self, page: PageNo, snapshot: Position, at: Position, image: &Bytes) {
         let outdated = snapshot < self.settled && self.last_changed(page) > at;
-        if outdated || self.resident.budget().is_far_exceeded() {
+        if outdated || !self.resident.has_room() {
             return;
         }
         let changes = self.recent.get_mut(&page);
@@ -231,7 +239,19 @@ impl Versions {
         drop(self.resident.take());
     }
 
-    pub fn sweep(&mut self) {
+    /// A writer begins to wait for the lock.
+    pub fn begin_wait(&mut self) {
+        self.waiters += 1;
+        self.resident.use_reserve(true);
+    }
+
+    pub fn end_wait(&mut self, now: Instant) {
+        (self.waiters, self.waited_until) = (self.waiters - 1, Some(now));
+    }
+
+    pub fn sweep(&mut self, now: Instant) {
+        let lingers = self.waited_until.is_some_and(|until| now < until + RESERVE_LINGERS);
+        self.resident.use_reserve(self.waiters > 0 || lingers);
         self.settle();
         while self.settled < self.committed && self.resident.budget().has_too_much_recent() {
             self.settle_next();
@@ -314,7 +334,7 @@ mod tests {
             busy.commit(Position(position));
         }
         assert!(budget.used_bytes() > 900 << 10, "while there is room, it holds back what it likes");
-        busy.sweep();
+        busy.sweep(Instant::now());
         assert!((200 << 10..300 << 10).contains(&budget.used_bytes()), "{}", budget.used_bytes());
         assert!(matches!(busy.find(PageNo(1), old), Found::At(position) if position == old));
     }
@@ -357,7 +377,7 @@ mod tests {
                         }
                     }
                     8..10 => versions.commit(Position(random.random_range(0..states.len() as u64))),
-                    10 => versions.sweep(),
+                    10 => versions.sweep(Instant::now()),
                     11..14 if !fetches.is_empty() => {
                         let (index, snapshot, named): (u32, _, Position) =
                             fetches.swap_remove(random.random_range(0..fetches.len()));

@@ -59,6 +59,10 @@ impl Line {
         self.waiting.load(Relaxed) == 0
     }
 
+    pub fn is_held(&self) -> bool {
+        self.lock.available_permits() == 0
+    }
+
     /// Turns away those who wait, and all who come.
     pub fn close(&self) {
         self.lock.close();

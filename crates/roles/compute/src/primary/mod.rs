@@ -111,6 +111,7 @@ impl Primary {
     }
 
     async fn take_turn(self: &Arc<Self>) -> Result<Turn, ComputeError> {
+        let _waiter = self.line.is_held().then(|| self.pages.note_waiter());
         let permit = self.line.lock().await.map_err(|denial| match denial {
             Denial::TooLong => {
                 failure::overloaded("the database has more writers waiting than it can serve in time")
