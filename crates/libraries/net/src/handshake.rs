@@ -81,8 +81,8 @@ impl Handshaker {
         Self { identity, executor, connector, acceptor }
     }
 
-    pub async fn dial(&self, address: &str) -> io::Result<(Process, Reader, Writer)> {
-        let mut socket = self.executor.adopt(tune(TcpStream::connect(address).await?)?)?;
+    pub async fn dial(&self, socket: TcpStream) -> io::Result<(Process, Reader, Writer)> {
+        let mut socket = self.executor.adopt(tune(socket)?)?;
         let encrypt = self.needs_tls(&socket)?;
         socket.write_u8(encrypt.into()).await?;
         let halves = if encrypt {

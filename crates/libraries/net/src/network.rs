@@ -2,21 +2,25 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewell_executor::Executor;
 use tidewell_wire::row::Process;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, SetOnce};
+use tokio::time::timeout;
 
 use crate::handshake::{Handshaker, Identity, Reader, Writer};
 use crate::{Link, Router};
 
 /// Until this long after a failed dial, messages to its address fail at once.
 const REDIAL_AFTER: Duration = Duration::from_millis(20);
-const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(3);
+/// How long messages wait in a link that is opening.
+const OPENING_WAIT_MAX: Duration = Duration::from_secs(3);
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct Network(Arc<Shared>);
@@ -100,7 +104,9 @@ impl Network {
                     Ok((socket, _)) => {
                         let (network, link) = (network.clone(), Link::new(None, network.0.flusher.clone()));
                         network.executor().clone().spawn(async move {
-                            network.run(link, network.0.handshaker.accept(socket)).await
+                            let opened =
+                                within(HANDSHAKE_TIME_MAX, network.0.handshaker.accept(socket)).await;
+                            network.run(link, opened).await
                         });
                     }
                     Err(error) => {
@@ -128,7 +134,7 @@ impl Network {
         let link = Link::new(Some(address.to_owned()), self.0.flusher.clone());
         dialed.insert(address.to_owned(), link.clone());
         let (network, new, address) = (self.clone(), link.clone(), address.to_owned());
-        self.executor().spawn(async move { network.run(new, network.0.handshaker.dial(&address)).await });
+        self.executor().spawn(async move { network.dial(new, address).await });
         link
     }
 
@@ -148,10 +154,27 @@ impl Network {
         result
     }
 
-    async fn run(&self, link: Link, handshake: impl Future<Output = io::Result<(Process, Reader, Writer)>>) {
-        let opened = tokio::time::timeout(HANDSHAKE_TIME_MAX, handshake).await;
+    /// A peer that has taken the connection and is slow to greet is busy, and dialing again would only add to its work.
+    /// So the messages that have waited fail with their link, and a new link takes over the same handshake.
+    async fn dial(&self, mut link: Link, address: String) {
+        let socket = within(OPENING_WAIT_MAX, TcpStream::connect(&address)).await;
+        let greet = async { self.0.handshaker.dial(socket?).await };
+        let mut handshake = pin!(within(HANDSHAKE_TIME_MAX, greet));
+        loop {
+            match timeout(OPENING_WAIT_MAX, &mut handshake).await {
+                Ok(opened) => return self.run(link, opened).await,
+                Err(late) => {
+                    let next = Link::new(Some(address.clone()), self.0.flusher.clone());
+                    self.0.dialed.write().insert(address.clone(), next.clone());
+                    self.run(std::mem::replace(&mut link, next), Err(late.into())).await;
+                }
+            }
+        }
+    }
+
+    async fn run(&self, link: Link, opened: io::Result<(Process, Reader, Writer)>) {
         let router = self.0.router.wait().await;
-        match opened.unwrap_or_else(|timeout| Err(timeout.into())) {
+        match opened {
             Ok(connection) => link.run(connection, router).await,
             Err(error) => {
                 if error.kind() == io::ErrorKind::Other {
@@ -162,4 +185,8 @@ impl Network {
         }
         router.on_close.iter().for_each(|hook| hook(&link));
     }
+}
+
+async fn within<T>(limit: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(limit, work).await?
 }

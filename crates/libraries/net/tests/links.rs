@@ -129,3 +129,16 @@ async fn a_streamed_call_gets_every_reply_large_or_small() {
     let unserved: Vec<_> = link.stream(&Ping).collect().await;
     assert_eq!(unserved, [Err(CallError::NotSent)]);
 }
+
+#[tokio::test]
+async fn a_peer_that_is_slow_to_greet_is_dialed_only_once() {
+    let (busy, address) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), server(echo()).await);
+    let (network, front) = (network("secret", Router::new()), busy.local_addr().unwrap().to_string());
+    assert_eq!(network.link(&front).call(&Echo("early".into())).await, Err(CallError::NotSent));
+
+    let reply = network.link(&front).call(&Echo("late".into()));
+    let mut first = busy.accept().await.unwrap().0;
+    let mut peer = tokio::net::TcpStream::connect(address).await.unwrap();
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut first, &mut peer).await });
+    assert_eq!(reply.await.unwrap(), "late");
+}
