@@ -7,6 +7,9 @@
 //! Each turn takes one of its database's seats. However many statements a database has, only that many are running
 //! or queued for a thread, so a flood of long ones waits behind itself and not in front of its neighbours.
 //!
+//! A fiber is *urgent* while it holds a lock that another writer waits for. It then needs no seat, and its slice grows
+//! with the time that it spends queued. Otherwise every wait for a thread would also be a wait of each writer in line.
+//!
 //! A fiber may wake on another thread, so code on it must not wait while it holds a lock or a reference into a
 //! thread-local. SQLite calls the VFS and the progress handler with none of its global mutexes held. The compiler
 //! may reuse a thread-local's address within a function, so the functions here that use one are never inlined.
@@ -21,7 +24,9 @@ use std::{future, io, mem, ptr};
 
 use corosensei::stack::{DefaultStack, Stack};
 use corosensei::{Coroutine, Yielder};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
+use tokio::sync::SemaphorePermit;
 
 use crate::budget::Budget;
 use crate::stopwatch::{Stopwatch, thread_cpu};
@@ -33,6 +38,9 @@ const STACK_USE_MAX: usize = 4 << 20;
 const IDLE_STACKS_MAX: usize = 1024;
 /// How long a fiber runs before it lets other tasks have the thread.
 const SLICE: Duration = Duration::from_micros(200);
+/// An urgent fiber's slice is this part of its last wait for a thread.
+const WAIT_AN_URGENT_SLICE: u32 = 4;
+const URGENT_SLICE_MAX: Duration = Duration::from_millis(4);
 /// Work on a value this large may go on for seconds inside one instruction, where nothing can make it share. A fiber
 /// that allocates one runs in long slices from then on, and its thread first hands its other tasks to another.
 const HEAVY_BYTES: i64 = 1 << 20;
@@ -71,6 +79,8 @@ struct Turn<'a> {
     cpu_before: Duration,
     stack_floor: usize,
     weight: Cell<Weight>,
+    is_urgent: Cell<bool>,
+    urgent_slice: Duration,
     /// The turn ended only to let others run, so nothing will wake the fiber.
     gave_way: Cell<bool>,
     short_steps: Cell<u8>,
@@ -89,10 +99,20 @@ impl<'a> Turn<'a> {
             cpu_before: Duration::ZERO,
             stack_floor: 0,
             weight: Cell::new(Weight::Light),
+            is_urgent: Cell::new(false),
+            urgent_slice: SLICE,
             gave_way: Cell::new(false),
             short_steps: Cell::new(0),
             unreported_bytes: Cell::new(0),
             stuck_at: Cell::new(None),
+        }
+    }
+
+    fn slice(&self) -> Duration {
+        match (self.weight.get(), self.is_urgent.get()) {
+            (Weight::Heavy, _) => HEAVY_SLICE,
+            (_, true) => self.urgent_slice,
+            (_, false) => SLICE,
         }
     }
 
@@ -143,6 +163,8 @@ struct Fiber<'a> {
     yielder: *const Yielder<(), ()>,
     stack_floor: usize,
     weight: Weight,
+    is_urgent: bool,
+    urgent_slice: Duration,
     budget: &'a Arc<Budget>,
     cpu: &'a mut Duration,
 }
@@ -150,7 +172,11 @@ struct Fiber<'a> {
 // SAFETY: the work is `Send`, and what it keeps on its stack while parked is tied to no thread (see above).
 unsafe impl Send for Fiber<'_> {}
 
-impl Fiber<'_> {
+impl<'a> Fiber<'a> {
+    fn seat(&self) -> OptionFuture<impl Future<Output = SemaphorePermit<'a>> + use<'a>> {
+        (!self.is_urgent).then(|| self.budget.seat()).into()
+    }
+
     fn resume(&mut self, waker: Option<&Waker>) -> Stop {
         let Some(coroutine) = &mut self.coroutine else { return Stop::Finished };
         let turn = Turn {
@@ -159,6 +185,8 @@ impl Fiber<'_> {
             cpu_before: *self.cpu,
             stack_floor: self.stack_floor,
             weight: self.weight.into(),
+            is_urgent: self.is_urgent.into(),
+            urgent_slice: self.urgent_slice,
             ..Turn::new(self.budget)
         };
         let stopwatch = Stopwatch::start(turn.started);
@@ -171,7 +199,8 @@ impl Fiber<'_> {
         let used = stopwatch.stop();
         *self.cpu += used;
         self.budget.cpu_ns.fetch_add(used.as_nanos() as u64, Relaxed);
-        (self.yielder, self.weight) = (turn.yielder.get(), turn.weight.get());
+        (self.yielder, self.weight, self.is_urgent) =
+            (turn.yielder.get(), turn.weight.get(), turn.is_urgent.get());
         let Some(done) = self.coroutine.take_if(|coroutine| coroutine.done()) else {
             return if turn.gave_way.get() { Stop::GaveWay } else { Stop::Waits };
         };
@@ -222,6 +251,16 @@ pub async fn run<T: Send>(
     cpu: &mut Duration,
     work: impl FnOnce() -> T + Send,
 ) -> io::Result<T> {
+    run_as(false, budget, cpu, work).await
+}
+
+/// As [`run`], for work that may be urgent from its start.
+pub async fn run_as<T: Send>(
+    is_urgent: bool,
+    budget: &Arc<Budget>,
+    cpu: &mut Duration,
+    work: impl FnOnce() -> T + Send,
+) -> io::Result<T> {
     let stack = take_stack()?;
     let mut result = None;
     let work: Box<dyn FnOnce() + Send + '_> = Box::new(|| result = Some(work()));
@@ -236,10 +275,12 @@ pub async fn run<T: Send>(
         })),
         yielder: ptr::null(),
         weight: Weight::Light,
+        is_urgent,
+        urgent_slice: SLICE,
         budget,
         cpu,
     };
-    let mut seat = budget.seat().await;
+    let mut seat = fiber.seat().await;
     loop {
         let stop = future::poll_fn(|context| Poll::Ready(fiber.resume(Some(context.waker())))).await;
         drop(seat);
@@ -247,11 +288,13 @@ pub async fn run<T: Send>(
             Stop::Finished => break,
             Stop::Waits => {
                 futures::pending!();
-                seat = budget.seat().await;
+                seat = fiber.seat().await;
             }
             Stop::GaveWay => {
-                seat = budget.seat().await;
+                seat = fiber.seat().await;
+                let queued = Instant::now();
                 tokio::task::yield_now().await;
+                fiber.urgent_slice = (queued.elapsed() / WAIT_AN_URGENT_SLICE).clamp(SLICE, URGENT_SLICE_MAX);
             }
         }
     }
@@ -290,9 +333,7 @@ fn poll<F: Future>(future: Pin<&mut F>) -> Result<Result<F::Output, *const Yield
 
 /// Lets other tasks run if this turn has used its slice.
 pub fn share_thread() -> Result<(), Cancelled> {
-    let is_due = |turn: &Turn<'_>| {
-        turn.started.elapsed() > if turn.weight.get() == Weight::Heavy { HEAVY_SLICE } else { SLICE }
-    };
+    let is_due = |turn: &Turn<'_>| turn.started.elapsed() > turn.slice();
     match with_turn(|turn| turn.waker.map(|_| is_due(turn))).flatten() {
         Some(true) => give_way(),
         Some(false) => Ok(()),
@@ -332,6 +373,10 @@ pub fn cpu_time() -> Duration {
 /// The budget of the database whose work is running.
 pub(super) fn budget() -> Option<Arc<Budget>> {
     with_turn(|turn| turn.budget.clone())
+}
+
+pub fn set_urgent(is_urgent: bool) {
+    with_turn(|turn| turn.is_urgent.set(is_urgent));
 }
 
 /// The statement that is about to run has a function whose work is the product of two lengths.

@@ -102,6 +102,7 @@ impl DatabaseFile {
     /// Takes a snapshot unless the transaction has one. True if SQLite must read the schema afresh.
     pub fn begin_statement(&mut self) -> Result<bool, Error> {
         (self.failure, self.was_stale) = (None, false);
+        fiber::set_urgent(self.keeps_writers_waiting());
         self.is_fresh = !self.is_shared && !self.is_observed;
         if !self.is_fresh {
             return Ok(false);
@@ -169,6 +170,10 @@ impl DatabaseFile {
 
     pub fn holds_write_lock(&self) -> bool {
         self.write_lock.is_some()
+    }
+
+    pub fn keeps_writers_waiting(&self) -> bool {
+        self.write_lock.as_ref().is_some_and(|lock| lock.is_awaited())
     }
 
     /// Whether SQLite holds no lock, as is right between transactions.
@@ -333,6 +338,7 @@ impl File for DatabaseFile {
         }
         let page_bytes = self.page_size.bytes() as u64;
         let page = (offset / page_bytes) as u32 + 1;
+        fiber::set_urgent(self.keeps_writers_waiting());
         let written = self.writes.as_ref().map_or(Ok(None), |writes| writes.get(page)).map_err(spill_error);
         let image = written
             .and_then(|written| {

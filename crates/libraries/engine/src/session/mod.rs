@@ -161,7 +161,11 @@ impl Session {
             Box::pin(scout(&database, &lookout, plan, &stored_sql)).await;
             future::pending::<Infallible>().await
         };
-        let run = fiber::run(database.budget(), &mut self.cpu, || {
+        let is_urgent = match &early_lock {
+            Some(lock) => lock.as_ref().is_ok_and(|lock| lock.is_awaited()),
+            None => self.stream.connection.as_ref().is_some_and(|it| it.file().keeps_writers_waiting()),
+        };
+        let run = fiber::run_as(is_urgent, database.budget(), &mut self.cpu, || {
             Request::serve(&mut self.stream, access, early_lock, work)
         });
         let served = tokio::select! {
