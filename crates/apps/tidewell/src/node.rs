@@ -3,7 +3,7 @@
 use anyhow::Result;
 use rustix::process::{Resource, getrlimit};
 use tidewell_engine::{TREE_SHAPE, follow_route};
-use tidewell_executor::give_way;
+use tidewell_executor::never_preempt;
 use tidewell_node::NodeArgs;
 
 /// A storm's worth of connections.
@@ -37,7 +37,7 @@ pub struct Arguments<O: clap::Args> {
     #[command(flatten)]
     options: O,
     #[arg(skip)]
-    gives_way: bool,
+    never_preempts: bool,
     #[arg(skip = 512usize)]
     blocking_threads_max: usize,
 }
@@ -56,10 +56,11 @@ pub fn run(role: Role) -> Result<()> {
         Role::Gateway(arguments) => arguments.run(tidewell_gateway::run),
         Role::Compute(arguments) => arguments.run(tidewell_compute::run),
         Role::Log(arguments) => arguments.run(tidewell_log::run),
-        // A commit waits for a log node, and as a rule not for a page server.
+        // A commit waits for a log node, and as a rule not for a page server. But one that misses a page waits with the
+        // write lock held, so a page server keeps its share of the CPU. See journal/starvation.md.
         Role::Page(arguments) => {
             mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PAGE_PURGE_DELAY_MS);
-            Arguments { gives_way: true, blocking_threads_max: PAGE_BLOCKING_THREADS_MAX, ..arguments }
+            Arguments { never_preempts: true, blocking_threads_max: PAGE_BLOCKING_THREADS_MAX, ..arguments }
                 .run(async |node, options| tidewell_page::run(node, options, TREE_SHAPE, follow_route).await)
         }
         Role::Catalog(arguments) => arguments.run(tidewell_catalog::run),
@@ -79,13 +80,13 @@ fn widen_file_table() -> Result<()> {
 impl<O: clap::Args> Arguments<O> {
     fn run(self, role: impl AsyncFnOnce(NodeArgs, O) -> Result<()>) -> Result<()> {
         let threads = self.node.thread_count()?;
-        let gives_way = self.gives_way;
+        let never_preempts = self.never_preempts;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(threads.get())
             .max_blocking_threads(self.blocking_threads_max)
             .on_thread_start(move || {
-                if gives_way {
-                    give_way();
+                if never_preempts {
+                    never_preempt();
                 }
             })
             .enable_all()

@@ -26,7 +26,7 @@ use tokio::runtime::Handle;
 use crate::desk::Manner;
 use crate::pool::Pool;
 pub use crate::pool::block_in_place;
-pub use crate::priority::give_way;
+pub use crate::priority::never_preempt;
 pub use crate::spin::Spin;
 
 #[derive(Clone)]
@@ -49,7 +49,7 @@ impl Executor {
         Pool::start(threads, spin_max, false).map(|pool| Self(Kind::Pool(pool)))
     }
 
-    /// The same with threads that [`give_way`], and never spin.
+    /// The same with threads that give way to others on a contested core, and never spin.
     pub fn start_giving_way(threads: usize) -> io::Result<Self> {
         Pool::start(threads, Duration::ZERO, true).map(|pool| Self(Kind::Pool(pool)))
     }

@@ -25,11 +25,12 @@ use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
+use crate::Spin;
 use crate::alarm::Alarm;
 use crate::desk::{Desk, Held, Manner, Runnable, Watched};
 use crate::haste::Haste;
+use crate::priority::give_way;
 use crate::queue::{HasTasks, Queue};
-use crate::{Spin, give_way};
 
 /// Several wake-ups long, so that calling for help costs a small part of the work.
 const ROUND: Duration = Duration::from_micros(700);
