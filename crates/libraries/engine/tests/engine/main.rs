@@ -15,3 +15,4 @@ mod routes;
 mod sandbox;
 mod storage;
 mod streams;
+mod urgency;

@@ -169,3 +169,52 @@ impl Cache {
         self.databases.lock().remove(&key).inspect(|_| self.budget.change(0, DATABASE_BYTES))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use bytes::Bytes;
+    use tidewell_core::{PageNo, Position};
+
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    /// A database that fetches this many pages of 64 KiB while a writer waits.
+    fn contended(budget: &Arc<Budget>, page_count: u32) -> Versions {
+        let start = Snapshot { position: Position(0), page_count };
+        let (mut versions, image) = (Versions::new(start, Resident::new(budget.clone())), vec![0; 64 << 10]);
+        versions.begin_wait();
+        let image = Bytes::from(image);
+        (1..=page_count).for_each(|page| versions.fetched(PageNo(page), Position(0), Position(0), &image));
+        versions
+    }
+
+    /// How many MiB are left after many visits of the clock.
+    fn swept(versions: &mut Versions, now: Instant) -> usize {
+        (0..1000).for_each(|_| versions.sweep(now));
+        let pages = 1..=versions.tip().page_count;
+        pages.filter(|&page| versions.peek(PageNo(page)).is_some()).count().div_ceil(16)
+    }
+
+    #[test]
+    fn a_database_keeps_its_pages_until_its_writers_have_stopped_waiting() {
+        let (budget, now) = (Budget::new(MIB), Instant::now());
+        let mut versions = contended(&budget, 64);
+        assert_eq!((swept(&mut versions, now), budget.used_bytes()), (4, 0));
+        versions.end_wait(now);
+        assert_eq!(swept(&mut versions, now + Duration::from_secs(1)), 4);
+        assert_eq!(swept(&mut versions, now + Duration::from_secs(10)), 0);
+        assert_eq!((budget.used_bytes(), budget.reserved_bytes.load(Relaxed)), (0, 0));
+    }
+
+    #[test]
+    fn the_reserve_is_bounded_for_each_database_and_for_all() {
+        let (budget, now) = (Budget::new(MIB), Instant::now());
+        let mut all = [400, 160, 160, 160].map(|pages| contended(&budget, pages));
+        assert_eq!(all.each_mut().map(|versions| swept(versions, now)), [16, 10, 6, 0]);
+        drop(all);
+        assert_eq!((budget.used_bytes(), budget.reserved_bytes.load(Relaxed)), (0, 0));
+    }
+}
