@@ -44,6 +44,8 @@ pub(crate) struct DatabaseFile {
     cold_statements_left: u8,
     read_ahead: ReadAhead,
     nearby: Nearby,
+    /// The running statement is an integrity check, so no page that is fetched for it goes unused.
+    pub reads_everything: bool,
 
     snapshot: Option<Arc<dyn Snapshot>>,
     is_shared: bool,
@@ -86,6 +88,7 @@ impl DatabaseFile {
             cold_statements_left: 0,
             read_ahead: ReadAhead::default(),
             nearby: Nearby::default(),
+            reads_everything: false,
             snapshot: None,
             is_shared: false,
             is_observed: false,
@@ -143,7 +146,7 @@ impl DatabaseFile {
             (self.write_lock, self.nearby) = Default::default();
         }
         self.read_ahead.end_statement();
-        (self.needs_no_scout, self.routes) = Default::default();
+        (self.needs_no_scout, self.reads_everything, self.routes) = Default::default();
         self.is_observed &= !is_autocommit;
         if !self.is_shared && !self.is_observed {
             self.snapshot = None;
@@ -226,11 +229,12 @@ impl DatabaseFile {
                     _ => self.routes.fetch(snapshot, PageNo(page), class),
                 }
                 let mut read = snapshot.read(PageNo(page), class);
-                if let Some(lock) = &self.write_lock
+                if (self.holds_write_lock() || self.reads_everything)
                     && self.lookout.is_some()
                     && !self.read_ahead.expects(page)
                 {
-                    self.nearby.note_miss(snapshot, page, self.page_size.bytes(), lock.is_awaited());
+                    let is_eager = self.reads_everything || self.keeps_writers_waiting();
+                    self.nearby.note_miss(snapshot, page, self.page_size.bytes(), is_eager);
                 }
                 let line = self.holds_write_lock().then_some(&self.budget.writer_is_stuck);
                 let watch = self.lookout.as_deref().zip(self.budget.config.scout_after);

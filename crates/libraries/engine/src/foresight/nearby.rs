@@ -3,6 +3,8 @@
 //! Replacing rows frees and reuses overflow pages in an order that neither read-ahead nor the scout can foresee, but
 //! those pages were mostly allocated together. Most of a region may go unused, so this waits until the write lock is
 //! dearer than the bytes: another writer wants it, or this one has already missed many pages.
+//!
+//! An integrity check follows every overflow chain and the free list, so it gets regions too, and wastes none.
 
 use std::collections::VecDeque;
 
@@ -19,7 +21,7 @@ const MISSES_REMEMBERED: usize = 16;
 /// More than the write that wakes a database has.
 const MISSES_ALONE_MIN: usize = 32;
 
-/// One transaction's misses while it holds the write lock, but for those that a scan foresaw.
+/// One transaction's misses while it holds the write lock or checks integrity, but for those that a scan foresaw.
 #[derive(Default)]
 pub(crate) struct Nearby {
     recent: VecDeque<u32>,
@@ -28,13 +30,12 @@ pub(crate) struct Nearby {
 }
 
 impl Nearby {
-    pub fn note_miss(&mut self, snapshot: &dyn Snapshot, page: u32, page_bytes: usize, is_awaited: bool) {
+    pub fn note_miss(&mut self, snapshot: &dyn Snapshot, page: u32, page_bytes: usize, is_eager: bool) {
         let bytes = REGION_BYTES_MIN << (self.regions / REGIONS_A_DOUBLING).min(DOUBLINGS_MAX);
         let length = (bytes / page_bytes) as u32;
         let first = page - (page - 1) % length;
         let region = first..=snapshot.page_count().min(first.saturating_add(length - 1));
-        if (is_awaited || self.misses >= MISSES_ALONE_MIN) && self.recent.iter().any(|it| region.contains(it))
-        {
+        if (is_eager || self.misses >= MISSES_ALONE_MIN) && self.recent.iter().any(|it| region.contains(it)) {
             self.regions += 1;
             snapshot.prefetch(&region.map(PageNo).collect::<Vec<_>>());
         }

@@ -210,6 +210,7 @@ impl Run<'_, '_> {
         }
         if prepared.checks_integrity {
             connection.refresh_text_indexes()?;
+            connection.file().reads_everything = true;
         }
         let ignores_keys = rebuild::before(connection, self.keys_off, kind, text)?;
         if ignores_keys {
