@@ -43,6 +43,8 @@ pub enum Token {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sql {
+    /// Random. It names this call in [`Abandon`].
+    pub id: u64,
     pub target: Target,
     pub endpoint: Endpoint,
     pub body: Bytes,
@@ -53,6 +55,10 @@ pub struct Sql {
     pub resent: bool,
     pub min_position: Option<Position>,
 }
+
+/// Nobody waits for the answer to the [`Sql`] with this id, so it may be stopped if it only reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Abandon(pub u64);
 
 /// The whole body of a status-200 answer, or the next part of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -147,6 +153,7 @@ crate::calls! {
     0x0410: Survey => Result<Option<Signposts>, ComputeError>;
     0x0400: Sql => Result<SqlAnswer, ComputeError>;
     0x0401: SqlMore => Result<SqlAnswer, ComputeError>;
+    0x0430: Abandon => ();
     0x0402: Inspect => Result<Inspection, ComputeError>;
     0x0406: Vouch => Result<(Position, Row), ComputeError>;
     0x0403: Suspend => Result<(), ComputeError>;

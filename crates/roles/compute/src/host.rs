@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::context::Context;
 use crate::database::{Database, Visit};
 use crate::replica::Replica;
+use crate::requests::Abandoned;
 use crate::supervisor::supervise;
 use crate::{Key, failure, wake};
 
@@ -46,6 +47,7 @@ struct Start {
 
 pub struct Host {
     pub context: Arc<Context>,
+    pub abandoned: Abandoned,
     slots: RwLock<FxHashMap<Key, Slot>>,
     /// Counted apart from `slots`, for the heartbeat, which must not wait for its lock.
     listed: AtomicUsize,
@@ -56,8 +58,8 @@ pub struct Host {
 
 impl Host {
     pub fn new(context: Arc<Context>) -> Arc<Self> {
-        let (slots, listed, waking, slow_wake_us) = Default::default();
-        Arc::new(Self { context, slots, listed, waking, slow_wake_us })
+        let (abandoned, slots, listed, waking, slow_wake_us) = Default::default();
+        Arc::new(Self { context, abandoned, slots, listed, waking, slow_wake_us })
     }
 
     /// Admits a request to a database, which it wakes or takes over if the target has a placement.

@@ -31,7 +31,9 @@ use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, RowsChanged};
-use tidewell_wire::compute::{ComputeError, Inspect, PingWakes, Recover, Restore, Survey, Suspend, Vouch};
+use tidewell_wire::compute::{
+    Abandon, ComputeError, Inspect, PingWakes, Recover, Restore, Survey, Suspend, Vouch,
+};
 use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::page::Evict;
 use tidewell_wire::team::QuotaSet;
@@ -114,6 +116,7 @@ fn routes(host: &Arc<Host>) -> Router {
     let serving = host.clone();
     Router::new()
         .call_in_line(requests::line, move |sql, link| requests::sql(serving.clone(), sql, link.clone()))
+        .call(on(host, |host, Abandon(id)| async move { host.abandoned.note(id) }))
         .call(on(host, |host, more| async move { host.context.parts.more(more).await }))
         .call(on(host, |host, PingWakes(team)| async move {
             host.context.wakes.executor().run_in_group(wake::group(team.as_deref()), async {}).await

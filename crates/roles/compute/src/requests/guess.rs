@@ -47,14 +47,25 @@ pub fn statements(requests: &[StreamRequest]) -> impl Iterator<Item = &Stmt> {
 
 /// True only if the batch can't change its stream's state.
 pub fn only_queries(batch: &Batch) -> bool {
-    batch.steps.iter().map(|step| &step.stmt).all(|stmt| {
-        let could_write = || {
-            let sql = stmt.sql.as_deref().unwrap_or_default().to_ascii_lowercase();
-            let mut words = sql.split(|c: char| !c.is_ascii_alphabetic() && c != '_');
-            words.any(|word| ["insert", "update", "delete", "replace"].contains(&word))
-        };
-        starts_with_any(stmt, &["select", "values"]) || (starts_with_any(stmt, &["with"]) && !could_write())
+    batch.steps.iter().all(|step| is_query(&step.stmt))
+}
+
+/// True only if the requests can't commit or begin anything.
+pub fn leaves_nothing(requests: &[StreamRequest]) -> bool {
+    requests.iter().all(|request| match request {
+        StreamRequest::Execute { stmt } => is_query(stmt),
+        StreamRequest::Batch { batch } => only_queries(batch),
+        request => matches!(request, StreamRequest::GetAutocommit | StreamRequest::Close),
     })
+}
+
+fn is_query(stmt: &Stmt) -> bool {
+    let could_write = || {
+        let sql = stmt.sql.as_deref().unwrap_or_default().to_ascii_lowercase();
+        let mut words = sql.split(|c: char| !c.is_ascii_alphabetic() && c != '_');
+        words.any(|word| ["insert", "update", "delete", "replace"].contains(&word))
+    };
+    starts_with_any(stmt, &["select", "values"]) || (starts_with_any(stmt, &["with"]) && !could_write())
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 //! saw is committed, and until the log nodes have confirmed that this compute was still the writer after the
 //! request arrived. A commit of the request's own is such a confirmation.
 
+mod abandoned;
 mod cursor;
 mod exchange;
 mod guess;
@@ -24,6 +25,7 @@ use tidewell_wire::compute::{ComputeError, Endpoint, Inspection, Sql, Target};
 use tidewell_wire::row::Row;
 use tokio::time::timeout;
 
+pub use self::abandoned::Abandoned;
 pub use self::parts::Parts;
 use self::parts::Reply;
 use crate::database::Database;

@@ -38,7 +38,13 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
     let likely_to_commit = |open| guess::likely_to_commit(open, guess::statements(&request.requests));
     let (exchange, mut session) =
         Exchange::begin(host, &sql, gateway, request.baton.as_deref(), likely_to_commit).await?;
-    let results = match exchange.permit.over(session.pipeline(&request.requests, exchange.access)).await? {
+    let may_stop = request.baton.is_none() && guess::leaves_nothing(&request.requests);
+    let outcome = tokio::select! {
+        biased;
+        outcome = exchange.permit.over(session.pipeline(&request.requests, exchange.access)) => outcome?,
+        () = host.abandoned.wait(sql.id), if may_stop => return Err(failure::unavailable("the client has gone")),
+    };
+    let results = match outcome {
         Ok(results) => results,
         Err(error) => return Err(exchange.refuse(session, error)),
     };

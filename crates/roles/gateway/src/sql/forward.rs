@@ -9,7 +9,7 @@ use scopeguard::ScopeGuard;
 use tidewell_core::{NodeName, Position};
 use tidewell_hrana::{PipelineRequest, StreamRequest, to_json};
 use tidewell_wire::baton::Baton;
-use tidewell_wire::compute::{ComputeError, Endpoint, Sql, SqlAnswer, SqlMore, Target, Token};
+use tidewell_wire::compute::{Abandon, ComputeError, Endpoint, Sql, SqlAnswer, SqlMore, Target, Token};
 use tokio::time::timeout;
 
 use super::stranded;
@@ -107,7 +107,16 @@ impl Errand for Forwarding<'_> {
         let Query { to, endpoint, ref body, min_position } = *self.query;
         let read_only = matches!(to.grant, Grant::Database { read_only: true, .. });
         let token = self.gateway.authority.token(to.grant);
-        Sql { target, endpoint, body: body.clone(), read_only, token, resent, min_position }
+        Sql {
+            id: rand::random(),
+            target,
+            endpoint,
+            body: body.clone(),
+            read_only,
+            token,
+            resent,
+            min_position,
+        }
     }
 
     fn can_resend(&self) -> bool {
@@ -121,6 +130,7 @@ impl Errand for Forwarding<'_> {
     /// Nobody will get the answer's baton, so a transaction that it leaves open would hold the write lock for nothing.
     fn abandoned(&self, compute: &NodeName, call: &Sql, reply: Pending<Sql>) {
         let (gateway, compute) = (self.gateway.clone(), compute.clone());
+        drop(gateway.node.link(&compute).call(&Abandon(call.id)));
         let target = Target { placement: None, ..call.target.clone() };
         let like = Sql { read_only: call.read_only, token: call.token.clone(), ..trivial_query(target) };
         tokio::spawn(timeout(ABANDONED_WAIT_MAX, async move {
@@ -141,6 +151,7 @@ impl Errand for Forwarding<'_> {
 pub fn trivial_query(target: Target) -> Sql {
     let body = br#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT 1"}},{"type":"close"}]}"#;
     Sql {
+        id: rand::random(),
         target,
         endpoint: Endpoint::Pipeline,
         body: Bytes::from_static(body),
