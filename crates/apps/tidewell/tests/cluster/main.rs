@@ -1,5 +1,6 @@
 //! Tests on real processes, through the outer interface. One module for each topic.
 
+mod abandoned;
 mod bad_input;
 mod catalog;
 mod catalog_behind;
