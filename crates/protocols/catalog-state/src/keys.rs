@@ -35,6 +35,11 @@ pub const NODE_CHANGES: &[u8] = b"V";
 pub const BACKUP: &[u8] = b"B";
 pub const CLUSTER: &[u8] = b"C";
 
+/// Whether a key is in a part of the table that stays small, however many databases are idle.
+pub fn is_dense(key: &[u8]) -> bool {
+    key.starts_with(DUTIES)
+}
+
 pub fn with_id(prefix: &[u8], id: DatabaseId) -> Vec<u8> {
     [prefix, &id.0.to_be_bytes()].concat()
 }

@@ -21,6 +21,7 @@ mod table;
 
 pub use backup::Backup;
 pub use entry::{Duty, Entry, duties};
+pub use keys::is_dense;
 pub use nodes::NodeRecord;
 pub use op::{Op, Outcome, RowChange, apply};
 pub use table::{MemoryTable, Table, TableMut};

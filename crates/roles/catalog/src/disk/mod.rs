@@ -1,4 +1,4 @@
-//! A member's two files: `raft.log`, synced for every entry, and `state.redb`, synced about once a second.
+//! A member's two files: `raft.log`, synced for every entry, and `state.redb`, synced every few seconds.
 //!
 //! A restart reads only the log whole. It replays the log from the state's last flush.
 
@@ -14,7 +14,7 @@ mod tests;
 
 use std::io;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub use blocks::Block;
 pub use log::LogStore;
@@ -27,7 +27,9 @@ use tidewell_catalog_state::read;
 
 use crate::member::Member;
 
-const FLUSH_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// The longer changes gather, the more of them share a block, or undo each other.
+const FLUSH_EVERY: Duration = Duration::from_secs(10);
 /// The log keeps one to two stretches this long, so that a member that was briefly away needs no snapshot.
 const LOG_STRETCH_BYTES: u64 = 4 << 20;
 
@@ -53,9 +55,14 @@ impl<T, E: std::error::Error + Send + Sync + 'static> OrIo<T> for Result<T, E> {
 pub async fn keep(member: &Member) -> anyhow::Result<()> {
     let applied = || member.raft.data_metrics().borrow_watched().last_applied.map(|applied| applied.index);
     let (mut stretch_index, mut stretch_bytes) = (applied(), 0);
+    let mut flushed_at = Instant::now();
     loop {
-        tokio::time::timeout(FLUSH_EVERY, member.state.0.flush_wanted.notified()).await.ok();
-        member.state.flush().await?;
+        let is_wanted =
+            tokio::time::timeout(LOOK_EVERY, member.state.0.flush_wanted.notified()).await.is_ok();
+        if is_wanted || flushed_at.elapsed() >= FLUSH_EVERY {
+            member.state.flush().await?;
+            flushed_at = Instant::now();
+        }
         let totals = member.state.read(read::totals);
         member.metrics.databases.set(totals.databases as i64);
         member.metrics.awake.set(totals.awake as i64);

@@ -12,7 +12,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot};
 use parking_lot::{Mutex, RwLock};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
-use tidewell_catalog_state::{Duty, Outcome, apply, duties};
+use tidewell_catalog_state::{Duty, Op, Outcome, apply, duties, read};
 use tidewell_core::{DatabaseId, Format, NodeName};
 use tidewell_wire::catalog::Applied;
 use tokio::sync::Notify;
@@ -26,9 +26,11 @@ pub(super) type KeyValues<'a> = TableDefinition<'a, &'static [u8], &'static [u8]
 pub(super) const STATE: KeyValues = TableDefinition::new("state");
 const PROGRESS: TableDefinition<(), &[u8]> = TableDefinition::new("progress");
 /// A flush copies every page that it changes, and the file keeps the room, so flushes must stay small.
-const FLUSH_AT_KEYS: usize = 4096;
+const FLUSH_AT_SCATTERED_KEYS: usize = 4096;
+const FLUSH_AT_KEYS: usize = 32_768;
 /// Applying waits for a flush once this many changed keys are in memory.
-const RECENT_KEYS_MAX: usize = 8 * FLUSH_AT_KEYS;
+const RECENT_KEYS_MAX: usize = 2 * FLUSH_AT_KEYS;
+const SCATTERED_KEYS_MAX: usize = 8 * FLUSH_AT_SCATTERED_KEYS;
 const DEPARTURES_MAX: usize = 8192;
 
 /// Hears of each op once readers can see it, and before its sender does.
@@ -129,9 +131,7 @@ impl State {
         if !current.layers.flushing.is_empty() {
             return Err(io::Error::other("an earlier flush failed"));
         }
-        let (changes, applied) =
-            (Arc::new(std::mem::take(&mut current.layers.recent)), current.applied.clone());
-        current.layers.flushing = changes.clone();
+        let (changes, applied) = (current.layers.start_flush(), current.applied.clone());
         drop(current);
         write(&self.0.database, |transaction| {
             super::blocks::write(&mut transaction.open_table(STATE)?, &changes)?;
@@ -167,8 +167,15 @@ impl State {
         let mut audience = self.0.audience.lock();
         let mut current = self.0.current.write();
         current.applied.last_log_id = Some(entry.log_id);
+        let identity = |current: &Current| {
+            let era = read::backup(&current.layers).map(|backup| backup.era);
+            (era, *current.applied.last_membership.log_id())
+        };
+        let before = identity(&current);
+        let mut identifies = false;
         let outcomes: Vec<_> = match entry.payload {
             EntryPayload::Normal(batch) => {
+                identifies = batch.ops.iter().any(|op| matches!(op, Op::Identify(_)));
                 batch.ops.into_iter().map(|op| apply(&mut current.layers, batch.now, op)).collect()
             }
             EntryPayload::Membership(members) => {
@@ -177,6 +184,11 @@ impl State {
             }
             EntryPayload::Blank => Vec::new(),
         };
+        // A member that starts reads these from the file, before Raft has replayed its log.
+        if identifies || identity(&current) != before || outcomes.iter().any(|outcome| outcome.node.is_some())
+        {
+            self.0.flush_wanted.notify_one();
+        }
         drop(current);
         audience.tell(&outcomes);
         outcomes.into_iter().map(|outcome| outcome.applied).collect()
@@ -251,9 +263,9 @@ impl RaftStateMachine<Types> for State {
             if let Some(responder) = responder {
                 responder.send(results);
             }
-            match self.read(|table| table.recent.len()) {
-                RECENT_KEYS_MAX.. => self.flush().await?,
-                FLUSH_AT_KEYS.. => self.0.flush_wanted.notify_waiters(),
+            match self.read(|table| (table.recent.len(), table.scattered)) {
+                (RECENT_KEYS_MAX.., _) | (_, SCATTERED_KEYS_MAX..) => self.flush().await?,
+                (FLUSH_AT_KEYS.., _) | (_, FLUSH_AT_SCATTERED_KEYS..) => self.0.flush_wanted.notify_waiters(),
                 _ => {}
             }
             tokio::task::consume_budget().await;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use tidewell_catalog_state::{Table, TableMut};
+use tidewell_catalog_state::{Table, TableMut, is_dense};
 
 use super::Block;
 
@@ -33,6 +33,8 @@ impl Weighter<Vec<u8>, Vec<u8>> for BySize {
 
 pub struct Layers {
     pub(super) recent: Changes,
+    /// How many of those are likely to have a block to themselves.
+    pub(super) scattered: usize,
     /// Changes that a flush is writing.
     pub(super) flushing: Arc<Changes>,
     pub(super) file: FileTable,
@@ -43,7 +45,13 @@ pub struct Layers {
 impl Layers {
     pub(super) fn new(file: FileTable, cache_bytes: usize) -> Self {
         let cached = Cache::with_weighter(cache_bytes / CACHED_BYTES_USUAL, cache_bytes as u64, BySize);
-        Self { recent: Changes::new(), flushing: Arc::default(), file, cached }
+        Self { recent: Changes::new(), scattered: 0, flushing: Arc::default(), file, cached }
+    }
+
+    /// Gives the changes for a flush to write.
+    pub(super) fn start_flush(&mut self) -> Arc<Changes> {
+        (self.flushing, self.scattered) = (Arc::new(std::mem::take(&mut self.recent)), 0);
+        self.flushing.clone()
     }
 
     /// Takes the file as a flush has left it.
@@ -54,6 +62,11 @@ impl Layers {
             }
         }
         self.file = file;
+    }
+
+    fn change(&mut self, key: &[u8], value: Option<Vec<u8>>) {
+        let is_new = self.recent.insert(key.to_vec(), value).is_none();
+        self.scattered += usize::from(is_new && !is_dense(key));
     }
 
     fn block(&self, key: &[u8]) -> Block {
@@ -110,10 +123,10 @@ impl Table for Layers {
 
 impl TableMut for Layers {
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.recent.insert(key.to_vec(), Some(value.to_vec()));
+        self.change(key, Some(value.to_vec()));
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.recent.insert(key.to_vec(), None);
+        self.change(key, None);
     }
 }

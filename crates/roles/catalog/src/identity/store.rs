@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use openraft::{EntryPayload, RaftLogReader};
 use serde::{Deserialize, Serialize};
-use tidewell_catalog_state::read;
+use tidewell_catalog_state::{Backup, Op, read};
 use tidewell_net::Router;
 use tidewell_node::{probe_key, refuse};
 use tidewell_store_client::{CheckError, Client, Error};
@@ -83,8 +84,20 @@ pub fn check_store(router: Router, gate: &Arc<Gate>) -> Router {
     })
 }
 
+/// The table is flushed only now and then, so the log may know of a later one. Committed or not, that is in the store.
+async fn latest_backup(gate: &Gate) -> Option<Backup> {
+    let (applied, known) = (gate.state.applied_index(), gate.state.read(read::backup)?);
+    let entries = gate.log.clone().try_get_log_entries(applied + 1..).await.unwrap_or_default();
+    let ops = entries.into_iter().flat_map(|entry| match entry.payload {
+        EntryPayload::Normal(batch) => batch.ops,
+        EntryPayload::Blank | EntryPayload::Membership(_) => Vec::new(),
+    });
+    let later = ops.filter_map(|op| if let Op::BackedUp(backup) = op { Some(backup) } else { None });
+    later.filter(|backup| backup.era == known.era).chain([known]).max_by_key(|backup| backup.through)
+}
+
 async fn compare_with_disk(gate: &Gate) {
-    let (cluster, backup) = (gate.node.cluster(), gate.state.read(read::backup));
+    let (cluster, backup) = (gate.node.cluster(), latest_backup(gate).await);
     let (args, folder) = (&gate.node.args.store, gate.node.args.data_dir.display());
     let through = backup.and_then(|backup| Some(Progress { era: backup.era, index: backup.through? }));
     let has_marker = async {
