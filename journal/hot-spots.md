@@ -50,6 +50,8 @@ of delay, not 3. It cost a third of the wakes and bought nothing, and was remove
 threads that run commits, and a flood starts at a limit of 768; neither was shown to be the cause. The last two rows also spare a queued wake the catalog's round of confirmation, and
 count a ping's delay from the quickest seen, since a 2 ms network would otherwise have used up most of the 3 ms.
 
+[Admission](admission.md) has since replaced the queue's bounds and the stricter pacing.
+
 ## A slow server, again
 
 On a slower host the storm beside a stuttering page server had a p99 of 3.5 to 4 s, in the code that had given 652 ms. A wake on that server takes seconds, so

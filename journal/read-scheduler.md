@@ -27,7 +27,7 @@ We considered a long poll, which answers with the pages that are ready and is as
 A page that a statement waits for is asked for again by itself. That costs one message, promotes the transfer, and lets prefetches be simple: they are never repeated.
 
 **Refusing.** Only a wake is refused, and only before its head is fetched, so no byte is wasted. The test is the bytes ahead of it under fair queueing, measured in windows. A bound on the age of the oldest waiter would act too late: at five times capacity the queue
-holds five seconds by the time that its head is one second old. A burst may queue for longer than lasting overload may, as in CoDel, since libSQL's clients don't retry.
+holds five seconds by the time that its head is one second old. A burst may queue for longer than lasting overload may, as in CoDel, since libSQL's clients don't retry. The refusal has since [moved to the gateway](admission.md).
 
 ## What it replaced
 

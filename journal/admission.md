@@ -1,0 +1,41 @@
+# Admitting wakes in one place
+
+**Problem.** Four mechanisms limited wakes, and none knew of another. The gateway queued up to 8,192 for 10 s, and [paced](hot-spots.md) them by pings under two rules. It couldn't see a full link.
+A compute refused beyond 4,096 starts. A page server refused a wake whose team's [reads stood in line](read-scheduler.md), but by then the catalog and three log nodes had done their work for it.
+
+## The design
+
+The gateway is the only place where a refusal costs nothing, so it decides alone, and page servers tell it what they can take.
+
+| how the gateway could learn of a full link | why not, or why |
+| --- | --- |
+| from page servers' refusals | Each is a wake's whole cost but its bytes. Not built |
+| from each wake's wait in the scheduler, sent back with its answer | The news comes as late as the wake does. Not built |
+| a gate that page servers open and close | An open gate lets in hundreds, which is 16 s of an 8 MB/s link. Not built |
+| a count of wakes, asked for ten times a second | Chosen. It is for each team, so one's backlog holds back only that team |
+
+A wake is refused as it arrives, by the time that its line would take. The first version allowed 3 s throughout. On a link that is 85% used, wakes then still took 2 s at the median, 20 s after an overload.
+A short line for everyone would refuse a script with 2,000 threads, which never makes the line any longer. So the line is cut to 0.5 s only for a team that has just been refused.
+
+| deleted | its job is now |
+| --- | --- |
+| the page server's refusal, with its two bounds and its exceptions for heads that are cached or on their way | the room that it reports |
+| the compute's limit of 4,096 starts | the gateway's turns, and the limit on awake databases |
+| stricter pacing while 2,048 wakes wait | nothing: the queue is kept short |
+
+## A neighbour beside 300 cold queries
+
+Its wake p99 was 8.2 s, on a machine with ten times its cores' load.
+
+**Wrong guess: that the queries held the gateway's turns.** With 300, nothing waited there. With more than 384 it would, so a team with less than an even share of the turns now passes the limit.
+
+Stamps on the neighbour's wakes found the time in the page server. A read took 400 ms longer than the store did, and a page up to 4.6 s, while bodies took no time at all.
+A server that is short of CPU finds each body whole in its socket. So the window grew to 234 MiB, and every task queued behind that much work. The window now also shrinks while timers fire late, down to 32 MiB.
+
+Two smaller changes went with it. Teams take turns on a compute's threads for wakes, where each of a wake's slices had waited behind hundreds of scouts. A team also keeps its hedges while the window is full of one other team's reads.
+
+## Memory
+
+Under that load the cache and transfers held 1,003 MiB at most, and the process reached from 1,144 to 1,558. The rest is tasks, sockets, replies, and what the allocator keeps for 40 s [on purpose](joins.md).
+Counting each would never be complete, and returning memory at once costs a storm its tail. So a thread reads the resident size, and the uncounted rest becomes one more share of the budget.
+The allocator is made to give memory back only above seven eighths of the budget. With a budget of 512 MiB the peak was 457.
