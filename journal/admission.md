@@ -39,3 +39,24 @@ Two smaller changes went with it. Teams take turns on a compute's threads for wa
 Under that load the cache and transfers held 1,003 MiB at most, and the process reached from 1,144 to 1,558. The rest is tasks, sockets, replies, and what the allocator keeps for 40 s [on purpose](joins.md).
 Counting each would never be complete, and returning memory at once costs a storm its tail. So a thread reads the resident size, and the uncounted rest becomes one more share of the budget.
 The allocator is made to give memory back only above seven eighths of the budget. With a budget of 512 MiB the peak was 457.
+
+## Measurements
+
+Release builds without LTO, once each, on 26 cores of a machine with a load average of 250 to 350. Only large differences count.
+
+| beside 300 cold queries | a neighbour's wake p99 |
+| --- | --- |
+| with the scheduler alone | 8.2 s |
+| with admission, teams' turns on the compute, and hedges | 10.7 s; 3.1 s with a budget that holds the window to 85 MiB |
+| with late timers shrinking the window too | 1.4 s |
+
+So on that machine the window was the whole gain, and the two smaller changes showed none by themselves. With 1,000 queries the p99 was 2.7 s, and 518 of the queries failed.
+
+| five times capacity for 6 s, nodes on two cores | a34308e | now |
+| --- | --- | --- |
+| finished while it lasted, over the capacity measured just before | 29% | 151% (the machine's load changed) |
+| seconds until waits are normal | over 8 | 2 |
+| a refusal's p50 / p99 | none came | 6 / 44 ms |
+| writers' p50 / p99 | 4.2 / 36 ms | 5.0 / 37 ms |
+
+With 120 wakes a second on a link that fell to 8 MB/s for 15 s, the link carried 7.9 MB/s and 23 wakes a second. In the 10 s after it, 118 a second finished, with a median of 419 ms.
