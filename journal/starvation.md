@@ -1,7 +1,7 @@
 # Where a writer's time goes when the cluster is short of CPU
 
 **Problem.** With the whole cluster and its clients on one core, the [fault run](fault-run.md#the-starved-run) failed `Progress`. Nothing was wrong or lost, but some database's
-writers all got `SQLITE_BUSY` for two minutes.
+writers all got `SQLITE_BUSY` for two minutes. The first round below mended several causes, and not the failure. [The second](#the-second-round) made the run pass.
 
 **How we looked.** Throwaway builds logged each hold of a write lock, each page that its holder missed, and a sample of fetches at both ends. Every run is
 `taskset -c N tidewell-faults run --seed 4234026092 --seconds 600 --power-loss`, with the checker of 8135f6d and release builds without LTO, on a core that ran nothing else.
@@ -48,14 +48,61 @@ So the missing entries were the checker's, as far as three runs show, and the st
 **Wrong guesses.**
 
 - That a long statement loses its time by giving way to other tasks. That was 0.5% of the holders' time.
-- That niceness is the cause. Without it fetches took about 220 ms, and writers still timed out.
+- That niceness is the whole cause. Without it fetches took about 220 ms, and writers still timed out.
 - That scouts are. They took up to twice the CPU of the real SQL, since each opens a connection and parses the schema, but without them a database still went 60 s without a commit.
 - That a short wait shows a line to have recovered. It is also short when those ahead give up, and the line then filled again.
-
-Not tried: putting a lock holder's reads ahead of others' at the page server.
 
 ## The page server's other queues
 
 - **Reads of the disk cache** shared 12 threads with checkpoints, first come first served. They now have 8 of their own. Moving the checkpoints instead would have needed a pool for the whole process, in a library that other roles use.
 - **Turns at the store** went by weight alone, and a deletion weighs nothing. One in eight now goes to whoever has waited longest.
 - **A checkpoint's copy of its branch pages' children** is four bytes for each page below them, so it was left.
+
+## The second round
+
+The [scheduler](read-scheduler.md) put a lock holder's reads of the store first, and all three seeds still failed. A trace of each hold, miss and reply showed why: the page server found the median page in under
+a millisecond, and the fetch took 450 ms. The wait was for the core, and nothing ordered that.
+
+| found | evidence | now |
+| --- | --- | --- |
+| A page server's niceness inverted priorities | Its workers waited 28 ms for each turn on the core, and a compute's 7 ms. A request took 364 ms to reach it, and 101 ms without niceness. When the computes got busier, fetches took 2 to 6 s | It keeps `SCHED_BATCH`, and has its full share |
+| A line's pages left the cache between one writer and the next | About half of a busy database's misses were of pages that it had missed before, some within one transaction | While writers wait, and for 3 s after, up to 16 MiB of the database's pages are charged to a reserve of 32 MiB, and stay. Holders' misses fell from 29 a second to 11 with niceness, and from 43 to 14 without |
+| A holder queued among its own readers and scouts | From the code: after each 200 µs it waited for one of two seats, behind up to 256 scouts | While a writer waits for it, it needs no seat, and its slice is a quarter of its last wait for a thread, up to 4 ms. The runs showed no gain from this alone |
+| Queries ran on after their clients had timed out | One database's first read was sent again for 650 s. Each try went on fetching, and a full read of 3 MB beside them took over 45 s | The gateway tells the compute, which stops a pipeline that holds only queries |
+| An integrity check followed overflow chains a page at a time | Those tries made as many single fetches as prefetches | It fetches regions, as a writer does |
+| Dials fed on themselves | After every connection was broken, the lab's proxies needed more than 3 s to pass on the greetings. Each node then dialed again, and the lab had 500 threads at work on dead connections | Messages still fail after 3 s, but the handshake goes on for 30 s, and the next link takes it over |
+
+The reserve is half of the 64 MiB that snapshots could keep ahead, so a compute's bound on memory is as it was. Beside this run's cache of 8 MB it is large, and beside the default it is 3%.
+The proxies' work on a new connection grows with all the sockets on the machine, and there were 40,000 when that run failed.
+
+### The runs
+
+Each had a core to itself, on a machine whose other cores were overloaded. The first row's build is the usual release, and the rest are without LTO. Rows marked * had a network namespace of their own, to keep others' sockets
+out of the proxies' way. The rows from the second to the seventh had tracing. The checker was that of the same day's commits, with no change for this work.
+
+| nodes | 4234026092 | 4234026093 | 4234026094 |
+| --- | --- | --- | --- |
+| with the scheduler (d5b6ad8) | **failed** at 514 s | **failed** at 204 s, on dials | **failed** at 429 s |
+| the same * | **failed** at 358 s | stopped at 407 s | |
+| the same with no niceness anywhere * | stopped at 407 s | stopped at 407 s | |
+| with the reserve * | **failed** at 266 s | **failed** at 533 s | stopped at 655 s |
+| with the reserve, and page servers at the usual priority * | held | held | held |
+| with `SCHED_BATCH` on those, urgent holders and lasting handshakes * | held | **failed** at 651 s, on a full read | held |
+| the same with one thread for each executor * | held | **failed** at 645 s, on the same read | held |
+| with queries that stop, and regions for integrity checks * | held | held | held |
+| the same, beside the machine's other sockets | held | held | held |
+
+The six runs with queries that stop acknowledged 24,825 to 35,306 commits, and the longest time from a heal to the next episode was 74 s.
+Three more runs were stopped within two minutes, since the tracing itself crashed page servers. These are single runs of something that varies much, and only the reserve and the niceness were tried apart.
+The reserve alone failed: by our reading it left the computes more to do, and so starved the page servers further. The runs without niceness alone took up to 82 s to recover, and were stopped for a later build.
+
+**Not kept.** One thread for each executor changed nothing. The watchdog takes a thread that has waited 20 ms for the core to be stuck, and starts another, so as many were runnable as before.
+
+**Not built.**
+
+- A bound on a hold. It would fail a large cold write whenever another writer came, and on every try.
+- Giving up the lock at a miss, and running the request again once its pages have come. It doubles the CPU of just those writes, and can't help a transaction of several requests. Holds of about 10 s with no miss, which we take to be those, were common once the misses had fallen.
+- A second set of threads on the page server, for lock holders alone. Their reads wait for loads and for the log, which the nice threads would still have run.
+
+**The price.** That niceness was [added](hot-spots.md#overload-again) for commits that share four cores with a storm of five times their capacity, where it took their p99 from over 80 ms to 32. The wakes' own threads and
+`SCHED_BATCH` came later, and stay. That case has not been measured again.
