@@ -2,7 +2,10 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
+
+use crate::PrefetchMeter;
 
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
@@ -38,6 +41,7 @@ pub struct Config {
     pub database_bytes_max: u64,
     /// How long a page fault lasts before the scout looks for the faults that will follow it. `None` is never.
     pub scout_after: Option<Duration>,
+    pub prefetch_meter: Option<Arc<dyn PrefetchMeter>>,
 }
 
 impl Config {
@@ -61,6 +65,7 @@ impl Config {
             response_bytes_max: 160 * MIB as usize,
             database_bytes_max: 256 * GIB,
             scout_after: Some(Duration::from_millis(2)),
+            prefetch_meter: None,
         }
     }
 }

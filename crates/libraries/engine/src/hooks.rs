@@ -1,6 +1,7 @@
 //! The state that SQLite's callbacks reach.
 
 use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use tidewell_hrana::{Error, code};
 use crate::Config;
 use crate::ffi::{Handle, fiber};
 use crate::files::DatabaseFile;
+use crate::random::Random;
 use crate::session::Drops;
 use crate::sql::Policy;
 use crate::state::Counters;
@@ -17,6 +19,8 @@ pub(crate) struct Hooks {
     pub file: RefCell<DatabaseFile>,
     pub policy: Policy,
     pub drops: RefCell<Drops>,
+    /// That of the stream which has the connection.
+    pub random: RefCell<Arc<Random>>,
     pub time_base: Cell<Duration>,
     time_per_gib: Duration,
     /// The fiber's CPU time when the running statement began.
@@ -33,6 +37,7 @@ impl Hooks {
             file: file.into(),
             policy: Policy::default(),
             drops: RefCell::default(),
+            random: RefCell::default(),
             time_base: config.statement_time_max.into(),
             time_per_gib: config.statement_time_per_gib,
             began_at: Cell::default(),

@@ -17,6 +17,7 @@ mod files;
 mod foresight;
 mod hooks;
 mod memory;
+mod random;
 mod session;
 mod sql;
 mod state;
@@ -28,7 +29,10 @@ pub use config::Config;
 pub use database::Database;
 pub use ffi::{add_functions, crash};
 pub use files::{ChangedPage, Commit};
-pub use foresight::{KEY_COLUMNS_MAX, KeyPart, clue, clues, fields, follow_route, key_parts, read_varint};
+pub use foresight::{
+    KEY_COLUMNS_MAX, KeyPart, Predictor, PrefetchMeter, clue, clues, fields, follow_route, key_parts,
+    read_varint,
+};
 pub use memory::MemoryStorage;
 pub use session::{Access, CommitMark, CursorChunk, Report, Session};
 pub use sql::{Token, quoted, tokens};

@@ -16,7 +16,7 @@ use tidewell_wire::baton::BatonKey;
 use tokio::sync::Semaphore;
 
 use crate::Options;
-use crate::pages::Cache;
+use crate::pages::{Cache, Meter};
 use crate::requests::Parts;
 use crate::streams::Gateways;
 
@@ -48,8 +48,11 @@ impl Context {
         let spill_dir = node.args.data_dir.join("spill");
         std::fs::create_dir_all(&spill_dir)
             .with_context(|| format!("can't create {}", spill_dir.display()))?;
-        let engine =
-            Config { process_memory_bytes_max: options.sql_memory_mb << 20, ..Config::new(spill_dir) };
+        let engine = Config {
+            process_memory_bytes_max: options.sql_memory_mb << 20,
+            prefetch_meter: Some(Arc::new(Meter::new(&node.metrics))),
+            ..Config::new(spill_dir)
+        };
         let wakes = Executor::start_giving_way(node.args.thread_count()?.get())?;
         let wakes = Network::on(wakes, node.network.identity().clone());
         wakes.route(Router::new());

@@ -3,9 +3,8 @@
 use std::ffi::{CStr, c_int};
 use std::ptr;
 
-use rand::Rng;
-
 use super::{Handle, SqliteError, sys};
+use crate::random::Random;
 
 pub(super) type Context = *mut sys::sqlite3_context;
 pub(super) type Arguments = *mut *mut sys::sqlite3_value;
@@ -157,7 +156,11 @@ integer_function!(position, |handle| handle.hooks.file.borrow_mut().observe().0 
 integer_function!(changes, |handle| handle.hooks.counters(handle).changes);
 integer_function!(total_changes, |handle| handle.hooks.counters(handle).total_changes);
 // The lowest value is left out because `abs` would overflow on it.
-integer_function!(random, |_| rand::random_range(-i64::MAX..=i64::MAX));
+integer_function!(random, |handle| {
+    let mut bytes = [0; 8];
+    handle.hooks.random.borrow().fill(&mut bytes);
+    i64::from_le_bytes(bytes).max(-i64::MAX)
+});
 
 unsafe extern "C" fn random_blob(context: Context, _: c_int, arguments: Arguments) {
     // SAFETY: SQLite passes a live context and the one argument. The blob is initialized before it is borrowed,
@@ -174,14 +177,15 @@ unsafe extern "C" fn random_blob(context: Context, _: c_int, arguments: Argument
             return sys::sqlite3_result_error_nomem(context);
         }
         blob.cast::<u8>().write_bytes(0, length as usize);
-        fill_randomly(std::slice::from_raw_parts_mut(blob.cast(), length as usize));
+        fill_randomly(context, std::slice::from_raw_parts_mut(blob.cast(), length as usize));
         sys::sqlite3_result_blob64(context, blob, length as u64, Some(sys::sqlite3_free));
     }
 }
 
 unsafe extern "C" fn uuid(context: Context, _: c_int, _: Arguments) {
     let mut bytes = [0; 16];
-    fill_randomly(&mut bytes);
+    // SAFETY: SQLite passes a live context.
+    unsafe { fill_randomly(context, &mut bytes) };
     let text = uuid::Builder::from_random_bytes(bytes).into_uuid().to_string();
     // SAFETY: SQLite passes a live context, and copies the text.
     unsafe {
@@ -189,8 +193,16 @@ unsafe extern "C" fn uuid(context: Context, _: c_int, _: Arguments) {
     }
 }
 
-/// Kept apart because the generator is a thread-local, and allocating may have moved the fiber to another thread.
-#[inline(never)]
-fn fill_randomly(bytes: &mut [u8]) {
-    rand::rng().fill_bytes(bytes);
+/// # Safety
+/// `context` is live.
+unsafe fn fill_randomly(context: Context, bytes: &mut [u8]) {
+    // SAFETY: the data is the connection's handle, or null on a local connection.
+    let handle = unsafe {
+        let db = sys::sqlite3_context_db_handle(context);
+        sys::sqlite3_get_clientdata(db, HANDLE_KEY.as_ptr()).cast::<Handle>().as_ref()
+    };
+    match handle {
+        Some(handle) => handle.hooks.random.borrow().fill(bytes),
+        None => Random::default().fill(bytes),
+    }
 }

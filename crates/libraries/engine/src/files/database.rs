@@ -20,7 +20,7 @@ use super::{File, Outcome, header};
 use crate::budget::Budget;
 use crate::ffi::fiber::{self, Cancelled};
 use crate::ffi::sys;
-use crate::foresight::{Lookout, Nearby, ReadAhead, Routes};
+use crate::foresight::{Lookout, Nearby, Prefetcher, ReadAhead, Routes};
 use crate::{Access, Report, Snapshot, Storage, WriteLock};
 
 /// A connection counts as cold for this many statements after a miss.
@@ -229,12 +229,18 @@ impl DatabaseFile {
                     _ => self.routes.fetch(snapshot, PageNo(page), class),
                 }
                 let mut read = snapshot.read(PageNo(page), class);
-                if (self.holds_write_lock() || self.reads_everything)
-                    && self.lookout.is_some()
-                    && !self.read_ahead.expects(page)
-                {
-                    let is_eager = self.reads_everything || self.keeps_writers_waiting();
-                    self.nearby.note_miss(snapshot, page, self.page_size.bytes(), is_eager);
+                if let Some(lookout) = &self.lookout {
+                    let was_read_ahead = self.read_ahead.expects(page);
+                    lookout.note_miss(page, was_read_ahead);
+                    if (self.holds_write_lock() || self.reads_everything) && !was_read_ahead {
+                        let is_eager = self.reads_everything || self.keeps_writers_waiting();
+                        let prefetcher = Prefetcher {
+                            snapshot,
+                            usage: &lookout.usage,
+                            page_bytes: self.page_size.bytes(),
+                        };
+                        self.nearby.note_miss(prefetcher, page, is_eager);
+                    }
                 }
                 let line = self.holds_write_lock().then_some(&self.budget.writer_is_stuck);
                 let watch = self.lookout.as_deref().zip(self.budget.config.scout_after);
@@ -252,8 +258,14 @@ impl DatabaseFile {
             }
         };
         assert_eq!(image.len(), self.page_size.bytes(), "the host gave a page of the wrong size");
-        if self.lookout.is_some() {
-            self.read_ahead.note(snapshot, page, &image, was_missed);
+        if let Some(Lookout { usage, .. }) = self.lookout.as_deref() {
+            usage.note_read(page);
+            self.read_ahead.note(
+                Prefetcher { snapshot, usage, page_bytes: image.len() },
+                page,
+                &image,
+                was_missed,
+            );
         }
         Ok(image)
     }

@@ -11,7 +11,7 @@ use tidewell_hrana::{Stmt, Value};
 
 use super::existing;
 use super::interior::Interior;
-use super::pretend::MISSES_MAX;
+use super::scout::WINDOW_MIN;
 use crate::Snapshot;
 use crate::connection::Connection;
 use crate::ffi::Statement;
@@ -86,7 +86,7 @@ impl QueryHints {
         if self.width.is_none() && missed >= ROWS_FOR_WHOLE_TREES_MIN {
             // So many lookups are likely to need half of a tree of this many parts.
             self.width =
-                Some((self.rows.unwrap_or(0).clamp(missed, MISSES_MAX.max(missed)) as f64 / LN_2) as usize);
+                Some((self.rows.unwrap_or(0).clamp(missed, WINDOW_MIN.max(missed)) as f64 / LN_2) as usize);
             self.roots.retain(|root| !was_reached(*root));
         }
         let Some(width) = self.width else { return Vec::new() };
@@ -142,7 +142,7 @@ fn whole_tree(real: &dyn Snapshot, root: u32, width: usize) -> Vec<PageNo> {
             }
             break;
         }
-        level = parents.iter().flat_map(|parent| parent.children().to_vec()).collect();
+        level = parents.iter().flat_map(Interior::children).collect();
     }
     wanted
 }

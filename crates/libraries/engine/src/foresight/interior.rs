@@ -5,8 +5,6 @@
 //! cell:   | child: u32 | a table's rowid, or an index's record: all of the child's keys are at or below it |
 //! ```
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 
 use crate::TREE_SHAPE;
@@ -49,10 +47,10 @@ impl Interior {
         at.first_chunk().copied().map(u32::from_be_bytes)
     }
 
-    pub fn children(&self) -> Arc<[u32]> {
+    pub fn children(&self) -> impl Iterator<Item = u32> {
         // In a very large file an overflow page can pass for an interior page, with any count.
         let count = self.child_count().min(self.image.len() / 2);
-        (0..count).map(|index| self.child(index).unwrap_or(0)).collect()
+        (0..count).map(|index| self.child(index).unwrap_or(0))
     }
 
     /// Whether the two share their bytes, which says that the page hasn't changed between them.

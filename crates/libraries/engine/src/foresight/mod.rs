@@ -6,6 +6,7 @@
 mod bytecode;
 mod clues;
 mod interior;
+mod lookout;
 mod lookups;
 mod nearby;
 mod overflow;
@@ -16,22 +17,39 @@ mod route;
 mod scout;
 mod spare;
 mod trail;
+mod usage;
 
 pub use clues::{KEY_COLUMNS_MAX, KeyPart, clue, clues};
 pub use interior::read_varint;
+pub(crate) use lookout::Lookout;
 pub(crate) use lookups::Lookups;
 pub(crate) use nearby::Nearby;
 pub(crate) use read_ahead::ReadAhead;
 pub use record::{fields, key_parts};
 pub(crate) use route::Routes;
 pub use route::follow_route;
-pub(crate) use scout::{Lookout, Plan, scout, scout_in_line};
+pub(crate) use scout::{Plan, scout, scout_in_line};
 pub(crate) use spare::Spare;
+pub use usage::{Predictor, PrefetchMeter};
 
 use bytes::Bytes;
 use tidewell_core::PageNo;
 
 use crate::Snapshot;
+
+/// What a statement asks for pages with.
+#[derive(Clone, Copy)]
+pub(crate) struct Prefetcher<'a> {
+    pub snapshot: &'a dyn Snapshot,
+    pub usage: &'a usage::Usage,
+    pub page_bytes: usize,
+}
+
+impl Prefetcher<'_> {
+    fn ask(self, predictor: Predictor, pages: impl IntoIterator<Item = u32>) {
+        self.usage.prefetch(self.snapshot, predictor, pages.into_iter());
+    }
+}
 
 /// The page with this number, if there is one. A number that was read from a page may be anything.
 fn existing(snapshot: &dyn Snapshot, page: u32) -> Option<PageNo> {

@@ -8,9 +8,7 @@
 
 use std::collections::VecDeque;
 
-use tidewell_core::PageNo;
-
-use crate::Snapshot;
+use super::{Predictor, Prefetcher};
 
 /// Regions double after every few that a transaction has asked for.
 const REGION_BYTES_MIN: usize = 256 << 10;
@@ -30,14 +28,14 @@ pub(crate) struct Nearby {
 }
 
 impl Nearby {
-    pub fn note_miss(&mut self, snapshot: &dyn Snapshot, page: u32, page_bytes: usize, is_eager: bool) {
+    pub fn note_miss(&mut self, prefetcher: Prefetcher<'_>, page: u32, is_eager: bool) {
         let bytes = REGION_BYTES_MIN << (self.regions / REGIONS_A_DOUBLING).min(DOUBLINGS_MAX);
-        let length = (bytes / page_bytes) as u32;
+        let length = (bytes / prefetcher.page_bytes) as u32;
         let first = page - (page - 1) % length;
-        let region = first..=snapshot.page_count().min(first.saturating_add(length - 1));
+        let region = first..=first.saturating_add(length - 1);
         if (is_eager || self.misses >= MISSES_ALONE_MIN) && self.recent.iter().any(|it| region.contains(it)) {
             self.regions += 1;
-            snapshot.prefetch(&region.map(PageNo).collect::<Vec<_>>());
+            prefetcher.ask(Predictor::Nearby, region);
         }
         self.misses += 1;
         self.recent.truncate(MISSES_REMEMBERED - 1);

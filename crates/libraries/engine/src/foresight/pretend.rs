@@ -16,6 +16,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_hrana::{Error, code};
 
@@ -27,10 +28,11 @@ use crate::{Commit, Snapshot, Storage, WriteLock};
 /// Made-up pages are this full at most, which fits the smallest page size and leaves room for inserts.
 const CELLS: i128 = 16;
 /// Page numbers set aside for made-up subtrees.
-const SPARE_PAGES: u32 = 1 << 14;
-/// A statement is stopped after this many made-up pages other than interior pages, since it is then scanning them.
-const MADE_UP_MAX: usize = 400;
-pub const MISSES_MAX: usize = 64;
+const SPARE_PAGES: u32 = 1 << 20;
+/// SQLite never uses the page that has this byte.
+const LOCK_BYTE: usize = 1 << 30;
+/// A statement is stopped after this many made-up leaves for each miss that it is allowed, since it is then scanning.
+const MADE_UP_A_MISS: usize = 6;
 /// For each row that a query with a `LIMIT` is known to have dropped, this many more are tried.
 const TRIES_A_DROPPED_ROW: usize = 4;
 /// A record of two bytes, after its length: its header's length, and one NULL.
@@ -57,6 +59,9 @@ struct Pretence {
 struct Notes {
     trail: Trail,
     missed: Vec<PageNo>,
+    distinct: FxHashSet<PageNo>,
+    /// How many pages it may miss.
+    window: usize,
     /// How many rows are worth trying, as in [`super::bytecode::QueryHints`].
     rows_wanted: Option<usize>,
     /// The rows that it gave, and its misses, each of which may stand for one.
@@ -81,11 +86,11 @@ impl Pretend {
     }
 
     /// With `rows_wanted`, SQLite must keep no page that it isn't using, so that each lookup is seen.
-    pub fn begin(&self, real: &Arc<dyn Snapshot>, kind: Kind, rows_wanted: Option<usize>) {
+    pub fn begin(&self, real: &Arc<dyn Snapshot>, kind: Kind, window: usize, rows_wanted: Option<usize>) {
         let mut current = self.current.lock();
         let (position, page_bytes) = (current.position.next(), current.page_bytes);
         let trail = current.notes.lock().trail.next();
-        let notes = Notes { trail, rows_wanted, ..Notes::default() }.into();
+        let notes = Notes { trail, window, rows_wanted, ..Notes::default() }.into();
         *current = Pretence { real: real.clone(), position, page_bytes, kind: Some(kind), notes }.into();
     }
 
@@ -194,7 +199,9 @@ impl Pretence {
         let follows_empty_row = kind == Kind::UpdateOrDelete
             && notes.made_up > 0
             && in_index.is_some_and(|slot| notes.trail.is_leftmost(slot));
-        if notes.made_up >= MADE_UP_MAX || in_index.is_some_and(|slot| notes.is_scanning(slot)) {
+        if notes.made_up >= notes.window * MADE_UP_A_MISS
+            || in_index.is_some_and(|slot| notes.is_scanning(slot))
+        {
             return None;
         }
         if page.0 <= self.real.page_count() && !follows_empty_row {
@@ -216,8 +223,11 @@ impl Pretence {
 
     /// The first of some new page numbers.
     fn spares(&self, notes: &mut Notes, count: u32) -> u32 {
-        notes.spares_used += count;
-        self.real.page_count() + 1 + notes.spares_used - count
+        let (start, lock_page) = (self.real.page_count() + 1, (LOCK_BYTE / self.page_bytes) as u32 + 1);
+        let first = start + notes.spares_used;
+        let first = if (first..first + count).contains(&lock_page) { lock_page + 1 } else { first };
+        notes.spares_used = first + count - start;
+        first
     }
 
     fn index_leaf(&self, parent: &Interior, index: usize) -> Bytes {
@@ -264,7 +274,7 @@ impl Pretence {
         };
         let image =
             self.build(TABLE_INTERIOR, (0..CELLS - 1).map(cell), Some(first_child + CELLS as u32 - 1));
-        notes.trail.pass_made_up(page.0, Interior::new(page.0, &image)?, slot, (Some(above), Some(last)));
+        notes.trail.add(page.0, Interior::new(page.0, &image)?, Some(slot), (Some(above), Some(last)));
         Some(image)
     }
 
@@ -305,10 +315,10 @@ impl Notes {
             self.trail.count_lookup(slot);
         }
         self.rows_likely += 1;
-        if !self.missed.contains(&page) {
+        if self.distinct.insert(page) {
             self.missed.push(page);
         }
-        (self.missed.len() < MISSES_MAX).then_some(())
+        (self.missed.len() < self.window).then_some(())
     }
 
     /// One key to a leaf would draw a scan of an index across many more leaves than it really needs. It takes three

@@ -8,12 +8,15 @@
 //! A run begins only at a miss, so a warm statement pays for no more than noting which interior pages it passed.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use super::interior::{Interior, TABLE_LEAF};
 use super::overflow::Overflow;
-use super::{cached, existing};
+use super::{Predictor, Prefetcher, cached};
 use crate::Snapshot;
 
 const RECENT_PARENTS_MAX: usize = 24;
@@ -23,9 +26,13 @@ const LANES_MAX: usize = 24;
 const STEPS_BEFORE_TRUST: usize = 2;
 const PAGES_PER_STEP: usize = 8;
 const BYTES_AHEAD_MAX: usize = 2 << 20;
-/// Fewer, because fetching an interior page also brings its leaves to the page server.
-const INTERIOR_PAGES_PER_STEP: usize = 2;
-const INTERIOR_PAGES_AHEAD_MAX: usize = 48;
+/// Fetching an interior page also brings its leaves to the page server, so a scan's first step to another asks for few.
+const INTERIOR_PAGES_AT_FIRST: usize = 2;
+/// Within these, a lane of interior pages keeps ahead by as many as it has passed in [`LEAD_TIME`]. So scans that share
+/// a link or a core don't each fill the page server's cache.
+const INTERIOR_PAGES_AHEAD: RangeInclusive<usize> = 48..=256;
+/// A few of the store's slowest answers.
+const LEAD_TIME: Duration = Duration::from_secs(1);
 /// A scan may pass over a few pages that SQLite still has.
 const SKIPS_MAX: usize = 3;
 /// A chain of overflow pages skips the pages that its tree took meanwhile.
@@ -68,8 +75,11 @@ struct Lane {
     /// How many overflow pages each of the first of them has, once those are being followed.
     overflows: VecDeque<usize>,
     steps: usize,
-    /// The steps that take it to the end of its first parent. Most scans end there, so till then it asks no further.
+    /// The steps that take it to the end of its first parent. Most scans end there, so till then it asks for no leaves
+    /// beyond.
     steps_to_edge: usize,
+    /// When it passed its latest interior pages, the oldest first.
+    passed: VecDeque<Instant>,
 }
 
 #[derive(Default)]
@@ -94,51 +104,48 @@ impl ReadAhead {
     }
 
     /// SQLite has read this page.
-    pub fn note(&mut self, snapshot: &dyn Snapshot, page: u32, image: &Bytes, was_missed: bool) {
+    pub fn note(&mut self, prefetcher: Prefetcher<'_>, page: u32, image: &Bytes, was_missed: bool) {
         let is_interior = Interior::is_one(page, image);
         if self.overflow.note(page, image, was_missed && !self.chain.is_next(page)) {
-            self.follow_overflow(snapshot, image.len());
+            self.follow_overflow(prefetcher);
         }
         if let Some(index) = self.lanes.iter_mut().position(|lane| lane.advance_to(page)) {
             let mut lane = self.lanes.remove(index).expect("it was just found");
-            lane.ask(snapshot, image.len());
+            lane.ask(prefetcher);
             self.lanes.push_front(lane);
         } else if let Some(index) = self.runs.iter_mut().position(|run| run.advance_to(page)) {
             if self.runs[index].steps == STEPS_BEFORE_TRUST {
                 let run = self.runs.remove(index).expect("it was just found");
-                self.open_lanes(snapshot, run, is_interior, image.len());
+                self.open_lanes(prefetcher, run, is_interior);
             }
         } else if self.chain.advance_to(page)
             && (was_missed || page <= self.chain.asked_to)
             && self.chain.steps >= STEPS_BEFORE_TRUST
         {
-            self.chain.ask(snapshot, image.len());
+            self.chain.ask(prefetcher);
         } else if was_missed || self.overflow.is_on() && image[0] == TABLE_LEAF {
             // A DELETE may go over its leaves twice, and need their overflow only when they are no longer missed.
-            self.begin_run(snapshot, page);
+            self.begin_run(prefetcher.snapshot, page);
         }
         if is_interior {
             self.remember(page);
             // A lane that ran out for want of this page can go on.
-            self.lanes
-                .iter_mut()
-                .filter(|lane| lane.ahead.is_empty())
-                .for_each(|lane| lane.ask(snapshot, image.len()));
+            self.lanes.iter_mut().filter(|lane| lane.ahead.is_empty()).for_each(|lane| lane.ask(prefetcher));
         }
     }
 
-    fn follow_overflow(&mut self, snapshot: &dyn Snapshot, page_bytes: usize) {
+    fn follow_overflow(&mut self, prefetcher: Prefetcher<'_>) {
         for lane in self.lanes.iter_mut().filter(|lane| !lane.is_interior) {
             let mut ahead: usize = lane.overflows.iter().sum();
-            while ahead < BYTES_AHEAD_MAX / page_bytes
+            while ahead < BYTES_AHEAD_MAX / prefetcher.page_bytes
                 && let Some(&leaf) = lane.ahead.get(lane.overflows.len())
-                && let Some(pages) = self.overflow.add(snapshot, leaf)
+                && let Some(pages) = self.overflow.add(prefetcher.snapshot, leaf)
             {
                 lane.overflows.push_back(pages);
                 ahead += pages;
             }
         }
-        prefetch(snapshot, self.overflow.follow(snapshot));
+        prefetcher.ask(Predictor::Overflow, self.overflow.follow(prefetcher.snapshot));
     }
 
     fn remember(&mut self, parent: u32) {
@@ -170,8 +177,9 @@ impl ReadAhead {
         self.runs.push_front(Run { at, direction: 0, steps: 0 });
     }
 
-    fn open_lanes(&mut self, snapshot: &dyn Snapshot, run: Run, is_interior: bool, page_bytes: usize) {
-        let ancestors = std::iter::successors(Some(run.at), |below| self.parent_of(snapshot, below.page));
+    fn open_lanes(&mut self, prefetcher: Prefetcher<'_>, run: Run, is_interior: bool) {
+        let ancestors =
+            std::iter::successors(Some(run.at), |below| self.parent_of(prefetcher.snapshot, below.page));
         let mut path: Vec<_> = ancestors.take(RECENT_PARENTS_MAX).collect();
         path.reverse();
         for depth in 1..=path.len() {
@@ -187,8 +195,9 @@ impl ReadAhead {
                 overflows: VecDeque::new(),
                 steps,
                 steps_to_edge: steps + left,
+                passed: VecDeque::new(),
             };
-            lane.ask(snapshot, page_bytes);
+            lane.ask(prefetcher);
             if !self.lanes.iter().any(|other| other.ahead.front() == lane.ahead.front()) {
                 self.lanes.truncate(LANES_MAX - 1);
                 self.lanes.push_front(lane);
@@ -229,16 +238,23 @@ impl Lane {
         self.overflows.drain(..self.overflows.len().min(skipped + 1));
         self.asked = self.asked.saturating_sub(skipped + 1);
         self.steps += skipped + 1;
+        if self.is_interior {
+            let now = Instant::now();
+            self.passed.push_back(now);
+            while self.passed.len() > *INTERIOR_PAGES_AHEAD.end() || now - self.passed[0] > LEAD_TIME {
+                self.passed.pop_front();
+            }
+        }
         true
     }
 
     /// Moves `path` on by one page. If an interior page on the way isn't cached, it is asked for instead.
-    fn next_page(&mut self, snapshot: &dyn Snapshot) -> Option<u32> {
+    fn next_page(&mut self, prefetcher: Prefetcher<'_>) -> Option<u32> {
         let turn = self.path.iter().rposition(|at| at.neighbour(self.direction).is_some())?;
         let (mut page, mut below) = (self.path[turn].neighbour(self.direction)?, Vec::new());
         for _ in turn + 1..self.path.len() {
-            let Some(parent) = cached_interior(snapshot, page) else {
-                prefetch(snapshot, [page].into_iter());
+            let Some(parent) = cached_interior(prefetcher.snapshot, page) else {
+                prefetcher.ask(Predictor::ScanInterior, [page]);
                 return None;
             };
             let index = if self.direction > 0 { 0 } else { parent.child_count() - 1 };
@@ -251,25 +267,29 @@ impl Lane {
         Some(page)
     }
 
-    fn plan(&mut self, snapshot: &dyn Snapshot, pages: usize) {
+    fn look_ahead(&mut self, prefetcher: Prefetcher<'_>, pages: usize) {
         while self.ahead.len() < pages
-            && let Some(page) = self.next_page(snapshot)
+            && let Some(page) = self.next_page(prefetcher)
         {
             self.ahead.push_back(page);
         }
     }
 
-    fn ask(&mut self, snapshot: &dyn Snapshot, page_bytes: usize) {
-        let window = match self.is_interior {
-            true => (self.steps * INTERIOR_PAGES_PER_STEP).min(INTERIOR_PAGES_AHEAD_MAX),
-            false => (self.steps * PAGES_PER_STEP).min(BYTES_AHEAD_MAX / page_bytes),
+    fn ask(&mut self, prefetcher: Prefetcher<'_>) {
+        let window = if self.is_interior {
+            let earned =
+                self.steps.checked_sub(1).map_or(0, |more| INTERIOR_PAGES_AT_FIRST + more * PAGES_PER_STEP);
+            earned.min(self.passed.len().max(*INTERIOR_PAGES_AHEAD.start()))
+        } else {
+            let to_edge = self.steps_to_edge.checked_sub(self.steps).unwrap_or(usize::MAX);
+            (self.steps * PAGES_PER_STEP).min(BYTES_AHEAD_MAX / prefetcher.page_bytes).min(to_edge)
         };
-        let window = window.min(self.steps_to_edge.checked_sub(self.steps).unwrap_or(usize::MAX));
         // Asking only when a quarter has been used up makes for few, large requests.
         if self.asked <= window * 3 / 4 {
-            self.plan(snapshot, window.max(1));
+            self.look_ahead(prefetcher, window.max(1));
             let end = window.min(self.ahead.len()).max(self.asked);
-            prefetch(snapshot, self.ahead.range(self.asked..end).copied());
+            let predictor = if self.is_interior { Predictor::ScanInterior } else { Predictor::ScanLeaves };
+            prefetcher.ask(predictor, self.ahead.range(self.asked..end).copied());
             self.asked = end;
         }
     }
@@ -289,18 +309,11 @@ impl Chain {
         follows
     }
 
-    fn ask(&mut self, snapshot: &dyn Snapshot, page_bytes: usize) {
-        let window = (self.steps * PAGES_PER_STEP).min(BYTES_AHEAD_MAX / page_bytes) as u32;
+    fn ask(&mut self, prefetcher: Prefetcher<'_>) {
+        let window = (self.steps * PAGES_PER_STEP).min(BYTES_AHEAD_MAX / prefetcher.page_bytes) as u32;
         if self.asked_to <= self.last + window * 3 / 4 {
-            prefetch(snapshot, self.asked_to.max(self.last) + 1..=self.last + window);
+            prefetcher.ask(Predictor::Sequential, self.asked_to.max(self.last) + 1..=self.last + window);
             self.asked_to = self.last + window;
         }
-    }
-}
-
-fn prefetch(snapshot: &dyn Snapshot, pages: impl Iterator<Item = u32>) {
-    let pages: Vec<_> = pages.filter_map(|page| existing(snapshot, page)).collect();
-    if !pages.is_empty() {
-        snapshot.prefetch(&pages);
     }
 }

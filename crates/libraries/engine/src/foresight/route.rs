@@ -77,7 +77,7 @@ impl From<KeyPart<'_>> for Key {
 /// Takes a route past one of its pages, and gives the pages that come next. This is a [`tidewell_core::Guide`].
 pub fn follow_route(route: &mut Bytes, page: PageNo, image: &Bytes) -> Vec<PageNo> {
     let next = match postcard::from_bytes(route) {
-        Ok(Route::Whole) => Interior::new(page.0, image).map_or_else(Vec::new, |it| it.children().to_vec()),
+        Ok(Route::Whole) => Interior::new(page.0, image).map_or_else(Vec::new, |it| it.children().collect()),
         Ok(Route::Descent(mut descent)) => {
             let next = descent.step(page.0, image);
             *route = Route::Descent(descent).encode();

@@ -1,15 +1,16 @@
 //! The scout: a throwaway run of the rest of a request, which finds the page faults that don't depend on each other.
 //!
 //! It starts only when a real fault has lasted long enough to be a trip to the store, and runs beside the real
-//! statement, which never waits for it. A pass runs each statement on [`super::pretend`] and asks for all the pages that it
-//! missed. When some have arrived, the next pass gets further. It can't shorten a chain of dependent faults.
+//! statement, which never waits for it. A pass runs each statement on [`super::pretend`] and asks for all the pages
+//! that it missed. When some have arrived, the next pass gets further. It can't shorten a chain of dependent faults.
+//!
+//! Each pass starts from the statement's beginning. So that a long statement needs few of them, a pass may miss the
+//! more pages, the more of the scout's pages the real run has read.
 //!
 //! It has a connection, a storage and a budget of its own, and ends with the request.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -17,23 +18,26 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewell_core::{PageNo, ReadClass};
 use tidewell_hrana::{Batch, Step, Stmt, StreamRequest};
-use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::Routes;
 use super::bytecode::QueryHints;
 use super::spare::{Rig, STATEMENT_TIME};
+use super::{Lookout, Predictor, Routes};
 use crate::ffi::{fiber, sys};
+use crate::random::{Random, Seed};
 use crate::sql::{self, Kind};
 use crate::{Database, Snapshot};
 
 const STATEMENTS_MAX: usize = 256;
 /// Each pass starts from a statement's beginning, so one that has been waiting for long gets this part of its wait too.
-const WAIT_A_STATEMENT_TIME: u32 = 16;
-const STATEMENT_TIME_MAX: Duration = Duration::from_millis(250);
+const WAIT_A_STATEMENT_TIME: u32 = 2;
+/// How many pages a statement may miss in one pass.
+pub const WINDOW_MIN: usize = 64;
+const WINDOW_MAX: usize = 4096;
+const WINDOW_A_PAGE_USED: usize = 8;
 const PASS_TIME_MAX: Duration = Duration::from_millis(50);
-/// The CPU time of all of one request's passes, after which the scout rests between them, and stays only while it
-/// finds pages. A join makes a pass for nearly every page that arrives.
+/// The CPU time of all of one request's passes, after which the scout rests between them, and twice as long after
+/// each that finds nothing. A join makes a pass for nearly every page that arrives.
 const EAGER_TIME: Duration = Duration::from_millis(250);
 const REST_A_PASS_TIME: u32 = 3;
 /// Passes are at least this far apart, so that pages that arrive together share one.
@@ -42,24 +46,6 @@ const GATHER: Duration = Duration::from_millis(3);
 const MISSES_FOR_HINTS_MIN: usize = 4;
 
 static NO_ARGUMENTS: LazyLock<Stmt> = LazyLock::new(Stmt::default);
-
-/// How a real run tells its scout where it has got to, and that it is stuck.
-#[derive(Default)]
-pub(crate) struct Lookout {
-    progress: AtomicU64,
-    stuck: Notify,
-}
-
-impl Lookout {
-    /// `step` counts a batch's steps, or a script's statements.
-    pub fn reach(&self, request: u32, step: u32) {
-        self.progress.store(u64::from(request) << 32 | u64::from(step), Relaxed);
-    }
-
-    pub fn call(&self) {
-        self.stuck.notify_one();
-    }
-}
 
 /// What the real run is working through.
 #[derive(Clone, Copy)]
@@ -100,8 +86,7 @@ impl<'a> Plan<'a> {
 
     /// The statements from the lookout's progress on, whatever their conditions.
     fn rest(self, lookout: &Lookout, stored: &'a BTreeMap<i32, Arc<str>>) -> Vec<(&'a str, &'a Stmt)> {
-        let progress = lookout.progress.load(Relaxed);
-        let (first_request, first_step) = ((progress >> 32) as usize, progress as u32 as usize);
+        let (first_request, first_step) = lookout.progress();
         let mut stored: BTreeMap<_, &str> = stored.iter().map(|(id, text)| (*id, &**text)).collect();
         let mut rest = Vec::new();
         let text_of = |sql: &'a Option<String>, id: Option<i32>, stored: &BTreeMap<i32, &'a str>| {
@@ -152,36 +137,45 @@ pub(crate) async fn scout(
     plan: Plan<'_>,
     stored: &BTreeMap<i32, Arc<str>>,
 ) -> Option<()> {
-    lookout.stuck.notified().await;
-    explore(database, lookout, plan, stored, true).await
+    lookout.stuck().await;
+    explore(database, lookout, plan, stored, Predictor::Scout).await
 }
 
 /// Scouts for a writer that is in line for the lock, once the holder is stuck. Otherwise each writer's faults would
 /// begin only at its turn, and a cold database would commit once for each trip to the store.
 pub(crate) async fn scout_in_line(
     database: &Database,
+    lookout: &Lookout,
     plan: Plan<'_>,
     stored: &BTreeMap<i32, Arc<str>>,
 ) -> Option<()> {
     database.budget().writer_is_stuck.notified().await;
     let _permit = database.budget().scouts_in_line.acquire().await;
-    Box::pin(explore(database, &Lookout::default(), plan, stored, false)).await
+    Box::pin(explore(database, lookout, plan, stored, Predictor::ScoutInLine)).await
 }
 
-/// With `stay`, it waits for the real run to get stuck again when it has nothing more to fetch.
+/// With nothing more to fetch, a scout in line ends, and the other waits for the real run to get stuck again.
 async fn explore(
     database: &Database,
     lookout: &Lookout,
     plan: Plan<'_>,
     stored: &BTreeMap<i32, Arc<str>>,
-    stay: bool,
+    predictor: Predictor,
 ) -> Option<()> {
     let storage = database.storage();
     let mut cpu = Duration::ZERO;
     let rig = Rig::take(database, &mut cpu).await?;
     let budget = rig.budget.clone();
     let mut scout = scopeguard::guard(
-        Scout { rig, routes: Routes::default(), hints: BTreeMap::new(), was_cut_short: false },
+        Scout {
+            rig,
+            lookout,
+            predictor,
+            window: 0,
+            routes: Routes::default(),
+            hints: BTreeMap::new(),
+            was_cut_short: false,
+        },
         |scout| {
             if !scout.was_cut_short {
                 scout.rig.keep(database);
@@ -190,11 +184,13 @@ async fn explore(
     );
     let mut asked = BTreeSet::new();
     let mut arriving = FuturesUnordered::new();
-    let began = Instant::now();
+    let (began, mut idle_passes) = (Instant::now(), 0);
     loop {
         let (real, cpu_before) = (storage.snapshot().ok()?, cpu);
         let time = STATEMENT_TIME + began.elapsed() / WAIT_A_STATEMENT_TIME;
-        scout.rig.connection.hooks().time_base.set(time.min(STATEMENT_TIME_MAX));
+        scout.rig.connection.hooks().time_base.set(time);
+        let earned = lookout.usage.used_pages(predictor) * WINDOW_A_PAGE_USED;
+        scout.window = earned.clamp(WINDOW_MIN, WINDOW_MAX);
         let pass = || scout.pass(&real, &plan.rest(lookout, stored));
         for page in fiber::run(&budget, &mut cpu, pass).await.ok()? {
             if asked.insert(page) {
@@ -202,23 +198,28 @@ async fn explore(
                 arriving.push(async move { real.read(page, ReadClass::Prefetch).await.ok() });
             }
         }
-        let is_eager = cpu < EAGER_TIME;
-        if arriving.is_empty() {
-            (stay && is_eager).then(|| lookout.stuck.notified())?.await;
-        } else {
-            let passed = Instant::now();
+        let (mut since, is_idle) = (Instant::now(), arriving.is_empty());
+        idle_passes = if is_idle { idle_passes + 1 } else { 0 };
+        if !is_idle {
             arriving.next().await??;
             // The real run is waiting for a lone page too, and often needs nothing after it.
-            let since = if arriving.is_empty() { Instant::now() } else { passed };
-            let rest = if is_eager { GATHER } else { (cpu - cpu_before) * REST_A_PASS_TIME };
-            tokio::time::sleep_until(since + rest).await;
-            while arriving.next().now_or_never().flatten().is_some() {}
+            since = if arriving.is_empty() { Instant::now() } else { since };
         }
+        if is_idle || lookout.is_only_scanning() {
+            (predictor == Predictor::Scout).then(|| lookout.stuck())?.await;
+        }
+        let rest = (cpu - cpu_before) * REST_A_PASS_TIME * (1 << idle_passes.min(16));
+        tokio::time::sleep_until(since + if cpu < EAGER_TIME { GATHER } else { rest }).await;
+        while arriving.next().now_or_never().flatten().is_some() {}
     }
 }
 
-struct Scout {
+struct Scout<'a> {
     rig: Rig,
+    lookout: &'a Lookout,
+    predictor: Predictor,
+    /// How many pages each statement may miss in this pass.
+    window: usize,
     /// Its request ended during a pass, which may have left the connection in any state.
     was_cut_short: bool,
     /// Of the statement that ran last.
@@ -227,31 +228,29 @@ struct Scout {
     hints: BTreeMap<(usize, usize), QueryHints>,
 }
 
-impl Scout {
+impl Scout<'_> {
     /// Gives the pages that were missed, having asked for them.
     fn pass(&mut self, real: &Arc<dyn Snapshot>, statements: &[(&str, &Stmt)]) -> Vec<PageNo> {
         let mut missed = Vec::new();
         // The fiber's clock includes the earlier passes.
         let ends = fiber::cpu_time() + PASS_TIME_MAX;
-        for (text, stmt) in statements {
+        let seed = self.lookout.random.seed();
+        for (index, (text, stmt)) in statements.iter().enumerate() {
             let Some(sql) = sql::statements(text).next() else { continue };
             let kind = Kind::of(sql);
             if fiber::is_cancelled() || fiber::cpu_time() > ends {
                 break;
             }
             if matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete) {
-                let pages = self.pages_for(real, Trial { text, sql, kind, stmt });
-                let mut routes = std::mem::take(&mut self.routes);
-                pages.iter().for_each(|&page| routes.fetch(&**real, page, ReadClass::Prefetch));
-                real.prefetch(&pages);
-                missed.extend(pages);
+                let trial = Trial { text, sql, kind, stmt, seed: seed.later_by(index) };
+                missed.extend(self.prefetch_for(real, trial));
             }
         }
         self.was_cut_short = fiber::is_cancelled();
         missed
     }
 
-    fn pages_for(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>) -> Vec<PageNo> {
+    fn prefetch_for(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>) -> Vec<PageNo> {
         let key = (trial.text.as_ptr().addr(), std::ptr::from_ref(trial.stmt).addr());
         let known = self.hints.get(&key).map(|hints| hints.rows);
         let mut missed = self.run(real, trial, known.flatten());
@@ -263,8 +262,16 @@ impl Scout {
             }
             self.hints.insert(key, hints);
         }
+        let mut routes = std::mem::take(&mut self.routes);
+        missed.iter().for_each(|&page| routes.fetch(&**real, page, ReadClass::Prefetch));
+        let ask = |predictor, pages: &[PageNo]| {
+            self.lookout.usage.prefetch(&**real, predictor, pages.iter().map(|page| page.0));
+        };
+        ask(self.predictor, &missed);
         if let Some(hints) = self.hints.get_mut(&key) {
-            missed.extend(hints.pages_ahead(&**real, missed.len(), |root| self.rig.pretend.has_passed(root)));
+            let ahead = hints.pages_ahead(&**real, missed.len(), |root| self.rig.pretend.has_passed(root));
+            ask(Predictor::SmallTree, &ahead);
+            missed.extend(ahead);
         }
         missed
     }
@@ -276,7 +283,8 @@ impl Scout {
     }
 
     fn run(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>, rows_wanted: Option<usize>) -> Vec<PageNo> {
-        self.rig.pretend.begin(real, trial.kind, rows_wanted);
+        self.rig.pretend.begin(real, trial.kind, self.window, rows_wanted);
+        self.rig.connection.hooks().random.replace(Random::replaying(trial.seed).into());
         self.within_statement(|it| {
             if rows_wanted.is_none() {
                 return it.step_through(trial);
@@ -288,7 +296,7 @@ impl Scout {
         self.rig.pretend.take_missed()
     }
 
-    fn step_through(&mut self, Trial { text, sql, kind, stmt }: Trial<'_>) -> Option<()> {
+    fn step_through(&mut self, Trial { text, sql, kind, stmt, .. }: Trial<'_>) -> Option<()> {
         let mut prepared = self.rig.connection.take_cached(text).or_else(|| {
             self.set_lenient(false);
             self.rig.connection.prepare(text, &past_constraints(sql), kind).ok()
@@ -324,6 +332,7 @@ struct Trial<'a> {
     sql: &'a str,
     kind: Kind,
     stmt: &'a Stmt,
+    seed: Seed,
 }
 
 /// An empty row breaks `NOT NULL`, which would end an UPDATE at the first of them.

@@ -111,6 +111,7 @@ fn budget_beside(own: &Budget) -> Arc<Budget> {
         statement_time_max: STATEMENT_TIME,
         statement_time_per_gib: Duration::ZERO,
         database_memory_bytes_max: MEMORY_BYTES_MAX,
+        spill_from_bytes: MEMORY_BYTES_MAX as usize / 16,
         database_bytes_max: u64::MAX,
         scout_after: None,
         ..Config::clone(&own.config)

@@ -134,6 +134,7 @@ impl Session {
         (self.cpu, self.stream.report, self.stream.is_closed) = Default::default();
         self.stream.commit_marks.clear();
         self.stream.is_single = plan.is_single();
+        self.stream.lookout.begin_request();
         // Writers queue before they have a fiber, so that they all use the same warm stack in turn.
         let is_fresh = self.stream.connection.is_none() && self.stream.aborted.is_none();
         let locks_first = is_fresh
@@ -143,7 +144,7 @@ impl Session {
         let early_lock = if locks_first {
             let (database, stored_sql) = (&self.stream.database, &self.stream.state.stored_sql);
             let scouting = async {
-                scout_in_line(database, plan, stored_sql).await;
+                scout_in_line(database, &self.stream.lookout, plan, stored_sql).await;
                 future::pending::<Infallible>().await
             };
             tokio::select! {
@@ -173,6 +174,8 @@ impl Session {
             served = run => served,
             never = scouting => match never {},
         };
+        let meter = database.budget().config.prefetch_meter.as_deref();
+        lookout.usage.end_request(meter, database.storage().page_size().bytes());
         served.unwrap_or_else(|_| {
             self.abort("the compute had too many statements waiting");
             Err(Error::refusal(code::OVERLOADED, "the compute has too many statements waiting", 1000))

@@ -215,6 +215,7 @@ impl Stream {
             let mut connection = self.database.take_connection()?;
             connection.file().report = self.report;
             connection.file().lookout = Some(self.lookout.clone());
+            connection.hooks().random.replace(self.lookout.random.clone());
             connection.adopt(&self.state)?;
             self.connection = Some(connection);
         }

@@ -32,7 +32,7 @@ async fn shop() -> TestDb {
 }
 
 /// The trips and pages that `request` takes with only page 1 and the roots cached, and its rows.
-async fn cold(shop: &TestDb, scouts: bool, request: &StreamRequest) -> (u32, usize, String) {
+pub async fn cold(shop: &TestDb, scouts: bool, request: &StreamRequest) -> (u32, usize, String) {
     let storage = tidewell_engine::MemoryStorage::new(tidewell_core::PageSize::DEFAULT);
     storage.load(&shop.storage.file());
     let db = TestDb::on(storage, |config| config.scout_after = config.scout_after.filter(|_| scouts));

@@ -8,6 +8,7 @@ mod host;
 mod limits;
 mod math;
 mod patterns;
+mod prefetch;
 mod protocol;
 mod random_sql;
 mod rebuilds;

@@ -3,11 +3,13 @@
 mod ahead;
 mod cache;
 mod fetch;
+mod meter;
 mod reader;
 mod resident;
 pub mod server;
 mod versions;
 
 pub use cache::Cache;
+pub use meter::Meter;
 pub use reader::Pages;
 pub use versions::Snapshot;

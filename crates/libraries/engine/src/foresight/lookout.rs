@@ -1,0 +1,65 @@
+//! What a stream's real run shares with its predictors.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use tokio::sync::Notify;
+
+use super::usage::Usage;
+use crate::random::Random;
+
+#[derive(Default)]
+pub(crate) struct Lookout {
+    pub usage: Usage,
+    pub random: Arc<Random>,
+    progress: AtomicU64,
+    stuck: Notify,
+    /// The last page that the run missed is one that read-ahead had asked for.
+    is_scanning: AtomicBool,
+    /// It has missed some other since the scout last looked.
+    has_missed: AtomicBool,
+}
+
+impl Lookout {
+    /// `step` counts a batch's steps, or a script's statements.
+    pub fn reach(&self, request: u32, step: u32) {
+        let progress = u64::from(request) << 32 | u64::from(step);
+        if self.progress.swap(progress, Relaxed) != progress {
+            self.random.next_statement();
+        }
+    }
+
+    pub fn begin_request(&self) {
+        self.progress.store(0, Relaxed);
+        self.random.next_statement();
+    }
+
+    /// The request and the step that it has reached.
+    pub(super) fn progress(&self) -> (usize, usize) {
+        let progress = self.progress.load(Relaxed);
+        ((progress >> 32) as usize, progress as u32 as usize)
+    }
+
+    pub fn note_miss(&self, page: u32, was_read_ahead: bool) {
+        self.usage.note_miss(page);
+        self.is_scanning.store(was_read_ahead, Relaxed);
+        self.has_missed.fetch_or(!was_read_ahead, Relaxed);
+    }
+
+    /// The last miss is taking a trip to the store.
+    pub fn call(&self) {
+        if !self.is_scanning.load(Relaxed) {
+            self.stuck.notify_one();
+        }
+    }
+
+    pub(super) async fn stuck(&self) {
+        self.stuck.notified().await;
+    }
+
+    /// Whether read-ahead has foreseen every miss since this was last asked.
+    pub(super) fn is_only_scanning(&self) -> bool {
+        !self.has_missed.swap(false, Relaxed) && self.is_scanning.load(Relaxed)
+    }
+}

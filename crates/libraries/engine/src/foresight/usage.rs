@@ -1,0 +1,117 @@
+//! Which predictor asked for each page, and whether the request went on to read it.
+
+use std::fmt::Debug;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tidewell_core::PageNo;
+
+use super::existing;
+use crate::Snapshot;
+
+/// Once this many pages have been asked for and not read, they count as wasted.
+const UNREAD_MAX: usize = 1 << 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Predictor {
+    Scout,
+    ScoutInLine,
+    SmallTree,
+    ScanLeaves,
+    ScanInterior,
+    Sequential,
+    Overflow,
+    Nearby,
+}
+
+impl Predictor {
+    pub const ALL: [(Self, &str); 8] = [
+        (Self::Scout, "scout"),
+        (Self::ScoutInLine, "scout_in_line"),
+        (Self::SmallTree, "small_tree"),
+        (Self::ScanLeaves, "scan_leaves"),
+        (Self::ScanInterior, "scan_interior"),
+        (Self::Sequential, "sequential"),
+        (Self::Overflow, "overflow"),
+        (Self::Nearby, "nearby"),
+    ];
+}
+
+/// The host's counters. They are told at the end of each request that has prefetched anything.
+pub trait PrefetchMeter: Debug + Send + Sync {
+    /// The bytes that were asked for are the sum of the two.
+    fn count(&self, predictor: Predictor, used_bytes: u64, wasted_bytes: u64);
+}
+
+/// One request's prefetches. A page belongs to the first predictor that asked for it.
+#[derive(Default)]
+pub(crate) struct Usage {
+    pages: Mutex<Pages>,
+    /// Spares a warm request the lock.
+    has_asked: AtomicBool,
+    /// The page that the statement is waiting for, which it is too late to predict.
+    awaited: AtomicU32,
+}
+
+#[derive(Default)]
+struct Pages {
+    unread: FxHashMap<PageNo, Predictor>,
+    asked: [usize; Predictor::ALL.len()],
+    used: [usize; Predictor::ALL.len()],
+}
+
+impl Usage {
+    /// Asks for those of the pages that exist and aren't cached.
+    pub fn prefetch(&self, snapshot: &dyn Snapshot, predictor: Predictor, pages: impl Iterator<Item = u32>) {
+        let pages = pages.filter_map(|page| existing(snapshot, page));
+        let missing: Vec<_> = pages.filter(|page| snapshot.cached(*page).is_none()).collect();
+        snapshot.prefetch(&missing);
+        if missing.is_empty() {
+            return;
+        }
+        self.has_asked.store(true, Relaxed);
+        let Pages { unread, asked, .. } = &mut *self.pages.lock();
+        if unread.len() >= UNREAD_MAX {
+            unread.clear();
+        }
+        for page in missing.into_iter().filter(|page| page.0 != self.awaited.load(Relaxed)) {
+            unread.entry(page).or_insert_with(|| {
+                asked[predictor as usize] += 1;
+                predictor
+            });
+        }
+    }
+
+    pub fn note_miss(&self, page: u32) {
+        self.awaited.store(page, Relaxed);
+    }
+
+    pub fn note_read(&self, page: u32) {
+        if self.has_asked.load(Relaxed) {
+            let Pages { unread, used, .. } = &mut *self.pages.lock();
+            if let Some(predictor) = unread.remove(&PageNo(page)) {
+                used[predictor as usize] += 1;
+            }
+        }
+    }
+
+    pub fn used_pages(&self, predictor: Predictor) -> usize {
+        self.pages.lock().used[predictor as usize]
+    }
+
+    pub fn end_request(&self, meter: Option<&dyn PrefetchMeter>, page_bytes: usize) {
+        if !self.has_asked.swap(false, Relaxed) {
+            return;
+        }
+        let Pages { asked, used, .. } = std::mem::take(&mut *self.pages.lock());
+        let Some(meter) = meter else { return };
+        let bytes = |pages| (pages * page_bytes) as u64;
+        for (((predictor, _), asked), used) in Predictor::ALL.into_iter().zip(asked).zip(used) {
+            if asked > 0 {
+                meter.count(predictor, bytes(used), bytes(asked - used));
+            }
+        }
+    }
+}
