@@ -2,8 +2,8 @@
 //!
 //! Neighbours in a tree are rarely neighbours in the file, so a scan is recognized by the tree: SQLite reads one
 //! child of an interior page after another, in either direction. Such a *run* then gets a *lane* for its own level and
-//! for each above. A lane goes along its level ahead of SQLite, the further ahead the longer the scan has lasted. Pages
-//! with no parent, such as a long blob's, are followed by number. Where that fails, see [`Overflow`].
+//! for each above. A lane goes along its level ahead of SQLite, the further ahead the longer the scan has lasted. For
+//! the rows' chains, see [`Overflow`].
 //!
 //! A run begins only at a miss, so a warm statement pays for no more than noting which interior pages it passed.
 
@@ -35,8 +35,8 @@ const INTERIOR_PAGES_AHEAD: RangeInclusive<usize> = 48..=256;
 const LEAD_TIME: Duration = Duration::from_secs(1);
 /// A scan may pass over a few pages that SQLite still has.
 const SKIPS_MAX: usize = 3;
-/// A chain of overflow pages skips the pages that its tree took meanwhile.
-const CHAIN_GAP_MAX: u32 = 4;
+/// Counts whole chains, whose first pages bring the rest to the page server.
+const CHAIN_BYTES_AHEAD_MAX: usize = 48 << 20;
 
 #[derive(Default)]
 pub(crate) struct ReadAhead {
@@ -44,7 +44,6 @@ pub(crate) struct ReadAhead {
     recent_parents: VecDeque<u32>,
     runs: VecDeque<Run>,
     lanes: VecDeque<Lane>,
-    chain: Chain,
     overflow: Overflow,
 }
 
@@ -82,31 +81,24 @@ struct Lane {
     passed: VecDeque<Instant>,
 }
 
-#[derive(Default)]
-struct Chain {
-    last: u32,
-    steps: usize,
-    asked_to: u32,
-}
-
 impl ReadAhead {
     pub fn end_statement(&mut self) {
         self.runs.clear();
         self.lanes.clear();
-        (self.chain, self.overflow) = Default::default();
+        self.overflow = Overflow::default();
     }
 
     /// Whether the page is one that a scan has asked for, and was due to read next.
     pub fn expects(&self, page: u32) -> bool {
         let is_next =
             |lane: &Lane| lane.ahead.iter().take(lane.asked.min(SKIPS_MAX + 1)).any(|it| *it == page);
-        self.lanes.iter().any(is_next) || self.chain.is_next(page) && page <= self.chain.asked_to
+        self.lanes.iter().any(is_next)
     }
 
     /// SQLite has read this page.
     pub fn note(&mut self, prefetcher: Prefetcher<'_>, page: u32, image: &Bytes, was_missed: bool) {
         let is_interior = Interior::is_one(page, image);
-        if self.overflow.note(page, image, was_missed && !self.chain.is_next(page)) {
+        if self.overflow.note(page, image, was_missed) {
             self.follow_overflow(prefetcher);
         }
         if let Some(index) = self.lanes.iter_mut().position(|lane| lane.advance_to(page)) {
@@ -118,11 +110,6 @@ impl ReadAhead {
                 let run = self.runs.remove(index).expect("it was just found");
                 self.open_lanes(prefetcher, run, is_interior);
             }
-        } else if self.chain.advance_to(page)
-            && (was_missed || page <= self.chain.asked_to)
-            && self.chain.steps >= STEPS_BEFORE_TRUST
-        {
-            self.chain.ask(prefetcher);
         } else if was_missed || self.overflow.is_on() && image[0] == TABLE_LEAF {
             // A DELETE may go over its leaves twice, and need their overflow only when they are no longer missed.
             self.begin_run(prefetcher.snapshot, page);
@@ -137,7 +124,7 @@ impl ReadAhead {
     fn follow_overflow(&mut self, prefetcher: Prefetcher<'_>) {
         for lane in self.lanes.iter_mut().filter(|lane| !lane.is_interior) {
             let mut ahead: usize = lane.overflows.iter().sum();
-            while ahead < BYTES_AHEAD_MAX / prefetcher.page_bytes
+            while ahead < CHAIN_BYTES_AHEAD_MAX / prefetcher.page_bytes
                 && let Some(&leaf) = lane.ahead.get(lane.overflows.len())
                 && let Some(pages) = self.overflow.add(prefetcher.snapshot, leaf)
             {
@@ -163,9 +150,6 @@ impl ReadAhead {
 
     fn begin_run(&mut self, snapshot: &dyn Snapshot, page: u32) {
         let Some(at) = self.parent_of(snapshot, page) else {
-            if self.chain.last != page {
-                self.chain = Chain { last: page, ..Chain::default() };
-            }
             return;
         };
         self.remember(at.page);
@@ -291,29 +275,6 @@ impl Lane {
             let predictor = if self.is_interior { Predictor::ScanInterior } else { Predictor::ScanLeaves };
             prefetcher.ask(predictor, self.ahead.range(self.asked..end).copied());
             self.asked = end;
-        }
-    }
-}
-
-impl Chain {
-    fn is_next(&self, page: u32) -> bool {
-        self.last > 0 && page > self.last && page - self.last <= CHAIN_GAP_MAX
-    }
-
-    fn advance_to(&mut self, page: u32) -> bool {
-        let follows = self.is_next(page);
-        if follows {
-            self.last = page;
-            self.steps += 1;
-        }
-        follows
-    }
-
-    fn ask(&mut self, prefetcher: Prefetcher<'_>) {
-        let window = (self.steps * PAGES_PER_STEP).min(BYTES_AHEAD_MAX / prefetcher.page_bytes) as u32;
-        if self.asked_to <= self.last + window * 3 / 4 {
-            prefetcher.ask(Predictor::Sequential, self.asked_to.max(self.last) + 1..=self.last + window);
-            self.asked_to = self.last + window;
         }
     }
 }

@@ -21,19 +21,17 @@ pub enum Predictor {
     SmallTree,
     ScanLeaves,
     ScanInterior,
-    Sequential,
     Overflow,
     Nearby,
 }
 
 impl Predictor {
-    pub const ALL: [(Self, &str); 8] = [
+    pub const ALL: [(Self, &str); 7] = [
         (Self::Scout, "scout"),
         (Self::ScoutInLine, "scout_in_line"),
         (Self::SmallTree, "small_tree"),
         (Self::ScanLeaves, "scan_leaves"),
         (Self::ScanInterior, "scan_interior"),
-        (Self::Sequential, "sequential"),
         (Self::Overflow, "overflow"),
         (Self::Nearby, "nearby"),
     ];

@@ -71,7 +71,12 @@ impl Snapshot for Conditioned<Arc<dyn Snapshot>> {
     fn read(&self, page: PageNo, class: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>> {
         async move {
             injected(self.1.lock().fails_reads)?;
-            self.prefetch(&[page]);
+            // As from a page server, the next megabyte of a chain comes with a page that a statement waits for.
+            let next = |page: &PageNo| {
+                let next = TREE_SHAPE.next_in_chain(*page, &self.0.cached(*page)?)?;
+                (class.blocks_a_statement() && (1..=self.page_count()).contains(&next.0)).then_some(next)
+            };
+            self.prefetch(&std::iter::successors(Some(page), next).take(257).collect::<Vec<_>>());
             let arrival = self.1.lock().arrivals.get(&page).copied();
             tokio::time::sleep_until(arrival.unwrap_or_else(Instant::now)).await;
             self.0.read(page, class).await
