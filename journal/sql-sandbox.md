@@ -34,7 +34,7 @@ The corpora, replayed under `-Cinstrument-coverage`, reach these lines of the en
 | folder | lines | what is missed |
 | --- | --- | --- |
 | `ffi` | 1,250 of 1,295 | mostly failed allocations |
-| `foresight` | 865 of 905 | cursors, writers in line, and trees too wide to fetch whole |
+| `prefetch` | 865 of 905 | cursors, writers in line, and trees too wide to fetch whole |
 | `sql` | 413 of 441 | named arguments |
 | `files` | 467 of 535 | races between writers, and full disks |
 | `session` | 924 of 1,170 | batches and cursors, which no target sends |

@@ -1,6 +1,6 @@
 //! Damaged pages under fixed statements: the parsers of the scout and read-ahead.
 //!
-//! The input picks two statements, and then overwrites bytes. Foresight may not crash, nor ask for a page that
+//! The input picks two statements, and then overwrites bytes. Prefetching may not crash, nor ask for a page that
 //! doesn't exist (the host checks), nor change an answer.
 
 use arbitrary::Unstructured;

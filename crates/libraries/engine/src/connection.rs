@@ -10,8 +10,8 @@ use tidewell_hrana::{Error, Stmt, Value, code};
 use crate::budget::Budget;
 use crate::ffi::{Handle, SqliteError, Statement, fiber, sys};
 use crate::files::DatabaseFile;
-use crate::foresight::{Lookups, Routes};
 use crate::hooks::Hooks;
+use crate::prefetch::{Lookups, Routes};
 use crate::sql::{self, Kind, Mode, pragmas};
 use crate::{SessionState, Storage};
 

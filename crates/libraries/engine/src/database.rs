@@ -10,7 +10,7 @@ use tidewell_hrana::Error;
 
 use crate::budget::{Budget, Reservation};
 use crate::connection::Connection;
-use crate::foresight::Spare;
+use crate::prefetch::Spare;
 use crate::session::KeysOff;
 use crate::{Config, Session, SessionState, Storage};
 

@@ -14,9 +14,9 @@ mod connection;
 mod database;
 mod ffi;
 mod files;
-mod foresight;
 mod hooks;
 mod memory;
+mod prefetch;
 mod random;
 mod session;
 mod sql;
@@ -29,11 +29,11 @@ pub use config::Config;
 pub use database::Database;
 pub use ffi::{add_functions, crash};
 pub use files::{ChangedPage, Commit};
-pub use foresight::{
+pub use memory::MemoryStorage;
+pub use prefetch::{
     KEY_COLUMNS_MAX, KeyPart, Predictor, PrefetchMeter, clue, clues, fields, follow_route, key_parts,
     read_varint,
 };
-pub use memory::MemoryStorage;
 pub use session::{Access, CommitMark, CursorChunk, Report, Session};
 pub use sql::{Token, quoted, tokens};
 pub use state::SessionState;

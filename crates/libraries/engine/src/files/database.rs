@@ -20,7 +20,7 @@ use super::{File, Outcome, header};
 use crate::budget::Budget;
 use crate::ffi::fiber::{self, Cancelled};
 use crate::ffi::sys;
-use crate::foresight::{Lookout, Nearby, Prefetcher, ReadAhead, Routes};
+use crate::prefetch::{Lookout, Nearby, Prefetcher, ReadAhead, Routes};
 use crate::{Access, Report, Snapshot, Storage, WriteLock};
 
 /// A connection counts as cold for this many statements after a miss.

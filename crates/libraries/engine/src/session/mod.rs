@@ -27,7 +27,7 @@ use tokio::sync::mpsc;
 
 use crate::connection::Connection;
 use crate::ffi::fiber;
-use crate::foresight::{Lookout, Plan, scout, scout_in_line};
+use crate::prefetch::{Lookout, Work, scout, scout_in_line};
 use crate::sql::Kind;
 use crate::{Database, SessionState};
 
@@ -111,7 +111,7 @@ impl Session {
         requests: &[StreamRequest],
         access: Access,
     ) -> Result<Vec<StreamResult>, Error> {
-        self.serve(Plan::Pipeline(requests), access, |request| request.pipeline(requests)).await
+        self.serve(Work::Pipeline(requests), access, |request| request.pipeline(requests)).await
     }
 
     /// Runs a validated batch. Entries go to `chunks` each time that about 64 KiB have gathered, and the last of
@@ -122,29 +122,29 @@ impl Session {
         access: Access,
         chunks: &mpsc::Sender<CursorChunk>,
     ) -> Result<Vec<CursorEntry>, Error> {
-        self.serve(Plan::Cursor(batch), access, |request| request.cursor(batch, Cursor::new(chunks))).await
+        self.serve(Work::Cursor(batch), access, |request| request.cursor(batch, Cursor::new(chunks))).await
     }
 
     async fn serve<T: Send>(
         &mut self,
-        plan: Plan<'_>,
+        work: Work<'_>,
         access: Access,
-        work: impl FnOnce(&mut Request<'_>) -> Result<T, Error> + Send,
+        respond: impl FnOnce(&mut Request<'_>) -> Result<T, Error> + Send,
     ) -> Result<T, Error> {
         (self.cpu, self.stream.report, self.stream.is_closed) = Default::default();
         self.stream.commit_marks.clear();
-        self.stream.is_single = plan.is_single();
+        self.stream.is_single = work.is_single();
         self.stream.lookout.begin_request();
         // Writers queue before they have a fiber, so that they all use the same warm stack in turn.
         let is_fresh = self.stream.connection.is_none() && self.stream.aborted.is_none();
         let locks_first = is_fresh
             && access == Access::ReadWrite
-            && plan.first().is_some_and(|sql| Kind::of(sql).needs_lock());
+            && work.first().is_some_and(|sql| Kind::of(sql).needs_lock());
         let storage = self.stream.database.storage();
         let early_lock = if locks_first {
             let (database, stored_sql) = (&self.stream.database, &self.stream.state.stored_sql);
             let scouting = async {
-                scout_in_line(database, &self.stream.lookout, plan, stored_sql).await;
+                scout_in_line(database, &self.stream.lookout, work, stored_sql).await;
                 future::pending::<Infallible>().await
             };
             tokio::select! {
@@ -159,7 +159,7 @@ impl Session {
         let (database, lookout, stored_sql) = (database.clone(), lookout.clone(), state.stored_sql.clone());
         let scouting = async {
             // Boxed, so that a request that needs no scout doesn't carry its state.
-            Box::pin(scout(&database, &lookout, plan, &stored_sql)).await;
+            Box::pin(scout(&database, &lookout, work, &stored_sql)).await;
             future::pending::<Infallible>().await
         };
         let is_urgent = match &early_lock {
@@ -167,7 +167,7 @@ impl Session {
             None => self.stream.connection.as_ref().is_some_and(|it| it.file().keeps_writers_waiting()),
         };
         let run = fiber::run_as(is_urgent, database.budget(), &mut self.cpu, || {
-            Request::serve(&mut self.stream, access, early_lock, work)
+            Request::serve(&mut self.stream, access, early_lock, respond)
         });
         let served = tokio::select! {
             biased;

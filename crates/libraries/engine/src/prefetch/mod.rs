@@ -18,6 +18,7 @@ mod scout;
 mod spare;
 mod trail;
 mod usage;
+mod work;
 
 pub use clues::{KEY_COLUMNS_MAX, KeyPart, clue, clues};
 pub use interior::read_varint;
@@ -28,9 +29,10 @@ pub(crate) use read_ahead::ReadAhead;
 pub use record::{fields, key_parts};
 pub(crate) use route::Routes;
 pub use route::follow_route;
-pub(crate) use scout::{Plan, scout, scout_in_line};
+pub(crate) use scout::{scout, scout_in_line};
 pub(crate) use spare::Spare;
 pub use usage::{Predictor, PrefetchMeter};
+pub(crate) use work::Work;
 
 use bytes::Bytes;
 use tidewell_core::PageNo;

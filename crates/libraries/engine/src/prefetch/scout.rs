@@ -11,24 +11,23 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tidewell_core::{PageNo, ReadClass};
-use tidewell_hrana::{Batch, Step, Stmt, StreamRequest};
+use tidewell_hrana::Stmt;
 use tokio::time::Instant;
 
 use super::bytecode::QueryHints;
 use super::spare::{Rig, STATEMENT_TIME};
-use super::{Lookout, Predictor, Routes};
+use super::{Lookout, Predictor, Routes, Work};
 use crate::ffi::{fiber, sys};
 use crate::random::{Random, Seed};
 use crate::sql::{self, Kind};
 use crate::{Database, Snapshot};
 
-const STATEMENTS_MAX: usize = 256;
 /// Each pass starts from a statement's beginning, so one that has been waiting for long gets this part of its wait too.
 const WAIT_A_STATEMENT_TIME: u32 = 2;
 /// How many pages a statement may miss in one pass.
@@ -45,100 +44,15 @@ const GATHER: Duration = Duration::from_millis(3);
 /// A query that misses this many pages at once is worth its [`QueryHints`].
 const MISSES_FOR_HINTS_MIN: usize = 4;
 
-static NO_ARGUMENTS: LazyLock<Stmt> = LazyLock::new(Stmt::default);
-
-/// What the real run is working through.
-#[derive(Clone, Copy)]
-pub(crate) enum Plan<'a> {
-    Pipeline(&'a [StreamRequest]),
-    Cursor(&'a Batch),
-}
-
-impl<'a> Plan<'a> {
-    /// The text of the statement that is sure to run first, if it is given directly.
-    pub fn first(self) -> Option<&'a str> {
-        let batch = match self {
-            Self::Cursor(batch) => batch,
-            Self::Pipeline(requests) => {
-                match requests.iter().find(|it| !matches!(it, StreamRequest::StoreSql { .. }))? {
-                    StreamRequest::Execute { stmt } => return stmt.sql.as_deref(),
-                    StreamRequest::Batch { batch } => batch,
-                    _ => return None,
-                }
-            }
-        };
-        batch.steps.first().filter(|step| step.condition.is_none())?.stmt.sql.as_deref()
-    }
-
-    /// Whether it has one statement and no more.
-    pub fn is_single(self) -> bool {
-        let count = |request: &StreamRequest| match request {
-            StreamRequest::Execute { .. } => 1,
-            StreamRequest::Batch { batch } => batch.steps.len(),
-            StreamRequest::Sequence { .. } => STATEMENTS_MAX,
-            _ => 0,
-        };
-        match self {
-            Self::Cursor(batch) => batch.steps.len() == 1,
-            Self::Pipeline(requests) => requests.iter().map(count).sum::<usize>() == 1,
-        }
-    }
-
-    /// The statements from the lookout's progress on, whatever their conditions.
-    fn rest(self, lookout: &Lookout, stored: &'a BTreeMap<i32, Arc<str>>) -> Vec<(&'a str, &'a Stmt)> {
-        let (first_request, first_step) = lookout.progress();
-        let mut stored: BTreeMap<_, &str> = stored.iter().map(|(id, text)| (*id, &**text)).collect();
-        let mut rest = Vec::new();
-        let text_of = |sql: &'a Option<String>, id: Option<i32>, stored: &BTreeMap<i32, &'a str>| {
-            sql.as_deref().or_else(|| stored.get(&id?).copied())
-        };
-        let mut add = |text: Option<&'a str>, stmt: &'a Stmt| {
-            rest.extend(text.filter(|_| rest.len() < STATEMENTS_MAX).map(|text| (text, stmt)));
-        };
-        match self {
-            Self::Cursor(batch) => {
-                for Step { stmt, .. } in batch.steps.iter().skip(first_step) {
-                    add(text_of(&stmt.sql, stmt.sql_id, &stored), stmt);
-                }
-            }
-            Self::Pipeline(requests) => {
-                for (index, request) in requests.iter().enumerate() {
-                    match request {
-                        StreamRequest::StoreSql { sql_id, sql } => _ = stored.insert(*sql_id, sql),
-                        _ if index < first_request => {}
-                        StreamRequest::Execute { stmt } => {
-                            add(text_of(&stmt.sql, stmt.sql_id, &stored), stmt)
-                        }
-                        StreamRequest::Batch { batch } => {
-                            let done = if index == first_request { first_step } else { 0 };
-                            for Step { stmt, .. } in batch.steps.iter().skip(done) {
-                                add(text_of(&stmt.sql, stmt.sql_id, &stored), stmt);
-                            }
-                        }
-                        StreamRequest::Sequence { sql, sql_id } => {
-                            let done = if index == first_request { first_step } else { 0 };
-                            let script = text_of(sql, *sql_id, &stored).unwrap_or_default();
-                            let texts = sql::statements(script).skip(done).take(STATEMENTS_MAX);
-                            texts.for_each(|text| add(Some(text), &NO_ARGUMENTS));
-                        }
-                        _ => {}
-                    }
-                }
-            }
-        }
-        rest
-    }
-}
-
 /// Scouts for one request. It ends when it has used its time, or on any failure, which the real run will meet itself.
 pub(crate) async fn scout(
     database: &Database,
     lookout: &Lookout,
-    plan: Plan<'_>,
+    work: Work<'_>,
     stored: &BTreeMap<i32, Arc<str>>,
 ) -> Option<()> {
     lookout.stuck().await;
-    explore(database, lookout, plan, stored, Predictor::Scout).await
+    explore(database, lookout, work, stored, Predictor::Scout).await
 }
 
 /// Scouts for a writer that is in line for the lock, once the holder is stuck. Otherwise each writer's faults would
@@ -146,19 +60,19 @@ pub(crate) async fn scout(
 pub(crate) async fn scout_in_line(
     database: &Database,
     lookout: &Lookout,
-    plan: Plan<'_>,
+    work: Work<'_>,
     stored: &BTreeMap<i32, Arc<str>>,
 ) -> Option<()> {
     database.budget().writer_is_stuck.notified().await;
     let _permit = database.budget().scouts_in_line.acquire().await;
-    Box::pin(explore(database, lookout, plan, stored, Predictor::ScoutInLine)).await
+    Box::pin(explore(database, lookout, work, stored, Predictor::ScoutInLine)).await
 }
 
 /// With nothing more to fetch, a scout in line ends, and the other waits for the real run to get stuck again.
 async fn explore(
     database: &Database,
     lookout: &Lookout,
-    plan: Plan<'_>,
+    work: Work<'_>,
     stored: &BTreeMap<i32, Arc<str>>,
     predictor: Predictor,
 ) -> Option<()> {
@@ -191,7 +105,7 @@ async fn explore(
         scout.rig.connection.hooks().time_base.set(time);
         let earned = lookout.usage.used_pages(predictor) * WINDOW_A_PAGE_USED;
         scout.window = earned.clamp(WINDOW_MIN, WINDOW_MAX);
-        let pass = || scout.pass(&real, &plan.rest(lookout, stored));
+        let pass = || scout.pass(&real, &work.rest(lookout, stored));
         for page in fiber::run(&budget, &mut cpu, pass).await.ok()? {
             if asked.insert(page) {
                 let real = real.clone();

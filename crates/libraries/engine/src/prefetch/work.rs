@@ -1,0 +1,100 @@
+//! A request as a list of statements, for those that look ahead in it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use tidewell_hrana::{Batch, Step, Stmt, StreamRequest};
+
+use super::Lookout;
+use crate::sql;
+
+const STATEMENTS_MAX: usize = 256;
+
+static NO_ARGUMENTS: LazyLock<Stmt> = LazyLock::new(Stmt::default);
+
+/// What the real run is working through.
+#[derive(Clone, Copy)]
+pub(crate) enum Work<'a> {
+    Pipeline(&'a [StreamRequest]),
+    Cursor(&'a Batch),
+}
+
+impl<'a> Work<'a> {
+    /// The text of the statement that is sure to run first, if it is given directly.
+    pub fn first(self) -> Option<&'a str> {
+        let batch = match self {
+            Self::Cursor(batch) => batch,
+            Self::Pipeline(requests) => {
+                match requests.iter().find(|it| !matches!(it, StreamRequest::StoreSql { .. }))? {
+                    StreamRequest::Execute { stmt } => return stmt.sql.as_deref(),
+                    StreamRequest::Batch { batch } => batch,
+                    _ => return None,
+                }
+            }
+        };
+        batch.steps.first().filter(|step| step.condition.is_none())?.stmt.sql.as_deref()
+    }
+
+    /// Whether it has one statement and no more.
+    pub fn is_single(self) -> bool {
+        let count = |request: &StreamRequest| match request {
+            StreamRequest::Execute { .. } => 1,
+            StreamRequest::Batch { batch } => batch.steps.len(),
+            StreamRequest::Sequence { .. } => STATEMENTS_MAX,
+            _ => 0,
+        };
+        match self {
+            Self::Cursor(batch) => batch.steps.len() == 1,
+            Self::Pipeline(requests) => requests.iter().map(count).sum::<usize>() == 1,
+        }
+    }
+
+    /// The statements from the lookout's progress on, whatever their conditions.
+    pub(super) fn rest(
+        self,
+        lookout: &Lookout,
+        stored: &'a BTreeMap<i32, Arc<str>>,
+    ) -> Vec<(&'a str, &'a Stmt)> {
+        let (first_request, first_step) = lookout.progress();
+        let mut stored: BTreeMap<_, &str> = stored.iter().map(|(id, text)| (*id, &**text)).collect();
+        let mut rest = Vec::new();
+        let text_of = |sql: &'a Option<String>, id: Option<i32>, stored: &BTreeMap<i32, &'a str>| {
+            sql.as_deref().or_else(|| stored.get(&id?).copied())
+        };
+        let mut add = |text: Option<&'a str>, stmt: &'a Stmt| {
+            rest.extend(text.filter(|_| rest.len() < STATEMENTS_MAX).map(|text| (text, stmt)));
+        };
+        match self {
+            Self::Cursor(batch) => {
+                for Step { stmt, .. } in batch.steps.iter().skip(first_step) {
+                    add(text_of(&stmt.sql, stmt.sql_id, &stored), stmt);
+                }
+            }
+            Self::Pipeline(requests) => {
+                for (index, request) in requests.iter().enumerate() {
+                    match request {
+                        StreamRequest::StoreSql { sql_id, sql } => _ = stored.insert(*sql_id, sql),
+                        _ if index < first_request => {}
+                        StreamRequest::Execute { stmt } => {
+                            add(text_of(&stmt.sql, stmt.sql_id, &stored), stmt)
+                        }
+                        StreamRequest::Batch { batch } => {
+                            let done = if index == first_request { first_step } else { 0 };
+                            for Step { stmt, .. } in batch.steps.iter().skip(done) {
+                                add(text_of(&stmt.sql, stmt.sql_id, &stored), stmt);
+                            }
+                        }
+                        StreamRequest::Sequence { sql, sql_id } => {
+                            let done = if index == first_request { first_step } else { 0 };
+                            let script = text_of(sql, *sql_id, &stored).unwrap_or_default();
+                            let texts = sql::statements(script).skip(done).take(STATEMENTS_MAX);
+                            texts.for_each(|text| add(Some(text), &NO_ARGUMENTS));
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        }
+        rest
+    }
+}
