@@ -232,14 +232,13 @@ impl DatabaseFile {
                 if let Some(lookout) = &self.lookout {
                     let was_read_ahead = self.read_ahead.expects(page);
                     lookout.note_miss(page, was_read_ahead);
-                    if (self.holds_write_lock() || self.reads_everything) && !was_read_ahead {
-                        let is_eager = self.reads_everything || self.keeps_writers_waiting();
+                    if (self.keeps_writers_waiting() || self.reads_everything) && !was_read_ahead {
                         let prefetcher = Prefetcher {
                             snapshot,
                             usage: &lookout.usage,
                             page_bytes: self.page_size.bytes(),
                         };
-                        self.nearby.note_miss(prefetcher, page, is_eager);
+                        self.nearby.note_miss(prefetcher, page);
                     }
                 }
                 let line = self.holds_write_lock().then_some(&self.budget.writer_is_stuck);

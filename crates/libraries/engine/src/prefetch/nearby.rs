@@ -2,7 +2,7 @@
 //!
 //! Replacing rows frees and reuses overflow pages in an order that neither read-ahead nor the scout can foresee, but
 //! those pages were mostly allocated together. Most of a region may go unused, so this waits until the write lock is
-//! dearer than the bytes: another writer wants it, or this one has already missed many pages.
+//! dearer than the bytes, because another writer wants it.
 //!
 //! An integrity check follows every overflow chain and the free list, so it gets regions too, and wastes none.
 
@@ -16,28 +16,24 @@ const REGIONS_A_DOUBLING: usize = 4;
 const DOUBLINGS_MAX: usize = 2;
 /// Misses that are scattered over a large file seldom share a region with one of so few.
 const MISSES_REMEMBERED: usize = 16;
-/// More than the write that wakes a database has.
-const MISSES_ALONE_MIN: usize = 32;
 
-/// One transaction's misses while it holds the write lock or checks integrity, but for those that a scan foresaw.
+/// One transaction's misses while it keeps writers waiting or checks integrity, but for those that a scan foresaw.
 #[derive(Default)]
 pub(crate) struct Nearby {
     recent: VecDeque<u32>,
-    misses: usize,
     regions: usize,
 }
 
 impl Nearby {
-    pub fn note_miss(&mut self, prefetcher: Prefetcher<'_>, page: u32, is_eager: bool) {
+    pub fn note_miss(&mut self, prefetcher: Prefetcher<'_>, page: u32) {
         let bytes = REGION_BYTES_MIN << (self.regions / REGIONS_A_DOUBLING).min(DOUBLINGS_MAX);
         let length = (bytes / prefetcher.page_bytes) as u32;
         let first = page - (page - 1) % length;
         let region = first..=first.saturating_add(length - 1);
-        if (is_eager || self.misses >= MISSES_ALONE_MIN) && self.recent.iter().any(|it| region.contains(it)) {
+        if self.recent.iter().any(|it| region.contains(it)) {
             self.regions += 1;
             prefetcher.ask(Predictor::Nearby, region);
         }
-        self.misses += 1;
         self.recent.truncate(MISSES_REMEMBERED - 1);
         self.recent.push_front(page);
     }

@@ -238,7 +238,7 @@ async fn a_writer_whose_misses_lie_close_together_fetches_whole_regions() {
         numbers(400)
     );
     let (small, large) = (TestDb::new(&script).await, shop().await);
-    // Without the scout, which foresees writes as plain as these.
+    // The scout foresees writes as plain as these, so regions are tried without it.
     let cost = async |made: &TestDb, lock_is_awaited, sql: &str| {
         let storage = tidewell_engine::MemoryStorage::new(tidewell_core::PageSize::DEFAULT);
         storage.load(&made.storage.file());
@@ -251,9 +251,9 @@ async fn a_writer_whose_misses_lie_close_together_fetches_whole_regions() {
     let replace =
         |rows| format!("{} REPLACE INTO t SELECT i * 37 % 400 + 1, zeroblob(12001) FROM n", numbers(rows));
     let (alone, awaited) =
-        (cost(&small, false, &replace(256)).await, cost(&small, true, &replace(256)).await);
+        (cold(&small, true, &execute(&replace(256))).await.0, cost(&small, true, &replace(256)).await);
     println!("{alone:?} {awaited:?}");
-    assert!(alone.0 <= 60 && awaited.0 <= 40, "{alone:?} alone, {awaited:?} awaited");
+    assert!(alone <= 20 && awaited.0 <= 40, "{alone:?} alone with the scout, {awaited:?} awaited");
     let (_, pages) = cost(&small, false, &replace(2)).await;
     assert!(pages <= 40, "{pages} pages for a short write that holds up nobody");
     let scattered = "UPDATE orders SET note = 'seen' WHERE id IN (7000, 21000, 35000, 49000, 63000, 77000)";
