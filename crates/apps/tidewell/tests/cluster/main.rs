@@ -27,6 +27,7 @@ mod operations;
 mod rebuilds;
 mod repair;
 mod replicas;
+mod routes;
 mod sleep;
 mod storage;
 mod streams;
