@@ -92,7 +92,6 @@ struct State {
     led_at: Instant,
     /// The last leader waited for longer than the watchdog does, so the next probably will too.
     is_quiet: bool,
-    short_waits: u32,
     /// Present while the leader sleeps.
     leader: Option<Waker>,
     awake: usize,
@@ -136,7 +135,6 @@ impl Pool {
                 is_led: false,
                 led_at,
                 is_quiet: false,
-                short_waits: 0,
                 leader: None,
                 awake: 1,
                 blocked: 0,
@@ -342,10 +340,8 @@ impl Pool {
             false => self.sleep_on_sockets(),
         });
         (state.is_led, state.led_at, state.leader) = (false, Instant::now(), None);
-        state.short_waits =
-            if state.led_at - began > WATCH_EVERY { 0 } else { state.short_waits.saturating_add(1) };
-        state.is_quiet = state.short_waits < 16;
-        self.alarm.set(if self.gives_way { 5 * WATCH_EVERY } else { WATCH_EVERY });
+        state.is_quiet = state.led_at - began > WATCH_EVERY;
+        self.alarm.set(WATCH_EVERY);
     }
 
     /// Polls the sockets without waiting, and gives whether any task is ready.
