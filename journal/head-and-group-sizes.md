@@ -1,0 +1,48 @@
+# How large a head and a group should be
+
+## The problem
+
+At 50 GB a head was 3 to 4 MB. At 1 GB a one-row wake read 1.3 MB to use a dozen pages, and receiving bytes is most of a page server's CPU.
+
+| imported, before this | outline | table | wake set | a table's group | an index's group |
+| --- | --- | --- | --- | --- | --- |
+| `shop`, 1 GiB | 0.4 KB | 17 KB | 77 KB | 665 KB | 151 KB |
+| `sensors`, 1 GiB | 0.7 KB | 31 KB | 211 KB | 245 KB | 148 KB |
+| `sensors`, 50 GiB | 43 KB | 1,572 KB | 1,690 KB | 160 KB | 144 KB |
+
+So at 1 GB the head is a tenth of the bytes, and the table's group most of the rest.
+
+## The head
+
+**The table is packed.** Most blocks start where the last one ends, and groups are close in number, so a row takes 6.5 bytes instead of 16. That table of 98,000 rows is now 638 KB, and the head 2.4 MB instead of 3.3.
+It is still searched in place, and is no longer checked row by row at each wake. Chains also left their buckets, so a table with overflow no longer has a row for every 512 KiB of its file.
+
+**The table and the upper pages stay in the head.** Storing them apart was worked out for that `sensors` database, and not built:
+
+| in the head | head | rounds by key | by index |
+| --- | --- | --- | --- |
+| the table, and each level of interior pages that fits in 2 MiB | 2.4 MB | 2 | 3 |
+| the same without the index's last level, which is 1.2 MB | 1.2 MB | 2 | 4 |
+| neither that nor the table | 0.5 MB | 3 | 5 or more |
+
+A round takes 125 ms at the median and adds about 180 to the p99, and a megabyte takes 10 ms. Fetching the parts beside a small root would move the same bytes, and wait for the slowest of several requests.
+Beyond about 200 GB the table would be worth a round.
+
+## The groups
+
+`cargo run --release -p tidewell-layer-writer --example layouts 4000000 '4 KiB'`, with the constants changed by hand. These are means of 300 cold reads of an import, with one copy of each request and no signposts, as rounds and KiB. Each round is one request.
+
+| | rowids: by key | by index | no rowids: by key | by index |
+| --- | --- | --- | --- | --- |
+| **as it is** | 2.00, 619 | 3.00, 801 | 2.00, 501 | 3.00, 687 |
+| groups of several levels up to 256 KiB, not 2 MiB | the same | the same | the same | the same |
+| a wake set of 16 KiB | 2.00, 550 | 3.84, 735 | 3.87, 92 | 5.67, 280 |
+| groups of 32 KiB at most, and so leaves apart from their parents, in buckets of 64 KiB | 2.93, 242 | 4.93, 295 | 2.53, 576 | 4.56, 629 |
+| the same with buckets and a wake set of 256 KiB | 2.83, 334 | 4.83, 539 | 3.00, 376 | 5.00, 577 |
+
+Every way to fewer bytes costs a round for each tree, and a request with it. A range within a block is the fourth row at its best: the interior page first, and then one leaf. A read by key would have a p99 of about 660 ms instead of 480.
+So the sizes stay.
+
+The cause is that a lowest interior page has 400 leaves, and nobody knows which is wanted until that page has been read. The way out is to know the key.
+A missed page's request now carries it, so a block in key order could be read from about the right place, in one request. That needs a copy of the interior page in each part of the block, the same position in each signpost, and a further round for the next row that a client reads nearby.
+It would save up to 600 KB of a wake by rowid, and was not built.
