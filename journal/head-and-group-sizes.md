@@ -30,7 +30,7 @@ Beyond about 200 GB the table would be worth a round.
 
 ## The groups
 
-`cargo run --release -p tidewell-layer-writer --example layouts 4000000 '4 KiB'`, with the constants changed by hand. These are means of 300 cold reads of an import, with one copy of each request and no signposts, as rounds and KiB. Each round is one request.
+`cargo run --release -p tidewell-layer-writer --example layouts 4000000 '4 KiB'`, with the constants changed. These are means of 300 cold reads of an import, with one copy of each request and no signposts, as rounds and KiB. Each round is one request.
 
 | | rowids: by key | by index | no rowids: by key | by index |
 | --- | --- | --- | --- | --- |
