@@ -46,3 +46,24 @@ So the sizes stay.
 The cause is that a lowest interior page has 400 leaves, and nobody knows which is wanted until that page has been read. The way out is to know the key.
 A missed page's request now carries it, so a block in key order could be read from about the right place, in one request. That needs a copy of the interior page in each part of the block, the same position in each signpost, and a further round for the next row that a client reads nearby.
 It would save up to 600 KB of a wake by rowid, and was not built.
+
+## Measured
+
+Release builds on a 32-core virtual machine with a load average of 70 to 260, so the times say little. The later build has other changes to the read path too.
+
+With the store's latency fixed at 500 ms and no hedging, four streamed schemas of 1 GiB, once each:
+
+| | rounds by key, by index | requests, MB for a wake | join, p50 ms | requests, MB for a join | scan, MB/s |
+| --- | --- | --- | --- | --- | --- |
+| before chains were placed | 2, 2 | 4.5, 1.18 | 1,711 | 28.5, 15.2 | 54 |
+| after | 2, 2 | 4.2, 1.13 | 1,644 | 30.0, 17.2 | 64 |
+
+A join in `wiki` now moves its groups' chains, where it used to move a bucket for each row that it read.
+
+`sensors` at 50 GiB, streamed and not written through SQL, with 150 wakes a second and the nodes on 12 cores. The generator's 1,300 copies were made by a34308e, and each write then packed one's table.
+
+| p99 ms | by key | by index | transaction | MB for a wake | page server's CPU, ms |
+| --- | --- | --- | --- | --- | --- |
+| a34308e, at a load of 70 and of 120 | 1,228, 744 | 1,638, 1,064 | 1,318, 785 | 3.9 | 12.8, 12.7 |
+| now, with all and then two thirds of the tables unpacked, at 200 | 3,860, 3,246 | 4,444, 3,488 | 3,052, 2,914 | 4.7, 3.8 | 13.9, 10.7 |
+| now, with them packed, at 260 | 989 | 1,174 | 985 | 3.0 | 9.5 |
