@@ -60,7 +60,10 @@ pub async fn pace(queue: Arc<WakeQueue>, node: Arc<Node>, running_max: usize) {
         // The network's own round trip. It creeps up, in case that changes.
         quickest = times[0].min(quickest + Duration::from_micros(5));
         let crowded = times[PINGS_PER_ROUND / 2] - quickest > DELAY_MAX || wakes_time >= ROUND;
-        limit = next_limit(limit, queue.lines.lock().running(), crowded);
+        // While reads stand in line at the page servers, more turns would only make each wake slower.
+        let reads_stand = room.teams.values().any(|&left| left < room.all - room.all / 16);
+        let next = next_limit(limit, queue.lines.lock().running(), crowded);
+        limit = if reads_stand { next.min(limit) } else { next };
     }
 }
 
