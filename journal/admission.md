@@ -59,4 +59,16 @@ So on that machine the window was the whole gain, and the two smaller changes sh
 | a refusal's p50 / p99 | none came | 6 / 44 ms |
 | writers' p50 / p99 | 4.2 / 36 ms | 5.0 / 37 ms |
 
+On four cores it was less clear. The load changed between measuring the capacity and the flood, so these runs don't show whether 90% finishes.
+
+| two runs each | finished while it lasted | seconds until normal | refusals' p99 | writers' p99, ms |
+| --- | --- | --- | --- | --- |
+| a34308e | 77%, 60% | over 8 | 10 s | 31, 368 |
+| with admission | 51%, 77% | over 8, 3 | 70, 43 ms | 59, 90 |
+| and no more turns while reads stand in line | 51%, 75% | 5, 3 | 50, 46 ms | 62, 115 |
+
+Without the last change the limit once grew to 2,048, since page servers that are short of CPU slow no ping. With it, it stayed under 450 in the run that was watched.
+What remains is the flood's first second, which is queued whole: 3,400 wakes there, or 8 s of work. Wakes that arrive while it drains are refused, and their hint is about 12 s.
+Stricter pacing in a flood had been worth a lower p99 for writers on an idle machine, and its removal has not been measured on one.
+
 With 120 wakes a second on a link that fell to 8 MB/s for 15 s, the link carried 7.9 MB/s and 23 wakes a second. In the 10 s after it, 118 a second finished, with a median of 419 ms.
