@@ -24,12 +24,17 @@ pub enum PageError {
     Damaged(String),
 }
 
-/// Starts fetching a waking database's head, before the catalog has recorded the wake.
+/// Starts fetching a waking database's head, before the catalog has recorded the wake. Its stream has one reply or none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Prepare(pub Row);
+pub struct Prepare {
+    pub row: Row,
+    /// Reply when the fetch has ended, if that is soon.
+    pub wants_answer: bool,
+}
 
-impl Notice for Prepare {
-    const METHOD: u16 = 0x0300;
+impl Prepare {
+    /// By then the sender has gone ahead anyway.
+    pub const ANSWER_WITHIN: Duration = Duration::from_millis(100);
 }
 
 /// What a waking database's first request seeks, so that its signposts are read beside its head.
@@ -146,6 +151,7 @@ pub struct WakeRoom {
 
 crate::calls! {
     0x0330: RoomForWakes => WakeRoom;
+    0x0300: Prepare => ();
     0x0303: ReadPages => Result<Pages, PageError>;
     0x0304: Describe => Result<Description, PageError>;
     0x0305: Flush => Result<Row, PageError>;

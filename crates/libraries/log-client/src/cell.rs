@@ -54,7 +54,7 @@ struct State<M> {
 }
 
 impl<M: Watched> Cell<M> {
-    /// The machine runs until the last clone of the result is dropped.
+    /// The machine runs from its first input until the last clone of the result is dropped.
     pub fn start(shared: &Arc<Shared>, database: DatabaseId, machine: M) -> Arc<Self> {
         let cell = Arc::new(Self {
             shared: shared.clone(),
@@ -65,7 +65,6 @@ impl<M: Watched> Cell<M> {
         });
         shared.cells(cell.tag).write().insert(cell.tag, Arc::<Self>::downgrade(&cell));
         shared.machines.fetch_add(1, Relaxed);
-        cell.clone().step(Input::Tick);
         cell
     }
 

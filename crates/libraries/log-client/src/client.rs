@@ -69,7 +69,7 @@ impl LogClient {
             .on_close(move |link| closes.closed(link))
     }
 
-    /// Starts to wake the database, or to take it over if its row has an open segment. See [`Writer::serving`].
+    /// A writer that will wake the database, or take it over if its row has an open segment. See [`Writer::begin`].
     pub fn writer(&self, row: Row, page_server: NodeName) -> Writer {
         let database = row.id;
         let start = Start { row, process: self.0.node.process().clone(), page_server, seed: rand::random() };

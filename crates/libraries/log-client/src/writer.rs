@@ -17,6 +17,12 @@ const WANT_AGAIN_AFTER: [Duration; 2] = [Duration::from_millis(45), Duration::fr
 #[derive(Clone)]
 pub struct Writer(Arc<Cell<State>>);
 
+impl PartialEq for Writer {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 impl Watched for State {
     type Progress = (std::mem::Discriminant<Status>, Position, u64, u64);
 
@@ -39,6 +45,11 @@ fn end_of(state: &State) -> End {
 impl Writer {
     pub(crate) fn new(cell: Arc<Cell<State>>) -> Self {
         Self(cell)
+    }
+
+    /// Sets it going, unless news of its row or of the fleet already has.
+    pub fn begin(&self) {
+        self.0.with(|state, cx| state.step(Input::Tick, cx));
     }
 
     async fn until(&self, reached: impl Fn(&State) -> bool) -> Result<(), End> {

@@ -16,6 +16,7 @@ use tidewell_wire::baton::BatonKey;
 use tokio::sync::Semaphore;
 
 use crate::Options;
+use crate::batches::Batches;
 use crate::pages::{Cache, Meter};
 use crate::requests::Parts;
 use crate::streams::Gateways;
@@ -26,6 +27,7 @@ pub struct Context {
     pub node: Arc<Node>,
     pub options: Options,
     pub log: LogClient,
+    pub batches: Arc<Batches>,
     /// Only for surveys, and transactions that are too large for the log.
     pub store: Store,
     pub surveys: Semaphore,
@@ -58,6 +60,7 @@ impl Context {
         wakes.route(Router::new());
         Ok(Arc::new(Self {
             log: LogClient::new(node.clone()),
+            batches: Batches::start(&node.network),
             store: Store::new(node.store()?, StoreOptions::default()),
             surveys: Semaphore::new(SURVEYS_AT_ONCE),
             wakes,

@@ -5,6 +5,7 @@
 //! through snapshots. Every wait, for a page, the write lock or the log, is a future's, so none blocks a thread.
 
 mod activity;
+mod batches;
 mod claim;
 mod context;
 mod database;

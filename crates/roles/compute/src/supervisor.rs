@@ -50,7 +50,7 @@ pub async fn supervise(database: &Database) -> bool {
 
 /// Returns once the database is closed to new requests, with none in progress and no transaction open.
 async fn until_idle(database: &Database) {
-    let mut rows = database.claim().watch_row();
+    let (mut rows, mut has_turn) = (database.claim().watch_row(), false);
     loop {
         let census = database.streams.expire(database.writer_waits());
         let own_ms = rows.borrow_and_update().settings.idle_timeout_ms;
@@ -61,13 +61,18 @@ async fn until_idle(database: &Database) {
             let since = activity.idle_since().filter(|_| census.transactions == 0);
             let idle = since.map_or(Duration::ZERO, |since| census.taken_at.saturating_duration_since(since));
             let stay = if activity.is_wanted() { timeout.max(POLL_EVERY) } else { UNWANTED_STAY };
-            if idle >= stay {
+            if idle >= stay && has_turn {
                 activity.closing = true;
                 return;
             }
             // The first request may shorten the stay to `timeout`.
-            (stay - idle).min(timeout.max(POLL_EVERY))
+            stay.saturating_sub(idle).min(timeout.max(POLL_EVERY))
         };
+        has_turn = left.is_zero();
+        if has_turn {
+            database.context().batches.turn_to_suspend(timeout).await;
+            continue;
+        }
         let left = if census.streams > 0 { left.min(STREAM_CHECK_EVERY) } else { left };
         tokio::select! {
             () = sleep(left) => {}

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::{Stream, StreamExt};
 use tidewell_core::Timestamp;
 use tidewell_hrana::Stmt;
 use tidewell_log_client::{End, Writer};
@@ -14,24 +15,45 @@ use tokio::time::Instant;
 use crate::claim::Claim;
 use crate::context::Context;
 use crate::database::Side;
-use crate::failure;
 use crate::pages::{Pages, Snapshot, server};
 use crate::primary::Primary;
 use crate::replica::Replica;
+use crate::{Key, failure};
 
 /// Teams take turns on the threads for wakes, where one's first requests may be hundreds of long queries.
 pub fn group(team: Option<&str>) -> u32 {
     tidewell_core::checksum(team.unwrap_or_default().as_bytes())
 }
 
-/// Starts a primary's term. The page server fetches the head meanwhile, which takes far longer.
-pub fn begin(context: &Context, placement: &Placement) -> Writer {
-    prepare(context, placement);
-    context.log.writer(placement.row.clone(), placement.page_server.clone())
+/// Starts a primary's term: at once, unless it must wait for the store anyway.
+pub fn begin(context: &Arc<Context>, placement: &Placement) -> Writer {
+    let row = &placement.row;
+    let is_cold = row.head.is_some()
+        && row.open_segment().is_none()
+        && !context.cache.holds(Key { database: row.id, replica: false });
+    let mut prepared = prepare(context, placement, is_cold);
+    let writer = context.log.writer(row.clone(), placement.page_server.clone());
+    if is_cold {
+        context.batches.begin_later(writer.clone());
+        let (batches, writer) = (context.batches.clone(), writer.clone());
+        context.spawn(async move {
+            tokio::select! {
+                _ = prepared.next() => batches.hurry(&writer),
+                _ = writer.serving() => {}
+            }
+        });
+    } else {
+        writer.begin();
+    }
+    writer
 }
 
-fn prepare(context: &Context, placement: &Placement) {
-    context.page_link(&placement.page_server).notify(&Prepare(placement.row.clone()));
+fn prepare(
+    context: &Context,
+    placement: &Placement,
+    wants_answer: bool,
+) -> impl Stream + Send + Unpin + use<> {
+    context.page_link(&placement.page_server).stream(&Prepare { row: placement.row.clone(), wants_answer })
 }
 
 /// Tells the page server what a request seeks, if it is one that may wake its database.
@@ -84,7 +106,7 @@ async fn primary(
 }
 
 async fn replica(context: &Arc<Context>, placement: Placement) -> Result<Arc<Replica>, ComputeError> {
-    prepare(context, &placement);
+    drop(prepare(context, &placement, false));
     let registered = Instant::now();
     let claim = Replica::register(context, placement.row, placement.page_server).await?;
     let replica = Replica::start(claim.clone(), registered).await;

@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use tidewell_core::{DatabaseId, Guide, Timestamp, TreeShape};
 use tidewell_layer_reader::{DiskCache, Head, Store, StoreOptions, Tenant};
 use tidewell_log_client::LogClient;
-use tidewell_net::Router;
+use tidewell_net::{Replies, Router};
 use tidewell_node::Node;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::RowsChanged;
@@ -99,7 +100,7 @@ impl Server {
             .call(self.handler(|server, RowsChanged(rows)| async move {
                 rows.into_iter().for_each(|row| server.learn(row));
             }))
-            .notice(move |Prepare(row), _| prepared.prepare(row))
+            .stream(move |request, replies| prepared.clone().prepare(request, replies))
             .notice(move |clues, _| told.follow(clues))
             .notice(move |UploadSoon(databases), _| {
                 for database in databases.into_iter().filter_map(|id| pressed.attached(id)) {
@@ -226,10 +227,13 @@ impl Server {
     }
 
     /// Fetches a head into the cache, so that the catalog's work on a wake hides behind the store's latency.
-    fn prepare(&self, row: Row) {
-        if let Some(head) = row.head {
-            let store = self.store_for(row.team.as_deref());
-            tokio::spawn(async move { Head::open(&store, row.id, &head).await.ok().map(drop) });
+    async fn prepare(self: Arc<Self>, Prepare { row, wants_answer }: Prepare, replies: Replies<Prepare>) {
+        let began = Instant::now();
+        if let Some(head) = &row.head {
+            Head::open(&self.store_for(row.team.as_deref()), row.id, head).await.ok();
+        }
+        if wants_answer && began.elapsed() < Prepare::ANSWER_WITHIN {
+            replies.send(&());
         }
     }
 

@@ -117,6 +117,11 @@ impl Cache {
         versions
     }
 
+    /// Whether an earlier stay has left any pages.
+    pub fn holds(&self, key: Key) -> bool {
+        self.databases.lock().contains_key(&key)
+    }
+
     /// Drops all that is cached of a database. If it is being served, it goes on with an empty cache.
     pub fn evict(&self, key: Key) {
         let versions = self.databases.lock().get(&key).cloned();

@@ -1,0 +1,58 @@
+//! Holds back wakes and suspends that nobody waits for yet, so that they go to the log nodes and the catalog together.
+//!
+//! A packet, a thread's wake-up and a Raft entry each cost several times what one database adds to them. A cold
+//! database can answer nothing until its head has come from the store, so its term needn't start before that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_log_client::{Batcher, Writer};
+use tidewell_net::Network;
+use tidewell_wire::page::Prepare;
+use tokio::sync::oneshot;
+
+/// Commits may wait behind a batch's work, and a larger one would save little more.
+const DATABASES_MAX: usize = 16;
+/// An idle database may stay for one part in this many longer than it was asked to.
+const OVERSTAY_PARTS: u32 = 32;
+const OVERSTAY_MAX: Duration = Duration::from_secs(1);
+
+pub struct Batches {
+    wakes: Batcher<Writer>,
+    suspends: Batcher<oneshot::Sender<()>>,
+}
+
+impl Batches {
+    pub fn start(network: &Network) -> Arc<Self> {
+        let batches =
+            Arc::new(Self { wakes: Batcher::new(DATABASES_MAX), suspends: Batcher::new(DATABASES_MAX) });
+        let (of_wakes, of_suspends) = (batches.clone(), batches.clone());
+        network.executor().spawn(async move {
+            loop {
+                of_wakes.wakes.next().await.iter().for_each(Writer::begin);
+            }
+        });
+        network.executor().spawn(async move {
+            loop {
+                of_suspends.suspends.next().await.into_iter().for_each(|turn| _ = turn.send(()));
+            }
+        });
+        batches
+    }
+
+    pub fn begin_later(&self, writer: Writer) {
+        self.wakes.push(writer, Prepare::ANSWER_WITHIN);
+    }
+
+    /// If that writer is still held back, it begins now, and so do all that are with it.
+    pub fn hurry(&self, writer: &Writer) {
+        self.wakes.hurry(|held| held == writer);
+    }
+
+    /// For a database that has been idle for all of its `stay`.
+    pub async fn turn_to_suspend(&self, stay: Duration) {
+        let (turn, comes) = oneshot::channel();
+        self.suspends.push(turn, OVERSTAY_MAX.min(stay / OVERSTAY_PARTS));
+        comes.await.expect("every batch is served");
+    }
+}
