@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_log_client::{Batcher, Writer};
-use tidewell_net::Network;
+use tidewell_node::Node;
 use tidewell_wire::page::Prepare;
 use tokio::sync::oneshot;
 
@@ -23,16 +23,19 @@ pub struct Batches {
 }
 
 impl Batches {
-    pub fn start(network: &Network) -> Arc<Self> {
+    pub fn start(node: &Node) -> Arc<Self> {
+        let begun = node.metrics.counter("compute_wake_batches", "Batches in which cold wakes have begun");
         let batches =
             Arc::new(Self { wakes: Batcher::new(DATABASES_MAX), suspends: Batcher::new(DATABASES_MAX) });
         let (of_wakes, of_suspends) = (batches.clone(), batches.clone());
-        network.executor().spawn(async move {
+        node.network.executor().spawn(async move {
             loop {
-                of_wakes.wakes.next().await.iter().for_each(Writer::begin);
+                let writers = of_wakes.wakes.next().await;
+                begun.inc();
+                writers.iter().for_each(Writer::begin);
             }
         });
-        network.executor().spawn(async move {
+        node.network.executor().spawn(async move {
             loop {
                 of_suspends.suspends.next().await.into_iter().for_each(|turn| _ = turn.send(()));
             }

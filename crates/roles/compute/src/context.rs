@@ -60,7 +60,7 @@ impl Context {
         wakes.route(Router::new());
         Ok(Arc::new(Self {
             log: LogClient::new(node.clone()),
-            batches: Batches::start(&node.network),
+            batches: Batches::start(&node),
             store: Store::new(node.store()?, StoreOptions::default()),
             surveys: Semaphore::new(SURVEYS_AT_ONCE),
             wakes,

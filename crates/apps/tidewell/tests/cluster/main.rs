@@ -2,6 +2,7 @@
 
 mod abandoned;
 mod bad_input;
+mod batches;
 mod catalog;
 mod catalog_behind;
 mod cli;
