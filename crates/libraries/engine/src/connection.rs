@@ -51,6 +51,10 @@ impl Prepared {
         self.lookups.get_or_insert_with(|| Lookups::of(connection, text).into()).routes(&self.statement, stmt)
     }
 
+    pub fn whole_trees(&self) -> Vec<u32> {
+        self.lookups.as_ref().map(|lookups| lookups.whole_trees.clone()).unwrap_or_default()
+    }
+
     pub fn is_one_row(&self) -> bool {
         self.lookups.as_ref().is_some_and(|lookups| lookups.is_one_row)
     }

@@ -42,7 +42,7 @@ pub(crate) struct DatabaseFile {
     pub needs_no_scout: bool,
     pub routes: Routes,
     cold_statements_left: u8,
-    read_ahead: ReadAhead,
+    pub read_ahead: ReadAhead,
     nearby: Nearby,
     /// The running statement is an integrity check, so no page that is fetched for it goes unused.
     pub reads_everything: bool,

@@ -43,6 +43,8 @@ pub(crate) struct Lookups {
     all: Vec<Lookup>,
     /// It reads one row by a unique key. Each of its pages is named by the one before, so a scout could only follow.
     pub is_one_row: bool,
+    /// The roots of the trees that it will read from end to end, once it has begun.
+    pub whole_trees: Vec<u32>,
 }
 
 struct Lookup {
@@ -72,6 +74,7 @@ impl Lookups {
         Self {
             all: seeks.filter_map(|(at, ties)| own.lookup(at, ties)).take(LOOKUPS_MAX).collect(),
             is_one_row: statement.is_readonly() && count(&SEEKS) == 1 && count(&LOOPS) == 0,
+            whole_trees: (0..own.0.len()).filter_map(|at| own.whole_tree(at)).take(LOOKUPS_MAX).collect(),
         }
     }
 
@@ -105,6 +108,27 @@ fn key_of(value: &Value) -> Option<Key> {
 struct Program<'a>(&'a [Instruction]);
 
 impl Program<'_> {
+    /// The tree's root, if the instruction counts its rows, or begins a loop over them that nothing can leave.
+    fn whole_tree(&self, at: usize) -> Option<u32> {
+        let [cursor, end, _] = self.0[at].operands;
+        // Any second operand may be a jump. A subroutine comes back, unless it reaches a limit.
+        let may_leave = |it: &Instruction| it.operands[1] >= end && it.name != "Gosub";
+        let has_limit = || self.0.iter().any(|it| it.name == "DecrJumpZero");
+        let is_whole = match &*self.0[at].name {
+            "Count" => true,
+            "Rewind" | "Last" => {
+                let body = self.0.get(at + 1..usize::try_from(end).ok()?)?;
+                let has_subroutine = body.iter().any(|it| it.name == "Gosub" || it.name == "Yield");
+                !(body.iter().any(may_leave) || has_subroutine && has_limit())
+            }
+            _ => false,
+        };
+        let opens = |it: &&Instruction| it.name.starts_with("Open") && it.operands[0] == cursor;
+        let open = is_whole.then(|| self.0[..at].iter().rfind(opens))??;
+        let [_, root, schema] = open.operands;
+        root.try_into().ok().filter(|_| schema == 0 && ["OpenRead", "OpenWrite"].contains(&&*open.name))
+    }
+
     /// `None` unless the instruction descends a tree by a key.
     fn ties(&self, at: usize) -> Option<Ties> {
         match &*self.0[at].name {

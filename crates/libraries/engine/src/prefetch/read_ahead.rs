@@ -33,6 +33,8 @@ const INTERIOR_PAGES_AT_FIRST: usize = 2;
 const INTERIOR_PAGES_AHEAD: RangeInclusive<usize> = 48..=256;
 /// A few of the store's slowest answers.
 const LEAD_TIME: Duration = Duration::from_secs(1);
+/// A scan of a whole tree can waste nothing, so it begins as if it had just taken this many steps at each level.
+const HEAD_START: usize = 96;
 /// A scan may pass over a few pages that SQLite still has.
 const SKIPS_MAX: usize = 3;
 /// Counts whole chains, whose first pages bring the rest to the page server.
@@ -42,6 +44,8 @@ const CHAIN_BYTES_AHEAD_MAX: usize = 48 << 20;
 pub(crate) struct ReadAhead {
     /// Kept between statements, as SQLite keeps the pages themselves. The latest is first, here and below.
     recent_parents: VecDeque<u32>,
+    /// The roots of the trees that the running statement is known to read whole.
+    pub whole_trees: Vec<u32>,
     runs: VecDeque<Run>,
     lanes: VecDeque<Lane>,
     overflow: Overflow,
@@ -83,6 +87,7 @@ struct Lane {
 
 impl ReadAhead {
     pub fn end_statement(&mut self) {
+        self.whole_trees.clear();
         self.runs.clear();
         self.lanes.clear();
         self.overflow = Overflow::default();
@@ -166,6 +171,7 @@ impl ReadAhead {
             std::iter::successors(Some(run.at), |below| self.parent_of(prefetcher.snapshot, below.page));
         let mut path: Vec<_> = ancestors.take(RECENT_PARENTS_MAX).collect();
         path.reverse();
+        let head_start = if self.whole_trees.contains(&path[0].page) { HEAD_START } else { 0 };
         for depth in 1..=path.len() {
             let (at, is_own) = (&path[depth - 1], depth == path.len());
             let steps = if is_own { run.steps } else { 0 };
@@ -177,9 +183,9 @@ impl ReadAhead {
                 ahead: VecDeque::new(),
                 asked: 0,
                 overflows: VecDeque::new(),
-                steps,
-                steps_to_edge: steps + left,
-                passed: VecDeque::new(),
+                steps: steps + head_start,
+                steps_to_edge: if head_start > 0 { 0 } else { steps + left },
+                passed: vec![Instant::now(); head_start].into(),
             };
             lane.ask(prefetcher);
             if !self.lanes.iter().any(|other| other.ahead.front() == lane.ahead.front()) {

@@ -57,6 +57,29 @@ async fn the_scout_knows_the_random_keys_that_later_statements_will_draw() {
     assert!(trips <= 10 && pages <= 200, "{trips} trips for {pages} pages");
 }
 
+#[tokio::test(start_paused = true)]
+async fn only_a_scan_that_cannot_stop_early_begins_at_full_speed() {
+    let (ledger, mut failures) = (ledger().await, Vec::new());
+    for (sql, trips_max, pages_max) in [
+        ("SELECT sum(length(name)) FROM payers", 16, 4300),
+        ("SELECT count(*) FROM payers", 16, 4300),
+        ("SELECT id FROM payers WHERE name = 1 ORDER BY id DESC", 16, 4300),
+        ("SELECT length(name) FROM payers LIMIT 100", 8, 80),
+        ("SELECT sum(length(name)) FROM payers WHERE id < 100", 8, 80),
+        ("SELECT id, count(name) FROM payers GROUP BY id LIMIT 100", 8, 80),
+        ("SELECT EXISTS (SELECT 1 FROM payers WHERE id + 0 = 100)", 8, 80),
+    ] {
+        // A statement's bytecode is only looked at on a connection that has lately missed a page.
+        let script = Some(format!("SELECT day FROM payments WHERE id = 500; {sql}"));
+        let (trips, pages, _) =
+            cold(&ledger, false, &StreamRequest::Sequence { sql: script, sql_id: None }).await;
+        let outcome = format!("{trips} trips for {pages} pages: {sql}");
+        println!("{outcome}");
+        failures.extend((trips > trips_max || pages > pages_max).then_some(outcome));
+    }
+    assert_eq!(failures, [""; 0]);
+}
+
 #[tokio::test]
 async fn no_two_statements_draw_the_same_random_values() {
     let db = TestDb::new("CREATE TABLE drawn (value)").await;
