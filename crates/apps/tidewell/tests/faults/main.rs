@@ -8,6 +8,7 @@ mod cut_off;
 mod hand_overs;
 #[path = "../cluster/clients/install.rs"]
 mod install;
+mod lagging_survivor;
 mod snapshots;
 mod zombies;
 
