@@ -100,6 +100,16 @@ impl Handle {
         unsafe { sys::sqlite3_get_autocommit(self.db) != 0 }
     }
 
+    /// Whether SQLite counts any deferred foreign key as violated.
+    pub fn has_deferred_violations(&self) -> bool {
+        let (mut now, mut highest) = (0, 0);
+        // SAFETY: the connection is open, and both pointers are to live integers.
+        unsafe {
+            sys::sqlite3_db_status(self.db, sys::SQLITE_DBSTATUS_DEFERRED_FKS, &mut now, &mut highest, 0)
+        };
+        now != 0
+    }
+
     pub fn changes(&self) -> i64 {
         // SAFETY: the connection is open.
         unsafe { sys::sqlite3_changes64(self.db) }

@@ -6,6 +6,7 @@
 //! parents again, or are gone. See journal/table-rebuilds.md.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewell_hrana::{Error, Value};
@@ -24,6 +25,9 @@ pub(crate) struct Drops {
     tables: BTreeMap<(&'static str, String), i64>,
     /// The open savepoints, if the first began the transaction. Releasing that one commits.
     savepoints: Vec<String>,
+    /// SQLite has had a deferred violation on its count since a drop. The drop added nothing to that count, but filling
+    /// the table again takes from it, so it can no longer be trusted.
+    is_miscounted: bool,
 }
 
 /// The schema's version when a stream last turned foreign keys off, unless one has turned them on since.
@@ -31,7 +35,10 @@ pub(crate) struct Drops {
 /// A client that gives each statement a stream of its own, as `drizzle-kit push` can, has no other way to say that a
 /// rebuild follows.
 #[derive(Default)]
-pub(crate) struct KeysOff(Mutex<Option<i32>>);
+pub(crate) struct KeysOff(Mutex<Option<(i32, Instant)>>);
+
+/// After this long, a drop is no longer taken for part of that rebuild.
+const KEYS_OFF_TIME: Duration = Duration::from_secs(300);
 
 /// Due before each try at a statement. True if it must run with foreign keys off, which are on.
 pub(super) fn before(
@@ -43,6 +50,8 @@ pub(super) fn before(
     let drops = &connection.hooks().drops;
     if connection.handle().is_autocommit() {
         drops.take();
+    } else if !drops.borrow().tables.is_empty() && connection.handle().has_deferred_violations() {
+        drops.borrow_mut().is_miscounted = true;
     }
     match kind {
         Kind::Commit => check_commit(connection)?,
@@ -99,7 +108,7 @@ pub(super) fn after(
         }
         Kind::Pragma { .. } if was_autocommit && sets_foreign_keys(sql) && may_write(connection) => {
             let version = (!schema::checks_keys(connection)?).then(|| schema::version(connection));
-            *keys_off.0.lock() = version.transpose()?;
+            *keys_off.0.lock() = version.transpose()?.map(|version| (version, Instant::now()));
         }
         _ => {}
     }
@@ -142,8 +151,9 @@ fn before_drop(
     for reference in &references {
         let census = reference.census(connection, table)?;
         orphans += census.orphans;
+        // A row's own table counts too: the action would run there, and fire its triggers.
+        is_referred_to |= census.with_parent + census.orphans > 0;
         if reference.child != table {
-            is_referred_to |= census.with_parent + census.orphans > 0;
             dependant = dependant.or((census.with_parent > 0).then_some(&reference.child));
         }
     }
@@ -167,7 +177,7 @@ fn before_drop(
 
 /// The one table that has been made since foreign keys were turned off, if that is the schema's only change.
 fn announced_copy(connection: &Connection, keys_off: &KeysOff, table: &str) -> Result<Option<String>, Error> {
-    let announced_at = *keys_off.0.lock();
+    let announced_at = keys_off.0.lock().filter(|(_, at)| at.elapsed() < KEYS_OFF_TIME).map(|it| it.0);
     if announced_at != Some(schema::version(connection)?.wrapping_sub(1)) {
         return Ok(None);
     }
@@ -188,6 +198,11 @@ fn check_commit(connection: &Connection) -> Result<(), Error> {
         if let Some(child) = orphaned(connection, &references, &table, allowed)? {
             return Err(refusal(child, &table, what));
         }
+    }
+    if connection.hooks().drops.borrow().is_miscounted
+        && let Some(row) = connection.run_own("SELECT * FROM pragma_foreign_key_check LIMIT 1", &[])?.first()
+    {
+        return Err(violation(format!("a row of {} has no parent in {}", text(&row[0]), text(&row[2]))));
     }
     Ok(())
 }
@@ -215,10 +230,14 @@ fn orphaned<'a>(
 }
 
 fn refusal(child: &str, table: &str, what: &str) -> Error {
-    let message = format!(
-        "FOREIGN KEY constraint failed: rows of {child} refer to {table}, {what}. To rebuild {table}, drop it and \
+    violation(format!(
+        "rows of {child} refer to {table}, {what}. To rebuild {table}, drop it and \
          rename a full copy to {table} within one transaction. To remove it for good, first drop {child} or run \
          DELETE FROM {table}"
-    );
+    ))
+}
+
+fn violation(cause: String) -> Error {
+    let message = format!("FOREIGN KEY constraint failed: {cause}");
     SqliteError { extended_code: sys::SQLITE_CONSTRAINT_FOREIGNKEY, message, has_offset: false }.into()
 }

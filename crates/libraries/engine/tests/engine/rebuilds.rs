@@ -234,3 +234,46 @@ async fn a_drop_that_waited_for_the_lock_sees_the_rows_written_meanwhile() {
         assert_eq!(db.stream().ok("SELECT p FROM child").await, "1");
     }
 }
+
+#[tokio::test]
+async fn a_rebuild_of_a_table_that_refers_to_itself_fires_none_of_its_triggers() {
+    for action in ACTIONS {
+        let columns = |own| format!("(id INTEGER PRIMARY KEY, up REFERENCES {own} ON DELETE {action})");
+        let db = TestDb::new(&format!(
+            "CREATE TABLE p {}; CREATE TABLE files (p);
+            INSERT INTO p VALUES (1, NULL), (2, 1), (3, 2); INSERT INTO files VALUES (1), (2), (3);
+            CREATE TRIGGER d AFTER DELETE ON p BEGIN DELETE FROM files WHERE p = old.id; END;
+            CREATE TRIGGER u AFTER UPDATE ON p BEGIN DELETE FROM files WHERE p = old.id; END",
+            columns("p")
+        ))
+        .await;
+        let mut stream = db.stream();
+        let copy = format!("CREATE TABLE copy {}; INSERT INTO copy SELECT * FROM p", columns("copy"));
+        stream.script(&format!("BEGIN; {copy}; {SWAP}; COMMIT")).await;
+        assert_eq!(
+            stream.ok("SELECT count(*), (SELECT count(up) FROM p) FROM files").await,
+            "3|2",
+            "{action}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn filling_a_dropped_table_again_hides_no_deferred_violation() {
+    let (orphan, drop) =
+        ("INSERT INTO child VALUES (9, 99)", "CREATE TABLE saved AS SELECT id FROM p; DROP TABLE p");
+    let (create, other) = ("CREATE TABLE p (id INTEGER PRIMARY KEY)", "INSERT INTO grandchild VALUES (99)");
+    for steps in [[other, drop, create], [drop, create, other], [orphan, drop, create]] {
+        let db = family("NO ACTION").await;
+        let mut stream = db.stream();
+        let steps = steps.join("; ");
+        stream
+            .script(&format!(
+                "BEGIN; PRAGMA defer_foreign_keys = ON; {steps}; INSERT INTO p SELECT * FROM saved"
+            ))
+            .await;
+        assert_eq!(stream.fails("COMMIT").await, code::SQLITE_CONSTRAINT, "{steps}");
+        stream.ok("ROLLBACK").await;
+        assert_whole(&db, &steps).await;
+    }
+}
