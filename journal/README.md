@@ -12,6 +12,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Placing wakes, and refusing them](hot-spots.md)
 - [Where a commit waits during a storm](commits-beside-wakes.md)
 - [One scheduler for the store's reads](read-scheduler.md)
+- [One store client](store-client.md)
 - [What a wake costs](wake-cost.md)
 - [Few peers for each node, however large the fleet](few-peers.md)
 

@@ -24,3 +24,12 @@ longest log is the same.
 
 **Result.** One member was 3 s behind and two were wiped, under 16 writers that kept waking and suspending. With a rebuild that took segments only from the backup,
 two runs lost 2 of 374 commits and 7 of 370, and named them. With the rebuild that also reads the log nodes, two runs lost none of 367 and none of 381.
+
+## Two holes that independent checks found
+
+**The longest log proves nothing.** The first rule compared the witnesses with the longest log of all. A follower missed 60 ms, in which a database woke and committed, and the other two got disks that were
+seconds old. The survivor was still ahead of every witness, so nothing was noticed, and a position was written twice in four tries of five. The right question is whether *some majority* lacks an entry that is known to be
+committed, since every majority has a member that acknowledged it. The survivor's applied index is now a witness too. The price is a needless rebuild when the whole catalog restarts with one old disk and one member that lagged, which nobody could tell from the real thing.
+
+**A rebuild started Raft's terms again.** One disk from before it then had other entries at the same terms and indexes. It passed the gate, was elected, and brought back its old table. We weighed a random id for each log, carried in
+every Raft message, against putting the log's number in the top half of its terms. The second needs no new field, and Raft itself then rejects an old member that was only paused. The number comes from the store, so no clock is trusted.

@@ -358,3 +358,43 @@ async fn a_deletion_that_the_backup_lacks_is_never_acknowledged_and_destroys_not
         holds(&api, name, 2).await;
     }
 }
+
+#[tokio::test]
+async fn a_disk_from_before_a_rebuild_is_set_aside_and_never_leads() {
+    let mut cluster = start(&[]).await;
+    let (api, names_of_members) = (cluster.api(), cluster.names("catalog"));
+    create(&api, "deleted").await;
+    // The old log is to be the longer, and to have the later term.
+    for _ in 0..2 {
+        let leader = cluster.catalog_leader().await;
+        cluster.restart(&leader).await;
+        api.wait_until_healthy().await;
+    }
+    for number in 0..40 {
+        api.create(&format!("filler-{number}")).await;
+    }
+    let (backup, old) = (whole_backup(&cluster).await, tempfile::tempdir().unwrap());
+    let (stale, files) = (&names_of_members[2], ["raft.log", "state.redb"]);
+    let folder = cluster.node(stale).data_dir;
+    cluster.kill(stale).await;
+    files.iter().for_each(|file| _ = fs::copy(folder.join(file), old.path().join(file)).unwrap());
+    cluster.restart(stale).await;
+    lose_the_catalog(&cluster, &backup).await;
+    let mut members = start_members(&cluster, &[]);
+    api.wait_until_healthy().await;
+    create(&api, "later").await;
+    api.delete("deleted").await;
+
+    members[2].kill().await.unwrap();
+    files.iter().for_each(|file| _ = fs::copy(old.path().join(file), folder.join(file)).unwrap());
+    cluster.restart(stale).await;
+    eventually("it starts afresh", async || folder.join("before-rebuild/state.redb").exists()).await;
+    for member in [0, 1] {
+        api.wait_until_healthy().await;
+        members[member].kill().await.unwrap();
+        cluster.restart(&names_of_members[member]).await;
+    }
+    api.wait_until_healthy().await;
+    holds(&api, "later", 1).await;
+    assert!(!names(&api).await.contains(&"deleted".to_owned()));
+}

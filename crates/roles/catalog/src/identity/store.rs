@@ -26,6 +26,7 @@ use crate::backup::reach::reaches;
 use crate::backup::{insist, marker};
 use crate::member::Member;
 use crate::raft::gate::Gate;
+use crate::raft::history;
 
 /// How long an answer waits for this member's own check.
 const OWN_CHECK_TIME: Duration = Duration::from_secs(1);
@@ -141,8 +142,9 @@ async fn ask_voters(gate: &Gate, probe: u128) -> Option<bool> {
     None
 }
 
-/// Ends the process unless members that are all empty may start a catalog on this store.
-pub async fn may_found(gate: &Gate, options: &Options) {
+/// Ends the process unless members that are all empty may start a catalog on this store. Gives the number of its
+/// history.
+pub async fn may_found(gate: &Gate, options: &Options) -> u64 {
     let is_used = insist("look for the cluster's marker", || marker::exists(&gate.store, None)).await;
     match (is_used, options.rebuild) {
         (true, false) => refuse(
@@ -163,7 +165,8 @@ pub async fn may_found(gate: &Gate, options: &Options) {
                 }
             };
             insist("check the store's calls", check).await;
+            0
         }
-        (true, true) => {}
+        (true, true) => history::draw(&gate.store).await,
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! An entry is committed on a majority, so it can be gone only if a majority has restarted since. If a majority has
 //! come back empty, the catalog counts as behind, since no witness can vouch for its very last entries. If their disks
-//! may merely be old, the witnesses decide: the store's backup, and what the log nodes last heard.
+//! may merely be old, the witnesses decide: the other members, the store's backup, and what the log nodes last heard.
 //!
 //! Every member records the finding before the one that made it takes part in Raft. So whoever leads next knows, and
 //! rebuilds the catalog before it answers anything.
@@ -50,28 +50,53 @@ pub enum Verdict {
     Unknown,
 }
 
-/// The best memory in the worst majority. An entry that was committed on that one has nothing better to speak for it.
-fn weakest_majority(members: &Membership, memories: &BTreeMap<String, Memory>) -> Memory {
-    let majorities = members.get_joint_config().iter().map(|voters| {
-        let seats = voters.iter().filter_map(|id| members.get_node(id));
-        let mut memories: Vec<_> = seats.map(|seat| memories[&seat.name]).collect();
-        memories.sort();
-        memories[memories.len() / 2]
-    });
-    majorities.min().unwrap_or(Memory::Whole)
+/// A member's memory, and where its log ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recall {
+    pub memory: Memory,
+    pub index: u64,
 }
 
-/// Judges a catalog whose longest log ends at `held`. `memories` has every voter.
+/// The best memory in the worst majority, and the longest log in the worst majority of restarted members. An entry
+/// that was committed on that one has nothing better to speak for it. `recalls` has every voter.
+pub fn weakest_majority(members: &Membership, recalls: &BTreeMap<String, Recall>) -> Recall {
+    fn best_of_worst<T: Ord + Copy>(
+        members: &Membership,
+        recalls: &BTreeMap<String, Recall>,
+        grade: impl Fn(Recall) -> T,
+    ) -> Option<T> {
+        let majorities = members.get_joint_config().iter().map(|voters| {
+            let seats = voters.iter().filter_map(|id| members.get_node(id));
+            let mut grades: Vec<_> = seats.map(|seat| grade(recalls[&seat.name])).collect();
+            grades.sort();
+            grades[grades.len() / 2]
+        });
+        majorities.min()
+    }
+    let by_length = best_of_worst(members, recalls, |it| (it.memory == Memory::Whole, it.index));
+    Recall {
+        memory: best_of_worst(members, recalls, |it| it.memory).unwrap_or(Memory::Whole),
+        index: by_length.map_or(0, |(_, index)| index),
+    }
+}
+
+/// Judges a catalog by its weakest majority, whose logs end at `held`. Some member has applied up to `applied`.
+///
+/// Every majority has a member that acknowledged each committed entry. So one whose logs all end before such an entry
+/// has forgotten, and may have forgotten later entries that no other member has.
 pub async fn judge(
     gate: &Gate,
-    members: &Membership,
-    memories: &BTreeMap<String, Memory>,
-    cluster: Option<ClusterId>,
+    memory: Memory,
     held: Progress,
+    applied: u64,
+    cluster: Option<ClusterId>,
 ) -> Verdict {
-    match weakest_majority(members, memories) {
+    match memory {
         Memory::Whole => Verdict::Sound,
         Memory::Lost => Verdict::Behind("most of its members have lost their disks".into()),
+        Memory::Unproven if applied > held.index => {
+            Verdict::Behind("most of its members lack changes that another has applied".into())
+        }
         Memory::Unproven => ask_witnesses(gate, cluster, held).await,
     }
 }
@@ -87,14 +112,14 @@ async fn ask_witnesses(gate: &Gate, cluster: Option<ClusterId>, held: Progress) 
     let (_, (heard, asked)) = tokio::join!(timeout(STORE_TIME, &mut store), ask_log_nodes(gate, cluster));
     let logs_vouch = 2 * heard.len() > asked;
     if heard.iter().any(|heard| *heard > held) {
-        return Verdict::Behind("a log node has heard of later changes than any member holds".into());
+        return Verdict::Behind("a log node has heard of later changes than most members hold".into());
     }
     if !logs_vouch {
         (&mut store).await;
     }
     match store.take_output().flatten() {
         Some(true) => {
-            Verdict::Behind("the backup in the store has later changes than any member holds".into())
+            Verdict::Behind("the backup in the store has later changes than most members hold".into())
         }
         None if !logs_vouch => {
             tracing::warn!(
@@ -179,14 +204,29 @@ mod tests {
     use crate::raft::Seat;
 
     fn weakest(configs: &[&[u64]], memories: &[Memory]) -> Memory {
+        judged(configs, &memories.iter().map(|&memory| (memory, 0)).collect::<Vec<_>>()).memory
+    }
+
+    fn judged(configs: &[&[u64]], memories: &[(Memory, u64)]) -> Recall {
         let seat = |id: u64| (id, Seat { name: id.to_string(), ..Seat::default() });
         let seats: BTreeMap<_, _> = (0..memories.len() as u64).map(seat).collect();
-        let memories = seats.values().map(|seat| seat.name.clone()).zip(memories.iter().copied()).collect();
+        let memories = seats
+            .values()
+            .map(|seat| seat.name.clone())
+            .zip(memories.iter().map(|&(memory, index)| Recall { memory, index }))
+            .collect();
         let configs = configs.iter().map(|voters| voters.iter().copied().collect()).collect();
         weakest_majority(
             &Membership::new(None, openraft::Membership::new(configs, seats).unwrap()),
             &memories,
         )
+    }
+
+    #[test]
+    fn a_survivors_log_says_nothing_for_the_majority_that_restarted() {
+        assert_eq!(judged(&[&[0, 1, 2]], &[(Unproven, 5), (Whole, 9), (Unproven, 4)]).index, 5);
+        assert_eq!(judged(&[&[0, 1, 2]], &[(Unproven, 9), (Whole, 1), (Lost, 0)]).index, 9);
+        assert_eq!(judged(&[&[0, 1, 2]], &[(Unproven, 9), (Unproven, 8), (Unproven, 3)]).index, 8);
     }
 
     #[test]

@@ -25,7 +25,8 @@ use tidewell_store_client::Client;
 use tidewell_wire::fleet::Progress;
 use tokio::time::{sleep, timeout};
 
-use super::behind::{self, Behind, Memory, Verdict};
+use super::behind::{self, Behind, Memory, Recall, Verdict};
+use super::history;
 use super::members::{self, Directory, Join};
 use super::peers::{Ask, Peers};
 use super::{LogId, Membership, Raft, Seat, Types, Vote};
@@ -44,19 +45,48 @@ pub struct Holdings {
     cluster: Option<ClusterId>,
     /// Absent until the catalog is founded.
     era: Option<u64>,
+    /// The index of an entry that is known to be committed.
+    applied: u64,
     /// By the member's name.
-    memories: BTreeMap<String, Memory>,
+    recalls: BTreeMap<String, Recall>,
 }
 
 impl Holdings {
-    fn merge(self, other: Self) -> Self {
+    fn history(&self) -> Option<u64> {
+        self.last_log.map(history::of)
+    }
+
+    /// Whether it is of another history, which a rebuild has since replaced by `other`'s.
+    fn is_replaced_by(&self, other: &Self) -> bool {
+        let Some((own, theirs)) = self.history().zip(other.history()).filter(|(own, theirs)| own != theirs)
+        else {
+            return false;
+        };
+        // A history can be rebuilt in place, so an earlier one may have the later era.
+        let (own_era, their_era) = self.era.zip(other.era).unwrap_or_default();
+        (own_era, own) < (their_era, theirs)
+    }
+
+    /// The same members, with nothing.
+    fn forgotten(self) -> Self {
+        let recalls = self.recalls.into_keys().map(|name| (name, Recall { memory: Memory::Lost, index: 0 }));
+        Self { cluster: self.cluster, recalls: recalls.collect(), ..Self::default() }
+    }
+
+    fn merge(mut self, mut other: Self) -> Self {
+        if self.is_replaced_by(&other) {
+            self = self.forgotten();
+        } else if other.is_replaced_by(&self) {
+            other = other.forgotten();
+        }
         Self {
             vote: if other.vote > self.vote { other.vote } else { self.vote },
             last_log: self.last_log.max(other.last_log),
             membership: std::cmp::max_by_key(self.membership, other.membership, |members| *members.log_id()),
             cluster: self.cluster.or(other.cluster),
             era: self.era.max(other.era),
-            memories: self.memories.into_iter().chain(other.memories).collect(),
+            applied: self.applied.max(other.applied),
+            recalls: self.recalls.into_iter().chain(other.recalls).collect(),
         }
     }
 }
@@ -87,7 +117,7 @@ pub struct Gate {
     raft: OnceLock<Raft>,
     /// Absent once the gate is open.
     floor: Mutex<Option<Option<LogId>>>,
-    /// How far the members' logs went in the last round that found them behind.
+    /// How far the weakest majority's logs went in the last round that found them behind.
     suspected: Mutex<Option<Progress>>,
 }
 
@@ -151,7 +181,12 @@ impl Gate {
         Some(Holdings {
             cluster: self.node.cluster(),
             era: self.state.read(read::backup).map(|backup| backup.era),
-            memories: [(self.seat().name, memory)].into(),
+            applied: self.state.applied_index(),
+            recalls: [(
+                self.seat().name,
+                Recall { memory, index: held.last_log.map_or(0, |last| last.index) },
+            )]
+            .into(),
             ..held
         })
     }
@@ -207,8 +242,9 @@ impl Gate {
             return Ok(false);
         }
         let Some(era) = all.era.filter(|era| *told < Some(*era)) else { return Ok(true) };
-        let held = Progress { era, index: all.last_log.map_or(0, |last| last.index) };
-        let cause = match behind::judge(self, &all.membership, &all.memories, all.cluster, held).await {
+        let weakest = behind::weakest_majority(&all.membership, &all.recalls);
+        let held = Progress { era, index: weakest.index };
+        let cause = match behind::judge(self, weakest.memory, held, all.applied, all.cluster).await {
             Verdict::Sound => return Ok(true),
             Verdict::Unknown => return Ok(false),
             Verdict::Behind(cause) => cause,
@@ -228,7 +264,11 @@ impl Gate {
         let new_id = rand::random_range(1 << 16..1 << 48);
         let mut complained = Instant::now();
         loop {
-            let round = self.round(self.holdings().await.expect("Raft hasn't started")).await;
+            let own = self.holdings().await.expect("Raft hasn't started");
+            let round = self.round(own.clone()).await;
+            if own.is_replaced_by(&round.others) {
+                history::start_afresh(&self.node.args.data_dir)?;
+            }
             let (members, whole) = (&round.all.membership, self.is_conclusive(&round).await?);
             let id = match (members.log_id(), members::find(members, &me.name)) {
                 (None, _) => place.filter(|_| whole).map(|place| place as u64 + 1),
@@ -258,14 +298,14 @@ impl Gate {
         }
     }
 
-    /// `may_found` is asked only if every member is empty.
-    pub async fn start_raft(&self, may_found: impl Future<Output = ()>) -> anyhow::Result<Raft> {
+    /// `may_found` is asked only if every member is empty, and gives the new history's number.
+    pub async fn start_raft(&self, may_found: impl Future<Output = u64>) -> anyhow::Result<Raft> {
         let (id, round) = self.enter().await?;
-        let founding = id == 1 && round.all.last_log.is_none();
-        if founding {
-            may_found.await;
-        }
-        if let Some(vote) = round.all.vote.filter(|_| round.all.vote > self.on_disk.vote && !founding) {
+        if id == 1 && round.all.last_log.is_none() {
+            let seat = |address| round.answered.get(address).cloned().unwrap_or_else(|| self.seat());
+            let seats = self.node.args.catalog.iter().map(seat);
+            history::begin(&mut self.log.clone(), may_found.await, seats).await?;
+        } else if let Some(vote) = round.all.vote.filter(|_| round.all.vote > self.on_disk.vote) {
             self.log.clone().save_vote(&vote).await?;
         }
         self.directory.learn(&self.seat());
@@ -275,11 +315,6 @@ impl Gate {
             Peers(self.node.network.clone(), self.directory.clone(), self.log.clone()),
         );
         let raft = Raft::new(id, config, peers, self.log.clone(), self.state.clone()).await?;
-        if founding {
-            let seat = |address| round.answered.get(address).cloned().unwrap_or_else(|| self.seat());
-            let members: BTreeMap<_, _> = (1..).zip(self.node.args.catalog.iter().map(seat)).collect();
-            raft.initialize(members).await?;
-        }
         Ok(self.raft.get_or_init(|| raft).clone())
     }
 

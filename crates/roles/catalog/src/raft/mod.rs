@@ -3,6 +3,7 @@
 pub mod behind;
 pub mod elections;
 pub mod gate;
+pub mod history;
 pub mod members;
 pub mod peers;
 
