@@ -78,10 +78,14 @@ async fn odd_keys_and_long_listings_survive_errors() {
 async fn hedged_reads_of_large_ranges_keep_their_connections() {
     let store = Fixture::start(Faults { latency_ms: [5, 40], ..Faults::default() }).await;
     store.client.put("key", vec![vec![7; 1 << 20].into()]).await.unwrap();
-    for _ in 0..15 {
+    // Whether a read is hedged depends on how busy the machine is.
+    let mut reads = 0;
+    while store.total("get").await < reads + 15 {
         store.client.get_range("key", 9..600_000, Urgency::Awaited).await.unwrap();
-        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        reads += 1;
+        assert!(reads < 1000, "reads are never hedged");
     }
-    let (gets, connections) = (store.total("get").await, store.total("connections").await);
-    assert!(gets > 16 && connections <= 8, "{gets} requests on {connections} connections");
+    let connections = store.total("connections").await;
+    assert!(connections <= 6, "15 hedges on {connections} connections");
 }

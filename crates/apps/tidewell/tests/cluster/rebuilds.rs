@@ -398,3 +398,16 @@ async fn a_disk_from_before_a_rebuild_is_set_aside_and_never_leads() {
     holds(&api, "later", 1).await;
     assert!(!names(&api).await.contains(&"deleted".to_owned()));
 }
+
+#[tokio::test]
+async fn a_rebuilt_catalog_serves_only_once_the_store_has_its_era() {
+    let cluster = start(&[]).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    create(&api, "kept").await;
+    let backup = whole_backup(&cluster).await;
+    lose_the_catalog(&cluster, &backup).await;
+    let _members = start_members(&cluster, &[]);
+    until_it_serves(&api).await;
+    let is_of_next_era = |key: &str| key.contains("/000001-") && key.ends_with("-end");
+    assert!(keys(&bucket, BACKUP).await.iter().any(|key| is_of_next_era(key.as_ref())));
+}

@@ -313,3 +313,27 @@ impl Backend for S3 {
             .map(drop)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use tokio::time::{Instant, pause};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_copy_is_given_minutes() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let urls = &[format!("http://{}", listener.local_addr().unwrap())];
+        let bucket = Bucket { urls, name: "b", region: "r", access_key: "a", secret_key: "s" };
+        let (s3, began) = (S3::new(&bucket, Guard::lifted()).unwrap(), Instant::now());
+        let listen = async {
+            let mut socket = listener.accept().await.unwrap().0;
+            socket.read_u8().await.unwrap();
+            pause();
+            socket
+        };
+        assert!(tokio::join!(s3.copy("a", "b", Duration::from_secs(30)), listen).0.is_err());
+        assert!(began.elapsed() >= MOVE_TIME_MAX);
+    }
+}

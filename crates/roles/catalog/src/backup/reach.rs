@@ -2,11 +2,11 @@
 
 use futures::TryStreamExt;
 use openraft::{EntryPayload, RaftLogReader};
-use tidewell_catalog_state::Backup;
+use tidewell_catalog_state::{Backup, Op, read};
 use tidewell_store_client::{Client, Result};
 use tidewell_wire::fleet::Progress;
 
-use super::{FOLDER, insist, save, stem};
+use super::{FOLDER, insist, save, save_base, stem};
 use crate::member::Member;
 
 /// Whether the store has a piece of the backup from this point or a later one.
@@ -26,4 +26,13 @@ pub async fn save_if_newer(member: &Member, backup: Backup) -> anyhow::Result<()
         insist("back the catalog up", || save(member, backup, applied)).await;
     }
     Ok(())
+}
+
+/// Backs up a rebuilt table before it serves. Until the store has something of its era, another rebuild would take
+/// the same one, and nodes would take that catalog's news for old.
+pub async fn record_era(member: &Member) {
+    if let Some(backup) = member.state.read(read::backup).filter(|it| it.era > 0 && it.through.is_none()) {
+        let saved = insist("back the catalog up", || save_base(member, backup)).await;
+        insist("record the backup", || member.proposer.propose(Op::BackedUp(saved))).await;
+    }
 }

@@ -20,6 +20,7 @@ pub async fn establish(member: &Member) -> anyhow::Result<u64> {
     loop {
         let sound = era().filter(|era| !member.behind.is_in(*era));
         if let (Some(era), Some(_)) = (sound, member.state.read(read::cluster)) {
+            reach::record_era(member).await;
             return Ok(era);
         }
         // What an earlier turn as leader left there must not apply to a table that is being replaced.
