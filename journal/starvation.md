@@ -69,7 +69,7 @@ a millisecond, and the fetch took 450 ms. The wait was for the core, and nothing
 | A line's pages left the cache between one writer and the next | About half of a busy database's misses were of pages that it had missed before, some within one transaction | While writers wait, and for 3 s after, up to 16 MiB of the database's pages are charged to a reserve of 32 MiB, and stay. Holders' misses fell from 29 a second to 11 with niceness, and from 43 to 14 without |
 | A holder queued among its own readers and scouts | From the code: after each 200 µs it waited for one of two seats, behind up to 256 scouts | While a writer waits for it, it needs no seat, and its slice is a quarter of its last wait for a thread, up to 4 ms. The runs showed no gain from this alone |
 | Queries ran on after their clients had timed out | One database's first read was sent again for 650 s. Each try went on fetching, and a full read of 3 MB beside them took over 45 s | The gateway tells the compute, which stops a pipeline that holds only queries |
-| An integrity check followed overflow chains a page at a time | Those tries made as many single fetches as prefetches | It fetches regions, as a writer does |
+| An integrity check followed overflow chains a page at a time | Those tries made as many single fetches as prefetches | It fetches regions, as a writer does. A test's scattered chains take 22 trips, and 195 without |
 | Dials fed on themselves | After every connection was broken, the lab's proxies needed more than 3 s to pass on the greetings. Each node then dialed again, and the lab had 500 threads at work on dead connections | Messages still fail after 3 s, but the handshake goes on for 30 s, and the next link takes it over |
 
 The reserve is half of the 64 MiB that snapshots could keep ahead, so a compute's bound on memory is as it was. Beside this run's cache of 8 MB it is large, and beside the default it is 3%.
@@ -91,8 +91,9 @@ out of the proxies' way. The rows from the second to the seventh had tracing. Th
 | the same with one thread for each executor * | held | **failed** at 645 s, on the same read | held |
 | with queries that stop, and regions for integrity checks * | held | held | held |
 | the same, beside the machine's other sockets | held | held | held |
+| merged with the day's changes to wakes and layers (73887a0) | held, twice | held, twice | held, twice |
 
-The six runs with queries that stop acknowledged 24,825 to 35,306 commits, and the longest time from a heal to the next episode was 74 s.
+The six runs with queries that stop acknowledged 24,825 to 35,306 commits, and the longest time from a heal to the next episode was 74 s. In the merged six, those were 21,703 to 32,666, and 97 s.
 Three more runs were stopped within two minutes, since the tracing itself crashed page servers. These are single runs of something that varies much, and only the reserve and the niceness were tried apart.
 The reserve alone failed: by our reading it left the computes more to do, and so starved the page servers further. The runs without niceness alone took up to 82 s to recover, and were stopped for a later build.
 

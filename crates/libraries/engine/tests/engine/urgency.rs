@@ -34,14 +34,18 @@ async fn only_a_holder_that_keeps_writers_waiting_passes_the_readers_that_have_e
 #[tokio::test(start_paused = true)]
 async fn a_cold_integrity_check_does_not_follow_scattered_chains_a_page_at_a_time() {
     const TRIP: Duration = Duration::from_millis(100);
-    let fill = format!("{} REPLACE INTO t SELECT i * 37 % 400, zeroblob(12000) FROM n", numbers(400));
-    let script =
-        format!("CREATE TABLE t (id INTEGER PRIMARY KEY, pad); {fill}; DELETE FROM t WHERE id % 3; {fill}");
+    // Long rows take the pages that every sixth short one left.
+    let script = format!(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, pad); {} INSERT INTO t SELECT i, zeroblob(4000) FROM n;
+         DELETE FROM t WHERE id % 6 = 0; CREATE TABLE long (pad); {} INSERT INTO long SELECT zeroblob(200000) FROM n",
+        numbers(1500),
+        numbers(5)
+    );
     let made = TestDb::new(&script).await;
     let (db, started) = (TestDb::on(made.storage, |_| {}), tokio::time::Instant::now());
     db.conditions.lock().latency = Some(TRIP);
     assert_eq!(db.stream().ok("PRAGMA integrity_check").await, "ok");
     let (trips, pages) = (started.elapsed().div_duration_f64(TRIP), db.conditions.lock().arrivals.len());
     println!("{trips:.0} trips for {pages} pages");
-    assert!(pages > 1200 && trips < 50.0, "{trips} trips for {pages} pages");
+    assert!(pages > 1200 && trips < 80.0, "{trips} trips for {pages} pages");
 }
