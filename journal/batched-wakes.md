@@ -57,7 +57,7 @@ two disks skipped its rebuild, and an old copy of the store was accepted. Two te
 
 **Answering for a follower.** Raft's empty message after a commit could simply have been dropped, with a made-up reply. But replies also confirm the leader for reads. So the leader's side instead waits to ask Raft for its next message.
 
-The rule that a `Switch` confirms earlier reads kept every promise in 30,000 seeds of the simulator, of which 26,379 had such a read.
+The rule that a `Switch` confirms earlier reads kept every promise in 30,000 seeds of the simulator, of which 26,379 had such a read. Stretched to reads that come after the proposal, it lets a zombie answer, and the simulator catches that.
 
 ## Not kept, and not built
 
