@@ -41,6 +41,8 @@ const EAGER_TIME: Duration = Duration::from_millis(250);
 const REST_A_PASS_TIME: u32 = 3;
 /// Passes are at least this far apart, so that pages that arrive together share one.
 const GATHER: Duration = Duration::from_millis(3);
+/// In a row.
+const FAILED_PASSES_MAX: u32 = 8;
 /// A query that misses this many pages at once is worth its [`QueryHints`].
 const MISSES_FOR_HINTS_MIN: usize = 4;
 
@@ -98,7 +100,7 @@ async fn explore(
     );
     let mut asked = BTreeSet::new();
     let mut arriving = FuturesUnordered::new();
-    let (began, mut idle_passes) = (Instant::now(), 0);
+    let (began, mut idle_passes, mut failed_passes) = (Instant::now(), 0, 0);
     loop {
         let (real, cpu_before) = (storage.snapshot().ok()?, cpu);
         let time = STATEMENT_TIME + began.elapsed() / WAIT_A_STATEMENT_TIME;
@@ -109,13 +111,14 @@ async fn explore(
         for page in fiber::run(&budget, &mut cpu, pass).await.ok()? {
             if asked.insert(page) {
                 let real = real.clone();
-                arriving.push(async move { real.read(page, ReadClass::Prefetch).await.ok() });
+                arriving.push(async move { real.read(page, ReadClass::Prefetch).await.err().map(|_| page) });
             }
         }
         let (mut since, is_idle) = (Instant::now(), arriving.is_empty());
         idle_passes = if is_idle { idle_passes + 1 } else { 0 };
+        let mut failed = Vec::new();
         if !is_idle {
-            arriving.next().await??;
+            failed.extend(arriving.next().await?);
             // The real run is waiting for a lone page too, and often needs nothing after it.
             since = if arriving.is_empty() { Instant::now() } else { since };
         }
@@ -124,7 +127,11 @@ async fn explore(
         }
         let rest = (cpu - cpu_before) * REST_A_PASS_TIME * (1 << idle_passes.min(16));
         tokio::time::sleep_until(since + if cpu < EAGER_TIME { GATHER } else { rest }).await;
-        while arriving.next().now_or_never().flatten().is_some() {}
+        failed.extend(std::iter::from_fn(|| arriving.next().now_or_never().flatten()).flatten());
+        // A prefetch is given up when it waits too long in a queue, which is when the scout is needed most.
+        failed_passes = if failed.is_empty() { 0 } else { failed_passes + 1 };
+        (failed_passes < FAILED_PASSES_MAX).then_some(())?;
+        failed.iter().for_each(|page| _ = asked.remove(page));
     }
 }
 

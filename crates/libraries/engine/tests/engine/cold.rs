@@ -41,6 +41,7 @@ pub async fn cold(shop: &TestDb, scouts: bool, request: &StreamRequest) -> (u32,
     db.conditions.lock().arrivals =
         roots.split(';').map(|root| (PageNo(root.parse().unwrap()), started)).collect();
     db.conditions.lock().latency = Some(TRIP);
+    db.conditions.lock().failing_prefetches = shop.conditions.lock().failing_prefetches;
     let results = match db.stream().request(request.clone()).await.unwrap() {
         StreamResponse::Execute { result } => vec![result],
         StreamResponse::Batch { result } => result.step_results.into_iter().flatten().collect(),
@@ -317,4 +318,14 @@ async fn a_first_page_that_cannot_be_read_is_a_refusal() {
     *db.conditions.lock() = Conditions { fails_reads: true, latency: Some(TRIP), ..Conditions::default() };
     let outcome = db.stream().run(Stmt::new("SELECT n FROM t")).await;
     assert_eq!(outcome.unwrap_err().code, code::UNAVAILABLE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scout_outlasts_prefetches_that_are_given_up() {
+    let (shop, query) =
+        (shop().await, execute("SELECT length(note) FROM orders WHERE user BETWEEN 100 AND 104"));
+    let (trips, _, rows) = cold(&shop, true, &query).await;
+    shop.conditions.lock().failing_prefetches = 3;
+    let (hindered, _, same_rows) = cold(&shop, true, &query).await;
+    assert!(hindered <= trips + 1 && rows == same_rows, "{hindered} trips, against {trips}");
 }

@@ -18,6 +18,8 @@ pub struct Conditions {
     pub fails_commits: bool,
     pub fails_locks: bool,
     pub fails_reads: bool,
+    /// So many of the next prefetches that are waited for are given up.
+    pub failing_prefetches: usize,
     pub lock_is_awaited: bool,
     /// While set, a page arrives this long after it is first asked for.
     pub latency: Option<Duration>,
@@ -71,6 +73,10 @@ impl Snapshot for Conditioned<Arc<dyn Snapshot>> {
     fn read(&self, page: PageNo, class: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>> {
         async move {
             injected(self.1.lock().fails_reads)?;
+            if class == ReadClass::Prefetch && self.1.lock().failing_prefetches > 0 {
+                self.1.lock().failing_prefetches -= 1;
+                injected(true)?;
+            }
             // As from a page server, the next megabyte of a chain comes with a page that a statement waits for.
             let next = |page: &PageNo| {
                 let next = TREE_SHAPE.next_in_chain(*page, &self.0.cached(*page)?)?;
