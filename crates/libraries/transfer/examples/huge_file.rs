@@ -1,7 +1,7 @@
 //! Streams a SQLite file of any size to standard output, so that imports can be tried beyond the size of the disk.
 //!
 //! `huge_file ROWS` makes the table `t (id, b)`, with one very compressible row on each 4 KiB page. The leaves
-//! come first and the branch pages last, so that every page's number is known when it is named.
+//! come first and the interior pages last, so that every page's number is known when it is named.
 
 use std::io::{BufWriter, Result, Write};
 

@@ -11,7 +11,7 @@ use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{Spool, to_spool};
 
 use crate::file::{Pages, Verified, empty_database, normalize};
-use crate::{Error, settle, walk, work};
+use crate::{Error, resolve, walk, work};
 
 const CHUNK_BYTES: usize = 1 << 20;
 const CHUNKS_AHEAD: usize = 4;
@@ -89,7 +89,7 @@ pub async fn check(
     match rebuild(store, database, Some(head), head.position, temp_dir).await? {
         Some(Rebuilt { spool, page_count, .. }) => {
             let (verified, doubts) = walk(&spool, page_count).await?;
-            settle(&spool, doubts, temp_dir).await.map(|()| verified)
+            resolve(&spool, doubts, temp_dir).await.map(|()| verified)
         }
         None => Ok(Verified::default()),
     }

@@ -14,7 +14,7 @@ use tidewell_layer_writer::{Import, Spool};
 use tokio::task::JoinSet;
 
 use crate::file::{HEADER_BYTES, Header, Pages, drop_vector_indexes, normalize};
-use crate::{Error, THREADS_MAX, run_sql, settle, survey, walk, work};
+use crate::{Error, THREADS_MAX, resolve, run_sql, survey, walk, work};
 
 /// A whole number of pages of any size.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -47,7 +47,7 @@ pub async fn import(
         run_sql(async move { drop_vector_indexes(edited, &indexes, &temp_dir).await }).await?;
         (verified, doubts) = walk(&spool, spool.page_count()).await?;
     }
-    settle(&spool, doubts, temp_dir).await?;
+    resolve(&spool, doubts, temp_dir).await?;
     let roots = verified.roots;
 
     // A task of its own, so that a caller who gives up can't stop it between its uploads and their removal.

@@ -63,7 +63,7 @@ async fn walk(spool: &Arc<Spool>, page_count: u32) -> Result<(Verified, Vec<Doub
     work(move || file::verify(&*spool, page_count)).await
 }
 
-async fn settle(spool: &Arc<Spool>, doubts: Vec<Doubts>, temp_dir: &Path) -> Result<(), Error> {
+async fn resolve(spool: &Arc<Spool>, doubts: Vec<Doubts>, temp_dir: &Path) -> Result<(), Error> {
     if doubts.is_empty() {
         return Ok(());
     }

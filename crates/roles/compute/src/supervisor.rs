@@ -44,7 +44,7 @@ pub async fn supervise(database: &Database) -> bool {
     database.engine.stop();
     database.streams.discard_all();
     let suspended = Box::pin(give_up(database, asked)).await;
-    database.pages.versions().settle_all();
+    database.pages.versions().merge_all();
     suspended
 }
 

@@ -28,7 +28,7 @@ const PROBE_PAUSE: Duration = Duration::from_millis(250);
 const PROBE_REST: Duration = Duration::from_secs(1);
 
 /// The weight, and then the order of arrival.
-type Place = (Reverse<usize>, u64);
+type Rank = (Reverse<usize>, u64);
 
 pub struct Turns {
     state: Mutex<State>,
@@ -41,9 +41,9 @@ struct State {
     taken: usize,
     arrivals: u64,
     calls: u64,
-    waiting: BTreeSet<Place>,
+    waiting: BTreeSet<Rank>,
     /// The same waiters, by arrival.
-    callers: BTreeMap<u64, (Place, oneshot::Sender<()>)>,
+    callers: BTreeMap<u64, (Rank, oneshot::Sender<()>)>,
     /// Why the last probe failed.
     outage: Option<String>,
 }
@@ -51,7 +51,7 @@ struct State {
 /// A place in the line, which becomes a turn. Dropping it gives up either.
 pub struct Turn<'a> {
     turns: &'a Turns,
-    place: Place,
+    place: Rank,
     called: oneshot::Receiver<()>,
 }
 
@@ -127,12 +127,12 @@ impl Turns {
 }
 
 impl State {
-    fn enter(&mut self, place: Place, call: oneshot::Sender<()>) {
+    fn enter(&mut self, place: Rank, call: oneshot::Sender<()>) {
         self.waiting.insert(place);
         self.callers.insert(place.1, (place, call));
     }
 
-    fn leave(&mut self, place: Place) -> Option<oneshot::Sender<()>> {
+    fn leave(&mut self, place: Rank) -> Option<oneshot::Sender<()>> {
         self.waiting.remove(&place);
         self.callers.remove(&place.1).map(|(_, call)| call)
     }

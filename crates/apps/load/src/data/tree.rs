@@ -31,7 +31,7 @@ pub struct Tree {
 
 #[derive(Clone, Copy, Default)]
 pub struct Node {
-    /// A leaf's entries, or a branch page's children.
+    /// A leaf's entries, or an interior page's children.
     first: u32,
     end: u32,
     /// The entry that its parent holds after it.
@@ -86,7 +86,7 @@ impl Tree {
         }
         let tasks = (count / ENTRIES_A_TASK).max(1);
         let stretch = |task: u32| {
-            // In an index, the entry between two stretches goes to a branch page.
+            // In an index, the entry between two stretches goes to an interior page.
             let end = (task + 1) * ENTRIES_A_TASK - u32::from(!by_rowid);
             tree.leaves(task * ENTRIES_A_TASK, if task + 1 == tasks { count } else { end })
         };
@@ -151,7 +151,7 @@ impl Tree {
                 let Some(left) = room.checked_sub(6 + key) else { break };
                 (room, end) = (left, end + 1);
             }
-            // A branch page needs two children.
+            // A interior page needs two children.
             end -= u32::from(end + 1 == stop);
             nodes.push(Node { first, end, divider: children[end as usize - 1].divider, ..Node::default() });
             first = end;

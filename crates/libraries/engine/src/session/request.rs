@@ -52,7 +52,7 @@ impl<'a> Request<'a> {
             if fiber::is_cancelled() && stream.has_live_transaction() {
                 stream.abort("its request was cancelled");
             }
-            stream.settle();
+            stream.finish_request();
         }
         answer
     }
@@ -223,7 +223,7 @@ impl Stream {
     }
 
     /// Brings `state` up to date after a request, and gives the connection back unless the stream needs it.
-    fn settle(&mut self) {
+    fn finish_request(&mut self) {
         if self.is_closed {
             self.roll_back();
         }

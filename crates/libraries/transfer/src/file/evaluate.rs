@@ -21,12 +21,12 @@ use crate::Error;
 /// How SQLite says that it lacks an extension. What needs one can't be used, and so gives no wrong answer.
 const LACKS: [&str; 4] = ["no such function", "unknown function", "no such collation", "no query solution"];
 
-/// What the walk couldn't settle about one table.
+/// What the walk couldn't resolve about one table.
 #[derive(Debug)]
 pub struct Doubts {
     pub table: String,
     pub indexes: Vec<Unmatched>,
-    /// No scan would settle it.
+    /// No scan would resolve it.
     pub takes_full_check: bool,
 }
 
@@ -64,7 +64,7 @@ pub async fn evaluate(spool: Arc<Spool>, doubts: &[Doubts], temp_dir: &Path) -> 
     let judge = Judge { database, encoding };
     let started = Instant::now();
     for doubts in doubts {
-        let verdict = judge.settle(doubts);
+        let verdict = judge.resolve(doubts);
         tokio::time::timeout(time_max.saturating_sub(started.elapsed()), verdict).await.map_err(|_| {
             Error::Invalid(format!("the indexes of table {:.100} take too long to check", doubts.table))
         })??;
@@ -73,7 +73,7 @@ pub async fn evaluate(spool: Arc<Spool>, doubts: &[Doubts], temp_dir: &Path) -> 
 }
 
 impl Judge {
-    async fn settle(&self, doubts: &Doubts) -> Result<(), Error> {
+    async fn resolve(&self, doubts: &Doubts) -> Result<(), Error> {
         let mut differs = None;
         for index in &doubts.indexes {
             let mut sum = 0u64;

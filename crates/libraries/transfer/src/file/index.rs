@@ -106,7 +106,7 @@ pub fn hash_entry(fields: impl Iterator<Item = u64>) -> u64 {
     fields.fold(1, |all, one| mix(all ^ one))
 }
 
-/// What is left to settle about a table once every tree has been walked, if anything.
+/// What is left to resolve about a table once every tree has been walked, if anything.
 pub fn doubts(all: &HashMap<String, Rules>, table: &str) -> Option<Doubts> {
     let of_table = &all[table];
     let mut takes_full_check = of_table.is_order_unknown.load(Relaxed);

@@ -50,7 +50,7 @@ enum Link {
 
 /// Where in a tree a page is, and so what it has to be.
 #[derive(Clone, Copy, Default)]
-struct Place<'a> {
+struct Expected<'a> {
     parent: u32,
     depth: u32,
     in_schema: bool,
@@ -78,7 +78,7 @@ struct Walk<'a> {
     schema_bytes: AtomicU64,
 }
 
-/// Also gives what only SQL can settle.
+/// Also gives what only SQL can resolve.
 pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<(Verified, Vec<Doubts>), Error> {
     let header = Header::parse(&pages.read(PageNo(1))?)?;
     if header.page_count.is_some_and(|stated| stated != page_count) {
@@ -93,7 +93,11 @@ pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<(Verified, Vec<Doubt
         schema: Mutex::default(),
         schema_bytes: AtomicU64::new(0),
     };
-    walk.tree(1, &Rules::default(), Place { in_schema: true, by_rowid: Some(true), ..Place::default() })?;
+    walk.tree(
+        1,
+        &Rules::default(),
+        Expected { in_schema: true, by_rowid: Some(true), ..Expected::default() },
+    )?;
     let mut schema: Vec<_> = std::mem::take(&mut *walk.schema.lock()).into_values().collect();
     let rules = schema::load(&schema, &header)?;
     let mut doubts: Vec<_> = schema.iter().filter_map(Doubts::of_virtual_table).collect();
@@ -102,7 +106,7 @@ pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<(Verified, Vec<Doubt
 
     let count = |row: &SchemaRow| {
         let rules = rules.get(&row.name).ok_or_else(|| damaged("its schema names a tree wrongly"))?;
-        let place = Place { by_rowid: Some(rules.is_by_rowid()), ..Place::default() };
+        let place = Expected { by_rowid: Some(rules.is_by_rowid()), ..Expected::default() };
         Ok(walk.tree(row.root, rules, place)?.entries)
     };
     let entries: Vec<u64> = schema.par_iter().map(count).collect::<Result<_, Error>>()?;
@@ -158,7 +162,7 @@ impl Walk<'_> {
         Ok(bytes)
     }
 
-    fn tree(&self, number: u32, rules: &Rules, place: Place) -> Result<Subtree, Error> {
+    fn tree(&self, number: u32, rules: &Rules, place: Expected) -> Result<Subtree, Error> {
         self.claim(number, if place.depth == 0 { Link::Root } else { Link::Child }, place.parent)?;
         let fault = |cause: &str| damaged(format!("page {number} {cause}"));
         let bytes = self.read(number)?;
@@ -188,7 +192,7 @@ impl Walk<'_> {
         keys().zip(keys().skip(1)).try_for_each(|(a, b)| rules.check_order(a, b)).map_err(fault)?;
 
         let mut next =
-            Place { parent: number, depth: place.depth + 1, by_rowid: Some(page.by_rowid), ..place };
+            Expected { parent: number, depth: place.depth + 1, by_rowid: Some(page.by_rowid), ..place };
         let mut children = Vec::new();
         for (at, cell) in page.cells.iter().enumerate() {
             if cell.rowid.is_some_and(|rowid| {
@@ -197,7 +201,7 @@ impl Walk<'_> {
                 return Err(fault("has rows out of order"));
             }
             let key = records.get(at).map(Vec::as_slice);
-            let before = Place { rowids_up_to: cell.rowid, keys_below: key, ..next };
+            let before = Expected { rowids_up_to: cell.rowid, keys_below: key, ..next };
             children.extend(cell.child.map(|child| (child, before)));
             (next.rowids_above, next.keys_above) = (cell.rowid, key);
         }

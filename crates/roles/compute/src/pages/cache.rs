@@ -27,7 +27,7 @@ const RESERVE_BYTES: usize = 32 << 20;
 
 pub struct Budget {
     used_bytes: AtomicUsize,
-    /// The part of that which is changes not yet settled.
+    /// The part of that which is changes not yet merged.
     recent_bytes: AtomicUsize,
     /// What the reserve covers, which `used_bytes` leaves out.
     reserved_bytes: AtomicUsize,

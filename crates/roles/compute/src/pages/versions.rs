@@ -2,16 +2,16 @@
 //!
 //! ```text
 //!   cached pages are as of here    acknowledged by the log    queued for the log
-//!              settled          ≤         committed        ≤         tip
+//!              merged          ≤         committed        ≤         tip
 //!                 └──────────── `recent` holds every change ──────────┘
 //! ```
 //!
 //! A snapshot reads a page's newest change at or below its position, or else the cached image, or else asks the
-//! page server. A change is *settled*, which moves it into the cache, once it is committed and no snapshot is
+//! page server. A change is *merged*, which moves it into the cache, once it is committed and no snapshot is
 //! older. So the cache never holds an uncommitted page, and dropping a term drops only `recent`.
 //!
 //! An old snapshot holds back a bounded number of bytes, and all of them together a quarter of a full cache. Beyond
-//! that, changes settle anyway, and the snapshot reads the pages that they replaced from the page server.
+//! that, changes merge anyway, and the snapshot reads the pages that they replaced from the page server.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -51,14 +51,14 @@ struct Commit {
 pub struct Versions {
     tip: Snapshot,
     committed: Position,
-    settled: Position,
+    merged: Position,
     /// Each page's changes, oldest first. A replica has no image for a change to a page that it didn't hold.
     recent: FxHashMap<PageNo, VecDeque<(Position, Option<Bytes>)>>,
     commits: VecDeque<Commit>,
     recent_bytes: usize,
     /// The open snapshots' positions, ascending, and how many are at each.
     snapshots: VecDeque<(Position, u32)>,
-    /// No page of a bucket has a settled change above its entry. Reading there rather than at `settled` spares
+    /// No page of a bucket has a merged change above its entry. Reading there rather than at `merged` spares
     /// the wait for the page server to apply the newest commits. Empty while every entry would be `start`.
     last_changed: Vec<Position>,
     start: Position,
@@ -73,7 +73,7 @@ impl Versions {
         Self {
             tip: start,
             committed: start.position,
-            settled: start.position,
+            merged: start.position,
             recent: FxHashMap::default(),
             commits: VecDeque::new(),
             recent_bytes: 0,
@@ -99,7 +99,7 @@ impl Versions {
         self.start
     }
 
-    /// The memory that unsettled changes take.
+    /// The memory that unmerged changes take.
     pub fn recent_bytes(&self) -> usize {
         self.recent_bytes
     }
@@ -119,7 +119,7 @@ impl Versions {
         self.snapshots[index].1 -= 1;
         if self.snapshots[index].1 == 0 {
             self.snapshots.remove(index);
-            self.settle();
+            self.merge();
         }
     }
 
@@ -146,7 +146,7 @@ impl Versions {
 
     /// Keeps an image that a snapshot fetched at the position that [`Versions::find`] named.
     pub fn fetched(&mut self, page: PageNo, snapshot: Position, at: Position, image: &Bytes) {
-        let outdated = snapshot < self.settled && self.last_changed(page) > at;
+        let outdated = snapshot < self.merged && self.last_changed(page) > at;
         if outdated || !self.resident.has_room() {
             return;
         }
@@ -155,7 +155,7 @@ impl Versions {
             Some((position, held @ None)) => {
                 let position = *position;
                 *held = Some(image.clone());
-                self.commits[(position.0 - self.settled.0 - 1) as usize].bytes += image.len();
+                self.commits[(position.0 - self.merged.0 - 1) as usize].bytes += image.len();
                 self.account(image.len(), 0);
             }
             Some((_, Some(_))) => {}
@@ -192,7 +192,7 @@ impl Versions {
         assert!(position <= self.tip.position, "the log committed a record that was never queued");
         if position > self.committed {
             self.committed = position;
-            self.settle();
+            self.merge();
         }
     }
 
@@ -206,7 +206,7 @@ impl Versions {
     pub fn step_over(&mut self, tip: Snapshot, changed: &[PageNo]) {
         assert_eq!(tip.position, self.tip.position.next(), "positions are consecutive");
         self.committed = self.tip.position;
-        self.settle_all();
+        self.merge_all();
         changed.iter().for_each(|&page| self.resident.forget(page));
         self.restart_at(tip);
     }
@@ -215,19 +215,18 @@ impl Versions {
         assert!(tip.position > self.tip.position, "positions only rise");
         self.account(0, self.recent_bytes);
         (self.recent, self.commits, self.last_changed) = Default::default();
-        (self.tip, self.committed, self.settled, self.start) =
-            (tip, tip.position, tip.position, tip.position);
+        (self.tip, self.committed, self.merged, self.start) = (tip, tip.position, tip.position, tip.position);
     }
 
     /// Hands the cached pages to a successor, if they can be brought to `position`.
     pub fn take_pages_at(&mut self, position: Position) -> Option<Resident> {
-        self.settle_all();
-        (self.settled == position).then(|| self.resident.take())
+        self.merge_all();
+        (self.merged == position).then(|| self.resident.take())
     }
 
     /// Settles every committed change, whatever snapshots are open, and frees what busier times needed.
-    pub fn settle_all(&mut self) {
-        while self.settled < self.committed {
+    pub fn merge_all(&mut self) {
+        while self.merged < self.committed {
             self.settle_next();
         }
         self.recent.shrink_to_fit();
@@ -235,7 +234,7 @@ impl Versions {
     }
 
     pub fn drop_pages(&mut self) {
-        self.settle_all();
+        self.merge_all();
         drop(self.resident.take());
     }
 
@@ -252,8 +251,8 @@ impl Versions {
     pub fn sweep(&mut self, now: Instant) {
         let lingers = self.waited_until.is_some_and(|until| now < until + RESERVE_LINGERS);
         self.resident.use_reserve(self.waiters > 0 || lingers);
-        self.settle();
-        while self.settled < self.committed && self.resident.budget().has_too_much_recent() {
+        self.merge();
+        while self.merged < self.committed && self.resident.budget().has_too_much_recent() {
             self.settle_next();
         }
         self.resident.sweep();
@@ -267,10 +266,10 @@ impl Versions {
         *self.last_changed.get(page.0 as usize % BUCKETS).unwrap_or(&self.start)
     }
 
-    fn settle(&mut self) {
+    fn merge(&mut self) {
         let oldest = self.snapshots.front().map_or(self.committed, |open| open.0);
-        while self.settled < self.committed
-            && (self.settled < oldest
+        while self.merged < self.committed
+            && (self.merged < oldest
                 || self.recent_bytes > HELD_BACK_BYTES_MAX
                 || self.resident.budget().is_far_exceeded())
         {
@@ -279,7 +278,7 @@ impl Versions {
     }
 
     fn settle_next(&mut self) {
-        let Commit { position, pages, bytes } = self.commits.pop_front().expect("a commit follows `settled`");
+        let Commit { position, pages, bytes } = self.commits.pop_front().expect("a commit follows `merged`");
         self.account(0, bytes);
         self.last_changed.resize(BUCKETS, self.start);
         for page in pages {
@@ -293,7 +292,7 @@ impl Versions {
             }
             self.last_changed[page.0 as usize % BUCKETS] = position;
         }
-        self.settled = position;
+        self.merged = position;
     }
 
     fn account(&mut self, added: usize, removed: usize) {

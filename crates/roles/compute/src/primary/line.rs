@@ -35,9 +35,9 @@ pub struct Line {
 }
 
 /// A place in the line, until it is dropped.
-struct Place<'a>(&'a Line);
+struct Waiter<'a>(&'a Line);
 
-impl Drop for Place<'_> {
+impl Drop for Waiter<'_> {
     fn drop(&mut self) {
         if self.0.waiting.fetch_sub(1, Relaxed) == 1 {
             self.0.waiting_max.store(u32::MAX, Relaxed);
@@ -72,7 +72,7 @@ impl Line {
         if let Ok(permit) = self.lock.clone().try_acquire_owned() {
             return Ok(permit);
         }
-        let (ahead, _place) = (self.waiting.fetch_add(1, Relaxed), Place(self));
+        let (ahead, _place) = (self.waiting.fetch_add(1, Relaxed), Waiter(self));
         if ahead >= self.waiting_max.load(Relaxed) {
             return Err(Denial::TooLong);
         }
