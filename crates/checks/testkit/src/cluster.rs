@@ -118,20 +118,20 @@ impl Cluster {
 
     /// Stops the cluster as a user would, with SIGTERM.
     pub async fn stop(&mut self) {
-        let pids: Vec<_> = self.nodes().iter().map(|node| node.pid).collect();
+        let nodes = self.nodes();
         self.end_restarted();
         let up = self.up.as_mut().expect("the cluster is running");
         kill(Pid::from_raw(up.id() as i32), Signal::SIGTERM).unwrap();
         eventually("`tidewell up` ends", async || up.try_wait().unwrap().is_some()).await;
         assert!(self.up.take().unwrap().wait().unwrap().success());
-        assert!(!pids.into_iter().any(runs), "a node outlived `tidewell up`");
+        assert!(!nodes.iter().any(runs), "a node outlived `tidewell up`");
     }
 
     /// Kills every process at once.
     pub async fn crash(&mut self) {
         let nodes = self.nodes();
         self.end_all();
-        eventually("every node is gone", async || !nodes.iter().any(|node| runs(node.pid))).await;
+        eventually("every node is gone", async || !nodes.iter().any(runs)).await;
     }
 
     fn end_restarted(&mut self) {
@@ -196,31 +196,31 @@ impl Cluster {
     }
 
     pub fn is_running(&self, name: &str) -> bool {
-        runs(self.node(name).pid)
+        runs(&self.node(name))
     }
 
-    fn signal(&self, name: &str, signal: Signal) -> i32 {
-        let pid = self.node(name).pid;
-        assert!(runs(pid), "{name} is not running");
-        kill(Pid::from_raw(pid), signal).unwrap();
-        pid
+    fn signal(&self, name: &str, signal: Signal) -> Node {
+        let node = self.node(name);
+        assert!(runs(&node), "{name} is not running");
+        kill(Pid::from_raw(node.pid), signal).unwrap();
+        node
     }
 
     /// Sends SIGKILL, and returns once the process is gone.
     pub async fn kill(&self, name: &str) {
-        let pid = self.signal(name, Signal::SIGKILL);
-        eventually("the killed node is gone", async || !runs(pid)).await;
+        let node = self.signal(name, Signal::SIGKILL);
+        eventually("the killed node is gone", async || !runs(&node)).await;
     }
 
     /// Sends SIGTERM, and returns once the process is gone.
     pub async fn terminate(&self, name: &str) {
-        let pid = self.signal(name, Signal::SIGTERM);
-        eventually("the node has ended", async || !runs(pid)).await;
+        let node = self.signal(name, Signal::SIGTERM);
+        eventually("the node has ended", async || !runs(&node)).await;
     }
 
     /// Returns once every thread has stopped. On a busy machine some run on for milliseconds: enough to commit.
     pub fn pause(&self, name: &str) {
-        let pid = self.signal(name, Signal::SIGSTOP);
+        let pid = self.signal(name, Signal::SIGSTOP).pid;
         let is_running = |thread: fs::DirEntry| {
             let status = fs::read_to_string(thread.path().join("status")).unwrap_or_default();
             ["State:\tR", "State:\tS", "State:\tD"].iter().any(|state| status.contains(state))
@@ -300,9 +300,12 @@ impl Cluster {
 }
 
 /// Whether a process still holds its files. Its first thread can be a zombie before the others have ended.
-fn runs(pid: i32) -> bool {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    !(status.is_empty() || status.contains("State:\tZ") && status.contains("Threads:\t1\n"))
+fn runs(node: &Node) -> bool {
+    let read = |file| fs::read_to_string(format!("/proc/{}/{file}", node.pid)).unwrap_or_default();
+    let (status, words) = (read("status"), read("cmdline"));
+    // A dead node's id may have gone to another process. One that is starting or ending shows no words.
+    let is_another = !words.is_empty() && !words.contains(&*node.data_dir.to_string_lossy());
+    !(is_another || status.is_empty() || status.contains("State:\tZ") && status.contains("Threads:\t1\n"))
 }
 
 impl Drop for Cluster {
@@ -313,7 +316,7 @@ impl Drop for Cluster {
             .map_or(Vec::new(), |manifest| manifest.nodes);
         self.end_all();
         // A node that is still dying could recreate what the folder's removal has passed.
-        for _ in (0..200).take_while(|_| nodes.iter().any(|node| runs(node.pid))) {
+        for _ in (0..200).take_while(|_| nodes.iter().any(runs)) {
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
         if !std::thread::panicking() {
