@@ -33,3 +33,5 @@ committed, since every majority has a member that acknowledged it. The survivor'
 
 **A rebuild started Raft's terms again.** One disk from before it then had other entries at the same terms and indexes. It passed the gate, was elected, and brought back its old table. We weighed a random id for each log, carried in
 every Raft message, against putting the log's number in the top half of its terms. The second needs no new field, and Raft itself then rejects an old member that was only paused. The number comes from the store, so no clock is trusted.
+
+That mend missed the rebuild that a catalog does in place, which keeps its history: a lost disk that came back had the higher term, and led with its old table. A starting member now also compares eras.

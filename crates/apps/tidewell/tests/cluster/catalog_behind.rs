@@ -92,6 +92,36 @@ async fn a_leader_that_survives_two_lost_disks_keeps_what_the_backup_lacks() {
     lacks_nothing(&cluster).await;
 }
 
+#[tokio::test]
+async fn a_lost_disk_that_comes_back_after_the_rebuild_is_set_aside() {
+    let mut cluster = begin().await;
+    // The other two go on to a later term than the survivor's.
+    let [survivor, one, other] = members(&cluster).await;
+    cluster.kill(&survivor).await;
+    for _ in 0..20 {
+        cluster.api().create("filler").await;
+        cluster.api().delete("filler").await;
+    }
+    let (folder, old) = (cluster.node(&one).data_dir, cluster.dir().join("old"));
+    cluster.kill(&one).await;
+    copy_folder(&folder, &old).await;
+    cluster.wipe(&one).await;
+    cluster.wipe(&other).await;
+    restart_catalog_and_computes(&mut cluster).await;
+    cluster.api().wait_until_healthy().await;
+    work(&cluster).await;
+
+    cluster.wipe(&one).await;
+    fs::rename(old, &folder).unwrap();
+    cluster.restart(&one).await;
+    eventually("it starts afresh", async || folder.join("before-rebuild/state.redb").exists()).await;
+    for name in [survivor, other] {
+        cluster.api().wait_until_healthy().await;
+        cluster.restart(&name).await;
+    }
+    lacks_nothing(&cluster).await;
+}
+
 /// Puts every member's disk back to before `work`.
 async fn with_old_disks() -> Cluster {
     let mut cluster = begin().await;

@@ -199,10 +199,18 @@ fn check_commit(connection: &Connection) -> Result<(), Error> {
             return Err(refusal(child, &table, what));
         }
     }
-    if connection.hooks().drops.borrow().is_miscounted
-        && let Some(row) = connection.run_own("SELECT * FROM pragma_foreign_key_check LIMIT 1", &[])?.first()
-    {
-        return Err(violation(format!("a row of {} has no parent in {}", text(&row[0]), text(&row[2]))));
+    if connection.hooks().drops.borrow().is_miscounted {
+        let has_temp = connection.hooks().policy.touched_temp.get();
+        for schema in ["main", "temp"].into_iter().take(1 + usize::from(has_temp)) {
+            let check = "SELECT * FROM pragma_foreign_key_check(NULL, ?) LIMIT 1";
+            if let Some(row) = connection.run_own(check, &[schema.into()])?.first() {
+                return Err(violation(format!(
+                    "a row of {} has no parent in {}",
+                    text(&row[0]),
+                    text(&row[2])
+                )));
+            }
+        }
     }
     Ok(())
 }

@@ -263,7 +263,10 @@ async fn filling_a_dropped_table_again_hides_no_deferred_violation() {
     let (orphan, drop) =
         ("INSERT INTO child VALUES (9, 99)", "CREATE TABLE saved AS SELECT id FROM p; DROP TABLE p");
     let (create, other) = ("CREATE TABLE p (id INTEGER PRIMARY KEY)", "INSERT INTO grandchild VALUES (99)");
-    for steps in [[other, drop, create], [drop, create, other], [orphan, drop, create]] {
+    let in_temp = "CREATE TEMP TABLE a (id PRIMARY KEY); CREATE TEMP TABLE b (a REFERENCES a); INSERT INTO b VALUES (1)";
+    for steps in
+        [[in_temp, drop, create], [other, drop, create], [drop, create, other], [orphan, drop, create]]
+    {
         let db = family("NO ACTION").await;
         let mut stream = db.stream();
         let steps = steps.join("; ");

@@ -47,6 +47,7 @@ pub struct Holdings {
     era: Option<u64>,
     /// The index of an entry that is known to be committed.
     applied: u64,
+    runs_raft: bool,
     /// By the member's name.
     recalls: BTreeMap<String, Recall>,
 }
@@ -56,15 +57,13 @@ impl Holdings {
         self.last_log.map(history::of)
     }
 
-    /// Whether it is of another history, which a rebuild has since replaced by `other`'s.
+    /// Whether it is from before a rebuild that `other` has been through. Its log may then have gone another way.
     fn is_replaced_by(&self, other: &Self) -> bool {
-        let Some((own, theirs)) = self.history().zip(other.history()).filter(|(own, theirs)| own != theirs)
-        else {
-            return false;
-        };
+        let Some((own, theirs)) = self.history().zip(other.history()) else { return false };
         // A history can be rebuilt in place, so an earlier one may have the later era.
         let (own_era, their_era) = self.era.zip(other.era).unwrap_or_default();
-        (own_era, own) < (their_era, theirs)
+        // A member that runs Raft has taken part in that, and only lags.
+        (own_era, own) < (their_era, theirs) && (own != theirs || !self.runs_raft)
     }
 
     /// The same members, with nothing.
@@ -86,6 +85,7 @@ impl Holdings {
             cluster: self.cluster.or(other.cluster),
             era: self.era.max(other.era),
             applied: self.applied.max(other.applied),
+            runs_raft: self.runs_raft || other.runs_raft,
             recalls: self.recalls.into_iter().chain(other.recalls).collect(),
         }
     }
@@ -182,6 +182,7 @@ impl Gate {
             cluster: self.node.cluster(),
             era: self.state.read(read::backup).map(|backup| backup.era),
             applied: self.state.applied_index(),
+            runs_raft: self.raft.get().is_some(),
             recalls: [(
                 self.seat().name,
                 Recall { memory, index: held.last_log.map_or(0, |last| last.index) },

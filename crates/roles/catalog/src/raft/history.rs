@@ -3,6 +3,7 @@
 //! A rebuild on empty folders starts a new log, a new *history*. A disk from an earlier one may come back later, and
 //! Raft would take two entries with one term and index for the same entry. So each history has a number, which is the top
 //! half of its terms. An earlier history's member then wins no vote, and sets its files aside at the restart gate.
+//! So does one from before a rebuild within the same history, which the gate knows by its era.
 
 use std::os::unix::process::CommandExt;
 use std::path::Path;

@@ -152,6 +152,9 @@ fn overload_is_refused_on_arrival_and_over_within_seconds() {
     for teams in [1, 50] {
         let waits = waits(teams, |ms| if ms < 15_000 { 5 } else { usize::from(ms % 5 > 0) });
         let among = |moments: std::ops::Range<u64>| waits.iter().filter(move |(at, _)| moments.contains(at));
+        let early: Vec<_> = among(5000..10_000).filter_map(|(_, wait)| *wait).collect();
+        assert!((4900..=5100).contains(&early.len()), "{teams}: {}", early.len());
+        assert!(early.iter().all(|&wait| wait < 3500));
         let served: Vec<_> = among(10_000..15_000).filter_map(|(_, wait)| *wait).collect();
         assert!((4900..=5100).contains(&served.len()), "{teams}: {}", served.len());
         assert!(served.iter().all(|&wait| wait < 700));
