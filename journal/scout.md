@@ -76,4 +76,4 @@ On a cold database of 1.2 GB, on 12 cores of a busy machine. The first two are m
 | delete about 80 small rows with two indexes | 17.9 s | 1.2 s |
 | delete all 16,000 rows of 14 KB | 65.5 s | 6.6 s |
 
-The scout's work on [joins](joins.md) has its own entry.
+The scout's work on [joins](joins.md) has its own entry. Read-ahead by number was later deleted: see [what each predictor gains](predictors.md).
