@@ -26,6 +26,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub use network::{Network, NodeId};
@@ -48,6 +49,7 @@ const ROLES: [(&str, usize); 6] =
     [("store", 1), ("catalog", 3), ("log", 4), ("page", 2), ("compute", 3), ("gateway", 2)];
 /// About how long a page server keeps a commit before it uploads it.
 pub const UPLOAD_AGE_MS: u64 = 2000;
+const ANSWER_WAIT: Duration = Duration::from_secs(6);
 const STORE: NodeId = 0;
 const STORE_ACCESS_KEY: &str = "lab";
 const SKEW_S_MAX: i32 = 300;
@@ -149,6 +151,8 @@ pub struct Lab {
     pub dir: PathBuf,
     pub options: Options,
     http: reqwest::Client,
+    /// Changes of its faults that a paused store has yet to apply.
+    unanswered_store_faults: Mutex<Vec<JoinHandle<bool>>>,
     store_secret_key: String,
     /// Wrong clocks are all to be as far ahead as any has been.
     clocks_ahead: AtomicBool,
@@ -198,7 +202,8 @@ impl Lab {
             network: Network::default(),
             dir: dir.into(),
             options: options.clone(),
-            http: reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PATIENCE / 20).build()?,
+            http: reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(ANSWER_WAIT).build()?,
+            unanswered_store_faults: Mutex::default(),
             store_secret_key,
             clocks_ahead: false.into(),
             rebuilding: false.into(),
@@ -378,7 +383,14 @@ impl Lab {
     /// Changes the given faults of the store, if it answers.
     pub async fn store_faults(&self, faults: Value) -> bool {
         let request = self.http.put(format!("{}/_faults", self.nodes[STORE].url(LISTEN_PORT))).json(&faults);
-        request.send().await.is_ok_and(|response| response.status().is_success())
+        let request = request.timeout(10 * PATIENCE).send();
+        let mut change =
+            tokio::spawn(async { request.await.is_ok_and(|response| response.status().is_success()) });
+        let Ok(answer) = tokio::time::timeout(ANSWER_WAIT, &mut change).await else {
+            self.unanswered_store_faults.lock().push(change);
+            return false;
+        };
+        answer.unwrap_or(false)
     }
 
     /// One of the store's totals, such as `delete`.
@@ -414,6 +426,11 @@ impl Lab {
             self.mend_disk(id);
             self.resume(id);
             self.start_node(id).await;
+        }
+        // The store may apply them in any order, so one could outlast the calm.
+        let unanswered = std::mem::take(&mut *self.unanswered_store_faults.lock());
+        for change in unanswered {
+            tokio::time::timeout(PATIENCE, change).await.ok();
         }
         let calm = json!({"latency_ms": [0, 10], "error_rate": 0.01, "put_error_rate": 0, "put_error_keys": null, "put_bytes_per_s": null});
         patiently(|| async {
