@@ -71,7 +71,7 @@ impl Share {
     pub(crate) fn room_for_transfers(&self) -> u64 {
         let Budget { bytes, cache_step_bytes, .. } = *self.budget;
         let left = bytes.saturating_sub(self.others_bytes() + CACHE_STEPS_MIN * cache_step_bytes);
-        left.max(self.budget.transfer_bytes_max() / 4)
+        left.max(self.budget.transfer_bytes_max() / 2)
     }
 
     fn others_bytes(&self) -> u64 {
@@ -101,8 +101,8 @@ mod tests {
             [cache.capacity(), transfers.room_for_transfers()].map(|bytes| bytes / MB)
         };
         assert_eq!(
-            [50, 80, 94, 200, 50].map(&mut with_process_at),
-            [[64, 54], [40, 24], [26, 10], [16, 5], [64, 54]]
+            [50, 80, 90, 200, 50].map(&mut with_process_at),
+            [[64, 54], [40, 24], [30, 14], [16, 10], [64, 54]]
         );
     }
 }

@@ -136,3 +136,12 @@ fn late_tasks_shrink_the_window_to_a_floor_though_bodies_take_no_time() {
     });
     assert_eq!(mib, [256, 32, 256]);
 }
+
+#[test]
+fn a_steady_load_on_a_free_link_leaves_the_window_more_than_half_empty() {
+    let mut window = Window::new(256 << 20);
+    for _ in 0..5000 {
+        window.note(200_000, Duration::ZERO, Duration::ZERO, 40 << 20);
+    }
+    assert_eq!(window.bytes(), 160 << 20);
+}

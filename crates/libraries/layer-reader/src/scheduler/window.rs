@@ -9,6 +9,8 @@ use std::time::Duration;
 
 /// A sudden burst starts from here, since a window that hasn't been filled is untested.
 const RESTING_BYTES: u64 = 64 << 20;
+/// How far the window may outgrow its use. Reads are hedged only while it is half empty, and their number swings.
+const HEADROOM: u64 = 4;
 const BYTES_MIN: u64 = 1 << 20;
 /// A quarter of what S3 gives one request.
 const BODY_BYTES_PER_S: f64 = 20e6;
@@ -53,7 +55,7 @@ impl Window {
             let used = self.bytes.min((self.bytes / 2).max(2 * in_flight));
             used.saturating_sub(step(delay + FIRST_BYTE_TIME.as_secs_f64()))
         } else {
-            (self.bytes + step(target)).min(RESTING_BYTES.max(2 * in_flight))
+            (self.bytes + step(target)).min(RESTING_BYTES.max(HEADROOM * in_flight))
         }
         .clamp(BYTES_MIN, self.bytes_max);
     }
