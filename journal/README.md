@@ -8,6 +8,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Laying pages out in tree order](tree-order.md)
 - [Signposts: a row through an index in two rounds](signposts.md)
 - [The scout and read-ahead](scout.md)
+- [What each predictor gains, and long statements](predictors.md)
 - [A cold join](joins.md)
 - [Placing wakes, and refusing them](hot-spots.md)
 - [Where a commit waits during a storm](commits-beside-wakes.md)

@@ -377,3 +377,20 @@ Each episode now begins a deletion and two revocations at that moment. With both
 A run of 5 minutes with real clients, and with lost gateways as every fourth episode, held, with 2,314 commits through those clients. An ordinary run of 10 minutes (seed 1536901001, debug nodes, on a machine at ten times its
 cores' load) failed `Progress` alone. The last read of a 64 MB database with 1 KiB pages outlasted its client's 45 s, since `integrity_check` follows scattered overflow chains in 25,000 fetches, one after another. I took it for a regression, but
 a debug build of a34308e needs 49 s for the same file, where this one needs 46.
+
+## A throttle that outlived the heal
+
+Six runs of 10 minutes at bb931a6, with release nodes on a busy machine:
+
+| run | seed | acknowledged writes | result |
+| --- | --- | --- | --- |
+| one core, power loss | 4234026092 | 23,238 | **failed `Progress`**, and nothing else |
+| one core, power loss | 4234026093 | 31,854 | held |
+| one core, power loss | 4234026094 | 21,108 | held |
+| power loss | 3467444616 | 124,563 | held |
+| ordinary | 1536901001 | 113,191 | held |
+| real clients and every kind of episode | 1361286028 | 152,783, and 3,784 through those clients | held, through ten losses of the catalog |
+
+In the failure, the lab sent a throttle of 100 KB/s to a paused store, and the request timed out. The store applied it after the heal's calm settings, so it stayed on: the store's files grew by 1 MB in each 10 s from then.
+A deletion waits for the catalog's backup, so none ended. A script that does the same saw that order in 3 of 150 tries. The lab now keeps such a request open, and a heal waits for it before it calms the store.
+The plan, the limits and the seed are as they were.

@@ -53,3 +53,32 @@ Debug builds, once each, on a machine at twice its cores' load, with the store's
 | wakes that fail on a store that takes 4.1 s | all | none |
 | a page server beside 300 cold queries | 3.9 GiB | 1.5 GiB |
 | a neighbour's wake p99 there | 17 s | 3.7 s |
+
+## The window switched the hedges off
+
+Every figure above is of overload. The first ordinary storm on the merged code (7,500 wakes of 1 GiB databases in 15 s, bb931a6, a quiet machine, three runs in turn) was worse than a34308e:
+
+| | a34308e | bb931a6 |
+| --- | --- | --- |
+| p50 by key, ms | 303, 303, 303 | 365, 415, 389 |
+| p99 by key | 506, 510, 520 | 671, 4,620, 1,385 |
+| p99 by index | 534, 528, 527 | 734, 6,443, 3,375 |
+| requests a wake | about 9 | about 5.6 |
+| CPU a wake, ms | 8.3, 8.8, 8.9 | 3.8, 4.5, 4.1 |
+
+The count of requests gave the first cause away: few reads were hedged. A read is hedged while the window is half empty, and the window could grow only to twice what was in flight. So above 32 MiB it sat on that very edge.
+Part of the halved CPU was therefore hedges that weren't sent.
+
+That didn't explain seconds. Sampling a page server's gauges showed reads waiting with 98 MB in flight and a window of 246. The limit was memory: at the peak the process fills its budget, and transfers were
+squeezed towards their floor of 59 MiB, which is less than that storm needs.
+
+One run each, without link-time optimization, on the development machine:
+
+| p50 / p99 ms | by key | by index | requests, MB a wake |
+| --- | --- | --- | --- |
+| bb931a6, beside a build | 360 / 612 | 417 / 755 | 5.2, 1.3 |
+| the window may grow to four times its use | 297 / 606 | 342 / 1,082 | 8.3, 2.2 |
+| the same, again | 336 / 3,635 | 375 / 5,177 | 8.5, 2.3 |
+| and the floor is 117 MiB (3c7c305) | 293 / 511 | 336 / 564 | 8.3, 2.2 |
+
+The floor wasn't tried alone. What fills the budget in such a storm is not known yet, and a larger storm may reach the new floor. Overload, the neighbour's wakes and peak memory were measured before these two changes.
