@@ -394,3 +394,5 @@ Six runs of 10 minutes at bb931a6, with release nodes on a busy machine:
 In the failure, the lab sent a throttle of 100 KB/s to a paused store, and the request timed out. The store applied it after the heal's calm settings, so it stayed on: the store's files grew by 1 MB in each 10 s from then.
 A deletion waits for the catalog's backup, so none ended. A script that does the same saw that order in 3 of 150 tries. The lab now keeps such a request open, and a heal waits for it before it calms the store.
 The plan, the limits and the seed are as they were.
+
+With that, and the [wider window](read-scheduler.md#the-window-switched-the-hedges-off) of 3c7c305, seed 4234026092 held on one core with power loss (18,413 writes answered `ok`), and so did the ordinary run of seed 1536901001 (166,841). Each ran once.
