@@ -82,3 +82,28 @@ One run each, without link-time optimization, on the development machine:
 | and the floor is 117 MiB (3c7c305) | 293 / 511 | 336 / 564 | 8.3, 2.2 |
 
 The floor wasn't tried alone. What fills the budget in such a storm is not known yet, and a larger storm may reach the new floor. Overload, the neighbour's wakes and peak memory were measured before these two changes.
+
+Three runs of each in turn, on a quiet machine and without link-time optimization, agree:
+
+| | bb931a6 | 3c7c305 |
+| --- | --- | --- |
+| p99 by key, ms | 4,141, 5,349, 2,908 | 517, 513, 504 |
+| p99 by index | 5,935, 7,528, 5,267 | 550, 541, 546 |
+| CPU a wake, ms | 6.5, 4.7, 4.6 | 5.7, 4.6, 5.2 |
+| MB a wake | 1.4 | 2.2 |
+
+By index that is still 18 ms behind a34308e. A hedge's loser is now received to keep its connection, which is why a wake reads 2.2 MB where it read 1.2.
+
+## Capacity and overload, at bb931a6
+
+The nodes had four cores, and the two commits ran in turn three times.
+
+| | a34308e | bb931a6 |
+| --- | --- | --- |
+| highest rate with a p99 of 1 s (1 GiB, first run) | 333 | 657 |
+| wakes finished a second (16 MB) | 942, 1,039, 1,027 | 1,677, 1,617, 1,553 |
+| share of that finished at five times the load | 99%, 71%, 76% | 110%, 88%, 105% |
+| seconds until normal | over 8 | 1, 0, 0 |
+| writers' p99 in the flood, ms | 20, 35, 23 | 25, 55, 38 |
+
+The second and third searches for the highest rate are void. They reused a folder, which spoilt the sample of idle CPU, and both commits stopped at 272 without a miss.
