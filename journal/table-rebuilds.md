@@ -34,6 +34,15 @@ Only the last was built. It is the one whose every mistake is an error message. 
   where a failed deferred constraint leaves the transaction open.
 - In a transaction the write lock is taken before the children are read. Reading first would bind the snapshot, and the drop would fail whenever it had to wait.
 
+## SQLite's count of violations
+
+SQLite counts violations up and down, and fails a statement or a commit whose count isn't zero. It never counted the orphans of a drop that ran with foreign keys off, but
+filling the table again takes them from the count all the same, which hides real violations. The first mend looked at the count between statements. That missed a statement that
+both breaks one key and mends another: a refill that fires a trigger, or simply a refill of a table that has a key of its own.
+
+Checking every key of the database after any write would cost each migration a full scan, since tools record the migration's number after the drop, and old orphans would stop it.
+So the authorizer lists the tables that a statement would write. Only if one is an end of a broken key are the orphans of those tables' keys counted, before it runs and at the commit.
+
 ## One statement to a stream
 
 `drizzle-kit push` with the dialect `sqlite` has no transaction to defer to. It does say what it means: it sends `PRAGMA foreign_keys=OFF`, on a stream that closes at once. The database remembers

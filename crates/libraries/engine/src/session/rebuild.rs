@@ -3,9 +3,13 @@
 //! With foreign keys on, SQLite's drop first deletes every row, and `ON DELETE` actions follow. But a rebuild also
 //! drops a table, and nothing tells it from a real drop until the name comes back. So a drop runs no action here. It
 //! is a deferred constraint instead: the transaction can't commit until the rows that referred to the table have their
-//! parents again, or are gone. See journal/table-rebuilds.md.
+//! parents again, or are gone.
+//!
+//! SQLite checks foreign keys by counting violations, and it never counted the orphans of such a drop. Mending one
+//! still takes from the count, which can hide a real violation. So the keys of any statement that could mend one are
+//! checked again at the commit. See journal/table-rebuilds.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -15,14 +19,18 @@ use super::Access;
 use super::references::{self, Reference};
 use super::schema::{self, text, value_of};
 use crate::connection::Connection;
-use crate::ffi::{SqliteError, sys};
-use crate::sql::{Kind, SavepointStep, TableChange, sets_foreign_keys};
+use crate::ffi::{SqliteError, Statement, sys};
+use crate::sql::{Kind, SavepointStep, Table, TableChange, sets_foreign_keys, statements};
 
 /// What the open transaction must make good before it commits.
 #[derive(Default)]
 pub(crate) struct Drops {
     /// The dropped tables that rows referred to, by schema and name, with how many orphans each had already.
-    tables: BTreeMap<(&'static str, String), i64>,
+    tables: BTreeMap<Table, i64>,
+    /// The same for the parents of keys whose violations SQLite may have missed.
+    doubted: BTreeMap<Table, i64>,
+    /// The sets of written tables that [`doubt_keys`] has seen since the schema last could change.
+    examined: BTreeSet<BTreeSet<Table>>,
     /// The open savepoints, if the first began the transaction. Releasing that one commits.
     savepoints: Vec<String>,
     /// SQLite has had a deferred violation on its count since a drop. The drop added nothing to that count, but filling
@@ -53,7 +61,12 @@ pub(super) fn before(
     } else if !drops.borrow().tables.is_empty() && connection.handle().has_deferred_violations() {
         drops.borrow_mut().is_miscounted = true;
     }
+    let writes_rows = matches!(kind, Kind::Insert | Kind::UpdateOrDelete);
+    if !writes_rows {
+        drops.borrow_mut().examined.clear();
+    }
     match kind {
+        _ if writes_rows && !drops.borrow().tables.is_empty() => doubt_keys(connection, sql)?,
         Kind::Commit => check_commit(connection)?,
         Kind::Savepoint if drops.borrow().left_open_by(sql) == Some(0) => check_commit(connection)?,
         Kind::Other => {
@@ -99,9 +112,12 @@ pub(super) fn after(
         // References follow a table to its new name.
         Kind::Other if !drops.tables.is_empty() => {
             if let Some(TableChange::Rename(table, new_name)) = TableChange::parse(sql) {
-                for schema in ["main", "temp"] {
-                    if let Some(&orphans) = drops.tables.get(&(schema, table.name.to_ascii_lowercase())) {
-                        drops.tables.entry((schema, new_name.to_ascii_lowercase())).or_insert(orphans);
+                let Drops { tables, doubted, .. } = &mut *drops;
+                for parents in [tables, doubted] {
+                    for schema in ["main", "temp"] {
+                        if let Some(&orphans) = parents.get(&(schema, table.name.to_ascii_lowercase())) {
+                            parents.entry((schema, new_name.to_ascii_lowercase())).or_insert(orphans);
+                        }
                     }
                 }
             }
@@ -187,6 +203,36 @@ fn announced_copy(connection: &Connection, keys_off: &KeysOff, table: &str) -> R
     Ok((newest != Value::Null).then(|| text(&newest)).filter(|newest| newest != table))
 }
 
+/// If `sql` writes to either end of a key that a drop broke, notes the orphans of every key that it could break.
+fn doubt_keys(connection: &Connection, sql: &str) -> Result<(), Error> {
+    let (drops, policy) = (&connection.hooks().drops, &connection.hooks().policy);
+    policy.written.replace(Some(BTreeSet::new()));
+    let prepared = Statement::prepare(connection.handle(), statements(sql).next().unwrap_or(sql)).map(drop);
+    let written = policy.written.take().unwrap_or_default();
+    prepared.map_err(|error| connection.explain(error))?;
+    if drops.borrow().examined.contains(&written) {
+        return Ok(());
+    }
+    let mut parents = BTreeSet::new();
+    for (schema, table) in &written {
+        parents.extend(
+            references::involving(connection, schema, table)?.into_iter().map(|it| (*schema, it.parent)),
+        );
+    }
+    if parents.iter().any(|parent| drops.borrow().tables.contains_key(parent)) {
+        for parent in parents {
+            if !drops.borrow().tables.contains_key(&parent) && !drops.borrow().doubted.contains_key(&parent) {
+                let references = referring_to(connection, parent.0, &parent.1)?;
+                let orphans = references.iter().map(|it| Ok(it.census(connection, &parent.1)?.orphans));
+                let orphans = orphans.sum::<Result<_, Error>>()?;
+                drops.borrow_mut().doubted.insert(parent, orphans);
+            }
+        }
+    }
+    drops.borrow_mut().examined.insert(written);
+    Ok(())
+}
+
 fn check_commit(connection: &Connection) -> Result<(), Error> {
     let tables = connection.hooks().drops.borrow().tables.clone();
     for ((schema, table), orphans) in tables {
@@ -197,6 +243,14 @@ fn check_commit(connection: &Connection) -> Result<(), Error> {
         };
         if let Some(child) = orphaned(connection, &references, &table, allowed)? {
             return Err(refusal(child, &table, what));
+        }
+    }
+    let doubted = connection.hooks().drops.borrow().doubted.clone();
+    for ((schema, parent), orphans) in doubted {
+        if let Some(child) =
+            orphaned(connection, &referring_to(connection, schema, &parent)?, &parent, orphans)?
+        {
+            return Err(violation(format!("a row of {child} has no parent in {parent}")));
         }
     }
     if connection.hooks().drops.borrow().is_miscounted {

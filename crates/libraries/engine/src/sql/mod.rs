@@ -15,5 +15,5 @@ pub use alter_column::{AlterColumn, Definition, quoted};
 pub use arguments::bind;
 pub use ddl::{SavepointStep, TableChange, sets_foreign_keys};
 pub use kind::{Kind, mentions_integrity_check, statements};
-pub use policy::{Mode, Policy};
+pub use policy::{Mode, Policy, Table};
 pub use tokens::{Token, tokens};

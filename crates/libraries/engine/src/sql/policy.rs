@@ -25,6 +25,9 @@ pub enum Mode {
     Trusted,
 }
 
+/// A schema, and a name in lower case.
+pub type Table = (&'static str, String);
+
 #[derive(Default)]
 pub struct Policy {
     pub mode: Cell<Mode>,
@@ -38,6 +41,8 @@ pub struct Policy {
     pub touched_settings: RefCell<BTreeSet<&'static str>>,
     /// Whether the temporary database may have been written. No other stream may then have the connection.
     pub touched_temp: Cell<bool>,
+    /// While present, gathers the tables that statements being prepared would write, through triggers and actions too.
+    pub written: RefCell<Option<BTreeSet<Table>>>,
 }
 
 impl Policy {
@@ -55,6 +60,12 @@ impl Policy {
             self.denial.set(Some(why));
             sys::SQLITE_DENY
         };
+        if let (sys::SQLITE_INSERT | sys::SQLITE_UPDATE | sys::SQLITE_DELETE, Some(table)) = (action, first)
+            && let Some(written) = &mut *self.written.borrow_mut()
+        {
+            let name = String::from_utf8_lossy(table).to_ascii_lowercase();
+            written.insert((if is_temp { "temp" } else { "main" }, name));
+        }
         match action {
             _ if mode == Mode::Trusted => {}
             sys::SQLITE_ATTACH if mode == Mode::Vacuum && first == Some(b"") => {}

@@ -280,3 +280,47 @@ async fn filling_a_dropped_table_again_hides_no_deferred_violation() {
         assert_whole(&db, &steps).await;
     }
 }
+
+#[tokio::test]
+async fn a_statement_that_mends_the_orphans_of_a_drop_hides_none_of_its_own() {
+    let (plain, refill) = ("CREATE TABLE p (id INTEGER PRIMARY KEY, q)", "INSERT INTO p SELECT * FROM saved");
+    let on =
+        |event: &str, action: &str| format!("{plain}; CREATE TRIGGER g BEFORE {event} BEGIN {action}; END");
+    for timing in ["", "DEFERRABLE INITIALLY DEFERRED"] {
+        for (set_up, statement) in [
+            (on("INSERT ON p WHEN new.id = 1", "INSERT INTO d VALUES (99)"), refill),
+            (on("INSERT ON p WHEN new.id = 1", "DELETE FROM q"), refill),
+            (on("DELETE ON c WHEN old.p = 1", "INSERT INTO d VALUES (99)"), "DELETE FROM c"),
+            (format!("CREATE TABLE p (id INTEGER PRIMARY KEY, q REFERENCES q {timing})"), refill),
+        ] {
+            let db = TestDb::new(&format!(
+                "{plain}; CREATE TABLE c (p REFERENCES p {timing});
+                CREATE TABLE q (id INTEGER PRIMARY KEY); CREATE TABLE d (q REFERENCES q {timing});
+                INSERT INTO p VALUES (1, 99), (2, 1); INSERT INTO c VALUES (1), (2);
+                INSERT INTO q VALUES (1); INSERT INTO d VALUES (1)"
+            ))
+            .await;
+            let mut stream = db.stream();
+            stream
+                .script(&format!("BEGIN; CREATE TABLE saved AS SELECT * FROM p; DROP TABLE p; {set_up}"))
+                .await;
+            // The statement may fail by itself. The drop's orphans then stop the commit.
+            stream.run(Stmt::new(statement)).await.ok();
+            assert_eq!(stream.fails("COMMIT").await, code::SQLITE_CONSTRAINT, "{timing} {set_up}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn old_orphans_of_another_key_do_not_stop_a_table_from_being_filled_again() {
+    let columns = "(id INTEGER PRIMARY KEY, q REFERENCES q)";
+    let db = TestDb::new(&format!(
+        "PRAGMA foreign_keys = OFF; CREATE TABLE p {columns}; CREATE TABLE c (p REFERENCES p);
+        CREATE TABLE q (id INTEGER PRIMARY KEY); CREATE TABLE d (q REFERENCES q);
+        INSERT INTO q VALUES (1); INSERT INTO d VALUES (99); INSERT INTO p VALUES (1, 1); INSERT INTO c VALUES (1)"
+    ))
+    .await;
+    db.stream()
+        .script(&format!("BEGIN; DROP TABLE p; CREATE TABLE p {columns}; INSERT INTO p VALUES (1, 1); END"))
+        .await;
+}
