@@ -35,7 +35,7 @@ impl Relays {
         let (address, listener) = (listener.local_addr()?, TcpListener::from_std(listener)?);
         self.listeners.spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
-                tokio::spawn(tidewell_relay::carry(socket, target, PIECES_HELD_MAX, move |_| wait(delay)));
+                tokio::spawn(tidewell_relay::carry(socket, target, PIECES_HELD_MAX, move |_, _| wait(delay)));
             }
         });
         Ok(address)

@@ -5,7 +5,7 @@
 //! can, with the store's latency lifted.
 
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -81,7 +81,8 @@ pub struct Options {
 
 pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     let admin = &bench.cluster.admin;
-    let templates = templates(options, bench).await?;
+    let shapes = options.sizes_mb.iter().flat_map(|size| options.apps.iter().map(|app| (*app, *size)));
+    let templates = templates(bench, shapes, options.compressibility, options.files.as_deref()).await?;
     if options.set_up_only {
         return Ok(());
     }
@@ -159,11 +160,15 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
 }
 
 /// Makes each template's model, and imports those that the cluster lacks.
-async fn templates(options: &Options, bench: &Bench) -> Result<Vec<Arc<Template>>> {
+pub(super) async fn templates(
+    bench: &Bench,
+    shapes: impl Iterator<Item = (App, u64)>,
+    compressibility: u64,
+    files: Option<&Path>,
+) -> Result<Vec<Arc<Template>>> {
     let (admin, _fast) = (&bench.cluster.admin, bench.fast_store().await?);
     bench.say("planning the templates");
-    let shapes = options.sizes_mb.iter().flat_map(|size| options.apps.iter().map(|app| (*app, *size)));
-    let make = |(app, size)| Template::new(app, size, options.compressibility, options.files.as_deref());
+    let make = |(app, size)| Template::new(app, size, compressibility, files);
     let templates: Vec<_> = tokio::task::block_in_place(|| {
         shapes
             .collect::<Vec<_>>()

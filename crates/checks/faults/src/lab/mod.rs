@@ -11,7 +11,6 @@
 
 mod disk;
 mod leftovers;
-mod network;
 mod rebuild;
 mod tear;
 mod volume;
@@ -29,11 +28,11 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-pub use network::{Network, NodeId};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+pub use tidewell_relay::{Network, NodeId};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 use volume::Volume;

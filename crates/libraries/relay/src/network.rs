@@ -1,4 +1,4 @@
-//! Links that can be cut, one way or both, without privileges.
+//! Links that can be slowed or cut, one way or both, without privileges.
 //!
 //! Nodes advertise the address of a proxy, which finds out from `/proc` which node is calling. A cut holds bytes
 //! back and delivers them when it heals, as TCP would, so old requests and answers turn up late.
@@ -8,16 +8,34 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_relay::Way;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::sleep_ms;
+use crate::{Way, carry};
 
-/// A node's place in the lab's list.
+const PACKET_BYTES: usize = 1500;
+/// How long TCP takes to send a lost packet again, at the least, if no later one shows the loss.
+const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
+/// A real line drops what its queue can't hold, so a lone packet doesn't wait behind all of the bulk.
+const QUEUE_TIME_MAX: Duration = Duration::from_millis(50);
+
+/// A node's place in its owner's list.
 pub type NodeId = usize;
+
+/// What is wrong with one node's line.
+#[derive(Clone, Copy, Default)]
+pub struct Line {
+    /// Added to whatever it sends.
+    pub delay: Duration,
+    /// The share of what it sends that has to be sent again.
+    pub loss: f64,
+    /// For each direction.
+    pub bytes_per_s: Option<f64>,
+}
 
 #[derive(Default)]
 struct Rules {
@@ -25,6 +43,7 @@ struct Rules {
     cuts: HashSet<(NodeId, NodeId)>,
     /// The most by which each piece that a node sends or gets is delayed.
     delays_ms: HashMap<NodeId, u64>,
+    lines: HashMap<NodeId, Line>,
     /// How often each node's connections have been broken.
     resets: HashMap<NodeId, u64>,
 }
@@ -33,9 +52,22 @@ struct Rules {
 pub struct Network {
     rules: watch::Sender<Rules>,
     pids: Arc<Mutex<HashMap<NodeId, u32>>>,
+    /// When each capped line will have carried all that it has been given, by node and by whether that node sends.
+    busy_until: Arc<Mutex<HashMap<(NodeId, bool), Instant>>>,
+    /// How many more pieces a connection may hold while one is delayed.
+    read_ahead: usize,
 }
 
 impl Network {
+    /// A network whose delays don't also limit a connection's rate.
+    pub fn pipelined() -> Self {
+        Self { read_ahead: 63, ..Self::default() }
+    }
+
+    pub fn impair(&self, node: NodeId, line: Line) {
+        self.rules.send_modify(|rules| _ = rules.lines.insert(node, line));
+    }
+
     /// Holds back whatever any of `from` sends to any of `to`.
     pub fn cut_one_way(&self, from: &[NodeId], to: &[NodeId]) {
         let pairs = from.iter().flat_map(|from| to.iter().map(move |to| (*from, *to)));
@@ -63,15 +95,16 @@ impl Network {
     }
 
     pub fn heal(&self) {
-        self.rules.send_modify(|rules| (rules.cuts, rules.delays_ms) = Default::default());
+        self.rules.send_modify(|rules| (rules.cuts, rules.delays_ms, rules.lines) = Default::default());
     }
 
-    pub(super) fn started(&self, node: NodeId, pid: u32) {
+    /// Says which process the node now is.
+    pub fn started(&self, node: NodeId, pid: u32) {
         self.pids.lock().insert(node, pid);
     }
 
     /// Passes connections on to `callee` at `target`. `caller` is given where only one node uses the listener.
-    pub(super) async fn proxy(
+    pub async fn proxy(
         self,
         listener: TcpListener,
         caller: Option<NodeId>,
@@ -104,12 +137,12 @@ impl Network {
         let mut rules = self.rules.subscribe();
         let before = resets(&rules.borrow());
         let carry = async {
-            self.passage(caller, callee).await;
-            let hold = |way| match way {
-                Way::ToTarget => self.passage(caller, callee),
-                Way::Back => self.passage(callee, caller),
+            self.passage(caller, callee, 0).await;
+            let hold = |way, bytes| match way {
+                Way::ToTarget => self.passage(caller, callee, bytes),
+                Way::Back => self.passage(callee, caller, bytes),
             };
-            tidewell_relay::carry(near, target, 1, hold).await
+            carry(near, target, 1 + self.read_ahead, hold).await
         };
         tokio::select! {
             biased;
@@ -118,14 +151,38 @@ impl Network {
         }
     }
 
-    async fn passage(&self, from: NodeId, to: NodeId) {
+    async fn passage(&self, from: NodeId, to: NodeId, bytes: usize) {
         let mut rules = self.rules.subscribe();
-        let delay_ms = {
+        let (delay_ms, [out, into]) = {
             let rules = rules.wait_for(|rules| !rules.cuts.contains(&(from, to))).await.unwrap();
-            [from, to].iter().filter_map(|node| rules.delays_ms.get(node)).max().copied()
+            let delay_ms = [from, to].iter().filter_map(|node| rules.delays_ms.get(node)).max().copied();
+            (delay_ms, [from, to].map(|node| rules.lines.get(&node).copied()))
         };
         if let Some(ms) = delay_ms {
-            sleep_ms(fastrand::u64(..=ms)).await;
+            sleep(Duration::from_millis(fastrand::u64(..=ms))).await;
+        }
+        if let Some(line) = out {
+            self.queue((from, true), line, bytes).await;
+            sleep(line.delay + RETRANSMIT_AFTER * u32::from(fastrand::f64() < line.loss)).await;
+        }
+        if let Some(line) = into {
+            self.queue((to, false), line, bytes).await;
+        }
+    }
+
+    async fn queue(&self, way: (NodeId, bool), line: Line, bytes: usize) {
+        let Some(rate) = line.bytes_per_s else { return };
+        let now = Instant::now();
+        let carried = {
+            let mut busy_until = self.busy_until.lock();
+            let until = busy_until.entry(way).or_insert(now);
+            *until = now.max(*until) + Duration::from_secs_f64(bytes as f64 / rate);
+            *until
+        };
+        let mut rules = self.rules.subscribe();
+        tokio::select! {
+            () = sleep_until(if bytes > PACKET_BYTES { carried } else { carried.min(now + QUEUE_TIME_MAX) }) => {}
+            _ = rules.wait_for(|rules| !rules.lines.contains_key(&way.0)) => drop(self.busy_until.lock().remove(&way)),
         }
     }
 }
@@ -134,7 +191,7 @@ impl Network {
 fn owner(caller: SocketAddr, proxy: SocketAddr, pids: &HashMap<NodeId, u32>) -> Option<NodeId> {
     let hex = |address| match address {
         SocketAddr::V4(v4) => format!("{:08X}:{:04X}", u32::from_ne_bytes(v4.ip().octets()), v4.port()),
-        SocketAddr::V6(_) => unreachable!("the lab uses IPv4"),
+        SocketAddr::V6(_) => unreachable!("proxies listen on IPv4"),
     };
     let ends = format!(": {} {} ", hex(caller), hex(proxy));
     let mut table = BufReader::new(File::open("/proc/net/tcp").ok()?).lines().map_while(Result::ok);
