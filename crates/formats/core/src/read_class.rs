@@ -13,10 +13,17 @@ pub enum ReadClass {
     Prefetch,
     /// Compaction, an export, or anything else that no statement waits for.
     Background,
+    /// A guess that is worth only bandwidth which nothing else wants.
+    Speculative,
 }
 
 impl ReadClass {
     pub fn blocks_a_statement(self) -> bool {
         self <= Self::Demand
+    }
+
+    /// Whether it is made for a statement that is running.
+    pub fn serves_a_statement(self) -> bool {
+        self <= Self::Prefetch
     }
 }

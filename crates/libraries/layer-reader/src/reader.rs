@@ -202,7 +202,7 @@ impl Reader {
     }
 
     fn count(&self, note: impl FnOnce(&mut Usage)) {
-        if self.store.class() != ReadClass::Background {
+        if self.store.class().serves_a_statement() {
             let new =
                 || Usage::new(self.store.prefetched().clone(), self.snapshot.wake_set.memory_bytes() as u64);
             note(self.snapshot.habits.usage.lock().get_or_insert_with(new));
@@ -241,7 +241,7 @@ impl Reader {
     /// If a page leads part of a long chain, sends for the parts that follow.
     fn prefetch_sequels(&self, page: PageNo) {
         let crown = &self.snapshot.outline.crown;
-        let first = crown.sequel(page).filter(|_| self.store.class() != ReadClass::Background);
+        let first = crown.sequel(page).filter(|_| self.store.class().serves_a_statement());
         let sequels = std::iter::successors(first, |&leader| crown.sequel(leader)).take(SEQUELS_AHEAD);
         for extent in sequels.filter_map(GroupKey::led_by).flat_map(|group| self.extents(group)) {
             if self.predict::<Block>(Predictor::Sequels, extent) {

@@ -149,6 +149,11 @@ impl Store {
         self.shared.scheduler.load()
     }
 
+    /// How many bytes of [`ReadClass::Speculative`] reads would start now.
+    pub fn spare_bytes(&self) -> u64 {
+        if self.client().is_strained() { 0 } else { self.shared.scheduler.spare_bytes() }
+    }
+
     /// How many more wakes would get their pages in good time: in all, and for each of these tenants.
     pub fn room_for_wakes(&self, tenants: impl Iterator<Item = Tenant>) -> (u64, Vec<u64>) {
         self.shared.scheduler.room_for_wakes(tenants)
@@ -209,7 +214,7 @@ impl Store {
     /// Makes a call about `key` that the scheduler has no say in.
     pub async fn call<T>(&self, key: &str, call: impl Future<Output = client::Result<T>>) -> Result<T> {
         let _turn = match self.class {
-            ReadClass::Background => Some(self.shared.background.acquire().await),
+            ReadClass::Background | ReadClass::Speculative => Some(self.shared.background.acquire().await),
             _ => None,
         };
         call.await.map_err(about(key))
@@ -241,7 +246,7 @@ impl Store {
         range: Range<u64>,
     ) -> Result<Bytes> {
         let Shared { client, options, scheduler, .. } = &*self.shared;
-        let may_hedge = options.hedge && class != ReadClass::Background && scheduler.has_spare(self.tenant);
+        let may_hedge = options.hedge && class.serves_a_statement() && scheduler.may_hedge(self.tenant);
         let urgency = if may_hedge { Urgency::Awaited } else { Urgency::Background };
         let answer = client.get_range(key, range, urgency).await.map_err(about(key))?;
         ticket.finish(answer.body_time, client.lateness());

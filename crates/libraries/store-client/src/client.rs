@@ -80,6 +80,11 @@ impl Client {
         self.pace.congestion.lateness()
     }
 
+    /// Whether the store is throttling or failing reads, or this node is short of cores or network for them.
+    pub fn is_strained(&self) -> bool {
+        self.pace.is_strained()
+    }
+
     /// The one place where a fault's details are parted from it. They go to the log.
     fn report(&self, call: &str, key: &str, fault: &Fault) -> Error {
         let mut logged_at = self.logged_at.lock();

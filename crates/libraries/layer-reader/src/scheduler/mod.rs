@@ -3,6 +3,7 @@
 //! Reads go at once while the [`window`] of bytes in flight has room. Beyond that they wait, and take turns by bytes at
 //! three levels: teams, then the classes of one team's reads, then its databases. So a team's backlog delays only that
 //! team, and its own urgent reads overtake it. A read leaves the queue when its caller's deadline drops its [`Ticket`].
+//! Speculative reads have a queue of their own, which moves only while the window has bytes to spare.
 //!
 //! It refuses nothing. Gateways ask what room the queue has, and hold back the wakes that wouldn't fit.
 
@@ -20,7 +21,7 @@ use tidewell_core::{DatabaseId, ReadClass, checksum};
 use tokio::sync::oneshot;
 
 use self::fair_queue::{FairQueue, Flow, Line, Number};
-use self::window::Window;
+use self::window::{Lane, Window};
 use crate::Share;
 use crate::budget::Budget;
 
@@ -30,7 +31,7 @@ const TRANSFER_OVERHEAD_BYTES: u64 = 32 << 10;
 const WAKE_BYTES: u64 = 256 << 10;
 /// A wake may queue for this many round trips, which keeps the window full between two of a gateway's questions.
 const QUEUE_WINDOWS: u64 = 2;
-const BACKLOG_READS_MIN: usize = 32;
+const BACKLOG_READS_MIN: u64 = 32;
 
 /// Whose turn a read takes: a team, or the databases that have none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,7 +54,7 @@ impl Flow for ReadClass {
             Self::LockHolder => 1,
             Self::Demand => 4,
             Self::Prefetch => 16,
-            Self::Background => 64,
+            Self::Background | Self::Speculative => 64,
         }
     }
 }
@@ -76,14 +77,17 @@ pub struct Load {
 
 pub struct Scheduler(Mutex<State>);
 
+type Queue = FairQueue<Tenant, FairQueue<ReadClass, FairQueue<DatabaseId, VecDeque<Number>>>>;
+
 struct State {
     window: Window,
-    in_flight_bytes: u64,
-    /// The part of the process's memory that those bytes will take.
+    /// The part of the process's memory that the bytes in flight will take.
     memory: Share,
-    queue: FairQueue<Tenant, FairQueue<ReadClass, FairQueue<DatabaseId, VecDeque<Number>>>>,
+    /// By lane.
+    queues: [Queue; 2],
     waiting: BTreeMap<Number, (Request, oneshot::Sender<()>)>,
-    waiting_by_tenant: BTreeMap<Tenant, usize>,
+    /// Without speculative reads.
+    waiting_by_tenant: BTreeMap<Tenant, u64>,
     last_number: Number,
     /// The waiting bytes that statements are blocked on.
     blocked_bytes: BTreeMap<Tenant, u64>,
@@ -94,6 +98,7 @@ pub struct Ticket {
     scheduler: Arc<Scheduler>,
     number: Number,
     bytes: u64,
+    lane: Lane,
     call: Option<oneshot::Receiver<()>>,
 }
 
@@ -101,9 +106,8 @@ impl Scheduler {
     pub fn new(budget: &Arc<Budget>) -> Arc<Self> {
         Arc::new(Self(Mutex::new(State {
             window: Window::new(budget.transfer_bytes_max()),
-            in_flight_bytes: 0,
             memory: budget.share(),
-            queue: FairQueue::default(),
+            queues: Default::default(),
             waiting: BTreeMap::new(),
             waiting_by_tenant: BTreeMap::new(),
             last_number: 0,
@@ -112,21 +116,18 @@ impl Scheduler {
     }
 
     pub fn join(self: &Arc<Self>, request: Request) -> Ticket {
-        let bytes = request.bytes + TRANSFER_OVERHEAD_BYTES;
+        let (bytes, lane) = (request.bytes + TRANSFER_OVERHEAD_BYTES, request.class.into());
         let (number, call) = self.update(|state| {
             state.last_number += 1;
-            if state.in_flight_bytes == 0 {
-                state.window.rest();
-            }
-            if state.has_room() {
-                state.in_flight_bytes += bytes;
+            if state.window.has_room(lane) {
+                state.window.begin(lane, bytes);
                 return (state.last_number, None);
             }
             let (caller, call) = oneshot::channel();
             state.enter(state.last_number, Request { bytes, ..request }, caller);
             (state.last_number, Some(call))
         });
-        Ticket { scheduler: self.clone(), number, bytes, call }
+        Ticket { scheduler: self.clone(), number, bytes, lane, call }
     }
 
     /// How many more wakes would get their pages in good time: in all, and for each of these tenants.
@@ -150,19 +151,27 @@ impl Scheduler {
 
     /// Whether a tenant's read may be sent twice: the window could carry a second copy of everything in it, or it is
     /// full of one other tenant's backlog.
-    pub fn has_spare(&self, tenant: Tenant) -> bool {
+    pub fn may_hedge(&self, tenant: Tenant) -> bool {
         let state = self.0.lock();
-        let is_hog = |(&other, &reads): (&Tenant, &usize)| {
-            other != tenant && reads >= BACKLOG_READS_MIN && 16 * reads >= 15 * state.waiting.len()
+        let has_hog = || {
+            let backlog = state.waiting_by_tenant.values().sum::<u64>().max(BACKLOG_READS_MIN);
+            state
+                .waiting_by_tenant
+                .iter()
+                .any(|(&other, &reads)| other != tenant && 16 * reads >= 15 * backlog)
         };
-        2 * state.in_flight_bytes <= state.window.bytes() || state.waiting_by_tenant.iter().any(is_hog)
+        state.window.has_room_for_hedges() || has_hog()
+    }
+
+    pub fn spare_bytes(&self) -> u64 {
+        self.0.lock().window.spare_bytes()
     }
 
     pub fn load(&self) -> Load {
         let state = self.0.lock();
         Load {
             window_bytes: state.window.bytes(),
-            in_flight_bytes: state.in_flight_bytes,
+            in_flight_bytes: state.window.in_flight_bytes(),
             waiting: state.waiting.len(),
         }
     }
@@ -170,58 +179,60 @@ impl Scheduler {
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let state = &mut *self.0.lock();
         let result = change(state);
-        state.call_waiters();
-        state.memory.set(state.in_flight_bytes);
+        state.window.fit_memory(state.memory.room_for_transfers());
+        state.call_waiters(Lane::Needed);
+        state.call_waiters(Lane::Speculative);
+        state.memory.set(state.window.in_flight_bytes());
         result
     }
 }
 
 impl State {
-    /// The last transfer may overshoot, so a large one is never passed over.
-    fn has_room(&self) -> bool {
-        self.in_flight_bytes < self.window.bytes().min(self.memory.room_for_transfers())
-    }
-
     fn enter(&mut self, number: Number, request: Request, caller: oneshot::Sender<()>) {
         let Request { tenant, class, database, bytes } = request;
         if class.blocks_a_statement() {
             *self.blocked_bytes.entry(tenant).or_default() += bytes;
         }
-        *self.waiting_by_tenant.entry(tenant).or_default() += 1;
-        self.queue.push((tenant, (class, (database, ()))), number);
+        if class != ReadClass::Speculative {
+            *self.waiting_by_tenant.entry(tenant).or_default() += 1;
+        }
+        self.queues[Lane::from(class) as usize].push((tenant, (class, (database, ()))), number);
         self.waiting.insert(number, (request, caller));
     }
 
     /// Its number stays in the queue, and is passed over there.
     fn leave(&mut self, number: Number) -> Option<(Request, oneshot::Sender<()>)> {
         let (request, caller) = self.waiting.remove(&number)?;
-        let reads = self.waiting_by_tenant.get_mut(&request.tenant).expect("it was counted");
-        *reads -= 1;
-        if *reads == 0 {
-            self.waiting_by_tenant.remove(&request.tenant);
+        if request.class != ReadClass::Speculative {
+            take_off(&mut self.waiting_by_tenant, request.tenant, 1);
         }
         if request.class.blocks_a_statement() {
-            let blocked = self.blocked_bytes.get_mut(&request.tenant).expect("it was counted");
-            *blocked -= request.bytes;
-            if *blocked == 0 {
-                self.blocked_bytes.remove(&request.tenant);
-            }
+            take_off(&mut self.blocked_bytes, request.tenant, request.bytes);
         }
         Some((request, caller))
     }
 
-    fn call_waiters(&mut self) {
-        let mut queue = std::mem::take(&mut self.queue);
-        while self.has_room()
+    /// A read that has been promoted out of this lane's queue can't be met there, since its new lane had no room.
+    fn call_waiters(&mut self, lane: Lane) {
+        let mut queue = std::mem::take(&mut self.queues[lane as usize]);
+        while self.window.has_room(lane)
             && let Some(bytes) = queue.pop(&mut |number| {
                 let (request, caller) = self.leave(number)?;
                 caller.send(()).ok();
                 Some(request.bytes)
             })
         {
-            self.in_flight_bytes += bytes;
+            self.window.begin(lane, bytes);
         }
-        self.queue = queue;
+        self.queues[lane as usize] = queue;
+    }
+}
+
+fn take_off(counts: &mut BTreeMap<Tenant, u64>, tenant: Tenant, amount: u64) {
+    let count = counts.get_mut(&tenant).expect("it was counted");
+    *count -= amount;
+    if *count == 0 {
+        counts.remove(&tenant);
     }
 }
 
@@ -235,20 +246,20 @@ impl Ticket {
     }
 
     /// Moves it up to a more urgent class, if it is still waiting.
-    pub fn promote(&self, class: ReadClass) {
+    pub fn promote(&mut self, class: ReadClass) {
         self.scheduler.update(|state| {
             if state.waiting.get(&self.number).is_some_and(|(request, _)| class < request.class)
                 && let Some((request, caller)) = state.leave(self.number)
             {
                 state.enter(self.number, Request { class, ..request }, caller);
+                self.lane = class.into();
             }
         });
     }
 
     /// Ends a transfer whose body took this long, while tasks wait `lateness` for a core.
     pub fn finish(self, body_time: Duration, lateness: Duration) {
-        let state = &mut *self.scheduler.0.lock();
-        state.window.note(self.bytes, body_time, lateness, state.in_flight_bytes);
+        self.scheduler.0.lock().window.note(self.bytes, body_time, lateness);
     }
 }
 
@@ -256,7 +267,7 @@ impl Drop for Ticket {
     fn drop(&mut self) {
         self.scheduler.update(|state| {
             if state.leave(self.number).is_none() {
-                state.in_flight_bytes -= self.bytes;
+                state.window.end(self.lane, self.bytes);
             }
         });
     }

@@ -100,11 +100,53 @@ fn only_one_neighbours_backlog_leaves_a_team_its_second_copies() {
     let (scheduler, _fillers) = full();
     let backlog =
         |tenant| [(); 100].map(|()| scheduler.join(request(tenant, ReadClass::Prefetch, 1, 1 << 16)));
-    assert!(!scheduler.has_spare(QUIET));
+    assert!(!scheduler.may_hedge(QUIET));
     let _noisy = backlog(NOISY);
-    assert!(scheduler.has_spare(QUIET) && !scheduler.has_spare(NOISY));
+    assert!(scheduler.may_hedge(QUIET) && !scheduler.may_hedge(NOISY));
     let _another = backlog(Tenant(3));
-    assert!(!scheduler.has_spare(QUIET));
+    assert!(!scheduler.may_hedge(QUIET));
+}
+
+#[test]
+fn speculation_takes_only_what_is_spare_and_holds_nobody_up() {
+    let scheduler = scheduler(WINDOW_BYTES);
+    let join = |class, bytes| scheduler.join(request(QUIET, class, 1, bytes));
+    let is_called = |ticket: &mut Ticket| ticket.called().now_or_never().is_some();
+    let mut guesses = [(); 4].map(|()| join(ReadClass::Speculative, WINDOW_BYTES / 2));
+    assert_eq!(guesses.each_mut().map(is_called), [true, true, false, false]);
+    let mut needed = join(ReadClass::Demand, WINDOW_BYTES / 4);
+    assert!(is_called(&mut needed) && scheduler.may_hedge(QUIET));
+
+    let [first, second, mut promoted, mut last] = guesses;
+    drop((first, second));
+    assert_eq!((scheduler.spare_bytes(), is_called(&mut promoted)), (0, false));
+    promoted.promote(ReadClass::Demand);
+    assert!(is_called(&mut promoted) && !is_called(&mut last));
+    drop((needed, promoted));
+    assert!(is_called(&mut last));
+    assert_eq!(scheduler.spare_bytes(), WINDOW_BYTES / 2);
+}
+
+#[test]
+fn a_shortage_of_memory_stops_hedges_and_speculation_before_reads() {
+    let budget = Budget::new(WINDOW_BYTES * 6, Arc::new(Cache::new(1 << 20)));
+    let (scheduler, mut records) = (Scheduler::new(&budget), budget.share());
+    let join = |bytes| scheduler.join(request(QUIET, ReadClass::Demand, 1, bytes));
+    let _first = join(WINDOW_BYTES / 8);
+    assert!(scheduler.may_hedge(QUIET) && scheduler.spare_bytes() > 0);
+    records.set(WINDOW_BYTES * 6);
+    let _second = join(WINDOW_BYTES / 4);
+    assert!(!scheduler.may_hedge(QUIET) && scheduler.spare_bytes() == 0);
+    let _more = [(); 2].map(|()| join(WINDOW_BYTES / 4));
+    assert_eq!((scheduler.load().window_bytes, scheduler.load().waiting), (WINDOW_BYTES / 2, 1));
+}
+
+/// Ends one transfer of a steady load, which fills the window unless `load_bytes` says otherwise.
+fn finish_one(window: &mut Window, load_bytes: Option<u64>, body_time: Duration, lateness: Duration) {
+    let earlier_bytes = window.in_flight_bytes();
+    window.begin(Lane::Needed, load_bytes.unwrap_or(window.bytes()));
+    window.end(Lane::Needed, earlier_bytes);
+    window.note(200_000, body_time, lateness);
 }
 
 /// The store takes 175 ms to answer, and whatever the link can't carry in that time delays every body.
@@ -117,7 +159,7 @@ fn the_window_follows_the_link_down_and_up() {
         while elapsed_s < 60.0 {
             let round_s = (window.bytes() as f64 / link_bytes_per_s).max(LATENCY_S);
             let body_time = Duration::from_secs_f64(round_s - LATENCY_S + 0.002);
-            window.note(200_000, body_time, Duration::ZERO, window.bytes());
+            finish_one(&mut window, None, body_time, Duration::ZERO);
             elapsed_s += round_s * 200e3 / window.bytes() as f64;
         }
         let round_s = window.bytes() as f64 / link_bytes_per_s;
@@ -130,7 +172,7 @@ fn late_tasks_shrink_the_window_to_a_floor_though_bodies_take_no_time() {
     let mut window = Window::new(256 << 20);
     let mib = [1, 40, 1].map(|lateness_ms| {
         for _ in 0..5000 {
-            window.note(200_000, Duration::ZERO, Duration::from_millis(lateness_ms), window.bytes());
+            finish_one(&mut window, None, Duration::ZERO, Duration::from_millis(lateness_ms));
         }
         (window.bytes() as f64 / f64::from(1 << 20)).round() as u64
     });
@@ -141,7 +183,10 @@ fn late_tasks_shrink_the_window_to_a_floor_though_bodies_take_no_time() {
 fn a_steady_load_on_a_free_link_leaves_the_window_more_than_half_empty() {
     let mut window = Window::new(256 << 20);
     for _ in 0..5000 {
-        window.note(200_000, Duration::ZERO, Duration::ZERO, 40 << 20);
+        finish_one(&mut window, Some(40 << 20), Duration::ZERO, Duration::ZERO);
     }
     assert_eq!(window.bytes(), 160 << 20);
+    finish_one(&mut window, Some(200_000), Duration::ZERO, Duration::ZERO);
+    window.end(Lane::Needed, 200_000);
+    assert_eq!(window.bytes(), 160 << 20, "a pause forgets nothing");
 }

@@ -4,13 +4,20 @@
 //! the wire. The wait for an answer's first byte is the store's own and says nothing of that. The time that its body
 //! takes does: it grows as transfers share a full link. So the window shrinks while bodies are late. A node that is short
 //! of cores finds each body whole when it comes to it, so there the window goes by how late tasks run.
+//!
+//! One size, which is the lesser of what the link and the memory allow, answers every question about room. Speculative
+//! bytes count only against each other, so they never keep another read or its hedge from starting.
 
 use std::time::Duration;
 
+use tidewell_core::ReadClass;
+
 /// A sudden burst starts from here, since a window that hasn't been filled is untested.
 const RESTING_BYTES: u64 = 64 << 20;
-/// How far the window may outgrow its use. Reads are hedged only while it is half empty, and their number swings.
-const HEADROOM: u64 = 4;
+/// A hedged read is on the wire this many times.
+const COPIES: u64 = 2;
+/// The room that a needed byte is given: for its copies, and as much again because the number of reads swings.
+const HEADROOM: u64 = 2 * COPIES;
 const BYTES_MIN: u64 = 1 << 20;
 /// A quarter of what S3 gives one request.
 const BODY_BYTES_PER_S: f64 = 20e6;
@@ -23,40 +30,96 @@ const LATENESS_WEIGHT: u32 = 4;
 /// Late tasks shrink the window no further, since the cores may be busy with something else.
 const LATE_BYTES_MIN: u64 = 32 << 20;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lane {
+    Needed,
+    Speculative,
+}
+
+impl From<ReadClass> for Lane {
+    fn from(class: ReadClass) -> Self {
+        if class == ReadClass::Speculative { Self::Speculative } else { Self::Needed }
+    }
+}
+
 pub(super) struct Window {
-    bytes: u64,
-    bytes_max: u64,
+    link_bytes: u64,
+    link_bytes_max: u64,
+    memory_bytes: u64,
+    needed_bytes: u64,
+    speculative_bytes: u64,
 }
 
 impl Window {
     pub fn new(bytes_max: u64) -> Self {
-        let bytes_max = bytes_max.max(BYTES_MIN);
-        Self { bytes: RESTING_BYTES.min(bytes_max), bytes_max }
+        let link_bytes_max = bytes_max.max(BYTES_MIN);
+        let link_bytes = RESTING_BYTES.min(link_bytes_max);
+        Self { link_bytes, link_bytes_max, memory_bytes: u64::MAX, needed_bytes: 0, speculative_bytes: 0 }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.bytes
+        self.link_bytes.min(self.memory_bytes)
     }
 
-    /// Nothing is in flight, so whatever made bodies late is over.
-    pub fn rest(&mut self) {
-        *self = Self::new(self.bytes_max);
+    pub fn fit_memory(&mut self, bytes: u64) {
+        self.memory_bytes = bytes;
     }
 
-    /// Takes in a finished transfer, which `in_flight` still counts. Over one round trip a full window at most
-    /// doubles, or else sheds what was late.
-    pub fn note(&mut self, bytes: u64, body_time: Duration, lateness: Duration, in_flight: u64) {
-        let for_cores = if self.bytes > LATE_BYTES_MIN { lateness * LATENESS_WEIGHT } else { Duration::ZERO };
+    pub fn in_flight_bytes(&self) -> u64 {
+        self.needed_bytes + self.speculative_bytes
+    }
+
+    /// The last transfer may overshoot, so a large one is never passed over.
+    pub fn has_room(&self, lane: Lane) -> bool {
+        match lane {
+            Lane::Needed => self.needed_bytes < self.bytes(),
+            Lane::Speculative => self.spare_bytes() > 0,
+        }
+    }
+
+    pub fn has_room_for_hedges(&self) -> bool {
+        COPIES * self.needed_bytes <= self.bytes()
+    }
+
+    /// What is left for speculation.
+    pub fn spare_bytes(&self) -> u64 {
+        self.bytes().saturating_sub(HEADROOM * self.needed_bytes + self.speculative_bytes)
+    }
+
+    fn lane(&mut self, lane: Lane) -> &mut u64 {
+        match lane {
+            Lane::Needed => &mut self.needed_bytes,
+            Lane::Speculative => &mut self.speculative_bytes,
+        }
+    }
+
+    pub fn begin(&mut self, lane: Lane, bytes: u64) {
+        *self.lane(lane) += bytes;
+    }
+
+    pub fn end(&mut self, lane: Lane, bytes: u64) {
+        *self.lane(lane) -= bytes;
+        // Whatever made bodies late is over.
+        if self.in_flight_bytes() == 0 {
+            self.link_bytes = self.link_bytes.max(RESTING_BYTES).min(self.link_bytes_max);
+        }
+    }
+
+    /// Takes in a transfer that is about to end. Over one round trip a full window at most doubles, or else sheds what
+    /// was late. It keeps a size that it has reached for as long as nothing is late.
+    pub fn note(&mut self, bytes: u64, body_time: Duration, lateness: Duration) {
+        let (size, in_flight) = (self.link_bytes, self.in_flight_bytes());
+        let for_cores = if size > LATE_BYTES_MIN { lateness * LATENESS_WEIGHT } else { Duration::ZERO };
         let delay = (body_time.as_secs_f64() - bytes as f64 / BODY_BYTES_PER_S).max(for_cores.as_secs_f64());
         let target = DELAY_TARGET.as_secs_f64();
         let step = |of: f64| (bytes as f64 * (target - delay).abs() / of) as u64;
-        self.bytes = if delay > target {
+        self.link_bytes = if delay > target {
             // A window that isn't in use comes down quickly, or it would take long to have any effect.
-            let used = self.bytes.min((self.bytes / 2).max(2 * in_flight));
+            let used = size.min((size / 2).max(COPIES * in_flight));
             used.saturating_sub(step(delay + FIRST_BYTE_TIME.as_secs_f64()))
         } else {
-            (self.bytes + step(target)).min(RESTING_BYTES.max(HEADROOM * in_flight))
+            (size + step(target)).min(size.max(RESTING_BYTES).max(HEADROOM * in_flight))
         }
-        .clamp(BYTES_MIN, self.bytes_max);
+        .clamp(BYTES_MIN, self.link_bytes_max);
     }
 }

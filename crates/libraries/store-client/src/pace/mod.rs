@@ -48,9 +48,11 @@ pub(crate) struct Pace {
 impl Pace {
     /// When to send the second copy of a read that somebody waits for, if at all.
     pub fn hedge_delay(&self) -> Option<Duration> {
-        let is_affordable =
-            self.budgets[Access::Read as usize].allows_hedges() && !self.congestion.is_heavy();
-        self.latencies.timing().hedge.filter(|_| is_affordable)
+        self.latencies.timing().hedge.filter(|_| !self.is_strained())
+    }
+
+    pub fn is_strained(&self) -> bool {
+        !self.budgets[Access::Read as usize].allows_hedges() || self.congestion.is_heavy()
     }
 
     /// Makes an attempt, and takes note of its outcome.
