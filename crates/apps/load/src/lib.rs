@@ -53,6 +53,8 @@ enum Command {
     Sessions(sessions::Options),
     /// Run storms that are skewed, meet slow or killed nodes, or overload the cluster
     Strain(strain::Options),
+    /// Run storms in which a node, a link or a disk fails at the peak
+    Faults(faults::Options),
     /// Commit at a steady rate, or as fast as possible
     Writers(writers::Options),
     /// Measure what each idle database costs
@@ -107,6 +109,10 @@ impl Cli {
             Command::Capacity(options) => capacity::run(options, &bench().await?).await,
             Command::Sessions(options) => sessions::run(options, &bench().await?).await,
             Command::Strain(options) => strain::run(options, &bench().await?).await,
+            Command::Faults(options) => {
+                faults::run(options, &Bench::open(&options.target(&self.target), &self.plan, report).await?)
+                    .await
+            }
             Command::Writers(options) => writers::run(options, &bench().await?).await,
             Command::Idle(options) => idle::run(options, &bench().await?).await,
             Command::Versus(options) => versus::run(options, &self.target, bench, report).await,

@@ -3,17 +3,26 @@
 
 use std::{
     io::{self, Write},
-    sync::atomic::{AtomicUsize, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
+    time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    sync::Semaphore,
+    sync::{Semaphore, watch},
+    task::JoinSet,
+    time::{sleep, timeout},
 };
+
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+const CHECK_TIME_MAX: Duration = Duration::from_millis(250);
 
 pub struct Response {
     pub status: u16,
@@ -34,6 +43,9 @@ pub struct Pool {
     idle: Mutex<Vec<Connection>>,
     permits: Semaphore,
     opened: AtomicUsize,
+    is_watched: AtomicBool,
+    /// Which gateways have failed their last health check.
+    failing: watch::Sender<Vec<bool>>,
 }
 
 impl Pool {
@@ -49,7 +61,38 @@ impl Pool {
             idle: Mutex::default(),
             permits: Semaphore::new(connections_max),
             opened: AtomicUsize::new(0),
+            is_watched: AtomicBool::new(false),
+            failing: watch::Sender::new(vec![false; urls.len()]),
         })
+    }
+
+    /// Checks each gateway's health, as a balancer does. Requests leave one that fails while another passes.
+    pub fn watch(self: &Arc<Self>) -> JoinSet<()> {
+        self.is_watched.store(true, Ordering::Relaxed);
+        (0..self.addresses.len()).map(|gateway| self.clone().check(gateway)).collect()
+    }
+
+    async fn check(self: Arc<Self>, gateway: usize) {
+        let request = format!("GET /health HTTP/1.1\r\nhost: {}\r\n\r\n", self.addresses[gateway]);
+        let mut kept = None;
+        loop {
+            let check = async {
+                let mut connection =
+                    if let Some(kept) = kept.take() { kept } else { self.connect(gateway).await.ok()? };
+                let (response, _) = connection.exchange(request.as_bytes()).await.ok()?;
+                (response.status == 200).then_some(connection)
+            };
+            kept = timeout(CHECK_TIME_MAX, check).await.ok().flatten();
+            let fails = kept.is_none();
+            if self
+                .failing
+                .send_if_modified(|failing| std::mem::replace(&mut failing[gateway], fails) != fails)
+            {
+                // New connections are shared among the gateways that now pass.
+                self.idle.lock().clear();
+            }
+            sleep(CHECK_EVERY).await;
+        }
     }
 
     pub async fn post(&self, path: &str, body: &[u8]) -> Result<Response, Broken> {
@@ -65,7 +108,16 @@ impl Pool {
         )
         .map_err(Broken::NotSent)?;
         request.extend_from_slice(body);
-        let (response, reusable) = connection.exchange(&request).await.map_err(Broken::NoAnswer)?;
+        let gateway = connection.gateway;
+        let left =
+            async { drop(self.failing.subscribe().wait_for(|failing| is_shunned(failing, gateway)).await) };
+        let (response, reusable) = tokio::select! {
+            biased;
+            answer = connection.exchange(&request) => answer.map_err(Broken::NoAnswer)?,
+            () = left, if self.is_watched.load(Ordering::Relaxed) => {
+                return Err(Broken::NoAnswer(anyhow!("the gateway failed its health check")));
+            }
+        };
         if reusable {
             self.idle.lock().push(connection);
         }
@@ -76,11 +128,21 @@ impl Pool {
         if let Some(kept) = std::iter::from_fn(|| self.idle.lock().pop()).find(Connection::is_open) {
             return Ok(kept);
         }
-        let gateway = self.opened.fetch_add(1, Ordering::Relaxed) % self.addresses.len();
+        let mut turns =
+            std::iter::repeat_with(|| self.opened.fetch_add(1, Ordering::Relaxed) % self.addresses.len());
+        let gateway = turns.find(|gateway| !is_shunned(&self.failing.borrow(), *gateway));
+        self.connect(gateway.expect("the turns never end")).await
+    }
+
+    async fn connect(&self, gateway: usize) -> io::Result<Connection> {
         let socket = TcpStream::connect(&self.addresses[gateway]).await?;
         socket.set_nodelay(true)?;
         Ok(Connection { socket, gateway, received: BytesMut::new() })
     }
+}
+
+fn is_shunned(failing: &[bool], gateway: usize) -> bool {
+    failing[gateway] && failing.contains(&false)
 }
 
 struct Connection {

@@ -3,6 +3,7 @@
 mod cores;
 pub mod delay;
 pub mod postgres;
+pub mod rig;
 mod store;
 pub mod usage;
 
@@ -22,12 +23,14 @@ use nix::{
 use parking_lot::Mutex;
 use serde::Deserialize;
 
-use self::{cores::Cores, delay::Relays};
+use self::{cores::Cores, delay::Relays, rig::Rig};
 use crate::client::{
     admin::{Admin, Store},
     hrana::Database,
     http::Pool,
 };
+
+const RIG_START_MAX: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args, Clone)]
 pub struct Target {
@@ -68,9 +71,22 @@ pub struct Target {
     /// The most connections to keep to the gateways
     #[arg(long, global = true, default_value_t = 8000)]
     connections: usize,
+    #[arg(skip)]
+    is_rigged: bool,
 }
 
 impl Target {
+    /// Has a cluster of our own run on a [`Rig`], with whichever of the options in `layout` --up doesn't give.
+    pub fn rigged(mut self, layout: &str) -> Self {
+        let words: Vec<_> = layout.split(' ').collect();
+        for option in words.chunks(2) {
+            if !self.up.contains(option[0]) {
+                self.up += &format!(" {}", option.join(" "));
+            }
+        }
+        Self { is_rigged: self.tidewell.is_some(), ..self }
+    }
+
     pub fn relays(&self) -> Relays {
         Relays::new(Duration::from_micros(self.delay_us.into()))
     }
@@ -198,6 +214,7 @@ pub struct Cluster {
     pool: Arc<Pool>,
     port: u16,
     description: Option<PathBuf>,
+    rig: Option<Rig>,
     own: Option<Own>,
 }
 
@@ -247,12 +264,38 @@ impl Cluster {
         let first = urls.first().context("--token needs --url")?;
         let port = reqwest::Url::parse(first)?.port().unwrap_or(80);
         let store = Store::new(&stores, target.store_key.as_deref())?;
+        let mut cluster =
+            Self { admin: Admin::new(first, &token)?, store, pool, port, description, rig: None, own };
+        if let Some(own) = cluster.own.as_ref().filter(|_| target.is_rigged) {
+            let nodes = cluster.nodes()?;
+            own.stop();
+            cluster.rig = Some(Rig::start(nodes, own.dir.join("logs"), own.cores.clone())?);
+            let start = Instant::now();
+            while let Err(error) =
+                async { cluster.store.stats().await.and(cluster.admin.get("nodes").await) }.await
+            {
+                ensure!(
+                    start.elapsed() < RIG_START_MAX,
+                    "the cluster didn't start behind its relays: {error:#}"
+                );
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
         if let Some(profile) = &target.store_profile {
-            ensure!(store.is_known(), "--store-profile needs a stand-in store");
-            let set = store.set_faults(&serde_json::json!({"profile": profile})).await;
+            ensure!(cluster.store.is_known(), "--store-profile needs a stand-in store");
+            let set = cluster.store.set_faults(&serde_json::json!({"profile": profile})).await;
             set.context("this store has no such profile: give --store-from a newer binary")?;
         }
-        Ok(Self { admin: Admin::new(first, &token)?, store, pool, port, description, own })
+        Ok(cluster)
+    }
+
+    pub fn rig(&self) -> Option<&Rig> {
+        self.rig.as_ref()
+    }
+
+    /// Until the result is dropped, clients leave a gateway that stops answering, as they would behind a balancer.
+    pub fn watch_gateways(&self) -> impl Sized + use<> {
+        self.pool.watch()
     }
 
     pub fn database(&self, name: &str) -> Database {
@@ -261,6 +304,9 @@ impl Cluster {
 
     /// The nodes' present processes; none if the cluster is on other machines.
     pub fn nodes(&self) -> Result<Vec<Node>> {
+        if let Some(rig) = &self.rig {
+            return Ok(rig.nodes());
+        }
         self.description.as_deref().map_or(Ok(Vec::new()), |path| Ok(Description::read(path)?.nodes))
     }
 

@@ -94,6 +94,18 @@ impl Crowd {
         self.members.iter().cycle().take(count).cloned().collect()
     }
 
+    /// The sum of their terms, which each take-over raises by one.
+    pub async fn terms(&self, bench: &Bench) -> Result<f64> {
+        let sum = parking_lot::Mutex::new(0.0);
+        for_each(self.members.iter(), SET_UP_WIDTH, async |(database, _)| {
+            let term = bench.cluster.admin.number(&format!("databases/{}", database.name), "term").await?;
+            *sum.lock() += term;
+            Ok(())
+        })
+        .await?;
+        Ok(sum.into_inner())
+    }
+
     /// Returns once everything is uploaded and evicted.
     pub async fn suspend(&self, bench: &Bench) -> Result<()> {
         for_each(self.members.iter(), 512, async |(database, _)| {

@@ -6,6 +6,7 @@ pub mod capacity;
 pub mod churn;
 mod crowd;
 pub mod failover;
+pub mod faults;
 mod floor;
 pub mod generate;
 pub mod idle;

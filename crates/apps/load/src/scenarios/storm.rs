@@ -96,6 +96,18 @@ impl Visit {
         .with_context(|| format!("row {row} of {}", database.name))
     }
 
+    /// If it was a transaction, looks for what that wrote, and evicts the database again.
+    pub async fn check_commit(&self, bench: &Bench) -> Result<()> {
+        let Self { database, dataset, row, mark, request: Request::Transaction } = self else {
+            return Ok(());
+        };
+        dataset
+            .check_transaction(database, *row, *mark)
+            .await
+            .unwrap_or_else(|error| bench.report.fail(&error));
+        bench.cluster.admin.suspend(&database.name, true).await
+    }
+
     fn cold_labels(&self) -> Vec<String> {
         let request = match self.request {
             Request::Key => "key",
@@ -166,12 +178,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     bench.say("checking the storm's commits from cold");
     evict(bench, &storm).await?;
     let fast = bench.fast_store().await?;
-    let written = storm.iter().filter(|visit| visit.request == Request::Transaction);
-    for_each(written, SET_UP_WIDTH, async |Visit { database, dataset, row, mark, .. }| {
-        dataset.check_transaction(database, *row, *mark).await.unwrap_or_else(|error| report.fail(&error));
-        bench.cluster.admin.suspend(&database.name, true).await
-    })
-    .await?;
+    for_each(&storm, SET_UP_WIDTH, async |visit| visit.check_commit(bench).await).await?;
     drop(fast);
 
     bench.meet().await?;
