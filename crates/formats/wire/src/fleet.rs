@@ -166,7 +166,16 @@ pub struct ReadProgress(pub ClusterId);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadClock;
 
+/// Asks a catalog member why the catalog can't go on by itself. The answer tells an operator what to do.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Unstall {
+    /// A member whose disk is lost for good. Restarted members stop waiting for it.
+    pub give_up: Option<String>,
+    pub is_relayed: bool,
+}
+
 crate::calls! {
+    0x01ce: Unstall => Option<String>;
     0x018c: Greet => Option<ClusterId>;
     0x018d: FindProbe => Answer<bool>;
     0x018e: ReadProgress => Option<Progress>;

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tidewell_core::DatabaseId;
 use tidewell_net::{CallError, Network};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Answer, CatalogError, Command, Commands, ReadRows};
+use tidewell_wire::fleet::Unstall;
 use tidewell_wire::row::Row;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -16,6 +18,7 @@ use crate::identity::Allegiance;
 const PATIENCE: Duration = Duration::from_secs(15);
 /// Long, since heartbeats notice a silent leader sooner, and a resend only adds to a slow one's load.
 const ATTEMPT_TIME: Duration = Duration::from_secs(5);
+const UNSTALL_TIME: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -64,7 +67,30 @@ impl Catalog {
         if self.members.is_empty() {
             return Err(no_leader);
         }
-        timeout(patience, self.find_leader(request)).await.unwrap_or(Err(no_leader))
+        let explained = async {
+            let mut advice = None;
+            // A command may have run, which only `NotLeader` says.
+            if patience >= 4 * UNSTALL_TIME && ![Command::METHOD, Commands::METHOD].contains(&C::METHOD) {
+                sleep(patience - UNSTALL_TIME).await;
+                (advice, ()) = tokio::join!(Box::pin(self.unstall(None)), sleep(UNSTALL_TIME));
+            } else {
+                sleep(patience).await;
+            }
+            Err(advice.map_or(no_leader, CatalogError::Unavailable))
+        };
+        tokio::select! {
+            biased;
+            answer = self.find_leader(request) => answer,
+            refusal = explained => refusal,
+        }
+    }
+
+    /// Sends every member an [`Unstall`].
+    pub async fn unstall(&self, give_up: Option<String>) -> Option<String> {
+        let request = Unstall { give_up, is_relayed: false };
+        let answers =
+            self.members.iter().map(|at| timeout(UNSTALL_TIME, self.network.link(at).call(&request)));
+        join_all(answers).await.into_iter().find_map(|answer| answer.ok()?.ok()?)
     }
 
     /// Reads one row linearizably.

@@ -58,6 +58,7 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
             folder.display()
         )
     };
+    raft::history::set_aside(folder)?;
     let log = LogStore::open(folder).with_context(damaged)?;
     let state = State::open(folder, options.cache_mb << 20).with_context(damaged)?;
     let gate = Gate::new(node.clone(), log, state).await.with_context(damaged)?;
@@ -83,7 +84,7 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
                 elections::succeed_the_dead(raft, &node.network, &gate.directory)
             )
         };
-        tokio::try_join!(elections, watched.watch_raft())
+        tokio::try_join!(elections, raft::absence::watch(&gate, *raft.node_id()), watched.watch_raft())
     });
     tokio::try_join!(async { watch.await? }, disk::keep(&member), leader::take_turns(&member))?;
     Ok(())

@@ -18,7 +18,7 @@ pub enum Command {
     /// Declare a node's disk lost for good
     Retire {
         name: String,
-        /// Do it even to a healthy log node
+        /// Do it even to a healthy log node, or while the catalog is waiting for this member
         #[arg(long)]
         force: bool,
     },

@@ -4,6 +4,7 @@ mod abandoned;
 mod bad_input;
 mod batches;
 mod catalog;
+mod catalog_absent;
 mod catalog_behind;
 mod cli;
 mod clients;

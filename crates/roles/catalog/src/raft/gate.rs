@@ -6,104 +6,37 @@
 //! doesn't stand, and ignores candidates below the floor. It keeps asking, since the floor falls if the entries
 //! at its top turn out never to have committed.
 //!
-//! That suffices while most disks are sound. [`super::behind`] covers the rest.
+//! That suffices while most disks are sound. [`super::behind`] covers the rest. A [pledge](super::pledges) can speak
+//! for a voter that is silent.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use futures::future::join_all;
 use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use openraft::{RaftLogReader, StorageHelper};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tidewell_catalog_state::read;
-use tidewell_core::ClusterId;
 use tidewell_node::Node;
 use tidewell_store_client::Client;
 use tidewell_wire::fleet::Progress;
 use tokio::time::{sleep, timeout};
 
 use super::behind::{self, Behind, Memory, Recall, Verdict};
-use super::history;
+use super::holdings::Holdings;
 use super::members::{self, Directory, Join};
-use super::peers::{Ask, Peers};
-use super::{LogId, Membership, Raft, Seat, Types, Vote};
+use super::peers::{Ask, Peers, Reply};
+use super::pledges::Pledges;
+use super::round::Round;
+use super::stall::Stall;
+use super::{LogId, Membership, Raft, Seat, Types, Vote, absence, history};
 use crate::disk::{LogStore, State};
 
-const ANSWER_TIME: Duration = Duration::from_secs(1);
+pub(super) const ANSWER_TIME: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(25);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
-
-/// What a member has.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Holdings {
-    vote: Option<Vote>,
-    last_log: Option<LogId>,
-    pub membership: Membership,
-    cluster: Option<ClusterId>,
-    /// Absent until the catalog is founded.
-    era: Option<u64>,
-    /// The index of an entry that is known to be committed.
-    applied: u64,
-    runs_raft: bool,
-    /// By the member's name.
-    recalls: BTreeMap<String, Recall>,
-}
-
-impl Holdings {
-    fn history(&self) -> Option<u64> {
-        self.last_log.map(history::of)
-    }
-
-    /// Whether it is from before a rebuild that `other` has been through. Its log may then have gone another way.
-    fn is_replaced_by(&self, other: &Self) -> bool {
-        let Some((own, theirs)) = self.history().zip(other.history()) else { return false };
-        // A history can be rebuilt in place, so an earlier one may have the later era.
-        let (own_era, their_era) = self.era.zip(other.era).unwrap_or_default();
-        // A member that runs Raft has taken part in that, and only lags.
-        (own_era, own) < (their_era, theirs) && (own != theirs || !self.runs_raft)
-    }
-
-    /// The same members, with nothing.
-    fn forgotten(self) -> Self {
-        let recalls = self.recalls.into_keys().map(|name| (name, Recall { memory: Memory::Lost, index: 0 }));
-        Self { cluster: self.cluster, recalls: recalls.collect(), ..Self::default() }
-    }
-
-    fn merge(mut self, mut other: Self) -> Self {
-        if self.is_replaced_by(&other) {
-            self = self.forgotten();
-        } else if other.is_replaced_by(&self) {
-            other = other.forgotten();
-        }
-        Self {
-            vote: if other.vote > self.vote { other.vote } else { self.vote },
-            last_log: self.last_log.max(other.last_log),
-            membership: std::cmp::max_by_key(self.membership, other.membership, |members| *members.log_id()),
-            cluster: self.cluster.or(other.cluster),
-            era: self.era.max(other.era),
-            applied: self.applied.max(other.applied),
-            runs_raft: self.runs_raft || other.runs_raft,
-            recalls: self.recalls.into_iter().chain(other.recalls).collect(),
-        }
-    }
-}
-
-/// One round of questions.
-struct Round {
-    /// The highest of each thing among the others.
-    others: Holdings,
-    /// The same, counting this member's own.
-    all: Holdings,
-    /// Who answered, by the address that was dialed.
-    answered: BTreeMap<String, Seat>,
-    /// The voters that didn't.
-    missing: Vec<String>,
-    /// What they were told of [`Behind`].
-    told: Option<u64>,
-}
+/// Far more terms than a member that is given up for lost can have been through unheard.
+const TERM_LEAP: u64 = 1 << 12;
 
 pub struct Gate {
     pub node: Arc<Node>,
@@ -111,6 +44,8 @@ pub struct Gate {
     pub state: State,
     pub directory: Directory,
     pub behind: Behind,
+    pub(super) pledges: Arc<Mutex<Pledges>>,
+    pub(super) stall: Stall,
     /// Has no guard, since it serves to check the store.
     pub store: Client,
     on_disk: Holdings,
@@ -134,6 +69,8 @@ impl Gate {
             behind: Behind::load(&node.args.data_dir)?,
             store: node.args.store.connect(&node.credentials)?,
             suspected: Mutex::default(),
+            pledges: Arc::default(),
+            stall: Stall::default(),
             node,
             log,
             state,
@@ -196,45 +133,12 @@ impl Gate {
         Seat { name: self.node.info.name.to_string(), address: self.node.info.address.clone() }
     }
 
-    async fn ask(&self, address: String, behind: Option<u64>) -> Option<(String, Seat, Holdings)> {
+    pub(super) async fn ask(&self, address: &str, behind: Option<u64>) -> Option<Reply> {
         let nonce = rand::random();
         let ask = Ask { nonce, from: self.seat(), cluster: self.node.cluster(), behind };
-        let answer = self.node.network.link(&address).call(&ask);
-        let (echo, seat, holdings) = timeout(ANSWER_TIME, answer).await.ok()?.ok()??;
-        self.directory.learn(&seat);
-        (echo == nonce).then_some((address, seat, holdings))
-    }
-
-    /// Asks the members on the command line, and every voter of the newest membership that anyone knows.
-    async fn round(&self, own: Holdings) -> Round {
-        let (me, told) = (self.seat(), self.behind.era());
-        let listed: Vec<_> = self.node.args.catalog.iter().filter(|at| **at != me.address).cloned().collect();
-        let (mut asked, mut answered) = (BTreeSet::new(), BTreeMap::<String, Seat>::new());
-        let mut others = Holdings::default();
-        loop {
-            let all = others.clone().merge(own.clone());
-            let voters: Vec<_> =
-                all.membership.voter_ids().filter_map(|id| all.membership.get_node(&id)).collect();
-            let silent = voters
-                .into_iter()
-                .filter(|voter| answered.values().chain([&me]).all(|seat| seat.name != voter.name));
-            let missing: Vec<_> = match all.membership.log_id() {
-                Some(_) => silent.map(|voter| self.directory.address(voter)).collect(),
-                None => listed.iter().filter(|address| !answered.contains_key(*address)).cloned().collect(),
-            };
-            let to_ask = listed.iter().chain(&missing).filter(|address| asked.insert((*address).clone()));
-            let questions: Vec<_> = to_ask.map(|address| self.ask(address.clone(), told)).collect();
-            if questions.is_empty() {
-                return Round { others, all, answered, missing, told };
-            }
-            for (address, seat, holdings) in join_all(questions).await.into_iter().flatten() {
-                // An empty member gets answers from any cluster, and must not mix them.
-                if others.cluster.zip(holdings.cluster).is_none_or(|(one, other)| one == other) {
-                    answered.insert(address, seat);
-                    others = others.merge(holdings);
-                }
-            }
-        }
+        let reply = timeout(ANSWER_TIME, self.node.network.link(address).call(&ask)).await.ok()?.ok()??;
+        self.directory.learn(&reply.seat);
+        (reply.nonce == nonce).then_some(reply)
     }
 
     /// Whether a round may set the floor: it is whole, and the members either lack nothing or all know that they do.
@@ -266,7 +170,7 @@ impl Gate {
         let mut complained = Instant::now();
         loop {
             let own = self.holdings().await.expect("Raft hasn't started");
-            let round = self.round(own.clone()).await;
+            let round = Round::ask(self, own.clone()).await;
             if own.is_replaced_by(&round.others) {
                 history::start_afresh(&self.node.args.data_dir)?;
             }
@@ -293,7 +197,13 @@ impl Gate {
             if complained.elapsed() > COMPLAIN_EVERY && (place.is_none() || !round.missing.is_empty()) {
                 complained = Instant::now();
                 let (listed, silent) = (place.is_some(), &round.missing);
-                tracing::warn!(?silent, listed, "waiting for every other member of the catalog to answer");
+                let advice = self.stall.advice();
+                tracing::warn!(
+                    ?silent,
+                    listed,
+                    advice,
+                    "waiting for every other member of the catalog to answer"
+                );
             }
             sleep(PAUSE).await;
         }
@@ -306,15 +216,27 @@ impl Gate {
             let seat = |address| round.answered.get(address).cloned().unwrap_or_else(|| self.seat());
             let seats = self.node.args.catalog.iter().map(seat);
             history::begin(&mut self.log.clone(), may_found.await, seats).await?;
-        } else if let Some(vote) = round.all.vote.filter(|_| round.all.vote > self.on_disk.vote) {
-            self.log.clone().save_vote(&vote).await?;
+        } else if let Some(highest) = round.all.vote {
+            let vote =
+                if round.has_given_up { Vote::new(highest.leader_id.term + TERM_LEAP, id) } else { highest };
+            if Some(vote) > self.on_disk.vote {
+                self.log.clone().save_vote(&vote).await?;
+            }
+        }
+        if round.all.membership.get_node(&id).is_some() {
+            // This process doesn't know what its predecessors pledged, so it can't keep to that.
+            let others = round.all.membership.nodes().filter(|(other, _)| **other != id);
+            absence::withdraw(
+                self,
+                &round.all,
+                id,
+                &others.map(|(_, seat)| seat.clone()).collect::<Vec<_>>(),
+            )
+            .await;
         }
         self.directory.learn(&self.seat());
         *self.floor.lock() = Some(round.others.last_log);
-        let (config, peers) = (
-            Arc::new(super::config().validate()?),
-            Peers(self.node.network.clone(), self.directory.clone(), self.log.clone()),
-        );
+        let (config, peers) = (Arc::new(super::config().validate()?), Peers::of(self));
         let raft = Raft::new(id, config, peers, self.log.clone(), self.state.clone()).await?;
         Ok(self.raft.get_or_init(|| raft).clone())
     }
@@ -326,7 +248,7 @@ impl Gate {
             if own.last_log.is_some() && self.admits_candidate(own.last_log) {
                 break;
             }
-            let round = self.round(own).await;
+            let round = Round::ask(self, own).await;
             let floor = Some(round.others.last_log);
             if floor < *self.floor.lock() && self.is_conclusive(&round).await? {
                 *self.floor.lock() = floor;
@@ -334,6 +256,7 @@ impl Gate {
             sleep(PAUSE).await;
         }
         *self.floor.lock() = None;
+        self.stall.note_awaited(Vec::new());
         self.raft.get().expect("Raft has started").runtime_config().elect(true);
         tracing::info!("caught up with the catalog");
         self.node.refresh_fleet();

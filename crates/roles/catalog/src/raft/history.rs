@@ -8,18 +8,20 @@
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
-use std::{env, fs};
+use std::{env, fs, io};
 
 use anyhow::Context;
 use openraft::entry::RaftEntry;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use tidewell_store_client::Client;
 
-use super::{Entry, LogId, Seat, Vote};
+use super::{Entry, LogId, Seat, Vote, counter};
 use crate::backup::insist;
 use crate::disk::LogStore;
 
 const FOLDER: &str = "catalog/history/";
+/// While this folder exists, the files beside it are due to be set aside.
+const MOVING: &str = "moving-aside";
 const TERM_BITS: u32 = 32;
 
 pub fn of(entry: LogId) -> u64 {
@@ -28,11 +30,7 @@ pub fn of(entry: LogId) -> u64 {
 
 /// Takes the next number, by an empty object. A cluster's first history is 0, and has none.
 pub async fn draw(store: &Client) -> u64 {
-    let keys = insist("list the catalog's histories", || store.list(FOLDER)).await;
-    let number = 1 + keys.iter().filter_map(|key| key[FOLDER.len()..].parse::<u64>().ok()).max().unwrap_or(0);
-    let key = format!("{FOLDER}{number:06}");
-    insist("number the catalog's history", || store.put(&key, Vec::new())).await;
-    number
+    insist("number the catalog's history", || counter::raise(store, FOLDER)).await
 }
 
 /// Writes a history's first entry, as member 1. Raft's own `initialize` always starts at term 0.
@@ -43,14 +41,38 @@ pub async fn begin(log: &mut LogStore, number: u64, seats: impl Iterator<Item = 
     Ok(log.blocking_append([Entry::new_membership(LogId::new(vote.leader_id, 0), members)]).await?)
 }
 
-/// Moves this member's files to a subfolder, and starts the process again on what is then an empty disk.
+/// Starts the process again, to [`set_aside`] its files and go on with an empty disk.
 pub fn start_afresh(folder: &Path) -> anyhow::Result<std::convert::Infallible> {
-    let aside = folder.join("before-rebuild");
-    tracing::warn!(to = %aside.display(), "this folder is from before the catalog was rebuilt; moving its files");
-    fs::create_dir_all(&aside)?;
-    for name in ["raft.log", "state.redb"] {
-        fs::rename(folder.join(name), aside.join(name))?;
-    }
+    tracing::warn!("this folder is from before the catalog was rebuilt; moving its files to before-rebuild/");
+    fs::create_dir_all(folder.join(MOVING))?;
     fs::File::open(folder)?.sync_all()?;
     Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec()).context("can't start again")
+}
+
+/// Due before the files are opened. A crash at any step leaves the rest to the next start.
+pub fn set_aside(folder: &Path) -> io::Result<()> {
+    let aside = folder.join("before-rebuild");
+    if folder.join(MOVING).exists() {
+        fs::create_dir_all(&aside)?;
+        for name in ["raft.log", "state.redb"].into_iter().filter(|name| folder.join(name).exists()) {
+            fs::rename(folder.join(name), aside.join(name))?;
+        }
+        fs::File::open(folder)?.sync_all()?;
+        fs::remove_dir(folder.join(MOVING))?;
+        fs::File::open(folder)?.sync_all()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_move_that_a_crash_cut_short_is_finished() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name| folder.path().join(name);
+    fs::write(path("state.redb"), "old").unwrap();
+    fs::create_dir(path(MOVING)).unwrap();
+    set_aside(folder.path()).unwrap();
+    assert_eq!(fs::read(path("before-rebuild/state.redb")).unwrap(), b"old");
+    fs::write(path("state.redb"), "new").unwrap();
+    set_aside(folder.path()).unwrap();
+    assert!(path("state.redb").exists());
 }

@@ -1,11 +1,17 @@
 //! Raft's types and timing, the traffic between members, and how a member gets in.
 
+pub mod absence;
 pub mod behind;
+mod counter;
 pub mod elections;
 pub mod gate;
 pub mod history;
+mod holdings;
 pub mod members;
 pub mod peers;
+mod pledges;
+mod round;
+mod stall;
 
 use std::fmt;
 

@@ -15,15 +15,18 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2, Snapshot};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewell_core::ClusterId;
 use tidewell_net::{Network, Router};
 use tidewell_wire::Call;
 use tokio::task::spawn_blocking;
 
-use super::gate::{Gate, Holdings};
-use super::members::Directory;
-use super::{LogId, Seat, SnapshotMeta, Types, Vote};
+use super::gate::Gate;
+use super::holdings::Holdings;
+use super::members::{self, Directory};
+use super::pledges::{Pledge, Pledges, unless_shunned};
+use super::{LogId, Seat, SnapshotMeta, Types, Vote, stall};
 use crate::disk::{Image, LogStore, Pairs, Transfer};
 
 /// Far above Raft's own deadlines, so that a slow disk slows replication and doesn't stop it.
@@ -41,6 +44,21 @@ pub struct Ask {
     /// The latest era in which the catalog was found to be behind. The answer says that this is recorded.
     pub behind: Option<u64>,
 }
+
+#[derive(Serialize, Deserialize)]
+pub struct Reply {
+    pub nonce: u64,
+    pub seat: Seat,
+    pub holdings: Holdings,
+    /// Its own pledge, for the asker to hold.
+    pub pledge: Option<Pledge>,
+    /// The pledges that it holds for others.
+    pub held: Vec<Pledge>,
+}
+
+/// Withdraws the pledge of the member with this id. Answered with the holder's name.
+#[derive(Serialize, Deserialize)]
+pub struct Forget(pub u64);
 
 /// A message, and the id of the member that it is for.
 #[derive(Serialize, Deserialize)]
@@ -75,7 +93,8 @@ macro_rules! calls {
 }
 
 calls! {
-    0x01c1: Ask => (u64, Seat, Holdings);
+    0x01c1: Ask => Reply;
+    0x01cf: Forget => String;
     0x01c2: To<AppendEntriesRequest<Types>> => Appended;
     0x01c3: To<Ballot> => VoteResponse<Types>;
     0x01c4: To<TransferLeaderRequest<Types>> => TransferLeaderResponse<Types>;
@@ -96,8 +115,16 @@ pub fn routes(router: Router, gate: &Arc<Gate>) -> Router {
             gate.behind.record(behind).await.inspect_err(|error| tracing::warn!(%error)).ok()?;
             let holdings = gate.holdings().await?;
             gate.directory.learn(&from);
-            Some((nonce, gate.seat(), holdings))
+            let mut pledges = gate.pledges.lock();
+            let pledge =
+                members::find(&holdings.membership, &from.name).and_then(|(id, _)| pledges.give_to(id));
+            Some(Reply { nonce, seat: gate.seat(), holdings, pledge, held: pledges.held() })
         }))
+        .call(with(gate, |gate, Forget(maker)| async move {
+            gate.pledges.lock().forget(maker);
+            Some(gate.seat().name)
+        }))
+        .call(with(gate, stall::answer))
         .call(with(gate, append))
         .call(with(gate, vote))
         .call(with(gate, |gate, To(id, request): To<TransferLeaderRequest<Types>>| async move {
@@ -110,12 +137,14 @@ pub fn routes(router: Router, gate: &Arc<Gate>) -> Router {
         }))
         .call(with(gate, |gate, To(id, SnapshotEnd(transfer, vote, meta))| async move {
             let (raft, snapshot) = (gate.raft_for(id)?, gate.state.received(transfer)?);
-            raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()
+            let install = raft.install_full_snapshot(vote, Snapshot { meta, snapshot });
+            unless_shunned(&gate.pledges, vote.leader_id.node_id, install).await?.ok()
         }))
 }
 
 async fn append(gate: Arc<Gate>, To(id, request): To<AppendEntriesRequest<Types>>) -> Option<Appended> {
-    Some(match gate.raft_for(id)?.append_entries(request).await.ok()? {
+    let (from, append) = (request.vote.leader_id.node_id, gate.raft_for(id)?.append_entries(request));
+    Some(match unless_shunned(&gate.pledges, from, append).await?.ok()? {
         Ok(matched) => Appended::Matched(matched),
         Err(AppendError::Conflict { log_id, hint }) => {
             Appended::Conflict(log_id, hint.map(|hint| hint.log_ids))
@@ -126,14 +155,23 @@ async fn append(gate: Arc<Gate>, To(id, request): To<AppendEntriesRequest<Types>
 
 async fn vote(gate: Arc<Gate>, To(id, Ballot { request, trial }): To<Ballot>) -> Option<VoteResponse<Types>> {
     let raft = gate.raft_for(id).filter(|_| gate.admits_candidate(request.last_log_id))?;
-    if trial { raft.pre_vote(request).await.ok() } else { raft.vote(request).await.ok() }
+    let from = request.vote.leader_id.node_id;
+    let vote = async { if trial { raft.pre_vote(request).await } else { raft.vote(request).await } };
+    unless_shunned(&gate.pledges, from, vote).await?.ok()
 }
 
-pub struct Peers(pub Network, pub Directory, pub LogStore);
+pub struct Peers(Network, Directory, LogStore, Arc<Mutex<Pledges>>);
+
+impl Peers {
+    pub fn of(gate: &Gate) -> Self {
+        Self(gate.node.network.clone(), gate.directory.clone(), gate.log.clone(), gate.pledges.clone())
+    }
+}
 
 pub struct Peer {
     network: Network,
     directory: Directory,
+    pledges: Arc<Mutex<Pledges>>,
     id: u64,
     seat: Seat,
     /// Present if it carries entries, and not heartbeats.
@@ -148,7 +186,8 @@ impl RaftNetworkFactory<Types> for Peers {
     }
 
     async fn new_heartbeat_client(&mut self, id: u64, seat: &Seat) -> Peer {
-        Peer { network: self.0.clone(), directory: self.1.clone(), id, seat: seat.clone(), log: None }
+        let (network, directory, pledges) = (self.0.clone(), self.1.clone(), self.3.clone());
+        Peer { network, directory, pledges, id, seat: seat.clone(), log: None }
     }
 }
 
@@ -157,8 +196,11 @@ impl Peer {
     where
         To<M>: Call<Reply = Option<T>>,
     {
-        let reply = self.network.link(&self.directory.address(&self.seat)).call(&To(self.id, message));
+        let (link, message) = (self.network.link(&self.directory.address(&self.seat)), To(self.id, message));
+        let reply = unless_shunned(&self.pledges, self.id, async move { link.call(&message).await });
         let reply = tokio::time::timeout(time, reply).await.map_err(|error| Unreachable::new(&error))?;
+        let reply =
+            reply.ok_or_else(|| Unreachable::new(&io::Error::other("the member counts as absent")))?;
         let reply = reply.map_err(|error| Unreachable::new(&error))?;
         reply.ok_or_else(|| Unreachable::new(&io::Error::other("the member is still starting")))
     }

@@ -107,5 +107,7 @@ pub async fn undrain(State(gateway): Shared, _: Admin, Path(name): Path<String>)
 #[utoipa::path(post, path = "/api/v1/nodes/{name}/retire", params(("name" = String, Path)),
     responses((status = 200, body = Node)))]
 pub async fn retire(State(gateway): Shared, _: Admin, Path(name): Path<String>) -> Result<Json<Node>> {
+    // The catalog may be waiting for this very node.
+    gateway.node.catalog.unstall(Some(name.clone())).await;
     gateway.command_node(&name, |node, _| Command::Retire { node: node.name, disk: node.disk }).await
 }

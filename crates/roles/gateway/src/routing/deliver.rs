@@ -99,6 +99,7 @@ impl Gateway {
         let (mut unanswered, mut in_doubt) = (0, false);
         let mut miss = first.filter(|miss| !matches!(miss, Miss::Moved));
         let failure = loop {
+            let mut earlier = None;
             if let Some(miss) = miss {
                 let (failure, again) = match miss {
                     Miss::Moved => (ComputeError::NotHere.into(), true),
@@ -119,11 +120,16 @@ impl Gateway {
                     break failure;
                 }
                 self.metrics.retries.inc();
+                earlier = Some(failure);
             }
             let attempt = match timeout_at(backoff.deadline, self.routes.find(to)).await {
                 Ok(Ok(flight)) => self.try_flight(to, errand, &flight, in_doubt).await,
                 Ok(Err(failure)) => Err(Miss::Unsent(failure)),
-                Err(_) => Err(Miss::Unsent(Failure::unavailable("the database couldn't be reached in time"))),
+                Err(_) => {
+                    // The last try was cut short, so the one before it says more.
+                    let late = || Failure::unavailable("the database couldn't be reached in time");
+                    Err(Miss::Unsent(earlier.unwrap_or_else(late)))
+                }
             };
             match attempt {
                 Ok(answer) => return Ok(answer),

@@ -1,0 +1,96 @@
+//! Members of the catalog that restart while another is away.
+
+use std::fs;
+
+use serde_json::Value;
+use tidewell_testkit::{Cluster, eventually};
+use tokio::time::timeout;
+
+use crate::catalog::{A_WHILE, copy_folder, members, names};
+use crate::{start, succeeds};
+
+/// Returns once `holder` has a pledge of `maker`'s.
+async fn until_pledged(cluster: &Cluster, maker: &str, holder: &str) {
+    let metric = format!("tidewell_catalog_pledges_held{{by=\"{maker}\"}}");
+    eventually("the pledge is held", async || cluster.metric(holder, &metric).await == Some(1.0)).await;
+}
+
+#[tokio::test]
+async fn the_others_restart_in_turn_while_one_is_dead() {
+    let mut cluster = start(&[]).await;
+    let (api, [dead, one, other]) = (cluster.api(), members(&cluster).await);
+    cluster.kill(&dead).await;
+    for (turn, (member, holder)) in [(&one, &other), (&other, &one), (&one, &other)].into_iter().enumerate() {
+        api.create(&format!("db-{turn}")).await;
+        until_pledged(&cluster, member, holder).await;
+        if turn > 0 {
+            cluster.wipe(member).await;
+        }
+        cluster.restart(member).await;
+        eventually("it has caught up", async || api.healthy(Some(member)).await).await;
+    }
+    assert_eq!(names(&api).await, ["db-0", "db-1", "db-2"]);
+    cluster.restart(&dead).await;
+    api.wait_until_healthy().await;
+}
+
+#[tokio::test]
+async fn a_member_comes_back_after_another_has_died() {
+    let mut cluster = start(&[]).await;
+    let (api, [second, survivor, first]) = (cluster.api(), members(&cluster).await);
+    cluster.kill(&first).await;
+    api.create("on-two").await;
+    until_pledged(&cluster, &second, &survivor).await;
+    until_pledged(&cluster, &survivor, &second).await;
+    cluster.kill(&second).await;
+    cluster.restart(&first).await;
+    eventually("it has caught up", async || api.healthy(Some(&first)).await).await;
+    assert_eq!(names(&api).await, ["on-two"]);
+}
+
+#[tokio::test]
+async fn a_pledge_that_was_withdrawn_behind_its_holders_back_excuses_nobody() {
+    let mut cluster = start(&[]).await;
+    let (api, [maker, holder, absent]) = (cluster.api(), members(&cluster).await);
+    cluster.pause(&absent);
+    until_pledged(&cluster, &maker, &holder).await;
+    cluster.pause(&holder);
+    let (folder, old) = (cluster.node(&maker).data_dir, cluster.dir().join("old"));
+    cluster.pause(&maker);
+    copy_folder(&folder, &old).await;
+    cluster.resume(&maker);
+    cluster.resume(&absent);
+    api.create("on-two").await;
+
+    cluster.pause(&absent);
+    cluster.wipe(&maker).await;
+    fs::rename(old, folder).unwrap();
+    cluster.resume(&holder);
+    cluster.restart(&maker).await;
+    let answer = timeout(A_WHILE, api.call("GET", "databases", Value::Null)).await;
+    assert!(!matches!(answer, Ok(Ok(_))), "answered without the only member that knows: {answer:?}");
+    cluster.resume(&absent);
+    api.wait_until_healthy().await;
+    assert_eq!(names(&api).await, ["on-two"]);
+}
+
+#[tokio::test]
+async fn when_nothing_speaks_for_a_dead_member_the_error_names_a_command_that_works() {
+    let mut cluster = start(&[]).await;
+    let (api, [dead, one, other]) = (cluster.api(), members(&cluster).await);
+    let database = api.create("kept").await;
+    database.run("CREATE TABLE t AS SELECT 7 AS x").await;
+    api.evict("kept").await;
+    for name in [&dead, &one, &other] {
+        cluster.kill(name).await;
+    }
+    for name in [&one, &other, "gateway-1"] {
+        cluster.restart(name).await;
+    }
+    eventually("the gateway listens", async || api.request("GET", "/nothing").send().await.is_ok()).await;
+    let message = database.execute("SELECT x FROM t", &[]).await.unwrap_err().message;
+    let command = message.split('`').nth(1).unwrap_or_else(|| panic!("no command in {message}"));
+    assert_eq!(command, format!("tidewell nodes retire {dead} --force"));
+    succeeds(&mut cluster.command(&command.split(' ').skip(1).collect::<Vec<_>>())).await;
+    assert_eq!(database.value("SELECT x FROM t").await, 7);
+}
