@@ -3,7 +3,6 @@
 mod cli;
 mod credentials;
 mod manifest;
-mod node;
 mod up;
 
 use std::io;
@@ -13,6 +12,7 @@ use anyhow::Result;
 use clap::Parser;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
+use tidewell::node;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

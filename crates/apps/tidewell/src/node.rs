@@ -5,6 +5,7 @@ use rustix::process::{Resource, getrlimit};
 use tidewell_engine::{TREE_SHAPE, follow_route};
 use tidewell_executor::never_preempt;
 use tidewell_node::NodeArgs;
+use tokio::signal::unix::{SignalKind, signal};
 
 /// A storm's worth of connections.
 const FILES_EXPECTED: u64 = 32_000;
@@ -14,7 +15,7 @@ const PAGE_BLOCKING_THREADS_MAX: usize = 12;
 /// fill. So the allocator waits this long to return what is freed, and four times as long for whole stretches.
 const PAGE_PURGE_DELAY_MS: std::ffi::c_long = 10_000;
 
-#[derive(clap::Subcommand)]
+#[derive(clap::Parser)]
 pub enum Role {
     /// Checks tokens, routes requests and serves the management calls
     Gateway(Arguments<tidewell_gateway::Options>),
@@ -52,9 +53,18 @@ pub fn run(role: Role) -> Result<()> {
     if matches!(role, Role::Gateway(_) | Role::Page(_) | Role::Store(_)) {
         widen_file_table()?;
     }
+    serve(role, async { _ = signal(SignalKind::terminate()).expect("SIGTERM can be caught").recv().await })
+}
+
+/// Runs a role, and catches no signal and no panic. One that can hand its work on does so once `terminated`.
+pub fn serve(role: Role, terminated: impl Future<Output = ()>) -> Result<()> {
     match role {
-        Role::Gateway(arguments) => arguments.run(tidewell_gateway::run),
-        Role::Compute(arguments) => arguments.run(tidewell_compute::run),
+        Role::Gateway(arguments) => {
+            arguments.run(|node, options| tidewell_gateway::run(node, options, terminated))
+        }
+        Role::Compute(arguments) => {
+            arguments.run(|node, options| tidewell_compute::run(node, options, terminated))
+        }
         Role::Log(arguments) => arguments.run(tidewell_log::run),
         // A commit waits for a log node, and as a rule not for a page server. But one that misses a page waits with the
         // write lock held, so a page server keeps its share of the CPU. See journal/starvation.md.
@@ -103,9 +113,8 @@ impl<O: clap::Args> Arguments<O> {
 fn the_runtime_outlasts_the_role() {
     use clap::Parser;
 
-    let line = "tidewell node compute --name c --listen 127.0.0.1:0 --data-dir d --credentials c --threads 1";
-    let crate::Command::Node(role) = crate::Command::parse_from(line.split(' ')) else { unreachable!() };
-    let Role::Compute(arguments) = *role else { unreachable!() };
+    let line = "node compute --name c --listen 127.0.0.1:0 --data-dir d --credentials c --threads 1";
+    let Role::Compute(arguments) = Role::parse_from(line.split(' ')) else { unreachable!() };
     let mut runtime = None;
     let role = async |_, _| {
         runtime = Some(tokio::runtime::Handle::current());

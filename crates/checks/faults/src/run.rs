@@ -17,20 +17,26 @@ use crate::workload::{self, Database, Session, Workload};
 pub async fn in_lab(dir: &Path, lab: &lab::Options, load: &workload::Options) -> Result<Report> {
     let aimless = lab.episodes.contains(&Episode::LostGateways) && load.clients.is_none();
     ensure!(!aimless, "the episode lost-gateways needs --clients");
+    ensure!(!lab.episodes.contains(&Episode::Gray), "the episode gray needs the simulator");
     let lab = Lab::start(dir, lab).await?;
-    lab.session.record.note(format!("seed {}", load.seed));
     let workload = start(lab.session.clone(), load).await?;
-    let recovered = Nemesis::new(&lab, &workload).run(load.seed, load.seconds).await;
+    under_faults(&lab, workload, load).await
+}
+
+/// Harms the lab for as long as the load lasts, and then reads, deletes and checks everything.
+pub async fn under_faults(lab: &Lab, workload: Workload, load: &workload::Options) -> Result<Report> {
+    lab.session.record.note(format!("seed {}", load.seed));
+    let recovered = Nemesis::new(lab, &workload).run(load.seed, load.seconds).await;
     workload.stop().await;
     if recovered && lab.options.rebuild_catalog {
         lab.rebuild_catalog(&workload.databases()).await;
     }
-    read_from_cold(&lab, &if recovered { workload.databases() } else { Vec::new() }).await;
+    read_from_cold(lab, &if recovered { workload.databases() } else { Vec::new() }).await;
     // Deleting destroys the evidence of any other failure.
-    if verdict(&lab)?.passed() {
+    if verdict(lab)?.passed() {
         lab.require_no_leftovers().await;
     }
-    close(&lab).await
+    close(lab).await
 }
 
 async fn start(session: Session, load: &workload::Options) -> Result<Workload> {

@@ -1,91 +1,64 @@
-//! A deterministic simulator of a whole cluster.
+//! The fault run on simulated machines.
 //!
-//! One seed fixes a cluster's shape, its workload, its faults and the fate of every message. The state machines
-//! are the ones that ship; only what surrounds them (sockets, disks, Raft, SQLite) is modelled. A run
-//! has a stormy phase and then a healed one, in which every database must commit, read and go back to being one
-//! row. A broken promise panics, at the step that broke it.
+//! The nodes are `tidewell node`, as it ships. The load, the faults and the check are the fault run's. `tidewell-kernel`
+//! runs them all on one thread, so a seed fixes everything, and waiting costs nothing.
 //!
 //! | module | job |
 //! | --- | --- |
-//! | `world` | the event loop, and the check that everything has converged |
-//! | `env` | time, the network, and what a node can do to them |
-//! | `hosts` | each role's thin driver around its state machines |
-//! | `weather`, `faults`, `disk` | what goes wrong |
-//! | `oracle`, `pages` | the promises, and what every page must hold |
+//! | `machines` | the fault run's lab, on the kernel's machines |
+//! | `recipe` | what a seed draws: the cluster's settings, the load and the kinds of episode |
+//! | `isolate` | a real process for each run |
 
-mod disk;
-mod env;
-mod faults;
-mod hosts;
-mod marks;
-mod message;
-mod oracle;
-mod pages;
-mod weather;
-mod world;
+mod isolate;
+mod machines;
+mod recipe;
 
-use std::cell::Cell;
-use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
 
-pub use marks::Mark;
+use anyhow::Result;
+pub use isolate::{Run, scene};
+use machines::Simulated;
+pub use recipe::{Overrides, Recipe};
+use tidewell_core::Timestamp;
+use tidewell_faults::lab::{self, Lab};
+use tidewell_kernel::{Config, trace};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::prelude::*;
 
-thread_local! {
-    static SEED: Cell<Option<u64>> = const { Cell::new(None) };
-}
-
-/// What one run, or many together, went through.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Report {
-    pub runs: u64,
-    pub steps: u64,
-    /// Differs if any step happened at another time or place.
-    pub fingerprint: u64,
-    /// How many runs reached each of [`Mark::ALL`].
-    pub marks: Vec<u64>,
-}
-
-impl Report {
-    fn merge(mut self, other: Self) -> Self {
-        self.runs += other.runs;
-        self.steps += other.steps;
-        self.fingerprint ^= other.fingerprint;
-        self.marks.resize(Mark::ALL.len(), 0);
-        self.marks.iter_mut().zip(other.marks).for_each(|(sum, count)| *sum += count);
-        self
-    }
-}
-
-/// Runs one seed, and prints every step if `trace`. Panics if a promise is broken.
-pub fn run(seed: u64, trace: bool) -> Report {
-    SEED.set(Some(seed));
-    let report = world::World::new(seed, trace).run();
-    SEED.set(None);
-    report
-}
-
-/// Runs seeds in parallel, until one fails.
-pub fn run_all(seeds: Range<u64>, threads: usize) -> Report {
-    static FAILED: AtomicBool = AtomicBool::new(false);
-    let report_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report_panic(panic);
-        if let Some(seed) = SEED.get() {
-            FAILED.store(true, Ordering::Relaxed);
-            eprintln!(
-                "seed {seed} failed. Replay it: cargo run --release -p tidewell-sim -- --replay {seed}"
-            );
-        }
+/// Runs `main` beside the simulated machines. A real process can do so once.
+pub fn simulate<T: Send + 'static>(seed: u64, main: impl AsyncFnOnce() -> T + Send + 'static) -> T {
+    // As in a real node, a panic is the end. Its text goes to the real standard error, past the node's log.
+    std::panic::set_hook(Box::new(|panic| {
+        let (time, backtrace) = (trace().time.as_secs_f64(), std::backtrace::Backtrace::capture());
+        tidewell_kernel::abort(&format!("{time:9.3} BROKEN NoCrash: {panic}\n{backtrace}"))
     }));
-    let next = AtomicU64::new(seeds.start);
-    let work = || {
-        let draw = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| *seed < seeds.end);
-        let unfailed = std::iter::from_fn(draw).take_while(|_| !FAILED.load(Ordering::Relaxed));
-        unfailed.map(|seed| run(seed, false)).fold(Report::default(), Report::merge)
-    };
-    std::thread::scope(|scope| {
-        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-        let reports = workers.into_iter().map(|worker| worker.join().expect("every seed keeps the promises"));
-        reports.fold(Report::default(), Report::merge)
+    let config = Config { swap_static: Timestamp::correct_clock_by, ..Config::new(seed) };
+    tidewell_kernel::run(config, move || {
+        start_logs();
+        tidewell_transfer::start_threads();
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        let runtime = std::mem::ManuallyDrop::new(runtime.expect("a runtime can be built"));
+        runtime.block_on(main())
     })
+}
+
+/// Starts a cluster in the empty folder `dir`, inside [`simulate`].
+pub async fn start_lab(dir: &Path, options: &lab::Options, skews_clocks: bool) -> Result<Arc<Lab>> {
+    let machines = Simulated::new(skews_clocks);
+    Lab::start_on(Box::new(machines.clone()), Box::new(machines), dir, options).await
+}
+
+/// Lines are timed without a look at the clock, so that a run is the same whatever it logs.
+fn start_logs() {
+    fn time(line: &mut Writer<'_>) -> fmt::Result {
+        write!(line, "{:11.6}", trace().time.as_secs_f64())
+    }
+    let filter = std::env::var("TIDEWELL_LOG").unwrap_or_else(|_| "info,openraft=error".into());
+    let filter: Targets = filter.parse().expect("TIDEWELL_LOG is a list of targets and levels");
+    let lines = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr);
+    let lines = lines.with_timer(time as fn(&mut Writer<'_>) -> fmt::Result);
+    tracing_subscriber::registry().with(filter).with(lines).init();
 }

@@ -1,42 +1,76 @@
 //! Runs many seeds, or replays one.
 
 use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use anyhow::Result;
 use clap::Parser;
-use tidewell_sim::Mark;
+use tidewell_sim::{Overrides, Recipe, Run, simulate};
 
-/// Tidewell's deterministic simulator
+/// Runs whole clusters under faults, each on one seeded thread
 #[derive(Parser)]
 struct Options {
     /// How many seeds to run
-    #[arg(long, default_value_t = 10_000)]
+    #[arg(long, default_value_t = 100)]
     seeds: u64,
     /// The first seed
     #[arg(long, default_value_t = 0)]
     from: u64,
-    /// [default: one for each core]
+    /// How many run at once [default: one for each core]
     #[arg(long)]
-    threads: Option<NonZeroUsize>,
-    /// Run this one seed, and print every step
-    #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from", "threads"])]
+    jobs: Option<NonZeroUsize>,
+    /// Stop once this many have failed
+    #[arg(long, default_value_t = 1)]
+    failures_max: u64,
+    /// Run this one seed, print its faults and outcomes, and keep its record and its nodes' logs
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from", "jobs", "failures_max"])]
     replay: Option<u64>,
+    #[command(flatten)]
+    overrides: Overrides,
 }
 
-fn main() -> std::io::Result<()> {
+fn main() -> Result<ExitCode> {
     let options = Options::parse();
-    let started = Instant::now();
-    let report = match options.replay {
-        Some(seed) => tidewell_sim::run(seed, true),
-        None => {
-            let threads = options.threads.map_or_else(std::thread::available_parallelism, Ok)?;
-            tidewell_sim::run_all(options.from..options.from.saturating_add(options.seeds), threads.get())
-        }
+    let passed = if let Some((seed, dir)) = Run::assigned() {
+        let recipe = Recipe::draw(seed, &options.overrides);
+        eprintln!("{recipe:?}");
+        let (report, trace) =
+            simulate(seed, async move || (recipe.run(&dir).await, tidewell_kernel::trace()));
+        let report = report?;
+        println!("{report}\n{trace:?}");
+        report.passed()
+    } else if let Some(seed) = options.replay {
+        let run = Run::make(seed, std::env::args_os().skip(1))?;
+        println!("{}the record and the logs are in {}", run.output, run.dir.keep().display());
+        run.passed
+    } else {
+        sweep(&options)?
     };
-    println!("Runs that reached each rare branch:");
-    for (mark, runs) in Mark::ALL.iter().zip(&report.marks) {
-        println!("{runs:>10}  {mark:?}");
-    }
-    println!("{} seeds kept every promise: {} steps in {:.1?}", report.runs, report.steps, started.elapsed());
-    Ok(())
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn sweep(options: &Options) -> Result<bool> {
+    let (started, [next, passed, failed]) = (Instant::now(), [0; 3].map(AtomicU64::new));
+    let work = || {
+        let draw = || Some(next.fetch_add(1, Relaxed)).filter(|turn| *turn < options.seeds);
+        for turn in std::iter::from_fn(draw).take_while(|_| failed.load(Relaxed) < options.failures_max) {
+            let seed = options.from + turn;
+            let run = Run::make(seed, std::env::args_os().skip(1))?;
+            if run.passed { &passed } else { &failed }.fetch_add(1, Relaxed);
+            if !run.passed {
+                println!("seed {seed} failed: {}", run.cause());
+            }
+        }
+        anyhow::Ok(())
+    };
+    let jobs = options.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
+    std::thread::scope(|scope| {
+        let jobs: Vec<_> = (0..jobs.get()).map(|_| scope.spawn(work)).collect();
+        jobs.into_iter().try_for_each(|job| job.join().expect("a job doesn't panic"))
+    })?;
+    let (passed, failed) = (passed.into_inner(), failed.into_inner());
+    println!("{passed} seeds kept every promise and {failed} failed, in {:.1?}", started.elapsed());
+    Ok(failed == 0)
 }

@@ -1,24 +1,30 @@
 //! The simulator's share of CI.
 
-use tidewell_sim::{Mark, run, run_all};
+use std::process::Command;
 
-#[test]
-fn thousands_of_seeds_keep_the_promises_and_reach_every_rare_branch() {
-    let report = run_all(0..3000, std::thread::available_parallelism().unwrap().get());
-    let missed: Vec<_> = Mark::ALL.iter().zip(&report.marks).filter(|(_, runs)| **runs == 0).collect();
-    assert!(missed.is_empty(), "never reached: {missed:?}");
+fn simulate(arguments: &[&str]) -> String {
+    let output = Command::new(env!("CARGO_BIN_EXE_tidewell-sim")).args(arguments).output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout).into_owned();
+    assert!(output.status.success(), "{text}{}", String::from_utf8_lossy(&output.stderr));
+    text
 }
 
 #[test]
-fn a_seed_replays_exactly() {
-    for seed in 0..20 {
-        assert_eq!(run(seed, false), run(seed, false));
-        assert_ne!(run(seed, false).fingerprint, run(seed + 1, false).fingerprint);
-    }
+fn fixed_seeds_keep_the_promises() {
+    assert!(simulate(&["--seeds=16"]).starts_with("16 seeds kept every promise"));
 }
 
 #[test]
-fn every_weakening_still_finds_its_rule() {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/teeth.py");
-    assert!(std::process::Command::new("python3").args([script, "--check"]).status().unwrap().success());
+fn a_seed_repeats_exactly() {
+    let replay = |seed| {
+        let output = simulate(&["--replay", seed]);
+        let (printed, dir) = output.trim().rsplit_once("the record and the logs are in ").unwrap();
+        let read = |file| std::fs::read_to_string(format!("{dir}/{file}")).unwrap();
+        let run = [printed.to_owned(), read("record.jsonl"), read("logs/compute-1.log")];
+        std::fs::remove_dir_all(dir).unwrap();
+        run
+    };
+    let [one, other] = ["1", "2"].map(replay);
+    assert!(one[0].contains("fingerprint") && one[1].len() > 10_000 && one[1] != other[1]);
+    assert!(replay("1") == one && replay("2") == other);
 }

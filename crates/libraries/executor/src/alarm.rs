@@ -1,24 +1,21 @@
 //! A timer that one thread waits for, and others set and clear without waking it.
 
 use std::io;
-use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
-};
+use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 
 /// All but [`Alarm::wait`] must be called under one lock.
 pub struct Alarm {
-    timer: OwnedFd,
+    timer: TimerFd,
     is_set: AtomicBool,
 }
 
 impl Alarm {
     pub fn new() -> io::Result<Self> {
         Ok(Self {
-            timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
+            timer: TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC)?,
             is_set: false.into(),
         })
     }
@@ -38,7 +35,7 @@ impl Alarm {
 
     /// Returns when it rings, or on a signal. It counts as set until [`Alarm::note_rung`].
     pub fn wait(&self) {
-        _ = rustix::io::read(&self.timer, &mut [0; 8]);
+        _ = nix::unistd::read(&self.timer, &mut [0; 8]);
     }
 
     pub fn note_rung(&self) {
@@ -46,8 +43,8 @@ impl Alarm {
     }
 
     fn wind(&self, after: Duration) {
-        let it_value = after.try_into().expect("the wait is short");
-        let time = Itimerspec { it_interval: Timespec::default(), it_value };
-        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &time).expect("the timer is open");
+        self.timer
+            .set(Expiration::OneShot(after.into()), TimerSetTimeFlags::empty())
+            .expect("the timer is open");
     }
 }

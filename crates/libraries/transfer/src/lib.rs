@@ -39,14 +39,20 @@ pub enum Error {
     Layers(#[from] tidewell_layer_format::Error),
 }
 
+static POOL: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "transfer".into());
+    // A thread that waits for a subtree takes on others meanwhile, so stacks go deeper than trees do.
+    pool.stack_size(64 << 20).build().expect("threads can be started")
+});
+
+/// Starts the transfers' threads, which otherwise start with the first. The simulator's nodes all share them.
+pub fn start_threads() {
+    LazyLock::force(&POOL);
+}
+
 /// Runs CPU-bound work on the transfers' own threads, so that it holds up no request.
 async fn work<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
-    static POOL: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX);
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "transfer".into());
-        // A thread that waits for a subtree takes on others meanwhile, so stacks go deeper than trees do.
-        pool.stack_size(64 << 20).build().expect("threads can be started")
-    });
     let (reply, result) = tokio::sync::oneshot::channel();
     POOL.spawn(tidewell_engine::crash::carry_blame(move || _ = reply.send(job())));
     result.await.expect("a job doesn't panic")

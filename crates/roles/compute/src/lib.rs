@@ -38,7 +38,6 @@ use tidewell_wire::compute::{
 use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::page::Evict;
 use tidewell_wire::team::QuotaSet;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
@@ -63,8 +62,12 @@ impl Key {
 const REPORT_TIME_MAX: Duration = Duration::from_secs(5);
 const LEAVE_STEP: Duration = Duration::from_millis(250);
 
-/// Runs a compute until SIGTERM, and then until it has handed its databases on.
-pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
+/// Runs a compute until `terminated`, and then until it has handed its databases on.
+pub async fn run(
+    args: NodeArgs,
+    options: Options,
+    terminated: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
     let node = Node::start(args, Role::Compute).await?;
     if let Some((database, signal)) = crash::culprit() {
         node.network.route(Router::new());
@@ -76,11 +79,10 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     crash::watch()?;
     let host = Host::new(Context::new(node.clone(), options)?);
     node.serve(host.context.log.routes(routes(&host)))?;
-    let (mut terminate, reporter, context) =
-        (signal(SignalKind::terminate())?, host.clone(), host.context.clone());
+    let (reporter, context) = (host.clone(), host.context.clone());
     node.report(move || reporter.vitals());
     tokio::spawn(async move { context.cache.run_clock().await });
-    terminate.recv().await;
+    terminated.await;
     leave(&host).await;
     Ok(())
 }

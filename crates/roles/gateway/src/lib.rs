@@ -59,8 +59,12 @@ pub struct Options {
     pub abandon_ms: u64,
 }
 
-/// Serves until SIGTERM, and then until the requests in hand are answered.
-pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
+/// Serves until `terminated`, and then until the requests in hand are answered.
+pub async fn run(
+    args: NodeArgs,
+    options: Options,
+    terminated: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
     anyhow::ensure!(
         args.listen.ip().is_loopback() || options.tls_cert.is_some() || options.plain_http || args.plaintext,
         "tokens would cross the network in the clear: give --tls-cert and --tls-key, or --plain-http behind a proxy"
@@ -71,5 +75,5 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let leaving = gateway.leaving.clone();
     node.join(Router::new().call(move |IsServing| std::future::ready(!leaving.is_cancelled())))?;
     node.report(move || gateway.vitals());
-    server.run().await
+    server.run(terminated).await
 }

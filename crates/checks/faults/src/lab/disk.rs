@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::{Lab, NodeId, Volume};
+use super::{Lab, NodeId};
 use crate::record::What;
 use crate::sleep_ms;
 
@@ -44,12 +43,17 @@ impl Lab {
         let node = &self.nodes[id];
         node.full_since.lock().get_or_insert(self.session.record.now());
         node.running.lock().iter_mut().for_each(|process| process.met_full_disk = true);
-        node.volume.iter().for_each(Volume::fill);
+        node.volume.iter().for_each(|volume| volume.fill());
     }
 
     /// Makes the node's writes wait, if it has a volume. It still answers whatever needs no write.
     pub fn stall_disk(&self, id: NodeId) {
         self.nodes[id].volume.iter().for_each(|volume| volume.stall().expect("a volume can be frozen"));
+    }
+
+    /// Makes each of the node's syncs take about this long, if it has a volume.
+    pub fn slow_disk(&self, id: NodeId, by: Duration) {
+        self.nodes[id].volume.iter().for_each(|volume| volume.slow(by).expect("a volume can be slowed"));
     }
 
     pub(super) fn end_stall(&self, id: NodeId) {
@@ -68,15 +72,8 @@ impl Lab {
     /// Keeps a copy of the node's disk as it is at one instant.
     pub async fn save_disk(&self, id: NodeId) {
         let (dir, saved) = (self.nodes[id].dir.clone(), self.saved_disk(id));
-        let pid = self.nodes[id].running.lock().as_ref().map(|process| process.child.id());
         self.pause(id);
-        // A thread stops only once it is out of its system call.
-        let busy = |task: fs::DirEntry| {
-            let stat = fs::read_to_string(task.path().join("stat")).unwrap_or_default();
-            stat.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with(['T', 'Z']))
-        };
-        let tasks = |pid| fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-        while pid.is_some_and(|pid| tasks(pid).any(busy)) {
+        while self.nodes[id].running.lock().as_ref().is_some_and(|running| running.process.is_busy()) {
             sleep_ms(1).await;
         }
         tokio::task::spawn_blocking(move || copy(&dir, &saved)).await.unwrap();
@@ -109,7 +106,7 @@ impl Lab {
                 scope.spawn(move || match &self.nodes[id].volume {
                     Some(volume) => {
                         let node = &self.nodes[id];
-                        let torn = volume.lose_power(|| self.kill(id), &node.dir);
+                        let torn = volume.lose_power(&|| self.kill(id), &node.dir);
                         for _ in 0..torn.expect("a volume can be mounted again") {
                             self.session.record.add(
                                 self.session.record.now(),
@@ -156,9 +153,13 @@ fn remove(dir: &Path) {
 
 fn copy(from: &Path, to: &Path) {
     remove(to);
-    if from.exists() {
-        let status = Command::new("cp").arg("-a").args([from, to]).status();
-        assert!(status.is_ok_and(|status| status.success()), "can't copy {}", from.display());
+    for (path, metadata) in entries(from) {
+        let copy = to.join(path.strip_prefix(from).expect("it is inside"));
+        let folder = if metadata.is_dir() { &copy } else { copy.parent().expect("it is inside") };
+        fs::create_dir_all(folder).expect("a folder can be made");
+        if metadata.is_file() {
+            fs::copy(&path, &copy).expect("a node's file can be copied");
+        }
     }
 }
 

@@ -19,7 +19,7 @@ impl Lab {
     /// Deletes every database, and waits for what they leave to go.
     pub async fn require_no_leftovers(&self) {
         self.session.record.note("delete everything, and wait for the store to empty".into());
-        if self.options.faketime.is_some() {
+        if self.machines.skews_clocks() {
             // Work that fell due by a clock which was ahead would otherwise wait for minutes.
             self.clocks_ahead.store(true, Relaxed);
             self.stop();

@@ -1,6 +1,4 @@
-//! A cluster of real processes on loopback, to be harmed.
-//!
-//! Each node has a loopback address of its own, from a block drawn at random, so labs can run side by side.
+//! A cluster to be harmed, on any [`Machines`].
 //!
 //! ```text
 //! DIR/record.jsonl    what the clients saw
@@ -11,31 +9,32 @@
 
 mod disk;
 mod leftovers;
+mod local;
+mod machines;
 mod rebuild;
 mod tear;
 mod volume;
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::ExitStatus;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use anyhow::{Result, ensure};
+use local::Local;
+pub use machines::{LISTEN_PORT, Launch, Machines, Network, Process, Signal, Volume};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-pub use tidewell_relay::{Network, NodeId};
-use tokio::net::TcpListener;
+pub use tidewell_relay::NodeId;
 use tokio::task::JoinHandle;
-use volume::Volume;
 
 use crate::check::Promise;
 use crate::client::Client;
@@ -52,10 +51,7 @@ const ANSWER_WAIT: Duration = Duration::from_secs(6);
 const STORE: NodeId = 0;
 const STORE_ACCESS_KEY: &str = "lab";
 const SKEW_S_MAX: i32 = 300;
-const LISTEN_PORT: u16 = 9501;
-const PROXY_PORT: u16 = 9502;
 const METRICS_PORT: u16 = 9503;
-const STORE_PROXY_PORT: u16 = 9504;
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "lab")]
@@ -96,13 +92,17 @@ pub fn nodes_of(roles: &[&str]) -> Vec<NodeId> {
     all.enumerate().filter(|(_, role)| roles.contains(role)).map(|(id, _)| id).collect()
 }
 
+pub fn every_node() -> Vec<NodeId> {
+    nodes_of(&ROLES.map(|(role, _)| role))
+}
+
 pub struct Node {
     pub name: String,
     pub role: &'static str,
     dir: PathBuf,
-    volume: Option<Volume>,
+    volume: Option<Box<dyn Volume>>,
     ip: Ipv4Addr,
-    running: Mutex<Option<Process>>,
+    running: Mutex<Option<Running>>,
     full_since: Mutex<Option<Micros>>,
     /// Its last process ended for want of space, and a service manager would start another.
     ran_out_of_space: AtomicBool,
@@ -110,10 +110,8 @@ pub struct Node {
     replacements: AtomicU32,
 }
 
-struct Process {
-    child: Child,
-    /// A dead node refuses connections, so its proxy ends with it.
-    proxy: Option<JoinHandle<()>>,
+struct Running {
+    process: Box<dyn Process>,
     asked_to_end: bool,
     met_full_disk: bool,
     /// Where its lines begin in the node's log.
@@ -134,6 +132,11 @@ impl Node {
         self.replacements.fetch_add(1, Relaxed);
     }
 
+    /// Whether other nodes open links to it.
+    fn is_dialed(&self) -> bool {
+        !["store", "gateway"].contains(&self.role)
+    }
+
     fn address(&self, port: u16) -> SocketAddr {
         (self.ip, port).into()
     }
@@ -145,10 +148,11 @@ impl Node {
 
 pub struct Lab {
     pub nodes: Vec<Node>,
-    pub network: Network,
+    pub network: Box<dyn Network>,
     pub session: Session,
     pub dir: PathBuf,
     pub options: Options,
+    machines: Box<dyn Machines>,
     http: reqwest::Client,
     /// Changes of its faults that a paused store has yet to apply.
     unanswered_store_faults: Mutex<Vec<JoinHandle<bool>>>,
@@ -162,7 +166,16 @@ pub struct Lab {
 impl Lab {
     /// Starts every node in the empty folder `dir`, and waits until all are healthy.
     pub async fn start(dir: &Path, options: &Options) -> Result<Arc<Self>> {
-        ensure!(options.tidewell.is_file(), "{} is missing: build it first", options.tidewell.display());
+        let local = Local::new(options).await?;
+        Self::start_on(Box::new(local.proxies.clone()), Box::new(local), dir, options).await
+    }
+
+    pub async fn start_on(
+        network: Box<dyn Network>,
+        machines: Box<dyn Machines>,
+        dir: &Path,
+        options: &Options,
+    ) -> Result<Arc<Self>> {
         ensure!(!dir.join("logs").exists(), "{} holds an earlier run", dir.display());
         fs::create_dir_all(dir.join("logs"))?;
         let secret = || std::iter::repeat_with(fastrand::alphanumeric).take(40).collect::<String>();
@@ -172,21 +185,20 @@ impl Lab {
             File::options().create(true).append(true).mode(0o600).open(dir.join("credentials.json"))?;
         write!(file, "{credentials}")?;
 
-        let block = [fastrand::u8(1..255), fastrand::u8(..)];
         let mut nodes = Vec::new();
         for (role, number) in ROLES.into_iter().flat_map(|(role, count)| (1..=count).map(move |n| (role, n)))
         {
-            let (name, ip) = (format!("{role}-{number}"), [127, block[0], block[1], nodes.len() as u8 + 1]);
+            let (name, id) = (format!("{role}-{number}"), nodes.len());
             let tears = options.torn_writes && ["log", "catalog"].contains(&role);
-            let volume = || Volume::create(dir.join(format!("{name}.volume")), tears);
+            let volume = || machines.volume(id, dir.join(format!("{name}.volume")), tears);
             let volume = options.power_loss.then(volume).transpose()?;
-            let dir = volume.as_ref().map_or(dir, |volume| &volume.root).join(&name);
+            let dir = volume.as_ref().map_or(dir, |volume| volume.root()).join(&name);
             nodes.push(Node {
                 dir,
                 volume,
                 name,
                 role,
-                ip: ip.into(),
+                ip: machines.ip(id),
                 running: Mutex::default(),
                 full_since: Mutex::default(),
                 ran_out_of_space: false.into(),
@@ -198,7 +210,8 @@ impl Lab {
         let lab = Arc::new(Self {
             session: Session::new(Client::new(gateways.collect(), token), record),
             nodes,
-            network: Network::default(),
+            network,
+            machines,
             dir: dir.into(),
             options: options.clone(),
             http: reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(ANSWER_WAIT).build()?,
@@ -207,14 +220,7 @@ impl Lab {
             clocks_ahead: false.into(),
             rebuilding: false.into(),
         });
-        for (id, node) in lab.nodes.iter().enumerate() {
-            let listener = TcpListener::bind(node.address(STORE_PROXY_PORT)).await.context("can't listen")?;
-            tokio::spawn(lab.network.clone().proxy(
-                listener,
-                Some(id),
-                STORE,
-                lab.nodes[STORE].address(LISTEN_PORT),
-            ));
+        for id in lab.all() {
             lab.start_node(id).await;
         }
         let watched = Arc::downgrade(&lab);
@@ -228,7 +234,7 @@ impl Lab {
     }
 
     pub fn all(&self) -> Vec<NodeId> {
-        (0..self.nodes.len()).collect()
+        every_node()
     }
 
     pub fn role(&self, role: &str) -> Vec<NodeId> {
@@ -247,26 +253,24 @@ impl Lab {
         nodes.iter().map(|id| &*self.nodes[*id].name).collect::<Vec<_>>().join(",")
     }
 
-    fn command(&self, node: &Node) -> Command {
-        let mut command = Command::new(&self.options.tidewell);
-        let members =
-            self.role("catalog").into_iter().map(|id| self.nodes[id].address(PROXY_PORT).to_string());
-        command.args(["node", node.role, "--name", &node.present_name(), "--machine", &node.name]);
-        command.arg("--data-dir").arg(&node.dir).arg("--credentials").arg(self.dir.join("credentials.json"));
-        command.arg(format!("--listen={}", node.address(LISTEN_PORT)));
-        command.arg(format!("--metrics-listen={}", node.address(METRICS_PORT)));
-        command.arg(format!("--catalog={}", members.collect::<Vec<_>>().join(",")));
-        command.arg(format!("--store-url={}", node.url(STORE_PROXY_PORT)));
-        match node.role {
-            "store" => command.args(["--store-latency-ms=0..10", "--store-error-rate=0.01"]),
-            "gateway" => &mut command,
-            _ => command.arg(format!("--advertise={}", node.address(PROXY_PORT))),
-        };
+    fn arguments(&self, id: NodeId) -> Vec<OsString> {
+        let (node, machines) = (&self.nodes[id], &self.machines);
+        let members = self.role("catalog").into_iter().map(|id| machines.advertised(id).to_string());
+        let mut words = ["node", node.role, "--name", &node.present_name(), "--machine", &node.name]
+            .map(String::from)
+            .to_vec();
+        words.push(format!("--listen={}", node.address(LISTEN_PORT)));
+        words.push(format!("--metrics-listen={}", node.address(METRICS_PORT)));
+        words.push(format!("--catalog={}", members.collect::<Vec<_>>().join(",")));
+        words.push(format!("--store-url=http://{}", machines.store_for(id)));
+        words.extend(node.is_dialed().then(|| format!("--advertise={}", machines.advertised(id))));
         // Small caches and short timers, so that seconds of load reach what would otherwise take hours.
         let usual = [
             format!("{}=--threads=2", node.role),
             format!("log=--log-disk-limit-mb={}", self.options.log_disk_limit_mb),
             format!("page=--upload-age-ms={UPLOAD_AGE_MS}"),
+            "store=--store-latency-ms=0..10".into(),
+            "store=--store-error-rate=0.01".into(),
             "page=--cache-mb=16".into(),
             "page=--grace-ms=500".into(),
             "compute=--cache-mb=8".into(),
@@ -279,17 +283,18 @@ impl Lab {
         let options =
             options.filter(|(whose, _)| [node.role, &node.name].contains(whose)).map(|(_, option)| option);
         let last_of_each: BTreeMap<_, _> = options.map(|option| (option.split('=').next(), option)).collect();
-        command.args(last_of_each.values());
+        words.extend(last_of_each.into_values().map(String::from));
         if node.name == "catalog-1" && self.rebuilding.load(Relaxed) {
-            command.arg("--rebuild");
+            words.push("--rebuild".into());
         }
-        if let Some(library) = &self.options.faketime {
-            command.env("LD_PRELOAD", library).env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
-            let least = if self.clocks_ahead.load(Relaxed) { SKEW_S_MAX } else { -SKEW_S_MAX };
-            command.env("FAKETIME", format!("{:+}", fastrand::i32(least..=SKEW_S_MAX)));
-        }
-        command.env("TIDEWELL_PARENT_PID", std::process::id().to_string()).stdin(Stdio::null());
-        command
+        let paths = [("--data-dir", node.dir.clone()), ("--credentials", self.dir.join("credentials.json"))];
+        let paths = paths.into_iter().flat_map(|(option, path)| [option.into(), path.into()]);
+        words.into_iter().map(OsString::from).chain(paths).collect()
+    }
+
+    fn draw_clock_ahead_s(&self) -> i32 {
+        let least = if self.clocks_ahead.load(Relaxed) { SKEW_S_MAX } else { -SKEW_S_MAX };
+        if self.machines.skews_clocks() { fastrand::i32(least..=SKEW_S_MAX) } else { 0 }
     }
 
     fn log_path(&self, node: &Node) -> PathBuf {
@@ -304,36 +309,29 @@ impl Lab {
         }
         self.kill(id);
         node.ran_out_of_space.store(false, Relaxed);
-        let mut proxy = None;
-        if !["store", "gateway"].contains(&node.role) {
-            let listener =
-                patiently(|| async { TcpListener::bind(node.address(PROXY_PORT)).await.ok() }).await;
-            let listener = listener.expect("the proxy's port is free");
-            proxy =
-                Some(tokio::spawn(self.network.clone().proxy(listener, None, id, node.address(LISTEN_PORT))));
-        }
         let log = File::options().create(true).append(true).open(self.log_path(node)).unwrap();
         let log_offset = log.metadata().unwrap().len() as usize;
-        let child = self.command(node).stdout(log.try_clone().unwrap()).stderr(log).spawn();
-        let child = child.expect("a node can be started");
-        self.network.started(id, child.id());
+        let (arguments, clock_ahead_s) = (self.arguments(id), self.draw_clock_ahead_s());
+        let process = self
+            .machines
+            .start(Launch { node: id, is_dialed: node.is_dialed(), arguments, clock_ahead_s, log })
+            .await;
         let met_full_disk = node.full_since.lock().is_some();
-        *node.running.lock() = Some(Process { child, proxy, asked_to_end: false, met_full_disk, log_offset });
+        *node.running.lock() = Some(Running { process, asked_to_end: false, met_full_disk, log_offset });
     }
 
     /// Sends SIGKILL, and returns once the process is gone.
     pub fn kill(&self, id: NodeId) {
         let node = &self.nodes[id];
-        let Some(Process { mut child, proxy, asked_to_end, met_full_disk, log_offset }) =
+        let Some(Running { mut process, asked_to_end, met_full_disk, log_offset }) =
             node.running.lock().take()
         else {
             return;
         };
-        proxy.inspect(JoinHandle::abort);
         let obeyed = |status: &ExitStatus| {
             asked_to_end && (status.success() || status.signal() == Some(Signal::SIGTERM as i32))
         };
-        if let Some(status) = child.try_wait().ok().flatten().filter(|status| !obeyed(status)) {
+        if let Some(status) = process.status().filter(|status| !obeyed(status)) {
             let log = fs::read_to_string(self.log_path(node)).unwrap_or_default();
             let mut tail: Vec<_> = log.lines().rev().take(4).collect();
             tail.reverse();
@@ -349,15 +347,15 @@ impl Lab {
                 self.session.record.broken(0, Promise::NoCrash, evidence);
             }
         }
-        let _ = child.kill();
+        process.signal(Signal::SIGKILL);
         self.end_stall(id);
-        let _ = child.wait();
+        drop(process);
     }
 
     fn signal(&self, id: NodeId, signal: Signal) {
-        if let Some(process) = &mut *self.nodes[id].running.lock() {
-            process.asked_to_end |= signal == Signal::SIGTERM;
-            let _ = kill(Pid::from_raw(process.child.id() as i32), signal);
+        if let Some(running) = &mut *self.nodes[id].running.lock() {
+            running.asked_to_end |= signal == Signal::SIGTERM;
+            running.process.signal(signal);
         }
     }
 
@@ -477,8 +475,7 @@ impl Lab {
     /// Looks for nodes that have ended by themselves, and for log folders past their limit.
     fn inspect(&self) {
         for (id, node) in self.nodes.iter().enumerate() {
-            let ended =
-                node.running.lock().as_mut().map(|process| matches!(process.child.try_wait(), Ok(Some(_))));
+            let ended = node.running.lock().as_mut().map(|running| running.process.status().is_some());
             if ended == Some(true) {
                 self.kill(id);
             }

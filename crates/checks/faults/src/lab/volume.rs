@@ -9,10 +9,12 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 
+use super::Volume;
 use super::tear::Written;
 
 /// The image is sparse.
@@ -21,16 +23,16 @@ const SIZE_BYTES: u64 = 4 << 30;
 const MOUNT_OPTIONS: &str = "loop,discard,noinit_itable,commit=600";
 const FILLER: &str = "filler";
 
-pub struct Volume {
+pub struct Image {
     image: PathBuf,
-    pub root: PathBuf,
+    root: PathBuf,
     /// Holds the image, if writes are to be torn.
-    backing: Option<Box<Volume>>,
+    backing: Option<Box<Image>>,
     /// Locked while it changes: a node that ends meanwhile is thawed from another thread.
     stalled: Mutex<bool>,
 }
 
-impl Volume {
+impl Image {
     pub fn create(root: PathBuf, tears: bool) -> Result<Self> {
         let backing =
             tears.then(|| Self::create(root.with_extension("backing"), false).map(Box::new)).transpose()?;
@@ -48,23 +50,8 @@ impl Volume {
         run("mount", &["-o", MOUNT_OPTIONS], &[&self.image, &self.root])
     }
 
-    /// Makes every write wait. A process that waits so can't even be killed.
-    pub fn stall(&self) -> Result<()> {
-        self.set_stalled(true)
-    }
-
-    pub fn is_stalled(&self) -> bool {
+    fn is_stalled(&self) -> bool {
         *self.stalled.lock()
-    }
-
-    /// Makes every sync wait, until the loss of power that must follow.
-    pub fn hold_syncs(&self) -> Result<()> {
-        self.backing.as_ref().filter(|_| !self.is_stalled()).map_or(Ok(()), |backing| backing.stall())
-    }
-
-    pub fn end_stall(&self) -> Result<()> {
-        self.backing.iter().try_for_each(|backing| backing.end_stall())?;
-        self.set_stalled(false)
     }
 
     fn set_stalled(&self, wanted: bool) -> Result<()> {
@@ -76,8 +63,38 @@ impl Volume {
         Ok(())
     }
 
-    /// Takes all the free space, in a file beside the node's folder.
-    pub fn fill(&self) {
+    /// Lazily, since the lab may be measuring the folder.
+    fn unmount(&self) -> Result<()> {
+        self.end_stall()?;
+        run("umount", &["--lazy"], &[&self.root])
+    }
+}
+
+impl Volume for Image {
+    fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// A process that waits so can't even be killed.
+    fn stall(&self) -> Result<()> {
+        self.set_stalled(true)
+    }
+
+    fn slow(&self, _: Duration) -> Result<()> {
+        bail!("only the simulator can slow a disk")
+    }
+
+    fn hold_syncs(&self) -> Result<()> {
+        self.backing.as_ref().filter(|_| !self.is_stalled()).map_or(Ok(()), |backing| backing.stall())
+    }
+
+    fn end_stall(&self) -> Result<()> {
+        self.backing.iter().try_for_each(|backing| backing.end_stall())?;
+        self.set_stalled(false)
+    }
+
+    /// The space goes to a file beside the node's folder.
+    fn fill(&self) {
         if self.is_stalled() {
             return;
         }
@@ -85,19 +102,18 @@ impl Volume {
         let _ = run("fallocate", &["--length", &SIZE_BYTES.to_string()], &[&self.root.join(FILLER)]);
     }
 
-    pub fn make_room(&self) -> Result<()> {
+    fn make_room(&self) -> Result<()> {
         // A loss of power may have dropped the file, and must not bring it back.
         let _ = fs::remove_file(self.root.join(FILLER));
         Ok(File::open(&self.root)?.sync_all()?)
     }
 
-    pub fn sync(&self) -> Result<()> {
+    fn sync(&self) -> Result<()> {
         run("sync", &["--file-system"], &[&self.root])
     }
 
-    /// Drops what wasn't synced, or if syncs were held, tears it in `dir`. `kill` must end the process that uses the
-    /// volume. Gives the count of torn files.
-    pub fn lose_power(&self, kill: impl Fn(), dir: &Path) -> Result<usize> {
+    /// It tears writes only if syncs were held.
+    fn lose_power(&self, kill: &dyn Fn(), dir: &Path) -> Result<usize> {
         let held = self.backing.as_ref().is_some_and(|backing| backing.is_stalled());
         // Killing ends a stall, and the writes that were waiting must not reach the copy.
         if !self.is_stalled() && !held {
@@ -115,19 +131,13 @@ impl Volume {
         Ok(written.iter().filter(|file| file.tear(&mut fastrand::Rng::new()).unwrap_or(false)).count())
     }
 
-    pub fn close(&self) {
+    fn close(&self) {
         let _ = self.unmount();
         self.backing.iter().for_each(|backing| backing.close());
     }
-
-    /// Lazily, since the lab may be measuring the folder.
-    fn unmount(&self) -> Result<()> {
-        self.end_stall()?;
-        run("umount", &["--lazy"], &[&self.root])
-    }
 }
 
-impl Drop for Volume {
+impl Drop for Image {
     fn drop(&mut self) {
         let _ = self.unmount();
     }

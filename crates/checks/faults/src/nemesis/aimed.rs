@@ -6,7 +6,7 @@ use fastrand::Rng;
 use serde_json::json;
 
 use super::plan::{HEALTH_LAG_MS, Harm, Plan, Step, Victims};
-use crate::lab::nodes_of;
+use crate::lab::{every_node, nodes_of};
 
 /// The catalog's witnesses are up to a second behind it, so nothing can notice a disk that goes back by less.
 const WITNESS_LAG_MS: u64 = 2000;
@@ -23,6 +23,8 @@ pub enum Episode {
     LostCatalogDisks,
     /// Every catalog disk is emptied, and the store fails during the rebuild
     TroubledRebuild,
+    /// Nothing is plainly down: single links are cut or slow, and disks are slow. Only in the simulator
+    Gray,
 }
 
 /// The `kinds` take turns without end. The mixed episodes are those of `plan`, whatever comes between them.
@@ -34,6 +36,7 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         Episode::LostGateways => Some(lost_gateways(round, &mut rng)),
         Episode::LostCatalogDisks => Some(lost_catalog_disks(round, &mut rng)),
         Episode::TroubledRebuild => Some(troubled_rebuild(round, &mut rng)),
+        Episode::Gray => Some(gray(&mut rng)),
     })
 }
 
@@ -91,6 +94,29 @@ fn troubled_rebuild(round: usize, rng: &mut Rng) -> Vec<Step> {
         }
     }
     steps.extend(ending());
+    steps
+}
+
+fn gray(rng: &mut Rng) -> Vec<Step> {
+    let mut steps = vec![wait(200..1500, rng)];
+    for _ in 0..rng.u8(1..6) {
+        let victim = rng.choice(every_node()).unwrap();
+        let share = rng.choice([0.1, 0.3, 0.6]).unwrap();
+        let others = every_node().into_iter().filter(|other| *other != victim && rng.f64() < share).collect();
+        let outward = rng.bool();
+        let harm = match rng.u8(..8) {
+            0..3 => Harm::Cut { company: Vec::new(), others, outward, both_ways: rng.bool() },
+            3 | 4 => {
+                let (ms, bytes_per_s) =
+                    rng.choice([(100, None), (1500, None), (5, Some(20_000)), (5, Some(500_000))]).unwrap();
+                Harm::SlowLinks { others, outward, ms, bytes_per_s }
+            }
+            5 | 6 => Harm::SlowDisk { ms: rng.choice([30, 300, 3000]).unwrap() },
+            _ => Harm::Restart,
+        };
+        steps.extend([Step::Harm(Victims::Nodes(vec![victim]), harm), wait(0..2000, rng)]);
+    }
+    steps.push(wait(1000..8000, rng));
     steps
 }
 

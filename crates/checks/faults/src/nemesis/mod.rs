@@ -133,6 +133,15 @@ impl<'a> Nemesis<'a> {
             Harm::Delay { ms } => {
                 each(format!("delay {names} by up to {ms} ms"), &|node| lab.network.delay(node, ms))
             }
+            Harm::SlowDisk { ms } => each(format!("slow the disk of {names} by {ms} ms"), &|node| {
+                lab.slow_disk(node, Duration::from_millis(ms))
+            }),
+            Harm::SlowLinks { others, outward, ms, bytes_per_s } => {
+                let (from, to) = if outward { (victims, others) } else { (others, victims) };
+                let rate = bytes_per_s.map_or(String::new(), |rate| format!(", to {rate} bytes a second"));
+                self.note(format!("slow {} -> {} by up to {ms} ms{rate}", lab.names(&from), lab.names(&to)));
+                lab.network.slow_links(&from, &to, ms, bytes_per_s)
+            }
             Harm::Restart => {
                 each(format!("restart {names}"), &|node| lab.kill(node));
                 for node in victims {

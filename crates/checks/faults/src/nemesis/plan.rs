@@ -7,7 +7,7 @@
 use fastrand::Rng;
 use serde_json::{Value, json};
 
-use crate::lab::{NodeId, nodes_of};
+use crate::lab::{NodeId, every_node, nodes_of};
 
 /// A dead node may be listed as healthy for this long, so an earlier list proves nothing.
 pub const HEALTH_LAG_MS: u64 = 5000;
@@ -18,7 +18,6 @@ const ROLES: [&str; 12] = [
     "log", "log", "log", "compute", "compute", "compute", "page", "page", "catalog", "catalog", "gateway",
     "store",
 ];
-const EVERY_ROLE: [&str; 6] = ["store", "catalog", "log", "page", "compute", "gateway"];
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
@@ -76,6 +75,16 @@ pub enum Harm {
     StallDisk,
     Delay {
         ms: u64,
+    },
+    SlowDisk {
+        ms: u64,
+    },
+    /// One way, between the victims and `others`.
+    SlowLinks {
+        others: Vec<NodeId>,
+        outward: bool,
+        ms: u64,
+        bytes_per_s: Option<u64>,
     },
     BreakConnections {
         gaps_ms: [u64; 5],
@@ -231,7 +240,7 @@ impl Plan {
             20 | 21 => Harm::Terminate,
             22..30 => {
                 if self.rng.u8(..3) == 0 {
-                    victims = Victims::Nodes(nodes_of(&EVERY_ROLE));
+                    victims = Victims::Nodes(every_node());
                 }
                 Harm::CutPower
             }
@@ -244,9 +253,9 @@ impl Plan {
     /// Mostly one node; sometimes a few, a whole role, about half, or everything.
     fn victims(&mut self) -> Victims {
         Victims::Nodes(match self.rng.u8(..20) {
-            0 => nodes_of(&EVERY_ROLE),
+            0 => every_node(),
             1 | 2 => nodes_of(&[self.pick(&ROLES)]),
-            3 => nodes_of(&EVERY_ROLE).into_iter().filter(|_| self.rng.bool()).collect(),
+            3 => every_node().into_iter().filter(|_| self.rng.bool()).collect(),
             4..7 => vec![self.any_node(), self.any_node(), self.any_node()],
             7 | 8 => return Victims::CatalogLeader,
             _ => vec![self.any_node()],
@@ -254,13 +263,16 @@ impl Plan {
     }
 
     fn partition(&mut self) -> Harm {
-        let (mut company, mut others) = (Vec::new(), nodes_of(&EVERY_ROLE));
+        let (mut company, mut others) = (Vec::new(), every_node());
         match self.rng.u8(..5) {
             // A zombie needs a gateway that still sends to it.
             0 | 1 => {
                 company = vec![self.node_of(&["gateway"]), self.node_of(&["compute"])];
                 // Without the log it can't commit, but still gets pages, of its successor's making too.
-                others = nodes_of(self.pick(&[&EVERY_ROLE[..], &["catalog"], &["catalog", "log"]]));
+                others = self
+                    .rng
+                    .choice([every_node(), nodes_of(&["catalog"]), nodes_of(&["catalog", "log"])])
+                    .unwrap();
             }
             2 => others = nodes_of(&[self.pick(&ROLES)]),
             3 => others.retain(|_| self.rng.bool()),

@@ -25,7 +25,6 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tidewell_wire::baton::SERVING_NOTICE;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
@@ -71,11 +70,10 @@ impl Server {
         Ok(Self { listener: gateway.node.bind()?, places, site: Arc::new(Site { gateway, management, tls }) })
     }
 
-    pub async fn run(self) -> anyhow::Result<()> {
+    pub async fn run(self, terminated: impl Future<Output = ()>) -> anyhow::Result<()> {
         let gateway = self.site.gateway.clone();
-        let mut terminate = signal(SignalKind::terminate())?;
         let accepting = tokio::spawn(self.accept());
-        terminate.recv().await;
+        terminated.await;
         tracing::info!("stopping once the requests in hand are answered");
         gateway.leaving.cancel();
         tokio::time::sleep(SERVING_NOTICE).await;

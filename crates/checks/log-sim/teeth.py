@@ -35,8 +35,8 @@ def weaken(source, text, replacement):
 
 def simulate(options):
     """Gives the first failure, or None."""
-    subprocess.run(["cargo", "build", "-q", "--release", "-p", "tidewell-sim"], cwd=SCRATCH, env=ENVIRONMENT, check=True)
-    command = [SCRATCH / "target/release/tidewell-sim", f"--seeds={options.seeds}", f"--threads={options.threads}"]
+    subprocess.run(["cargo", "build", "-q", "--release", "-p", "tidewell-log-sim"], cwd=SCRATCH, env=ENVIRONMENT, check=True)
+    command = [SCRATCH / "target/release/tidewell-log-sim", f"--seeds={options.seeds}", f"--threads={options.threads}"]
     result = subprocess.run(command, env=ENVIRONMENT, capture_output=True, text=True)
     if result.returncode == 0:
         return None

@@ -1,0 +1,3 @@
+//! The part of the `tidewell` binary that the simulator runs too.
+
+pub mod node;

@@ -1,0 +1,91 @@
+//! A deterministic simulator of a whole cluster.
+//!
+//! One seed fixes a cluster's shape, its workload, its faults and the fate of every message. The state machines
+//! are the ones that ship; only what surrounds them (sockets, disks, Raft, SQLite) is modelled. A run
+//! has a stormy phase and then a healed one, in which every database must commit, read and go back to being one
+//! row. A broken promise panics, at the step that broke it.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `world` | the event loop, and the check that everything has converged |
+//! | `env` | time, the network, and what a node can do to them |
+//! | `hosts` | each role's thin driver around its state machines |
+//! | `weather`, `faults`, `disk` | what goes wrong |
+//! | `oracle`, `pages` | the promises, and what every page must hold |
+
+mod disk;
+mod env;
+mod faults;
+mod hosts;
+mod marks;
+mod message;
+mod oracle;
+mod pages;
+mod weather;
+mod world;
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+pub use marks::Mark;
+
+thread_local! {
+    static SEED: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// What one run, or many together, went through.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    pub runs: u64,
+    pub steps: u64,
+    /// Differs if any step happened at another time or place.
+    pub fingerprint: u64,
+    /// How many runs reached each of [`Mark::ALL`].
+    pub marks: Vec<u64>,
+}
+
+impl Report {
+    fn merge(mut self, other: Self) -> Self {
+        self.runs += other.runs;
+        self.steps += other.steps;
+        self.fingerprint ^= other.fingerprint;
+        self.marks.resize(Mark::ALL.len(), 0);
+        self.marks.iter_mut().zip(other.marks).for_each(|(sum, count)| *sum += count);
+        self
+    }
+}
+
+/// Runs one seed, and prints every step if `trace`. Panics if a promise is broken.
+pub fn run(seed: u64, trace: bool) -> Report {
+    SEED.set(Some(seed));
+    let report = world::World::new(seed, trace).run();
+    SEED.set(None);
+    report
+}
+
+/// Runs seeds in parallel, until one fails.
+pub fn run_all(seeds: Range<u64>, threads: usize) -> Report {
+    static FAILED: AtomicBool = AtomicBool::new(false);
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        if let Some(seed) = SEED.get() {
+            FAILED.store(true, Ordering::Relaxed);
+            eprintln!(
+                "seed {seed} failed. Replay it: cargo run --release -p tidewell-log-sim -- --replay {seed}"
+            );
+        }
+    }));
+    let next = AtomicU64::new(seeds.start);
+    let work = || {
+        let draw = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| *seed < seeds.end);
+        let unfailed = std::iter::from_fn(draw).take_while(|_| !FAILED.load(Ordering::Relaxed));
+        unfailed.map(|seed| run(seed, false)).fold(Report::default(), Report::merge)
+    };
+    std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+        let reports = workers.into_iter().map(|worker| worker.join().expect("every seed keeps the promises"));
+        reports.fold(Report::default(), Report::merge)
+    })
+}
