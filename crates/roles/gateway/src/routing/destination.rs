@@ -1,5 +1,7 @@
 //! Which database a request means, since a name can pass from one to another while the request is held up.
 
+use std::time::{Duration, Instant};
+
 use tidewell_core::{DatabaseId, Timestamp};
 
 use crate::auth::{Grant, Tenancy};
@@ -20,32 +22,38 @@ pub struct Destination<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Meant {
     Exactly(DatabaseId),
-    /// Not one whose creation began after this time, when the request arrived.
-    AsOf(Timestamp),
+    /// Not one whose creation began after the request arrived. That is an instant and not a time, since a gateway that has
+    /// just started may learn the cluster's time while it holds the request.
+    AsOf(Instant),
 }
 
 impl Meant {
     pub fn now() -> Self {
-        Self::AsOf(Timestamp::now())
+        Self::AsOf(Instant::now())
     }
 
-    fn admits(self, database: DatabaseId, now: impl FnOnce() -> Timestamp) -> bool {
+    fn admits(self, database: DatabaseId) -> bool {
         match self {
             Self::Exactly(id) => id == database,
-            // A time that is still to come is no time at all: the id is an old, random one, or a clock was wrong.
-            Self::AsOf(arrived) => {
-                let begun = database.time().0;
-                begun <= arrived.0 + CLOCK_MARGIN_MS || begun >= now().0 + CLOCK_MARGIN_MS
-            }
+            Self::AsOf(arrived) => !began_within(database, arrived.elapsed(), Timestamp::now),
         }
     }
+}
+
+/// A time that is still to come is no time at all: the id is an old, random one, or a clock was wrong.
+fn began_within(database: DatabaseId, held: Duration, now: impl FnOnce() -> Timestamp) -> bool {
+    let held_ms = held.as_millis() as u64;
+    held_ms > 0
+        && (now().0 + CLOCK_MARGIN_MS)
+            .checked_sub(database.time().0)
+            .is_some_and(|age| (1..held_ms).contains(&age))
 }
 
 impl Destination<'_> {
     /// Whether the request may go to the database that now has its name.
     pub fn check(&self, tenancy: &Tenancy) -> Result<()> {
         self.grant.check(self.name, tenancy)?;
-        if self.meant.admits(tenancy.database, Timestamp::now) {
+        if self.meant.admits(tenancy.database) {
             return Ok(());
         }
         let name = self.name;
@@ -62,7 +70,8 @@ mod tests {
     #[test]
     fn only_a_database_begun_while_a_request_was_held_is_refused() {
         let admits = |begun, now| {
-            Meant::AsOf(Timestamp(5000)).admits(DatabaseId::drawn_at(Timestamp(begun)), || Timestamp(now))
+            let held = Duration::from_millis(now - 5000);
+            !began_within(DatabaseId::drawn_at(Timestamp(begun)), held, || Timestamp(now))
         };
         assert_eq!(
             [0, 5050, 5200, 9050, 60_000].map(|begun| admits(begun, 9000)),
