@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_catalog_state::leader::Want;
+use tidewell_catalog_state::leader::{Probe, Want};
 use tidewell_catalog_state::read;
 use tidewell_core::{DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::Router;
@@ -25,6 +25,7 @@ use crate::disk::Layers;
 use crate::identity;
 use crate::leader::Leader;
 use crate::member::Slot;
+use crate::probe::dial;
 use crate::raft::members::{self, Join};
 
 /// How long a deletion's sender, and a wake that meets one, wait for its seal.
@@ -203,8 +204,11 @@ async fn remove_member(leader: &Leader, name: &NodeName, disk: DiskId) -> Answer
     if !members.iter().any(|node| node.info.name == *name && node.info.disk == disk) {
         return Ok(());
     }
-    let alive: Vec<_> =
-        members.iter().filter(|node| node.alive).map(|node| node.info.name.as_str()).collect();
+    // A leader that this very call has let be elected has had no heartbeats yet, so it asks.
+    let answers =
+        join_all(members.iter().map(|node| dial(&leader.member.node.network, &node.info.address))).await;
+    let alive = members.iter().zip(answers).filter(|(_, probe)| matches!(probe, Probe::Answered(_)));
+    let alive: Vec<_> = alive.map(|(node, _)| node.info.name.as_str()).collect();
     members::remove(&leader.member.raft, name.as_str(), &alive).await
 }
 
