@@ -12,7 +12,8 @@ use crate::ffi::{Handle, SqliteError, Statement, fiber, sys};
 use crate::files::DatabaseFile;
 use crate::hooks::Hooks;
 use crate::prefetch::{Lookups, Routes};
-use crate::sql::{self, Kind, Mode, pragmas};
+use crate::rowids::Plans;
+use crate::sql::{self, Kind, Mode, Write, pragmas};
 use crate::{SessionState, Storage};
 
 const CACHED_STATEMENTS_MAX: usize = 32;
@@ -28,6 +29,7 @@ pub(crate) struct Connection {
     budget: Arc<Budget>,
     /// The most recently used is last.
     cached: Vec<Prepared>,
+    pub plans: Plans,
     /// The settings that differ from their defaults.
     settings: BTreeMap<String, i64>,
     /// It was borrowed again almost as soon as it was last given back.
@@ -68,6 +70,7 @@ impl Connection {
             handle: Some(handle),
             budget: budget.clone(),
             cached: Vec::new(),
+            plans: Plans::default(),
             settings: BTreeMap::new(),
             is_in_demand: false,
         };
@@ -112,6 +115,7 @@ impl Connection {
     /// believes that it was empty, and makes it so on a `ROLLBACK TO` the savepoint that began the transaction.
     fn read_schema(&mut self) -> Result<(), Error> {
         self.cached.clear();
+        self.plans.clear();
         let read = self.run_own("PRAGMA writable_schema = RESET", &[]).and_then(|_| self.load_schema());
         read.inspect_err(|_| self.file().distrust_schema())
     }
@@ -155,13 +159,30 @@ impl Connection {
         self.cached_index(key).map(|index| self.cached.remove(index))
     }
 
+    /// The one statement in `text`, ready to run.
+    pub fn prepared(&mut self, text: &str, kind: Kind) -> Result<Prepared, Error> {
+        match self.take_cached(text) {
+            Some(prepared) => Ok(prepared),
+            None => self.prepare(text, sql::only_statement(text)?, kind).map_err(|error| self.explain(error)),
+        }
+    }
+
+    /// What the statement in `text` would change.
+    pub fn writes_of(&self, text: &str) -> Result<Vec<Write>, Error> {
+        let (sql, written) = (sql::only_statement(text)?, &self.hooks().policy.written);
+        written.replace(Some(Vec::new()));
+        let prepared = Statement::prepare(self.handle(), sql).map(drop);
+        let written = written.take().unwrap_or_default();
+        prepared.map(|()| written).map_err(|error| self.explain(error))
+    }
+
     /// Prepares `sql`, the one statement within `key`.
     pub fn prepare(&mut self, key: &str, sql: &str, kind: Kind) -> Result<Prepared, SqliteError> {
         let policy = &self.hooks().policy;
         policy.echo.set(None);
         policy.matches_patterns.set(false);
-        let mut statement =
-            Statement::prepare(self.handle(), if kind == Kind::BeginReadOnly { "BEGIN" } else { sql })?;
+        let is_own_begin = matches!(kind, Kind::BeginReadOnly | Kind::BeginConcurrent);
+        let mut statement = Statement::prepare(self.handle(), if is_own_begin { "BEGIN" } else { sql })?;
         let asks_version = matches!(kind, Kind::Pragma { .. }) && pragmas::is_data_version(sql);
         let echo = policy.echo.take().or(asks_version.then_some("data_version"));
         if let Some(name) = echo {
@@ -247,6 +268,7 @@ impl Connection {
                 )?;
             }
             self.settings.clone_from(&state.pragmas);
+            self.plans.clear();
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ use tidewell_hrana::Error;
 use crate::budget::{Budget, Reservation};
 use crate::connection::Connection;
 use crate::prefetch::Spare;
+use crate::rowids::Rowids;
 use crate::session::KeysOff;
 use crate::{Config, Session, SessionState, Storage};
 
@@ -29,6 +30,7 @@ struct Shared {
     /// The most recently used is last, and goes out first, since its caches are the warmest.
     idle: Mutex<VecDeque<(Instant, Connection)>>,
     keys_off: KeysOff,
+    rowids: Rowids,
     spare: Spare,
 }
 
@@ -39,6 +41,7 @@ impl Database {
             budget: Budget::new(config).into(),
             idle: Mutex::default(),
             keys_off: KeysOff::default(),
+            rowids: Rowids::default(),
             spare: Spare::default(),
         }))
     }
@@ -80,6 +83,10 @@ impl Database {
 
     pub(crate) fn keys_off(&self) -> &KeysOff {
         &self.0.keys_off
+    }
+
+    pub(crate) fn rowids(&self) -> &Rowids {
+        &self.0.rowids
     }
 
     pub(crate) fn spare(&self) -> &Spare {

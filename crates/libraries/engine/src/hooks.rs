@@ -11,6 +11,7 @@ use crate::Config;
 use crate::ffi::{Handle, fiber};
 use crate::files::DatabaseFile;
 use crate::random::Random;
+use crate::rowids::Draw;
 use crate::session::Drops;
 use crate::sql::Policy;
 use crate::state::Counters;
@@ -19,6 +20,8 @@ pub(crate) struct Hooks {
     pub file: RefCell<DatabaseFile>,
     pub policy: Policy,
     pub drops: RefCell<Drops>,
+    /// Present while an `INSERT` that reserves its rowids is running.
+    pub draw: RefCell<Option<Draw>>,
     /// That of the stream which has the connection.
     pub random: RefCell<Arc<Random>>,
     pub time_base: Cell<Duration>,
@@ -37,6 +40,7 @@ impl Hooks {
             file: file.into(),
             policy: Policy::default(),
             drops: RefCell::default(),
+            draw: RefCell::default(),
             random: RefCell::default(),
             time_base: config.statement_time_max.into(),
             time_per_gib: config.statement_time_per_gib,

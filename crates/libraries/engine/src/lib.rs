@@ -18,6 +18,7 @@ mod hooks;
 mod memory;
 mod prefetch;
 mod random;
+mod rowids;
 mod session;
 mod sql;
 mod state;

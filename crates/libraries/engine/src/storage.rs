@@ -21,6 +21,11 @@ pub trait Storage: Send + Sync {
     /// Waits its turn for the one write lock. The engine then takes a snapshot, and finds out for itself whether
     /// its old one has gone stale.
     fn lock(&self) -> BoxFuture<'_, Result<Box<dyn WriteLock>, Error>>;
+
+    /// Whether a plain `BEGIN`, deferred or immediate, means `BEGIN CONCURRENT`.
+    fn has_concurrent_transactions(&self) -> bool {
+        false
+    }
 }
 
 /// The database at one position. Its pages must stay readable until it is dropped.

@@ -69,6 +69,23 @@ enum Weight {
     Heavy,
 }
 
+/// What SQL takes for the present time.
+#[derive(Clone, Copy, Default)]
+pub enum Time {
+    #[default]
+    Running,
+    /// It will be fixed when it is first read.
+    Unread,
+    /// In milliseconds of the Julian calendar.
+    Fixed(i64),
+}
+
+impl Time {
+    pub fn reading(self) -> Option<i64> {
+        if let Self::Fixed(reading) = self { Some(reading) } else { None }
+    }
+}
+
 /// One stretch of running on one thread.
 struct Turn<'a> {
     budget: &'a Arc<Budget>,
@@ -79,6 +96,7 @@ struct Turn<'a> {
     cpu_before: Duration,
     stack_floor: usize,
     weight: Cell<Weight>,
+    time: Cell<Time>,
     is_urgent: Cell<bool>,
     urgent_slice: Duration,
     /// The turn ended only to let others run, so nothing will wake the fiber.
@@ -99,6 +117,7 @@ impl<'a> Turn<'a> {
             cpu_before: Duration::ZERO,
             stack_floor: 0,
             weight: Cell::new(Weight::Light),
+            time: Cell::default(),
             is_urgent: Cell::new(false),
             urgent_slice: SLICE,
             gave_way: Cell::new(false),
@@ -163,6 +182,7 @@ struct Fiber<'a> {
     yielder: *const Yielder<(), ()>,
     stack_floor: usize,
     weight: Weight,
+    time: Time,
     is_urgent: bool,
     urgent_slice: Duration,
     budget: &'a Arc<Budget>,
@@ -185,6 +205,7 @@ impl<'a> Fiber<'a> {
             cpu_before: *self.cpu,
             stack_floor: self.stack_floor,
             weight: self.weight.into(),
+            time: self.time.into(),
             is_urgent: self.is_urgent.into(),
             urgent_slice: self.urgent_slice,
             ..Turn::new(self.budget)
@@ -199,8 +220,8 @@ impl<'a> Fiber<'a> {
         let used = stopwatch.stop();
         *self.cpu += used;
         self.budget.cpu_ns.fetch_add(used.as_nanos() as u64, Relaxed);
-        (self.yielder, self.weight, self.is_urgent) =
-            (turn.yielder.get(), turn.weight.get(), turn.is_urgent.get());
+        (self.yielder, self.weight, self.time, self.is_urgent) =
+            (turn.yielder.get(), turn.weight.get(), turn.time.get(), turn.is_urgent.get());
         let Some(done) = self.coroutine.take_if(|coroutine| coroutine.done()) else {
             return if turn.gave_way.get() { Stop::GaveWay } else { Stop::Waits };
         };
@@ -275,6 +296,7 @@ pub async fn run_as<T: Send>(
         })),
         yielder: ptr::null(),
         weight: Weight::Light,
+        time: Time::Running,
         is_urgent,
         urgent_slice: SLICE,
         budget,
@@ -373,6 +395,22 @@ pub fn cpu_time() -> Duration {
 /// The budget of the database whose work is running.
 pub(super) fn budget() -> Option<Arc<Budget>> {
     with_turn(|turn| turn.budget.clone())
+}
+
+/// Gives what it was before.
+pub fn set_time(time: Time) -> Time {
+    with_turn(|turn| turn.time.replace(time)).unwrap_or_default()
+}
+
+/// The time for SQL, given the real one.
+pub(super) fn read_time(now: i64) -> i64 {
+    let read = |turn: &Turn<'_>| {
+        if let Time::Unread = turn.time.get() {
+            turn.time.set(Time::Fixed(now));
+        }
+        turn.time.get().reading()
+    };
+    with_turn(read).flatten().unwrap_or(now)
 }
 
 pub fn set_urgent(is_urgent: bool) {

@@ -5,6 +5,7 @@ use std::ptr;
 
 use super::{Handle, SqliteError, sys};
 use crate::random::Random;
+use crate::sql::ROWID_FUNCTION;
 
 pub(super) type Context = *mut sys::sqlite3_context;
 pub(super) type Arguments = *mut *mut sys::sqlite3_value;
@@ -31,6 +32,8 @@ pub(super) fn register(handle: &Handle) -> Result<(), SqliteError> {
             // SAFETY: these take their data for the handle, which stays where it is until the connection is closed.
             unsafe { to.create(name, arity, 0, handle, function)? };
         }
+        // SAFETY: as for the others. No schema may name it, since plain SQLite lacks it.
+        unsafe { to.create(ROWID_FUNCTION, 2, sys::SQLITE_DIRECTONLY, handle, rowid)? };
         // SAFETY: the connection is open, and the handle outlives it.
         match unsafe {
             sys::sqlite3_set_clientdata(
@@ -161,6 +164,27 @@ integer_function!(random, |handle| {
     handle.hooks.random.borrow().fill(&mut bytes);
     i64::from_le_bytes(bytes).max(-i64::MAX)
 });
+
+unsafe extern "C" fn rowid(context: Context, _: c_int, arguments: Arguments) {
+    // SAFETY: SQLite passes a live context, whose data `register` set, and the two arguments.
+    unsafe {
+        let (handle, given) = (&*sys::sqlite3_user_data(context).cast::<Handle>(), *arguments.add(1));
+        sys::sqlite3_result_value(context, given);
+        match &mut *handle.hooks.draw.borrow_mut() {
+            Some(draw) if sys::sqlite3_value_type(given) == sys::SQLITE_NULL => {
+                if let Some(rowid) = draw.rowid_for(sys::sqlite3_value_int64(*arguments)) {
+                    sys::sqlite3_result_int64(context, rowid);
+                }
+            }
+            Some(draw) => {
+                // As SQLite will, so that '1e3' counts as 1000.
+                sys::sqlite3_value_numeric_type(given);
+                draw.note_given(sys::sqlite3_value_int64(given));
+            }
+            None => {}
+        }
+    }
+}
 
 unsafe extern "C" fn random_blob(context: Context, _: c_int, arguments: Arguments) {
     // SAFETY: SQLite passes a live context and the one argument. The blob is initialized before it is borrowed,

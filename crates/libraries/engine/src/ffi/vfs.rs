@@ -6,6 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::sync::Once;
+use std::time::{SystemTime, UNIX_EPOCH};
 use std::{mem, ptr, slice};
 
 use super::{bytes_of, fiber, slice_of, sys};
@@ -42,8 +43,8 @@ pub(super) fn opening<T>(hooks: &Hooks, open: impl FnOnce(*const c_char, *const 
 }
 
 fn register() {
-    // SAFETY: SQLite always has a default VFS. Its clock and randomness, which are kept, ignore the VFS that they
-    // are called through. Ours is leaked, so it lives as long as SQLite needs it.
+    // SAFETY: SQLite always has a default VFS. Its methods that are kept ignore the VFS that they are
+    // called through. Ours is leaked, so it lives as long as SQLite needs it.
     unsafe {
         let vfs = sys::sqlite3_vfs {
             iVersion: 2,
@@ -55,6 +56,7 @@ fn register() {
             xDelete: Some(delete),
             xAccess: Some(access),
             xFullPathname: Some(full_name),
+            xCurrentTimeInt64: Some(current_time),
             ..*sys::sqlite3_vfs_find(ptr::null())
         };
         assert_eq!(sys::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0), sys::SQLITE_OK);
@@ -135,6 +137,14 @@ unsafe extern "C" fn full_name(
         }
         out.copy_from(MAIN_NAME.as_ptr(), MAIN_NAME.count_bytes() + 1);
     }
+    sys::SQLITE_OK
+}
+
+unsafe extern "C" fn current_time(_: *mut sys::sqlite3_vfs, julian_ms: *mut i64) -> c_int {
+    const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
+    let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    // SAFETY: the output is writable.
+    unsafe { julian_ms.write(fiber::read_time(UNIX_EPOCH_JULIAN_MS + since_epoch.as_millis() as i64)) };
     sys::SQLITE_OK
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A snapshot is taken before a statement is prepared. It is kept for the rest of the transaction once SQLite has
 //! read from it (its SHARED lock) or SQL has asked for its position. RESERVED is the host's one write lock, and the
-//! second phase of SQLite's commit publishes the buffered pages.
+//! second phase of SQLite's commit publishes the buffered pages. A concurrent transaction is given RESERVED without
+//! that lock, and must be lent it before it commits.
 //!
 //! SQLite keeps its page cache only if the header's change counter is as it left it. The answer to that question is
 //! made up here from positions. So it stays right across restores, and the counter need not be logged.
@@ -46,6 +47,10 @@ pub(crate) struct DatabaseFile {
     nearby: Nearby,
     /// The running statement is an integrity check, so no page that is fetched for it goes unused.
     pub reads_everything: bool,
+    /// The running statement may begin to write without the lock.
+    pub may_write_tentatively: bool,
+    /// To be taken in place of the newest.
+    pub next_snapshot: Option<Arc<dyn Snapshot>>,
 
     snapshot: Option<Arc<dyn Snapshot>>,
     is_shared: bool,
@@ -89,6 +94,8 @@ impl DatabaseFile {
             read_ahead: ReadAhead::default(),
             nearby: Nearby::default(),
             reads_everything: false,
+            may_write_tentatively: false,
+            next_snapshot: None,
             snapshot: None,
             is_shared: false,
             is_observed: false,
@@ -147,6 +154,7 @@ impl DatabaseFile {
         }
         self.read_ahead.end_statement();
         (self.needs_no_scout, self.reads_everything, self.routes) = Default::default();
+        (self.may_write_tentatively, self.next_snapshot) = Default::default();
         self.is_observed &= !is_autocommit;
         if !self.is_shared && !self.is_observed {
             self.snapshot = None;
@@ -171,6 +179,25 @@ impl DatabaseFile {
         self.write_lock = Some(lock);
     }
 
+    /// Gives up the lock if no statement has begun to write.
+    pub fn take_back_write_lock(&mut self) -> Option<Box<dyn WriteLock>> {
+        self.write_lock.take_if(|_| self.writes.is_none())
+    }
+
+    /// Whether the transaction has begun to write without the lock.
+    pub fn is_tentative(&self) -> bool {
+        self.writes.is_some() && self.write_lock.is_none()
+    }
+
+    pub fn is_writing_under_lock(&self) -> bool {
+        self.writes.is_some() && self.write_lock.is_some()
+    }
+
+    /// Whether anything has committed since the snapshot.
+    pub fn is_stale(&self) -> Result<bool, Error> {
+        Ok(self.storage.snapshot()?.position() != self.snapshot().position())
+    }
+
     pub fn holds_write_lock(&self) -> bool {
         self.write_lock.is_some()
     }
@@ -193,12 +220,12 @@ impl DatabaseFile {
         u64::from(pages) * self.page_size.bytes() as u64
     }
 
-    fn snapshot(&self) -> &Arc<dyn Snapshot> {
+    pub fn snapshot(&self) -> &Arc<dyn Snapshot> {
         self.snapshot.as_ref().expect("a running statement has a snapshot")
     }
 
     fn take_snapshot(&mut self) -> Result<&Arc<dyn Snapshot>, Error> {
-        let snapshot = self.storage.snapshot()?;
+        let snapshot = self.next_snapshot.take().map_or_else(|| self.storage.snapshot(), Ok)?;
         Ok(self.adopt(snapshot))
     }
 
@@ -275,16 +302,14 @@ impl DatabaseFile {
     }
 
     fn take_write_lock(&mut self) -> Result<c_int, Error> {
-        let is_stale =
-            |file: &Self| Ok::<_, Error>(file.storage.snapshot()?.position() != file.snapshot().position());
-        if self.write_lock.is_none() {
+        if self.write_lock.is_none() && !self.may_write_tentatively {
             // A transaction that is bound to fail need not wait its turn to find out.
-            if !self.is_fresh && is_stale(self)? {
+            if !self.is_fresh && self.is_stale()? {
                 return Ok(sys::SQLITE_BUSY_SNAPSHOT);
             }
             self.write_lock = Some(fiber::block_on(self.storage.lock())??);
         }
-        self.was_stale = is_stale(self)?;
+        self.was_stale = self.write_lock.is_some() && self.is_stale()?;
         if self.was_stale {
             return Ok(sys::SQLITE_BUSY_SNAPSHOT);
         }
@@ -320,7 +345,7 @@ impl DatabaseFile {
                 return Err(crate::session::maybe_committed());
             }
             let cookie = header::schema_cookie(&first_page.map_or_else(|| self.stored_page(1), Ok)?);
-            let lock = self.write_lock.take().expect("a writer holds the lock");
+            let lock = self.write_lock.take().ok_or_else(crate::session::stale)?;
             let published = fiber::block_on(lock.commit(commit))??;
             let (position, epoch) = (published.position(), published.epoch());
             self.schema = Some((SchemaVersion { epoch, cookie: Some(cookie) }, position));

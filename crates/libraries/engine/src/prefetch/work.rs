@@ -49,6 +49,25 @@ impl<'a> Work<'a> {
         }
     }
 
+    /// Whether it has a `COMMIT`. One that it stores for itself is missed.
+    pub fn may_commit(self, stored: &BTreeMap<i32, Arc<str>>) -> bool {
+        let commits = |sql: &Option<String>, id: Option<i32>| {
+            let text = sql.as_deref().or_else(|| Some(stored.get(&id?)?));
+            sql::statements(text.unwrap_or_default()).any(|sql| sql::Kind::of(sql) == sql::Kind::Commit)
+        };
+        let in_batch =
+            |batch: &Batch| batch.steps.iter().rev().any(|it| commits(&it.stmt.sql, it.stmt.sql_id));
+        match self {
+            Self::Cursor(batch) => in_batch(batch),
+            Self::Pipeline(requests) => requests.iter().rev().any(|request| match request {
+                StreamRequest::Execute { stmt } => commits(&stmt.sql, stmt.sql_id),
+                StreamRequest::Batch { batch } => in_batch(batch),
+                StreamRequest::Sequence { sql, sql_id } => commits(sql, *sql_id),
+                _ => false,
+            }),
+        }
+    }
+
     /// The statements from the lookout's progress on, whatever their conditions.
     pub(super) fn rest(
         self,

@@ -7,11 +7,14 @@ mod alter;
 mod cursor;
 mod rebuild;
 mod references;
+mod replay;
 mod request;
 mod room;
 mod schema;
 mod statement;
+mod transcript;
 
+use std::cell::OnceCell;
 use std::convert::Infallible;
 use std::future;
 use std::sync::Arc;
@@ -20,15 +23,18 @@ use std::time::Duration;
 use cursor::Cursor;
 pub use cursor::CursorChunk;
 pub(crate) use rebuild::{Drops, KeysOff};
+pub(crate) use replay::stale;
 use request::Request;
 use tidewell_core::Position;
 use tidewell_hrana::{Batch, CursorEntry, Error, StreamRequest, StreamResult, code};
 use tokio::sync::mpsc;
+use transcript::Transcript;
 
 use crate::connection::Connection;
 use crate::ffi::fiber;
 use crate::prefetch::{Lookout, Work, scout, scout_in_line};
-use crate::sql::Kind;
+use crate::rowids::Lease;
+use crate::sql::{self, Kind};
 use crate::{Database, SessionState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +54,9 @@ pub struct Report {
     /// The answer may leave once this is durable.
     pub seen: Position,
     pub commits: u32,
+    /// How often a transaction was run again on a newer snapshot, and how often an answer then differed.
+    pub replays: u32,
+    pub conflicts: u32,
     pub cpu: Duration,
 }
 
@@ -76,9 +85,14 @@ struct Stream {
     aborted: Option<String>,
     has_lost_temp_objects: bool,
     is_readonly_transaction: bool,
+    /// Present while the open transaction could still be replayed, and may need to be.
+    transcript: Option<Transcript>,
+    lease: Option<Lease>,
     is_closed: bool,
     /// The running request has one statement.
     is_single: bool,
+    /// The running request has a `COMMIT`.
+    may_commit: OnceCell<bool>,
     report: Report,
     commit_marks: Vec<CommitMark>,
     lookout: Arc<Lookout>,
@@ -95,8 +109,11 @@ impl Session {
             state,
             connection: None,
             is_readonly_transaction: false,
+            transcript: None,
+            lease: None,
             is_closed: false,
             is_single: false,
+            may_commit: OnceCell::new(),
             report: Report::default(),
             commit_marks: Vec::new(),
             lookout: Arc::default(),
@@ -133,13 +150,15 @@ impl Session {
     ) -> Result<T, Error> {
         (self.cpu, self.stream.report, self.stream.is_closed) = Default::default();
         self.stream.commit_marks.clear();
-        self.stream.is_single = work.is_single();
+        (self.stream.is_single, self.stream.may_commit) = (work.is_single(), OnceCell::new());
         self.stream.lookout.begin_request();
         // Writers queue before they have a fiber, so that they all use the same warm stack in turn.
         let is_fresh = self.stream.connection.is_none() && self.stream.aborted.is_none();
         let locks_first = is_fresh
             && access == Access::ReadWrite
-            && work.first().is_some_and(|sql| Kind::of(sql).needs_lock());
+            && work.first().is_some_and(|sql| {
+                Kind::of(sql).needs_lock() && !self.stream.takes_for_concurrent(sql, work)
+            });
         let storage = self.stream.database.storage();
         let early_lock = if locks_first {
             let (database, stored_sql) = (&self.stream.database, &self.stream.state.stored_sql);
@@ -167,7 +186,7 @@ impl Session {
             None => self.stream.connection.as_ref().is_some_and(|it| it.file().keeps_writers_waiting()),
         };
         let run = fiber::run_as(is_urgent, database.budget(), &mut self.cpu, || {
-            Request::serve(&mut self.stream, access, early_lock, respond)
+            Request::serve(&mut self.stream, work, access, early_lock, respond)
         });
         let served = tokio::select! {
             biased;
@@ -212,6 +231,11 @@ impl Session {
         self.stream.connection.as_ref().is_some_and(|connection| connection.file().holds_write_lock())
     }
 
+    /// Whether the open transaction is bound to a snapshot.
+    pub fn holds_snapshot(&self) -> bool {
+        self.stream.connection.as_ref().is_some_and(|connection| !connection.file().is_unlocked())
+    }
+
     /// Whether the last pipeline ended with `close`.
     pub fn is_closed(&self) -> bool {
         self.stream.is_closed
@@ -239,6 +263,17 @@ impl Stream {
         self.aborted.is_none() && !self.has_live_transaction()
     }
 
+    /// Whether the database's setting makes `text` a `BEGIN CONCURRENT`. A transaction sent whole needs no help.
+    fn takes_for_concurrent(&self, text: &str, work: Work<'_>) -> bool {
+        sql::is_plain_begin(text)
+            && self.database.storage().has_concurrent_transactions()
+            && !self.may_commit(work)
+    }
+
+    fn may_commit(&self, work: Work<'_>) -> bool {
+        *self.may_commit.get_or_init(|| work.may_commit(&self.state.stored_sql))
+    }
+
     fn abort(&mut self, reason: &str) {
         self.roll_back();
         self.aborted = Some(reason.to_owned());
@@ -250,9 +285,11 @@ impl Stream {
         if self.connection.as_mut().is_some_and(|connection| !connection.roll_back()) {
             self.drop_connection();
         }
+        self.forget_transaction();
     }
 
     fn drop_connection(&mut self) {
+        self.forget_transaction();
         if let Some(connection) = self.connection.take() {
             self.has_lost_temp_objects |= self.state.has_temp_objects;
             self.report = connection.file().report;

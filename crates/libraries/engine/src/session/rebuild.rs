@@ -19,8 +19,8 @@ use super::Access;
 use super::references::{self, Reference};
 use super::schema::{self, text, value_of};
 use crate::connection::Connection;
-use crate::ffi::{SqliteError, Statement, sys};
-use crate::sql::{Kind, SavepointStep, Table, TableChange, sets_foreign_keys, statements};
+use crate::ffi::{SqliteError, sys};
+use crate::sql::{Kind, SavepointStep, Table, TableChange, sets_foreign_keys};
 
 /// What the open transaction must make good before it commits.
 #[derive(Default)]
@@ -205,11 +205,8 @@ fn announced_copy(connection: &Connection, keys_off: &KeysOff, table: &str) -> R
 
 /// If `sql` writes to either end of a key that a drop broke, notes the orphans of every key that it could break.
 fn doubt_keys(connection: &Connection, sql: &str) -> Result<(), Error> {
-    let (drops, policy) = (&connection.hooks().drops, &connection.hooks().policy);
-    policy.written.replace(Some(BTreeSet::new()));
-    let prepared = Statement::prepare(connection.handle(), statements(sql).next().unwrap_or(sql)).map(drop);
-    let written = policy.written.take().unwrap_or_default();
-    prepared.map_err(|error| connection.explain(error))?;
+    let drops = &connection.hooks().drops;
+    let written: BTreeSet<_> = connection.writes_of(sql)?.into_iter().map(|write| write.table).collect();
     if drops.borrow().examined.contains(&written) {
         return Ok(());
     }

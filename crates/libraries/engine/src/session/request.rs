@@ -13,11 +13,13 @@ use super::room::Room;
 use super::{Access, Stream, maybe_committed};
 use crate::connection::Connection;
 use crate::ffi::fiber::{self, Cancelled};
+use crate::prefetch::Work;
 use crate::sql::{self, Kind};
 use crate::{SessionState, WriteLock};
 
 pub(super) struct Request<'a> {
     pub stream: &'a mut Stream,
+    pub work: Work<'a>,
     pub access: Access,
     /// The write lock, if the first statement has already waited for it.
     pub early_lock: Option<Result<Box<dyn WriteLock>, Error>>,
@@ -32,9 +34,10 @@ pub(super) struct Request<'a> {
 impl<'a> Request<'a> {
     pub fn serve<T>(
         stream: &'a mut Stream,
+        work: Work<'a>,
         access: Access,
         early_lock: Option<Result<Box<dyn WriteLock>, Error>>,
-        work: impl FnOnce(&mut Self) -> Result<T, Error>,
+        respond: impl FnOnce(&mut Self) -> Result<T, Error>,
     ) -> Result<T, Error> {
         if let Some(connection) = &stream.connection {
             connection.file().report = stream.report;
@@ -42,8 +45,8 @@ impl<'a> Request<'a> {
         let before = stream.state.clone();
         let is_refusable = !before.in_transaction && !before.has_temp_objects;
         let room = Room::new(stream.database.budget().clone());
-        let mut request = Self { stream, access, early_lock, room, index: 0, step: 0, is_refusable };
-        let answer = work(&mut request);
+        let mut request = Self { stream, work, access, early_lock, room, index: 0, step: 0, is_refusable };
+        let answer = respond(&mut request);
         let stream = request.stream;
         if answer.is_err() && is_refusable {
             stream.drop_connection();

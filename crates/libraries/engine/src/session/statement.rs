@@ -5,15 +5,19 @@ use std::time::Instant;
 use tidewell_hrana::{DescribeParam, DescribeResult, Error, Stmt, StmtResult, code};
 
 use super::cursor::{CHUNK_BYTES, Cursor};
+use super::replay::{Setback, stale};
 use super::request::Request;
 use super::room::{Room, too_large};
-use super::{Access, CommitMark, KeysOff, Report, alter, rebuild};
+use super::transcript::Answer;
+use super::{Access, CommitMark, Report, alter, rebuild};
+use crate::Database;
 use crate::connection::{Connection, Prepared};
 use crate::ffi::{SqliteError, fiber, sys};
-use crate::sql::{self, Kind, Mode};
+use crate::rowids::{Draw, Lease, Numbering, Plan, Reserved};
+use crate::sql::{self, Kind, Mode, no_statement, only_statement};
 
 /// Failures on which SQLite may roll back a whole transaction, though no rule of SQL's says so.
-const LIMIT_CODES: [&str; 6] = [
+pub(super) const LIMIT_CODES: [&str; 6] = [
     code::SQLITE_NOMEM,
     code::SQLITE_FULL,
     code::SQLITE_INTERRUPT,
@@ -28,7 +32,7 @@ impl Request<'_> {
         &mut self,
         text: &str,
         stmt: &Stmt,
-        mut cursor: Option<&mut Cursor<'_>>,
+        cursor: Option<&mut Cursor<'_>>,
     ) -> Result<StmtResult, Error> {
         let early_lock = self.early_lock.take();
         self.check_temp_objects()?;
@@ -45,6 +49,8 @@ impl Request<'_> {
         }
         let started = Instant::now();
         let access = if self.stream.is_readonly_transaction { Access::ReadOnly } else { self.access };
+        let is_concurrent = access != Access::ReadOnly && self.stream.takes_for_concurrent(text, self.work);
+        let text = if is_concurrent { "BEGIN CONCURRENT" } else { text };
         // Writers queue without a connection, so that they all use the same warm one in turn.
         let locks_first =
             || self.stream.connection.is_none() && access == Access::ReadWrite && Kind::of(text).needs_lock();
@@ -53,7 +59,6 @@ impl Request<'_> {
             lock => lock.transpose()?,
         };
         self.stream.connect()?;
-        let keys_off = self.stream.database.keys_off();
         let connection = self.stream.connection.as_mut().expect("it has just connected");
         let kind = connection.cached_kind(text).map_or_else(|| only_statement(text).map(Kind::of), Ok)?;
         if let Some(lock) = lock {
@@ -63,17 +68,18 @@ impl Request<'_> {
         let was_in_transaction = !connection.handle().is_autocommit();
         connection.file().access = access;
 
-        let used_bytes = self.room.used_bytes();
-        let result = loop {
-            let (room, is_alone) = (&mut self.room, self.stream.is_single);
-            let result = Run { connection, keys_off, room, cursor: cursor.as_deref_mut(), is_alone }
-                .attempt(text, kind, stmt);
-            let Err(error) = &result else { break result };
-            self.room.shrink_to(used_bytes);
-            if error.code != code::SQLITE_BUSY || !connection.file().should_restart() {
-                break result;
+        let result = match self.run_until_done((text, kind, stmt), cursor) {
+            Ok(result) => result,
+            Err(Setback::Refused(error)) => Err(error),
+            Err(Setback::Lost(error)) => {
+                // As in SQLite, a COMMIT that is busy leaves its transaction for the client to roll back.
+                if kind != Kind::Commit || error.code == code::SQLITE_BUSY || fiber::is_cancelled() {
+                    self.stream.abort(&error.message);
+                }
+                return Err(error);
             }
         };
+        let connection = self.stream.connection.as_mut().expect("it has kept its connection");
         connection.end_statement();
 
         let is_autocommit = connection.handle().is_autocommit();
@@ -168,29 +174,61 @@ impl Request<'_> {
 }
 
 /// One try at a statement, on one snapshot.
-struct Run<'a, 'b> {
-    connection: &'a mut Connection,
-    keys_off: &'a KeysOff,
-    room: &'a mut Room,
-    cursor: Option<&'a mut Cursor<'b>>,
+pub(super) struct Run<'a, 'b> {
+    pub connection: &'a mut Connection,
+    pub database: &'a Database,
+    pub lease: &'a mut Option<Lease>,
+    pub room: &'a mut Room,
+    pub cursor: Option<&'a mut Cursor<'b>>,
     /// Its request has no other statement.
-    is_alone: bool,
+    pub is_alone: bool,
+    /// Present if the answer is for a transcript, or is to be compared with one.
+    pub answer: Option<&'a mut Answer>,
+    /// The rowids that it had before, if this is a replay. Its rows then go only to `answer`.
+    pub replayed: Option<&'a Reserved>,
+    /// The rowids that it has now.
+    pub reserved: Reserved,
 }
 
 impl Run<'_, '_> {
-    fn attempt(&mut self, text: &str, kind: Kind, stmt: &Stmt) -> Result<StmtResult, Error> {
-        let connection = &mut *self.connection;
+    pub fn attempt(&mut self, text: &str, kind: Kind, stmt: &Stmt) -> Result<StmtResult, Error> {
+        let (connection, rowids) = (&mut *self.connection, self.database.rowids());
+        let may_add_rows = matches!(kind, Kind::Insert | Kind::UpdateOrDelete);
+        let lease =
+            (may_add_rows && rowids.is_used()).then(|| &*self.lease.get_or_insert_with(|| rowids.lease()));
         connection.begin_statement()?;
+        let is_autocommit = connection.handle().is_autocommit();
+        connection.plans.expect(kind, is_autocommit);
+        let Some(lease) = lease else {
+            if may_add_rows {
+                rowids.note_unwatched(connection.file().snapshot().position());
+            }
+            return self.execute(text, kind, stmt);
+        };
+
+        let plan = Plan::of(connection, text, kind)?;
+        if matches!(plan.numbering, Numbering::Natural) {
+            connection.file().may_write_tentatively = false;
+            if connection.file().is_tentative() {
+                return Err(stale());
+            }
+        }
+        if !Draw::begin(connection, rowids, lease, &plan, self.replayed)? {
+            return Err(stale());
+        }
+        let sql = if let Numbering::Reserved { sql, .. } = &plan.numbering { sql } else { text };
+        let result = self.execute(sql, kind, stmt);
+        self.reserved = Draw::end(self.connection).ok_or_else(stale)?;
+        result
+    }
+
+    fn execute(&mut self, text: &str, kind: Kind, stmt: &Stmt) -> Result<StmtResult, Error> {
+        let (connection, keys_off) = (&mut *self.connection, self.database.keys_off());
         if kind == Kind::AlterColumn {
             let altered = alter::alter_column(connection, only_statement(text)?);
             return connection.file().check().and(altered).map(|()| StmtResult::default());
         }
-        let mut prepared = match connection.take_cached(text) {
-            Some(prepared) => prepared,
-            None => connection
-                .prepare(text, only_statement(text)?, kind)
-                .map_err(|error| connection.explain(error))?,
-        };
+        let mut prepared = connection.prepared(text, kind)?;
         let was_autocommit = connection.handle().is_autocommit();
         let has_keys = matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete);
         if has_keys && connection.file().expects_misses() {
@@ -213,7 +251,7 @@ impl Run<'_, '_> {
             connection.refresh_text_indexes()?;
             connection.file().reads_everything = true;
         }
-        let ignores_keys = rebuild::before(connection, self.keys_off, kind, text)?;
+        let ignores_keys = rebuild::before(connection, keys_off, kind, text)?;
         if ignores_keys {
             connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);
         }
@@ -226,7 +264,7 @@ impl Run<'_, '_> {
         }
         self.connection.put_back(prepared);
         if result.is_ok() {
-            rebuild::after(self.connection, self.keys_off, kind, text, was_autocommit)?;
+            rebuild::after(self.connection, keys_off, kind, text, was_autocommit)?;
         }
         result
     }
@@ -251,12 +289,19 @@ impl Run<'_, '_> {
         // A client takes a write's first row for its success, so a write's rows wait for its end.
         let mut cursor = self.cursor.as_deref_mut().filter(|_| statement.is_readonly());
         let mut fits = self.room.take_for(&result.cols);
+        self.answer.iter_mut().for_each(|answer| answer.add_cols(&result.cols));
         while has_row && fits.is_ok() {
             result.rows_read += 1;
             if want_rows {
-                let row = statement.row(self.room.free_bytes()).ok_or_else(too_large);
-                fits = row.and_then(|(row, bytes)| self.room.take(bytes).map(|()| result.rows.push(row)));
-                if fits.is_err() {
+                fits =
+                    statement.row(self.room.free_bytes()).ok_or_else(too_large).and_then(|(row, bytes)| {
+                        self.answer.iter_mut().for_each(|answer| answer.add_row(&row));
+                        if self.replayed.is_some() {
+                            return Ok(());
+                        }
+                        self.room.take(bytes).map(|()| result.rows.push(row))
+                    });
+                if fits.is_err() || self.answer.as_ref().is_some_and(|it| it.cut_at == Some(it.rows)) {
                     break;
                 }
                 if let Some(cursor) = cursor.as_mut().filter(|_| self.room.used_bytes() >= CHUNK_BYTES) {
@@ -284,19 +329,6 @@ impl Run<'_, '_> {
         result.last_insert_rowid = (*kind == Kind::Insert).then(|| handle.last_insert_rowid());
         Ok(result)
     }
-}
-
-fn only_statement(text: &str) -> Result<&str, Error> {
-    let mut statements = sql::statements(text);
-    let first = statements.next().ok_or_else(no_statement)?;
-    match statements.next() {
-        Some(_) => Err(Error::new(code::SQL_MANY_STATEMENTS, "the SQL text holds more than one statement")),
-        None => Ok(first),
-    }
-}
-
-fn no_statement() -> Error {
-    Error::new(code::SQL_NO_STATEMENT, "the SQL text holds no statement")
 }
 
 fn aborted_error(reason: &str) -> Error {

@@ -2,6 +2,8 @@
 
 use std::iter;
 
+use tidewell_hrana::{Error, code};
+
 use super::pragmas;
 use super::tokens::{Tokens, tokens};
 
@@ -27,9 +29,36 @@ pub fn statements(script: &str) -> impl Iterator<Item = &str> {
     })
 }
 
+pub fn only_statement(text: &str) -> Result<&str, Error> {
+    let mut statements = statements(text);
+    let first = statements.next().ok_or_else(no_statement)?;
+    match statements.next() {
+        Some(_) => Err(Error::new(code::SQL_MANY_STATEMENTS, "the SQL text holds more than one statement")),
+        None => Ok(first),
+    }
+}
+
+pub fn no_statement() -> Error {
+    Error::new(code::SQL_NO_STATEMENT, "the SQL text holds no statement")
+}
+
 pub fn mentions_integrity_check(statement: &str) -> bool {
     let names = ["integrity_check", "quick_check", "pragma_integrity_check", "pragma_quick_check"];
     tokens(statement).any(|token| token.is_any(&names))
+}
+
+/// Whether `text` is a `BEGIN`, deferred or immediate, and nothing else.
+pub fn is_plain_begin(text: &str) -> bool {
+    let mut tokens = tokens(text);
+    tokens.accept("BEGIN") && {
+        _ = tokens.accept("DEFERRED") || tokens.accept("IMMEDIATE");
+        ends_a_begin(tokens)
+    }
+}
+
+fn ends_a_begin(mut tokens: Tokens<'_>) -> bool {
+    tokens.accept("TRANSACTION");
+    tokens.all(|token| token.is(";"))
 }
 
 fn skip_explain(tokens: &mut Tokens<'_>) -> bool {
@@ -57,6 +86,8 @@ pub enum Kind {
     BeginWrite,
     /// libSQL's `BEGIN [TRANSACTION] READONLY`.
     BeginReadOnly,
+    /// `BEGIN CONCURRENT [TRANSACTION]`.
+    BeginConcurrent,
     Commit,
     Rollback,
     /// SAVEPOINT, RELEASE or ROLLBACK TO.
@@ -97,6 +128,13 @@ impl Kind {
             () if verb.is("BEGIN") && (tokens.accept("IMMEDIATE") || tokens.accept("EXCLUSIVE")) => {
                 Self::BeginWrite
             }
+            () if verb.is("BEGIN") && tokens.accept("CONCURRENT") => {
+                if ends_a_begin(tokens) {
+                    Self::BeginConcurrent
+                } else {
+                    Self::Begin
+                }
+            }
             () if verb.is("BEGIN") => {
                 tokens.accept("TRANSACTION");
                 let is_readonly = tokens.accept("READONLY") && tokens.all(|token| token.is("TRANSACTION"));
@@ -125,6 +163,14 @@ impl Kind {
         matches!(self, Self::Insert | Self::UpdateOrDelete | Self::BeginWrite)
     }
 
+    /// Whether a concurrent transaction may run a statement of this kind without the write lock.
+    pub fn is_replayable(self) -> bool {
+        !matches!(
+            self,
+            Self::Commit | Self::Pragma { may_write: true } | Self::Vacuum | Self::AlterColumn | Self::Other
+        )
+    }
+
     /// Whether a statement of this kind could have changed a database, whatever its schema was.
     pub fn may_write(self) -> bool {
         match self {
@@ -132,6 +178,7 @@ impl Kind {
             | Self::Begin
             | Self::BeginWrite
             | Self::BeginReadOnly
+            | Self::BeginConcurrent
             | Self::Commit
             | Self::Rollback
             | Self::Savepoint => false,

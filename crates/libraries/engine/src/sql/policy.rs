@@ -28,6 +28,15 @@ pub enum Mode {
 /// A schema, and a name in lower case.
 pub type Table = (&'static str, String);
 
+/// A change that a statement would make.
+pub struct Write {
+    /// `SQLITE_INSERT`, `SQLITE_UPDATE` or `SQLITE_DELETE`.
+    pub action: c_int,
+    pub table: Table,
+    /// The one that an update sets.
+    pub column: Option<String>,
+}
+
 #[derive(Default)]
 pub struct Policy {
     pub mode: Cell<Mode>,
@@ -41,8 +50,8 @@ pub struct Policy {
     pub touched_settings: RefCell<BTreeSet<&'static str>>,
     /// Whether the temporary database may have been written. No other stream may then have the connection.
     pub touched_temp: Cell<bool>,
-    /// While present, gathers the tables that statements being prepared would write, through triggers and actions too.
-    pub written: RefCell<Option<BTreeSet<Table>>>,
+    /// While present, gathers the changes that statements being prepared would make, through triggers and actions too.
+    pub written: RefCell<Option<Vec<Write>>>,
 }
 
 impl Policy {
@@ -64,7 +73,8 @@ impl Policy {
             && let Some(written) = &mut *self.written.borrow_mut()
         {
             let name = String::from_utf8_lossy(table).to_ascii_lowercase();
-            written.insert((if is_temp { "temp" } else { "main" }, name));
+            let column = second.map(|name| String::from_utf8_lossy(name).into_owned());
+            written.push(Write { action, table: (if is_temp { "temp" } else { "main" }, name), column });
         }
         match action {
             _ if mode == Mode::Trusted => {}

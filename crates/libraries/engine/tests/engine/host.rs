@@ -21,6 +21,7 @@ pub struct Conditions {
     /// So many of the next prefetches that are waited for are given up.
     pub failing_prefetches: usize,
     pub lock_is_awaited: bool,
+    pub has_concurrent_transactions: bool,
     /// While set, a page arrives this long after it is first asked for.
     pub latency: Option<Duration>,
     pub arrivals: HashMap<PageNo, Instant>,
@@ -48,6 +49,10 @@ impl Storage for Conditioned<MemoryStorage> {
             Ok(Box::new(Conditioned(self.0.lock().await?, self.1.clone())) as _)
         }
         .boxed()
+    }
+
+    fn has_concurrent_transactions(&self) -> bool {
+        self.1.lock().has_concurrent_transactions
     }
 }
 

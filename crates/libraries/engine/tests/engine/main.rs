@@ -2,6 +2,7 @@
 
 mod alter_column;
 mod cold;
+mod concurrent;
 mod data_version;
 mod differential;
 mod host;
@@ -14,6 +15,7 @@ mod random_sql;
 mod rebuilds;
 mod routes;
 mod sandbox;
+mod serial;
 mod storage;
 mod streams;
 mod urgency;
