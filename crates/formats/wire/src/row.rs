@@ -81,16 +81,54 @@ impl Row {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredSettings", into = "StoredSettings")]
 pub struct Settings {
     /// Absent for the cluster's default.
     pub idle_timeout_ms: Option<u64>,
     /// How far back a branch or a restore can reach.
     pub history_ms: u64,
+    /// A plain `BEGIN` means `BEGIN CONCURRENT`.
+    pub concurrent_transactions: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { idle_timeout_ms: None, history_ms: 24 * 60 * 60 * 1000 }
+        Self { idle_timeout_ms: None, history_ms: 24 * 60 * 60 * 1000, concurrent_transactions: false }
+    }
+}
+
+/// Rows lie inside many stored formats, so settings carry a version of their own. The first version was an optional
+/// time-out and a window, and has the same bytes as the first two variants.
+#[derive(Serialize, Deserialize)]
+enum StoredSettings {
+    Window(u64),
+    TimeoutAndWindow(u64, u64),
+    Second { idle_timeout_ms: Option<u64>, history_ms: u64, concurrent_transactions: bool },
+}
+
+impl From<Settings> for StoredSettings {
+    fn from(Settings { idle_timeout_ms, history_ms, concurrent_transactions }: Settings) -> Self {
+        match idle_timeout_ms {
+            _ if concurrent_transactions => {
+                Self::Second { idle_timeout_ms, history_ms, concurrent_transactions }
+            }
+            Some(timeout) => Self::TimeoutAndWindow(timeout, history_ms),
+            None => Self::Window(history_ms),
+        }
+    }
+}
+
+impl From<StoredSettings> for Settings {
+    fn from(stored: StoredSettings) -> Self {
+        match stored {
+            StoredSettings::Window(history_ms) => Self { history_ms, ..Self::default() },
+            StoredSettings::TimeoutAndWindow(timeout, history_ms) => {
+                Self { idle_timeout_ms: Some(timeout), history_ms, ..Self::default() }
+            }
+            StoredSettings::Second { idle_timeout_ms, history_ms, concurrent_transactions } => {
+                Self { idle_timeout_ms, history_ms, concurrent_transactions }
+            }
+        }
     }
 }
 
@@ -189,4 +227,22 @@ pub struct Usage {
     pub wakes: u64,
     pub commits: u64,
     pub bytes_written: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_core::format::append_postcard;
+
+    use super::*;
+
+    #[test]
+    fn settings_read_their_first_version_and_their_own() {
+        for idle_timeout_ms in [None, Some(0), Some(30_000)] {
+            let first = append_postcard(&(idle_timeout_ms, 77_u64), Vec::new());
+            let plain = Settings { idle_timeout_ms, history_ms: 77, concurrent_transactions: false };
+            assert_eq!(postcard::from_bytes(&first), Ok(plain.clone()));
+            let concurrent = Settings { concurrent_transactions: true, ..plain };
+            assert_eq!(postcard::from_bytes(&append_postcard(&concurrent, Vec::new())), Ok(concurrent));
+        }
+    }
 }

@@ -106,6 +106,8 @@ pub struct Metrics {
     pub commits: Counter,
     pub large_commits: Counter,
     pub aborted_transactions: Counter,
+    pub replays: Counter,
+    pub conflicts: Counter,
     pub fetched_pages: Counter,
     pub fetch_seconds: Histogram,
 }
@@ -126,6 +128,11 @@ impl Metrics {
             commits: counter("commits", "Transactions queued for the log"),
             large_commits: counter("large_commits", "Transactions that went to the store instead of the log"),
             aborted_transactions: counter("aborted_transactions", "Transactions rolled back for idling"),
+            replays: counter(
+                "replays",
+                "Transactions run again under the write lock, after others committed",
+            ),
+            conflicts: counter("conflicts", "Replays that failed, since an answer had changed"),
             fetched_pages: counter("fetched_pages", "Pages read from page servers"),
             fetch_seconds: registry.seconds("compute_fetch_seconds", "Reads from page servers"),
         }

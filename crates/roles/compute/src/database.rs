@@ -7,12 +7,10 @@ use parking_lot::Mutex;
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::row::{Row, Usage};
 use tokio::sync::{Notify, SetOnce};
-use tokio::time::Instant;
 
 use crate::activity::Activity;
 use crate::claim::Claim;
 use crate::context::Context;
-use crate::lease::LEASE;
 use crate::pages::Pages;
 use crate::primary::Primary;
 use crate::replica::Replica;
@@ -30,7 +28,6 @@ pub struct Database {
     pub streams: Streams,
     pub activity: Mutex<Activity>,
     pub suspend_asked: Notify,
-    inherit_until: Mutex<Instant>,
     /// Set once the compute no longer lists it: to true if it was suspended, and to false if it was taken away.
     pub gone: SetOnce<bool>,
 }
@@ -50,7 +47,6 @@ impl Database {
             streams: Streams::new(context, position),
             activity: Mutex::new(Activity::new()),
             suspend_asked: Notify::new(),
-            inherit_until: Mutex::new(Instant::now() + LEASE),
             gone: SetOnce::new(),
         })
     }
@@ -72,17 +68,6 @@ impl Database {
 
     pub fn writer_waits(&self) -> bool {
         self.primary().is_some_and(|primary| primary.writer_waits())
-    }
-
-    /// False once in a while, so that the write lock's holder asks the log nodes again, and is aborted unless they
-    /// confirm. On a primary that has been replaced unawares, it could otherwise outlast its token without end.
-    pub fn may_inherit_confirmation(&self) -> bool {
-        let (now, mut until) = (Instant::now(), self.inherit_until.lock());
-        let may = now < *until;
-        if !may {
-            *until = now + LEASE;
-        }
-        may
     }
 
     /// The claim's total so far.

@@ -110,6 +110,9 @@ pub struct Settings {
     /// How far back a branch or a restore can reach
     #[arg(long, value_name = "MS")]
     history_ms: Option<u64>,
+    /// Take BEGIN for BEGIN CONCURRENT, so that an ORM's transactions overlap. A COMMIT can then fail on a conflict
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    concurrent_transactions: Option<bool>,
 }
 
 #[derive(clap::Args, serde::Serialize)]

@@ -5,6 +5,7 @@
 
 mod install;
 mod lost_gateway;
+mod overlapping;
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;

@@ -9,6 +9,7 @@ mod catalog_behind;
 mod cli;
 mod clients;
 mod commits;
+mod concurrent;
 mod conditions;
 mod damage;
 mod disks;

@@ -216,4 +216,8 @@ impl Storage for PrimaryStorage {
     fn lock(&self) -> BoxFuture<'_, Result<Box<dyn WriteLock>, Error>> {
         Box::pin(async { Ok(Box::new(self.0.take_turn().await.map_err(failure::for_statement)?) as _) })
     }
+
+    fn has_concurrent_transactions(&self) -> bool {
+        self.0.pages.claim.row().settings.concurrent_transactions
+    }
 }

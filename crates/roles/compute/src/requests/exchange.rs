@@ -87,7 +87,7 @@ impl Exchange {
         let transaction_at = baton.filter(|_| was_in_transaction).map(|baton| baton.position);
         let confirmation = match visit.primary() {
             Some(_) if visit.is_confirmed => Confirmation::Given,
-            Some(_) if session.holds_write_lock() && visit.may_inherit_confirmation() => {
+            Some(_) if session.holds_snapshot() && visit.streams.may_inherit_confirmation(ticket.stream) => {
                 Confirmation::Inherited
             }
             Some(primary) if !likely_to_commit(was_in_transaction) => {
@@ -135,6 +135,11 @@ impl Exchange {
     /// Waits until the session's last request may be answered, and gives the position to report.
     pub async fn conclude(&mut self, session: &mut Session) -> Result<Position, Cut> {
         let report = session.report();
+        if report.replays > 0 {
+            let metrics = &self.visit.context().metrics;
+            metrics.replays.inc_by(report.replays.into());
+            metrics.conflicts.inc_by(report.conflicts.into());
+        }
         if self.listed && report.commits > 0 {
             self.visit.streams.note_commit(self.ticket.stream, report.seen);
         }

@@ -21,6 +21,7 @@ use self::endings::Endings;
 pub use self::endings::Fate;
 use crate::context::Context;
 use crate::failure;
+use crate::lease::LEASE;
 
 pub const TRANSACTION_IDLE_MAX: Duration = Duration::from_secs(60);
 /// For one that holds the write lock while another writer waits.
@@ -52,6 +53,7 @@ struct Held {
     /// It is to be dropped once its running request has ended.
     given_up: bool,
     carriers: Carriers,
+    inherit_until: Instant,
 }
 
 /// The baton has been used before.
@@ -126,6 +128,18 @@ impl Streams {
         Ok(Some(session))
     }
 
+    /// False once in a while, so that a transaction asks the log nodes again, and is aborted unless they confirm. On a
+    /// primary that has been replaced unawares, it could otherwise outlast its token without end.
+    pub fn may_inherit_confirmation(&self, stream: u64) -> bool {
+        let (now, mut table) = (Instant::now(), self.table.lock());
+        let Some(held) = table.held.get_mut(&stream) else { return false };
+        let may = now < held.inherit_until;
+        if !may {
+            held.inherit_until = now + LEASE;
+        }
+        may
+    }
+
     /// Resolves once a request waits for the one that is running on the stream.
     pub async fn awaited(&self, stream: u64) {
         loop {
@@ -156,6 +170,7 @@ impl Streams {
                 aborted: false,
                 given_up: false,
                 carriers: Carriers::new(gateway),
+                inherit_until: Instant::now() + LEASE,
             },
         );
         self.context.metrics.held_streams.inc();

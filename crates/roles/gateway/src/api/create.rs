@@ -35,6 +35,7 @@ pub struct NewDatabase {
     name: String,
     idle_timeout_ms: Option<u64>,
     history_ms: Option<u64>,
+    concurrent_transactions: Option<bool>,
     /// For the admin: the team that will own it.
     team: Option<String>,
     from: Option<Source>,
@@ -59,9 +60,11 @@ pub async fn create(
     State(gateway): Shared,
     meant: Meant,
     Caller(grant): Caller,
-    Input(NewDatabase { name, idle_timeout_ms, history_ms, team, from }): Input<NewDatabase>,
+    Input(new): Input<NewDatabase>,
 ) -> Result<(StatusCode, Json<DatabaseDetail>)> {
-    let row = gateway.new_row(&grant, name, team, SettingsChange { idle_timeout_ms, history_ms }).await?;
+    let NewDatabase { name, idle_timeout_ms, history_ms, concurrent_transactions, team, from } = new;
+    let settings = SettingsChange { idle_timeout_ms, history_ms, concurrent_transactions };
+    let row = gateway.new_row(&grant, name, team, settings).await?;
     let row = match from {
         None => gateway.record(&grant, row, None).await?,
         Some(source) => gateway.to_the_end(gateway.clone().derive(grant.clone(), row, source, meant)).await?,

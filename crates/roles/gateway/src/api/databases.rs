@@ -76,6 +76,7 @@ pub struct DatabaseDetail {
     /// Null for the cluster's default.
     idle_timeout_ms: Option<u64>,
     history_ms: u64,
+    concurrent_transactions: bool,
     /// For the admin: where its layers are listed in the store.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -90,6 +91,8 @@ pub struct SettingsChange {
     pub idle_timeout_ms: Option<u64>,
     /// How far back a branch or a restore can reach. A day by default.
     pub history_ms: Option<u64>,
+    /// Whether `BEGIN`, deferred or immediate, means `BEGIN CONCURRENT`. It doesn't by default.
+    pub concurrent_transactions: Option<bool>,
 }
 
 impl SettingsChange {
@@ -104,6 +107,7 @@ impl SettingsChange {
         Ok(Settings {
             idle_timeout_ms: self.idle_timeout_ms.or(settings.idle_timeout_ms),
             history_ms: self.history_ms.unwrap_or(settings.history_ms),
+            concurrent_transactions: self.concurrent_transactions.unwrap_or(settings.concurrent_transactions),
         })
     }
 }
@@ -130,6 +134,7 @@ impl DatabaseDetail {
             replicas: row.replicas.iter().map(|replica| replica.process.node.to_string()).collect(),
             idle_timeout_ms: row.settings.idle_timeout_ms,
             history_ms: row.settings.history_ms,
+            concurrent_transactions: row.settings.concurrent_transactions,
             head: row.head.filter(|_| *grant == Grant::Admin),
             name: row.name,
             team: row.team,

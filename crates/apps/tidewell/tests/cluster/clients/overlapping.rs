@@ -1,0 +1,30 @@
+//! ORMs whose transactions overlap, on databases with and without `concurrent_transactions`.
+
+use serde_json::json;
+use tidewell_testkit::PATIENCE;
+
+use super::{Application, installed};
+use crate::start;
+
+const SCHEMA: &str = "
+    CREATE TABLE Author (id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT NOT NULL UNIQUE);
+    CREATE TABLE notes (id INTEGER PRIMARY KEY AUTOINCREMENT, written DATETIME NOT NULL, isPublic BOOLEAN NOT NULL,
+        authorId INTEGER NOT NULL REFERENCES Author)";
+
+#[tokio::test]
+async fn transactions_that_share_no_row_never_fail() {
+    let (node, ..) = installed().await;
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let cases =
+        [("prisma", "prisma", false), ("prisma-concurrent", "prisma", true), ("drizzle", "drizzle", true)];
+    for (name, orm, is_concurrent) in cases {
+        api.post("databases", json!({"name": name, "concurrent_transactions": is_concurrent})).await;
+        api.database(name).run(SCHEMA).await;
+        let line = format!("node overlapping.js {orm}");
+        let mut application = Application::on_existing(&api, name, "http", node, &line).await;
+        let status = tokio::time::timeout(PATIENCE, application.child.wait()).await;
+        assert!(status.unwrap().unwrap().success(), "{name} failed");
+        assert_eq!(api.database(name).value("SELECT count(*) FROM notes").await, 200);
+    }
+}
