@@ -61,6 +61,8 @@ enum Command {
     Idle(idle::Options),
     /// Run the same transactions on Tidewell and on PostgreSQL with two standbys
     Versus(versus::Options),
+    /// Send transactions a statement at a time, as ORMs do, to Tidewell and to PostgreSQL
+    Interactive(interactive::Options),
     /// Kill and pause each role under load, and measure the gaps that clients see
     Failover(failover::Options),
     /// Throttle, stop and restore uploads under load
@@ -116,6 +118,7 @@ impl Cli {
             Command::Writers(options) => writers::run(options, &bench().await?).await,
             Command::Idle(options) => idle::run(options, &bench().await?).await,
             Command::Versus(options) => versus::run(options, &self.target, bench, report).await,
+            Command::Interactive(options) => interactive::run(options, &self.target, bench, report).await,
             Command::Failover(options) => failover::run(options, &bench().await?).await,
             Command::UploadLag(options) => upload_lag::run(options, &bench().await?).await,
             Command::Churn(options) => churn::run(options, &bench().await?).await,

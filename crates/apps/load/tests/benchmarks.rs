@@ -140,6 +140,16 @@ async fn versus_runs_each_kind_of_work() {
     assert_eq!(figures.matches(" tw: ").count(), 5, "{figures}");
 }
 
+#[tokio::test]
+async fn interactive_checks_what_clients_were_told() {
+    let interactive = "interactive --begin deferred --clients 1 --seconds 0.1 --rows 10";
+    let figures = load(&*Mock::start(Flaw::None).await, interactive).await.unwrap();
+    assert_eq!(figures.matches("us deferred: ").count(), 4, "{figures}");
+    let checkout =
+        format!("{interactive} --work checkout --client-delay-us 0 --seconds 1").replace("--seconds 0.1", "");
+    assert!(load(&*Mock::start(Flaw::LosesUpdates).await, &checkout).await.is_err());
+}
+
 /// Writes a cluster.json whose nodes are processes that only sleep.
 fn describe(mock: &Mock, dir: &Path, roles: &[&str]) -> Vec<Child> {
     let sleeper = ["sleep", "100", "100"];

@@ -45,10 +45,13 @@ pub struct Database {
     pool: Arc<Pool>,
     patience: Duration,
     refusals: Option<Refusals>,
+    /// For transactions that are sent a statement at a time.
+    begin: &'static str,
 }
 
 enum Failure {
     Refused(String),
+    Conflict(String),
     Unknown(String),
     Fatal(anyhow::Error),
 }
@@ -61,6 +64,7 @@ impl Database {
             pool: pool.clone(),
             patience: PATIENCE,
             refusals: None,
+            begin: "BEGIN IMMEDIATE",
         }
     }
 
@@ -70,6 +74,10 @@ impl Database {
 
     pub fn with_refusals(&self, refusals: Refusals) -> Self {
         Self { refusals: Some(refusals), ..self.clone() }
+    }
+
+    pub fn beginning_with(self, begin: &'static str) -> Self {
+        Self { begin, ..self }
     }
 
     pub fn replica(&self) -> Self {
@@ -103,7 +111,7 @@ impl Database {
         baton: Option<String>,
         statements: &[Statement],
     ) -> Result<Answer, Failure> {
-        let [begin, commit] = ["BEGIN IMMEDIATE", "COMMIT"].map(|sql| Statement::new(sql, []));
+        let [begin, commit] = [self.begin, "COMMIT"].map(|sql| Statement::new(sql, []));
         let (mut baton, _) =
             self.send(&pipeline(baton.as_deref(), false, |out| write_execute(out, &begin))).await?;
         let mut outcomes = Vec::new();
@@ -123,13 +131,17 @@ impl Database {
     where
         F: Future<Output = Result<Answer, Failure>>,
     {
-        let (mut unknown_attempts, mut reason) = (0, String::new());
+        let (mut unknown_attempts, mut conflicts, mut reason) = (0, 0, String::new());
         let attempts = async {
             loop {
                 let sent = Instant::now();
                 reason = match attempt().await {
-                    Ok(answer) => return Ok(Answer { unknown_attempts, ..answer }),
+                    Ok(answer) => return Ok(Answer { unknown_attempts, conflicts, ..answer }),
                     Err(Failure::Fatal(error)) => return Err(error),
+                    Err(Failure::Conflict(why)) => {
+                        (conflicts, reason) = (conflicts + 1, why);
+                        continue;
+                    }
                     Err(Failure::Refused(reason)) => {
                         self.refusals.iter().for_each(|refusals| refusals.waits.record(sent.elapsed()));
                         reason
@@ -167,11 +179,18 @@ impl Database {
         let mut outcomes = Vec::new();
         for entry in reply.results {
             let result = entry.response.and_then(|response| response.result);
-            entry.error.map_or(Ok(()), Err)?;
+            if let Some(failure) = entry.error.map(Failure::from) {
+                // Its transaction is still open, and would hold a place on the server.
+                if let (Failure::Conflict(_), Some(baton)) = (&failure, &reply.baton) {
+                    let rollback = |out: &mut Vec<u8>| write_execute(out, &Statement::new("ROLLBACK", []));
+                    _ = self.pool.post(&self.path, &pipeline(Some(baton), true, rollback)).await;
+                }
+                return Err(failure);
+            }
             result.map_or(Ok(()), |result| result.collect_into(&mut outcomes))?;
         }
         let position = response.position.context("no Tidewell-Position header").map_err(Failure::Fatal)?;
-        Ok((reply.baton, Answer { outcomes, position, unknown_attempts: 0 }))
+        Ok((reply.baton, Answer { outcomes, position, ..Answer::default() }))
     }
 }
 
@@ -323,12 +342,14 @@ impl Cell<'_> {
 #[derive(Deserialize)]
 struct Error {
     code: String,
+    extended_code: Option<String>,
     message: String,
 }
 
 impl From<Error> for Failure {
-    fn from(Error { code, message }: Error) -> Self {
+    fn from(Error { code, extended_code, message }: Error) -> Self {
         match code.as_str() {
+            _ if extended_code.as_deref() == Some("SQLITE_BUSY_SNAPSHOT") => Self::Conflict(message),
             "OVERLOADED" | "UNAVAILABLE" | "TRANSACTION_ABORTED" | "SQLITE_BUSY" => Self::Refused(message),
             "OUTCOME_UNKNOWN" => Self::Unknown(message),
             _ => Self::Fatal(anyhow!("{code}: {message}")),

@@ -3,6 +3,7 @@
 
 use std::{
     io::{self, Write},
+    net::{SocketAddr, ToSocketAddrs},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering},
@@ -64,6 +65,17 @@ impl Pool {
             is_watched: AtomicBool::new(false),
             failing: watch::Sender::new(vec![false; urls.len()]),
         })
+    }
+
+    /// Another pool, which dials the address that `detour` gives for each gateway's.
+    pub fn through(&self, mut detour: impl FnMut(SocketAddr) -> Result<SocketAddr>) -> Result<Self> {
+        let url = |address: &String| {
+            let gateway =
+                address.to_socket_addrs()?.next().with_context(|| format!("{address} is unknown"))?;
+            Ok(format!("http://{}", detour(gateway)?))
+        };
+        let urls = self.addresses.iter().map(url).collect::<Result<Vec<_>>>()?;
+        Self::new(&urls, &self.token, self.permits.available_permits())
     }
 
     /// Checks each gateway's health, as a balancer does. Requests leave one that fails while another passes.

@@ -56,6 +56,8 @@ pub struct Answer {
     pub position: u64,
     /// Earlier attempts that may have committed too.
     pub unknown_attempts: u64,
+    /// Earlier attempts that conflicted with other transactions.
+    pub conflicts: u64,
 }
 
 impl Answer {
@@ -92,6 +94,7 @@ pub trait Session: Send + 'static {
     /// Runs the statements as one transaction, in one round trip.
     fn run(&mut self, statements: &[Statement]) -> impl Future<Output = Result<Answer>> + Send;
 
-    /// Runs them as one transaction, with a round trip for each, and for BEGIN and COMMIT.
+    /// Runs them as one transaction, with a round trip for each, and for BEGIN and COMMIT. After a
+    /// conflict it tries again.
     fn run_stepwise(&mut self, statements: &[Statement]) -> impl Future<Output = Result<Answer>> + Send;
 }

@@ -22,7 +22,15 @@ const INT8: u32 = 20;
 const TEXT: u32 = 25;
 const BINARY: [i16; 1] = [1];
 
+/// The transaction could not be serialized, or was chosen to end a deadlock.
+#[derive(Debug, thiserror::Error)]
+#[error("PostgreSQL: the transaction conflicts with another")]
+struct Conflict;
+
 pub struct Postgres {
+    pub database: String,
+    /// For transactions that are sent a statement at a time.
+    pub begin: &'static str,
     socket: TcpStream,
     to_send: BytesMut,
     received: BytesMut,
@@ -36,7 +44,15 @@ impl Postgres {
         let socket = TcpStream::connect(("127.0.0.1", port)).await?;
         socket.set_nodelay(true)?;
         let (to_send, received, prepared, column_types) = Default::default();
-        let mut client = Self { socket, to_send, received, prepared, column_types };
+        let mut client = Self {
+            database: database.into(),
+            begin: "BEGIN",
+            socket,
+            to_send,
+            received,
+            prepared,
+            column_types,
+        };
         frontend::startup_message([("user", "postgres"), ("database", database)], &mut client.to_send)?;
         client.round_trip(&[]).await?;
         Ok(client)
@@ -46,6 +62,15 @@ impl Postgres {
     pub async fn command(&mut self, sql: &str) -> Result<()> {
         frontend::query(sql, &mut self.to_send)?;
         self.round_trip(&[]).await.map(drop)
+    }
+
+    async fn attempt_stepwise(&mut self, statements: &[Statement]) -> Result<Vec<Outcome>> {
+        let mut outcomes = Vec::new();
+        self.command(self.begin).await?;
+        for statement in statements {
+            outcomes.extend(self.run(std::slice::from_ref(statement)).await?.outcomes);
+        }
+        self.command("COMMIT").await.map(|()| outcomes)
     }
 
     /// Queues one statement, and gives its number.
@@ -89,7 +114,7 @@ impl Postgres {
     /// Sends what is queued, and reads until the server is ready again.
     async fn round_trip(&mut self, statements: &[usize]) -> Result<Vec<Outcome>> {
         self.socket.write_all_buf(&mut self.to_send).await?;
-        let (mut outcomes, mut rows) = (Vec::new(), Vec::new());
+        let (mut outcomes, mut rows, mut has_conflict) = (Vec::new(), Vec::new(), false);
         loop {
             let Some(message) = Message::parse(&mut self.received)? else {
                 self.received.reserve(8192);
@@ -101,7 +126,15 @@ impl Postgres {
             };
             let current = statements.get(outcomes.len()).map(|&number| &mut self.column_types[number]);
             match (message, current) {
+                (Message::ReadyForQuery(_), _) if has_conflict => bail!(Conflict),
                 (Message::ReadyForQuery(_), _) => return Ok(outcomes),
+                (Message::ErrorResponse(body), _)
+                    if body
+                        .fields()
+                        .any(|it| Ok(it.type_() == b'C' && it.value_bytes().starts_with(b"40")))? =>
+                {
+                    has_conflict = true;
+                }
                 (Message::ErrorResponse(body), _) => {
                     let text =
                         body.fields().find(|field| Ok(field.type_() == b'M'))?.context("an empty error")?;
@@ -143,12 +176,13 @@ impl Session for Postgres {
     }
 
     async fn run_stepwise(&mut self, statements: &[Statement]) -> Result<Answer> {
-        let mut answer = Answer::default();
-        self.command("BEGIN").await?;
-        for statement in statements {
-            answer.outcomes.extend(self.run(std::slice::from_ref(statement)).await?.outcomes);
+        let mut conflicts = 0;
+        loop {
+            match self.attempt_stepwise(statements).await {
+                Err(error) if error.is::<Conflict>() => self.command("ROLLBACK").await?,
+                outcomes => return Ok(Answer { outcomes: outcomes?, conflicts, ..Answer::default() }),
+            }
+            conflicts += 1;
         }
-        self.command("COMMIT").await?;
-        Ok(answer)
     }
 }

@@ -211,7 +211,7 @@ impl Own {
 pub struct Cluster {
     pub admin: Admin,
     pub store: Store,
-    pool: Arc<Pool>,
+    pub pool: Arc<Pool>,
     port: u16,
     description: Option<PathBuf>,
     rig: Option<Rig>,

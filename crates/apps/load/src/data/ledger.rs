@@ -16,6 +16,9 @@ const BLOBS_PER_COMMIT: u64 = 5;
 pub const BULK_COMMIT_BYTES: f64 = BLOB_BYTES as f64 * BLOBS_PER_COMMIT as f64;
 const PAY: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = ?1";
 const NAME: &str = "SELECT name FROM accounts WHERE id = ?1";
+const BALANCE: &str = "SELECT balance FROM accounts WHERE id = ?1";
+const PLACE: &str = "INSERT INTO orders (number, account) VALUES (?1, ?2)";
+const PLACE_FOR_ID: &str = "INSERT INTO orders (number, account) VALUES (?1, ?2) RETURNING id";
 const NAME_PREFIX: &str = "An account holder with a name and a postal address of the usual length, number ";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -28,6 +31,8 @@ pub enum Work {
     Order,
     /// The order, a statement at a time
     Stepwise,
+    /// The same with even keys, but it reads the balance that it changes, and is told its order's id
+    Checkout,
     /// 100 KB of incompressible rows
     Bulk,
     /// One row by its key
@@ -41,6 +46,10 @@ pub struct Ledger {
     salt: u64,
     acknowledged: AtomicU64,
     unknown: AtomicU64,
+    conflicts: AtomicU64,
+    /// The sums of what committed checkouts were told.
+    balances: AtomicU64,
+    ids: AtomicU64,
 }
 
 fn blob(seed: u64) -> Value {
@@ -51,7 +60,13 @@ fn blob(seed: u64) -> Value {
 
 impl Ledger {
     pub fn new(accounts: u64, work: Work) -> Self {
-        Self { accounts, work, salt: fastrand::u64(..), acknowledged: 0.into(), unknown: 0.into() }
+        let (acknowledged, unknown, conflicts, balances, ids) = Default::default();
+        Self { accounts, work, salt: fastrand::u64(..), acknowledged, unknown, conflicts, balances, ids }
+    }
+
+    /// How many tries have failed on a conflict.
+    pub fn conflicts(&self) -> u64 {
+        self.conflicts.load(Relaxed)
     }
 
     pub async fn create(&self, session: &mut impl Session) -> Result<()> {
@@ -70,7 +85,7 @@ impl Ledger {
         match self.work {
             Work::Update | Work::EvenUpdate | Work::Read => {}
             Work::Bulk => script.push(table("files (id INTEGER PRIMARY KEY, seed BIGINT, data BLOB)")),
-            Work::Order | Work::Stepwise => script.extend([
+            Work::Order | Work::Stepwise | Work::Checkout => script.extend([
                 table("stock (id INTEGER PRIMARY KEY, sold BIGINT NOT NULL, name TEXT NOT NULL)"),
                 filled("stock", "Product "),
                 table("orders (id INTEGER PRIMARY KEY, number BIGINT, account BIGINT)"),
@@ -86,7 +101,7 @@ impl Ledger {
     }
 
     fn draw_key(&self) -> u64 {
-        if matches!(self.work, Work::EvenUpdate | Work::Bulk) {
+        if matches!(self.work, Work::EvenUpdate | Work::Bulk | Work::Checkout) {
             return fastrand::u64(1..=self.accounts);
         }
         mix(zipf(&mut fastrand::Rng::new(), self.accounts) ^ self.salt) % self.accounts + 1
@@ -109,14 +124,13 @@ impl Ledger {
                 })
                 .chain([by_account(PAY)])
                 .collect(),
-            Work::Order | Work::Stepwise => {
+            Work::Order | Work::Stepwise | Work::Checkout => {
                 let (number, product) = (fastrand::u64(..1 << 62), self.draw_key());
+                let (read, place) =
+                    if self.work == Work::Checkout { (BALANCE, PLACE_FOR_ID) } else { (NAME, PLACE) };
                 vec![
-                    by_account(NAME),
-                    Statement::new(
-                        "INSERT INTO orders (number, account) VALUES (?1, ?2)",
-                        [number.into(), account.into()],
-                    ),
+                    by_account(read),
+                    Statement::new(place, [number.into(), account.into()]),
                     Statement::new(
                         "INSERT INTO lines (number, product) VALUES (?1, ?2)",
                         [number.into(), product.into()],
@@ -128,17 +142,20 @@ impl Ledger {
             }
         };
         let answer = match self.work {
-            Work::Stepwise => session.run_stepwise(&statements).await?,
+            Work::Stepwise | Work::Checkout => session.run_stepwise(&statements).await?,
             _ => session.run(&statements).await?,
         };
         if self.work != Work::Read {
             self.acknowledged.fetch_add(1, Relaxed);
             self.unknown.fetch_add(answer.unknown_attempts, Relaxed);
+            self.conflicts.fetch_add(answer.conflicts, Relaxed);
         }
         for (index, statement) in statements.iter().enumerate() {
-            match statement.sql == NAME {
-                true => answer.expect_rows(index, &[vec![Value::Text(format!("{NAME_PREFIX}{account}"))]])?,
-                false => answer.expect_changed(index, 1)?,
+            match &*statement.sql {
+                BALANCE => _ = self.balances.fetch_add(answer.number(index)?, Relaxed),
+                PLACE_FOR_ID => _ = self.ids.fetch_add(answer.number(index)?, Relaxed),
+                NAME => answer.expect_rows(index, &[vec![Value::Text(format!("{NAME_PREFIX}{account}"))]])?,
+                _ => answer.expect_changed(index, 1)?,
             }
         }
         Ok(answer)
@@ -146,6 +163,26 @@ impl Ledger {
 
     pub fn sum_of_balances() -> Statement {
         Statement::new("SELECT CAST(sum(balance) AS BIGINT) FROM accounts", [])
+    }
+
+    /// Checks that checkouts were told what a serial run would tell: each account's balances from zero up, once each,
+    /// and the ids that their orders have.
+    pub async fn audit_reads(&self, session: &mut impl Session) -> Result<()> {
+        if self.work != Work::Checkout || self.unknown.load(Relaxed) > 0 {
+            return Ok(());
+        }
+        for (sum, table, told) in
+            [("balance * (balance - 1) / 2", "accounts", &self.balances), ("id", "orders", &self.ids)]
+        {
+            let sql = format!("SELECT CAST(sum({sum}) AS BIGINT) FROM {table}");
+            let (stored, told) =
+                (session.run(&[Statement::new(sql, [])]).await?.number(0)?, told.load(Relaxed));
+            ensure!(
+                stored == told,
+                "no serial run explains it: {sum} adds up to {stored}, and clients were told {told}"
+            );
+        }
+        Ok(())
     }
 
     /// Checks that every acknowledged commit is there, and whole.
@@ -159,7 +196,7 @@ impl Ledger {
         let parts = match self.work {
             Work::Update | Work::EvenUpdate | Work::Read => vec![],
             Work::Bulk => vec![("count(*) FROM files", commits * BLOBS_PER_COMMIT)],
-            Work::Order | Work::Stepwise => {
+            Work::Order | Work::Stepwise | Work::Checkout => {
                 ["count(*) FROM orders", "count(*) FROM lines", "CAST(sum(sold) AS BIGINT) FROM stock"]
                     .map(|part| (part, commits))
                     .into()

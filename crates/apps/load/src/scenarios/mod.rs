@@ -10,6 +10,7 @@ pub mod faults;
 mod floor;
 pub mod generate;
 pub mod idle;
+pub mod interactive;
 mod meeting;
 mod overload;
 mod population;

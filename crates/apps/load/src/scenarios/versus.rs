@@ -67,10 +67,10 @@ enum Case {
     Neighbour,
 }
 
-type Clients<S> = Vec<(S, Arc<Ledger>)>;
+pub(super) type Clients<S> = Vec<(S, Arc<Ledger>)>;
 
 /// What the cases need from either side.
-trait System {
+pub(super) trait System {
     type Session: Session;
     const LABEL: &str;
 

@@ -1,0 +1,179 @@
+//! Transactions that are sent a statement at a time, as ORMs send them, on Tidewell and on PostgreSQL in turn.
+//!
+//! Each case gets a new database, a warm-up and an audit. A try that meets a conflict is rolled back and made again at
+//! once. Each line has the commits a second, the share of tries that failed, and p50 and p99 in milliseconds, with all
+//! of a transaction's tries.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use clap::ValueEnum;
+
+use super::{
+    Bench,
+    crowd::closed_loop,
+    positive, seconds,
+    versus::{Clients, System},
+};
+use crate::{
+    Report,
+    client::{hrana::Database, postgres::Postgres},
+    cluster::{Target, delay::Relays, postgres::Peer},
+    data::ledger::Work,
+    report::Waits,
+};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// How transactions begin. Those with `pg` run on PostgreSQL [default: all]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    begin: Vec<Begin>,
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "stepwise,checkout")]
+    work: Vec<Work>,
+    /// How long each message between a client and its server is held, in each direction
+    #[arg(long, value_delimiter = ',', default_value = "0,1000", value_name = "MICROSECONDS")]
+    client_delay_us: Vec<u64>,
+    /// All on one database
+    #[arg(long, default_value_t = 16, value_parser = positive())]
+    clients: u64,
+    /// Seconds for each case
+    #[arg(long, default_value = "3", value_parser = seconds)]
+    seconds: Duration,
+    /// Rows in each table
+    #[arg(long, default_value_t = 100_000, value_parser = positive())]
+    rows: u64,
+    /// The folder with PostgreSQL's programs [default: Debian's]
+    #[arg(long)]
+    postgres_bin: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Begin {
+    Immediate,
+    Deferred,
+    Concurrent,
+    /// At its default, READ COMMITTED
+    Pg,
+    PgSerializable,
+}
+
+impl Begin {
+    fn sql(self) -> &'static str {
+        match self {
+            Self::Immediate => "BEGIN IMMEDIATE",
+            Self::Deferred => "BEGIN DEFERRED",
+            Self::Concurrent => "BEGIN CONCURRENT",
+            Self::Pg => "BEGIN",
+            Self::PgSerializable => "BEGIN ISOLATION LEVEL SERIALIZABLE",
+        }
+    }
+
+    fn is_postgres(self) -> bool {
+        matches!(self, Self::Pg | Self::PgSerializable)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Case {
+    begin: Begin,
+    work: Work,
+    delay_us: u64,
+}
+
+/// A server whose clients can be moved away.
+trait Distant: System {
+    /// As many more clients of the same database, which reach it through `relays`.
+    async fn again(
+        &self,
+        near: &Clients<Self::Session>,
+        begin: &'static str,
+        relays: &mut Relays,
+    ) -> Result<Clients<Self::Session>>;
+}
+
+impl Distant for Bench {
+    async fn again(
+        &self,
+        near: &Clients<Database>,
+        begin: &'static str,
+        relays: &mut Relays,
+    ) -> Result<Clients<Database>> {
+        let pool = Arc::new(self.cluster.pool.through(|gateway| relays.before(gateway))?);
+        let (database, ledger) = &near[0];
+        Ok(vec![(Database::primary(&pool, &database.name).beginning_with(begin), ledger.clone()); near.len()])
+    }
+}
+
+impl Distant for Peer {
+    async fn again(
+        &self,
+        near: &Clients<Postgres>,
+        begin: &'static str,
+        relays: &mut Relays,
+    ) -> Result<Clients<Postgres>> {
+        let (port, mut far) = (relays.before(([127, 0, 0, 1], self.port).into())?.port(), Vec::new());
+        for (session, ledger) in near {
+            let mut session = Postgres::connect(port, &session.database).await?;
+            session.begin = begin;
+            far.push((session, ledger.clone()));
+        }
+        Ok(far)
+    }
+}
+
+pub async fn run(
+    options: &Options,
+    target: &Target,
+    bench: impl AsyncFn() -> Result<Bench>,
+    report: &Report,
+) -> Result<()> {
+    let begins = if options.begin.is_empty() { Begin::value_variants() } else { &options.begin };
+    let (mut tidewell, mut peer) = (None, None);
+    if begins.iter().any(|begin| !begin.is_postgres()) {
+        tidewell = Some(bench().await?);
+    }
+    if begins.iter().any(|begin| begin.is_postgres()) {
+        peer = Some(Peer::start(options.postgres_bin.as_deref(), target.relays()).await?);
+    }
+    for &work in &options.work {
+        for &delay_us in &options.client_delay_us {
+            for case in begins.iter().map(|&begin| Case { begin, work, delay_us }) {
+                match (&tidewell, &peer) {
+                    (_, Some(peer)) if case.begin.is_postgres() => {
+                        measure(peer, case, options, report).await?
+                    }
+                    (Some(tidewell), _) => measure(tidewell, case, options, report).await?,
+                    _ => {}
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn name(value: impl ValueEnum) -> String {
+    value.to_possible_value().expect("no value is hidden").get_name().to_owned()
+}
+
+async fn measure(system: &impl Distant, case: Case, options: &Options, report: &Report) -> Result<()> {
+    let line = format!("{} {}us {}", name(case.work), case.delay_us, name(case.begin));
+    eprintln!("running {line}");
+    let mut near = system.open(options.clients as usize, options.rows, case.work).await?;
+    let mut relays = Relays::new(Duration::from_micros(case.delay_us));
+    let mut far = system.again(&near, case.begin.sql(), &mut relays).await?;
+    closed_loop(&mut far, Duration::ZERO, options.seconds / 5, &Waits::default()).await?;
+
+    let (waits, ledger) = (Waits::default(), near[0].1.clone());
+    let (conflicts_before, cpu_before_s) = (ledger.conflicts(), system.cpu_s()?);
+    let rate = closed_loop(&mut far, Duration::ZERO, options.seconds, &waits).await?;
+    let (commits, conflicts) = (waits.count() as f64, (ledger.conflicts() - conflicts_before) as f64);
+    report.figure(&line, "tx/s", rate);
+    report.figure(&line, "% failed", 100.0 * conflicts / (commits + conflicts));
+    report.figure(&line, "p50", waits.quantile_ms(0.5));
+    report.figure(&line, "p99", waits.quantile_ms(0.99));
+    report.figure(&line, "tx/core-s", commits / (system.cpu_s()? - cpu_before_s));
+    if case.begin != Begin::Pg {
+        ledger.audit_reads(&mut near[0].0).await?;
+    }
+    system.close(near).await
+}
