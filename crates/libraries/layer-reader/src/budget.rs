@@ -62,9 +62,11 @@ impl Share {
         self.budget.fit_cache();
     }
 
-    /// Takes whatever of the process's memory no other share accounts for, and the cache doesn't.
-    pub fn set_to_rest_of(&mut self, process_bytes: u64) {
-        self.set(process_bytes.saturating_sub(self.others_bytes() + self.budget.cache.bytes()));
+    /// Takes whatever of the process's memory no other share accounts for, and the cache doesn't, but grows by no more
+    /// than `growth_bytes_max`.
+    pub fn set_to_rest_of(&mut self, process_bytes: u64, growth_bytes_max: u64) {
+        let rest = process_bytes.saturating_sub(self.others_bytes() + self.budget.cache.bytes());
+        self.set(rest.min(self.bytes.saturating_add(growth_bytes_max)));
     }
 
     /// How large the share of transfers may be just now.
@@ -97,12 +99,26 @@ mod tests {
         let [mut records, mut rest, transfers] = [(); 3].map(|()| budget.share());
         records.set(30 * MB);
         let mut with_process_at = |mb| {
-            rest.set_to_rest_of(mb * MB);
+            rest.set_to_rest_of(mb * MB, u64::MAX);
             [cache.capacity(), transfers.room_for_transfers()].map(|bytes| bytes / MB)
         };
         assert_eq!(
             [50, 80, 90, 200, 50].map(&mut with_process_at),
             [[64, 54], [40, 24], [30, 14], [16, 10], [64, 54]]
         );
+    }
+
+    #[test]
+    fn memory_that_was_freed_and_is_kept_for_later_shrinks_nothing() {
+        const MB: u64 = 1 << 20;
+        let cache = Arc::new(Cache::new(64 * MB));
+        let budget = Budget::new(120 * MB, cache.clone());
+        let [mut records, mut rest] = [(); 2].map(|()| budget.share());
+        records.set(70 * MB);
+        rest.set_to_rest_of(110 * MB, 110 * MB);
+        assert_eq!(cache.capacity(), 16 * MB);
+        drop(records);
+        rest.set_to_rest_of(110 * MB, 0);
+        assert_eq!(cache.capacity(), 64 * MB);
     }
 }

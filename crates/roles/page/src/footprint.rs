@@ -2,12 +2,16 @@
 //!
 //! Much is counted by nobody: tasks, connections, replies, values that outlive their place in the cache, and what the
 //! allocator keeps. So that rest is measured, and takes its share of the budget like any other.
+//!
+//! Freed memory stays resident until it is used again, so the rest is taken to grow only by as much as the process does.
+//! Otherwise all that the cache gave up would count against it, and it would shrink to its least.
 
 use std::time::Duration;
 
 use tidewell_layer_reader::Share;
 
-/// One part in this many stays free, for what arrives between two looks.
+/// One part in this many stays free, for what arrives between two looks. Halfway into it, the allocator must give back
+/// what it has kept, which is dear to get again.
 const PARTS: u64 = 8;
 /// As fast as a server can fill memory, which sets how often it must look.
 const FILL_BYTES_PER_S: f64 = 4e9;
@@ -15,16 +19,19 @@ const PAUSE_MIN: Duration = Duration::from_millis(20);
 
 /// Has a thread of its own, since it matters most when the others are behind.
 pub fn watch(mut rest: Share, budget_bytes: u64) -> std::io::Result<()> {
-    let ceiling = budget_bytes - budget_bytes / PARTS;
+    let free_bytes = budget_bytes / PARTS;
+    let ceiling = budget_bytes - free_bytes / 2;
+    let mut before = 0;
     let mut look = move || {
         let mut resident = resident_bytes()?;
         if resident > ceiling {
-            // What the allocator keeps for later goes before the cache does.
             mimalloc::collect(true);
             resident = resident_bytes()?;
         }
-        rest.set_to_rest_of(resident + budget_bytes / PARTS);
-        Some(Duration::from_secs_f64(ceiling.saturating_sub(resident) as f64 / FILL_BYTES_PER_S))
+        let wanted = resident + free_bytes;
+        let growth = wanted.saturating_sub(std::mem::replace(&mut before, wanted));
+        rest.set_to_rest_of(wanted, growth.max(resident.saturating_sub(ceiling)));
+        Some(Duration::from_secs_f64(budget_bytes.saturating_sub(wanted) as f64 / FILL_BYTES_PER_S))
     };
     let work = move || {
         while let Some(pause) = look() {
