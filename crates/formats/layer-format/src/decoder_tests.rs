@@ -13,7 +13,7 @@ use tidewell_core::{DatabaseId, Format, Generation, PageNo, PageSize, Position, 
 
 use crate::{
     Block, Chunk, Entry, Epoch, Extent, GroupKey, Kind, LargeManifest, Ledger, Manifest, ObjectId, Pack,
-    Point, Records, Root, Row, Sheet, Table,
+    Point, Records, Root, Row, Sheet, Table, WakeSet,
 };
 
 const OBJECT: ObjectId = ObjectId { generation: Generation(3), nonce: 7 };
@@ -77,14 +77,26 @@ proptest! {
     }
 
     #[test]
-    fn snapshots(entries in entries(), groups in vec(0u32..9, 0..9), damage in damage()) {
+    fn snapshots(first in entries(), broad in entries(), mut groups in vec(0u32..9, 0..9), whole_bytes_max in 1usize..999, damage in damage()) {
+        groups.sort_unstable();
         let mut outline = Manifest::empty(size()).outline;
         outline.packs.push(Pack { owner: None, id: OBJECT, length: 9 });
         let row = |&group| Row { group: GroupKey(group), offset: 0, length: 9, object: 0, members: 1 };
-        let snapshot = Manifest::assemble(&outline, &Table::encode(groups.iter().map(row)), &entries);
-        prop_assert_eq!(snapshot.groups().into_values().flatten().count(), groups.len());
-        if let Ok(snapshot) = Manifest::decode(damaged(snapshot.encoded.into(), &damage).into()) {
-            _ = (snapshot.groups(), snapshot.sheet_extents());
+        let pages: Vec<_> = first.keys().chain(broad.keys()).copied().collect();
+        let snapshot = Manifest::assemble(&outline, &Table::encode(groups.iter().map(row)), WakeSet { first, broad }, whole_bytes_max);
+        prop_assert!(snapshot.table.rows().eq(groups.iter().map(row)));
+        prop_assert!(groups.iter().all(|&group| snapshot.table.has(GroupKey(group))));
+        prop_assert!(pages.iter().all(|&page| snapshot.carried(page).is_some()));
+        let mut pieces: Vec<_> = snapshot.pieces().cloned().collect();
+        let at = damage.0[0].0.index(pieces.len());
+        pieces[at] = damaged(pieces[at].to_vec(), &damage).into();
+        if let Ok(snapshot) = Manifest::decode(pieces.pop().unwrap()) {
+            for (number, piece) in snapshot.missing_parts().collect::<Vec<_>>().into_iter().zip(pieces) {
+                _ = snapshot.fill(number, piece);
+            }
+            _ = snapshot.missing_parts().next().is_none().then(|| snapshot.groups());
+            _ = (snapshot.part_extents(Extent::seal(Vec::new(), OBJECT, 99).0), snapshot.sheet_extents());
+            pages.iter().for_each(|&page| _ = snapshot.carried(page));
             read_all(&snapshot.wake_set);
         }
     }

@@ -5,6 +5,8 @@
 //! |<-------------------- what the catalog's reference covers -------------->|
 //! ```
 //!
+//! A snapshot is its manifest, after any parts that it has.
+//!
 //! A *settled* head holds its snapshot and all its records itself, so one request opens it. While a database is
 //! being written, a head holds only the newest records and points into earlier heads for the rest.
 

@@ -23,6 +23,7 @@ mod ledger;
 mod manifest;
 mod manifest_v3;
 mod object;
+mod parts;
 mod records;
 pub mod signposts;
 mod table;
@@ -34,7 +35,7 @@ pub use error::{Error, ObjectName, Result};
 pub use head::{Epoch, Point, Root};
 pub use large::LargeManifest;
 pub use ledger::{Ledger, Retention, Volume};
-pub use manifest::{Crown, Manifest, Outline, Pack};
+pub use manifest::{Crown, Manifest, Outline, Pack, WakeSet};
 pub use object::{
     Extent, ObjectId, ROOT, database_of, in_object, prefix, upload_pin, upload_prefix, uploaded_under,
     written_by,

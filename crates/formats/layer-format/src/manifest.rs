@@ -1,18 +1,22 @@
 //! A snapshot is every page at one position. Its manifest says where each is.
 //!
 //! ```text
-//! | outline's length: u32 | table's length: u32 | outline | table of groups | wake set: a block |
+//! | outline's length: u32 | table's length: u32 | outline | table of groups, or 0: u32 and a list of parts | wake set: a block |
 //! ```
 //!
-//! Each page lives in exactly one group. The wake set holds copies.
+//! Each page lives in exactly one group. The wake set holds copies. A large manifest has its table and its
+//! broad levels of upper pages in [`crate::parts`], so that what every wake must read stays small.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewell_core::format::append_postcard;
 use tidewell_core::{DatabaseId, Format, FormatError, PageNo, PageSize, TreeShape};
 
-use crate::manifest_v3::{self, OutlineV3};
+use crate::manifest_v3::{OutlineV3, PlainRows};
+use crate::parts::{self, Part};
+use crate::table::{PackedRows, Section};
 use crate::{Block, Entry, Extent, GroupKey, Layer, ObjectId, Result, Row, Table, word};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,54 +67,106 @@ impl Format for Outline {
     const VERSION: u16 = 4;
 }
 
+/// The pages that travel with the head.
+#[derive(Default)]
+pub struct WakeSet {
+    pub first: BTreeMap<PageNo, Entry>,
+    /// Levels of many upper pages, of which a read needs one.
+    pub broad: BTreeMap<PageNo, Entry>,
+}
+
 pub struct Manifest {
     pub outline: Outline,
     pub table: Table,
+    /// Without the pages that are in parts.
     pub wake_set: Block,
-    /// The stored form, which `table` and `wake_set` point into.
+    pub(crate) parts: Vec<Part>,
+    /// The stored form, but for the parts. `table` and `wake_set` point into it.
     pub encoded: Bytes,
 }
 
+/// A table of no slices.
+const NO_ROWS: [u8; 4] = [0; 4];
+
+fn listed(parts: &[Part]) -> Vec<u8> {
+    append_postcard(parts, NO_ROWS.to_vec())
+}
+
 impl Manifest {
+    /// How many parts fit in the largest manifest that has none.
+    const PARTS_IN_WHOLE: usize = 8;
+
     pub fn empty(page_size: PageSize) -> Self {
         let (packs, sheets, crown) = Default::default();
         let outline = Outline { page_size, page_count: 0, shape: None, packs, sheets, crown, images: 0 };
-        Self::assemble(&outline, &Table::default(), &BTreeMap::new())
+        Self::assemble(&outline, &Table::default(), WakeSet::default(), usize::MAX)
     }
 
-    pub fn assemble(outline: &Outline, table: &Table, wake_set: &BTreeMap<PageNo, Entry>) -> Self {
+    /// It has parts if it would otherwise be longer than `whole_bytes_max`.
+    pub fn assemble(outline: &Outline, table: &Table, wake_set: WakeSet, whole_bytes_max: usize) -> Self {
+        let (WakeSet { mut first, mut broad }, rows) = (wake_set, table.packed());
+        let page_bytes: usize = first.values().chain(broad.values()).map(|entry| entry.bytes.len()).sum();
+        if rows.len() + page_bytes <= whole_bytes_max {
+            first.append(&mut broad);
+            return Self::of(outline, &rows, &Block::encode(&first), []);
+        }
+        let (parts, bytes): (Vec<_>, Vec<_>) =
+            parts::cut(table, broad, whole_bytes_max.div_ceil(Self::PARTS_IN_WHOLE)).into_iter().unzip();
+        Self::of(outline, &listed(&parts), &Block::encode(&first), bytes)
+    }
+
+    fn of(
+        outline: &Outline,
+        table: &[u8],
+        wake_set: &[u8],
+        contents: impl IntoIterator<Item = Bytes>,
+    ) -> Self {
         let outline = outline.encode();
-        let lengths = [outline.len(), table.bytes().len()].map(|length| (length as u32).to_le_bytes());
-        let encoded = [lengths.as_flattened(), &outline, table.bytes(), &Block::encode(wake_set)].concat();
-        Self::decode(encoded.into()).expect("it was just encoded")
+        let lengths = [outline.len(), table.len()].map(|length| (length as u32).to_le_bytes());
+        let encoded = [lengths.as_flattened(), &outline, table, wake_set].concat();
+        let manifest = Self::decode(encoded.into()).expect("it was just encoded");
+        for (number, bytes) in contents.into_iter().enumerate() {
+            manifest.fill(number, bytes).expect("it was just encoded");
+        }
+        manifest
     }
 
+    /// None of its parts is loaded.
     pub fn decode(encoded: Bytes) -> Result<Self, FormatError> {
+        const MALFORMED: FormatError = FormatError::Malformed(Outline::NAME);
         if encoded.len() < 8 || word(&encoded, 0) as usize + word(&encoded, 4) as usize > encoded.len() - 8 {
             return Err(FormatError::Length(Outline::NAME));
         }
         let mut rest = encoded.slice(8..);
         let outline = rest.split_to(word(&encoded, 0) as usize);
         let table = rest.split_to(word(&encoded, 4) as usize);
-        let (table, outline) = match Outline::decode(&outline) {
-            Ok(outline) => (Table::decode(table, outline.packs.len())?, outline),
+        let (section, parts, outline) = match Outline::decode(&outline) {
+            Ok(outline) => {
+                let list = table.strip_prefix(&NO_ROWS).filter(|list| !list.is_empty());
+                let parts = list.map_or(Ok(Vec::new()), postcard::from_bytes).or(Err(MALFORMED))?;
+                let rows = PackedRows::decode(table, outline.packs.len())?;
+                (Section::Packed(rows), parts, outline)
+            }
             Err(FormatError::Version(_, OutlineV3::VERSION)) => {
                 let outline = Outline::from(OutlineV3::decode(&outline)?);
-                (manifest_v3::table(&table, outline.packs.len())?, outline)
+                (Section::Plain(PlainRows::decode(table, outline.packs.len())?), Vec::new(), outline)
             }
             Err(error) => return Err(error),
         };
         if outline.sheets.values().any(|&(pack, ..)| usize::from(pack) >= outline.packs.len()) {
-            return Err(FormatError::Malformed(Outline::NAME));
+            return Err(MALFORMED);
         }
-        Ok(Self { outline, table, wake_set: Block::decode(rest)?, encoded })
+        let table = parts::table_in(&parts).unwrap_or_else(|| section.into());
+        Ok(Self { outline, table, wake_set: Block::decode(rest)?, parts, encoded })
     }
 
-    /// The same snapshot, with each pack's owner changed.
+    /// The same snapshot, with each pack's owner changed. Every part must be loaded.
     pub fn reowned(&self, owner: impl Fn(Option<DatabaseId>) -> Option<DatabaseId>) -> Self {
         let mut outline = self.outline.clone();
         outline.packs.iter_mut().for_each(|pack| pack.owner = owner(pack.owner));
-        Self::assemble(&outline, &self.table, &self.wake_set.entries().collect())
+        let table = if self.parts.is_empty() { self.table.packed() } else { listed(&self.parts).into() };
+        let wake_set = Block::encode(&self.wake_set.entries().collect());
+        Self::of(&outline, &table, &wake_set, self.pieces().take(self.parts.len()).cloned())
     }
 
     pub fn own_packs(&self) -> impl Iterator<Item = &Pack> {

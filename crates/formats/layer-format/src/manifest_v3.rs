@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{Format, FormatError, PageNo, PageSize, TreeShape};
 
-use crate::{Crown, GroupKey, Outline, Pack, Row, Table, word};
+use crate::{Crown, GroupKey, Outline, Pack, Row, word};
+
+const ROW_BYTES: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub struct OutlineV3 {
@@ -44,12 +47,28 @@ impl From<OutlineV3> for Outline {
     }
 }
 
-/// Its table has `| group: u32 | offset: u32 | length: u32 | object: u16 | members: u16 |` for each block.
-pub fn table(bytes: &[u8], objects: usize) -> Result<Table, FormatError> {
-    let (rows, []) = bytes.as_chunks::<16>() else { return Err(FormatError::Length("table of groups")) };
-    let row = |bytes: &[u8; 16]| {
-        let [group, offset, length, rest] = [0, 4, 8, 12].map(|at| word(bytes, at));
-        Row { group: GroupKey(group), offset, length, object: rest as u16, members: (rest >> 16) as u16 }
-    };
-    Table::decode(Table::encode(rows.iter().map(row)).bytes().to_vec().into(), objects)
+/// Its table, which has `| group: u32 | offset: u32 | length: u32 | object: u16 | members: u16 |` for each block.
+#[derive(Clone, Debug)]
+pub(crate) struct PlainRows {
+    bytes: Bytes,
+    objects: usize,
+}
+
+impl PlainRows {
+    /// Rows are checked only as they are read, and end at one that is malformed.
+    pub fn decode(bytes: Bytes, objects: usize) -> Result<Self, FormatError> {
+        let is_whole = bytes.len().is_multiple_of(ROW_BYTES);
+        is_whole.then_some(Self { bytes, objects }).ok_or(FormatError::Length("table of groups"))
+    }
+
+    /// The rows from where this group's would be.
+    pub fn rows_near(&self, group: GroupKey) -> impl Iterator<Item = Row> {
+        let rows = self.bytes.as_chunks::<ROW_BYTES>().0;
+        let row = |bytes: &[u8; ROW_BYTES]| {
+            let [group, offset, length, rest] = [0, 4, 8, 12].map(|at| word(bytes, at));
+            Row { group: GroupKey(group), offset, length, object: rest as u16, members: (rest >> 16) as u16 }
+        };
+        let rest = rows[rows.partition_point(|bytes| word(bytes, 0) < group.0)..].iter().map(row);
+        rest.take_while(|row| usize::from(row.object) < self.objects)
+    }
 }

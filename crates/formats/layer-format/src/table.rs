@@ -1,4 +1,5 @@
-//! A snapshot's table of groups. Every wake fetches it, so it is packed tightly, and searched in place.
+//! A snapshot's table of groups. Every wake fetches it, so it is packed tightly, and searched in place. A large one is
+//! stored in *sections*, each a table of its own for a range of groups, which may be loaded one by one.
 //!
 //! ```text
 //! table: | count: u32 | count × (a slice's first group: u32, where its rows start: u32) | rows |
@@ -9,10 +10,14 @@
 //! from the last row's group. A block usually starts where the last one of its depth in that slice ends, and is
 //! otherwise *elsewhere*. `object` indexes the snapshot's list.
 
+use std::sync::OnceLock;
+
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tidewell_core::format::append_postcard;
 use tidewell_core::{FormatError, PageNo, PageSize};
 
+use crate::manifest_v3::PlainRows;
 use crate::{Extent, Result, word};
 
 /// A slice ends with the stack that takes it to this many rows. A search decodes one slice.
@@ -23,7 +28,7 @@ const BUCKET_BIT: u32 = 1 << 31;
 const BUCKET_BYTES: usize = 512 << 10;
 
 /// A group's name: the number of the page that leads it, or a bucket's number with the top bit set.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupKey(pub u32);
 
 impl GroupKey {
@@ -83,19 +88,13 @@ fn take<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
 }
 
 #[derive(Clone, Debug)]
-pub struct Table {
-    bytes: Bytes,
+pub(crate) struct PackedRows {
+    pub bytes: Bytes,
     /// How many objects its rows may name.
     objects: usize,
 }
 
-impl Default for Table {
-    fn default() -> Self {
-        Self::encode([].into_iter())
-    }
-}
-
-impl Table {
+impl PackedRows {
     pub fn encode(rows: impl Iterator<Item = Row>) -> Self {
         let (mut fences, mut body) = (Vec::new(), Vec::new());
         let (mut expected, mut slice_rows) = (Expected::default(), 0);
@@ -125,10 +124,6 @@ impl Table {
         if is_sound { Ok(Self { bytes, objects }) } else { Err(FormatError::Malformed("table of groups")) }
     }
 
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes
-    }
-
     fn fences(&self) -> &[[u8; FENCE_BYTES]] {
         &self.bytes[4..].as_chunks().0[..word(&self.bytes, 0) as usize]
     }
@@ -151,15 +146,78 @@ impl Table {
         std::iter::from_fn(row).fuse()
     }
 
+    /// The rows from the slice on that would have this group.
+    fn rows_near(&self, group: GroupKey) -> impl Iterator<Item = Row> {
+        let first = self.fences().partition_point(|fence| word(fence, 0) <= group.0).saturating_sub(1);
+        (first..self.fences().len()).flat_map(|number| self.slice(number))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Section {
+    Packed(PackedRows),
+    Plain(PlainRows),
+}
+
+impl Section {
+    fn rows_from(&self, group: GroupKey) -> impl Iterator<Item = Row> {
+        let (packed, plain) = match self {
+            Self::Packed(rows) => (Some(rows.rows_near(group)), None),
+            Self::Plain(rows) => (None, Some(rows.rows_near(group))),
+        };
+        let rows = packed.into_iter().flatten().chain(plain.into_iter().flatten());
+        rows.skip_while(move |row| row.group < group)
+    }
+}
+
+/// Asking about a group whose section isn't loaded panics, since "no such group" would have a checkpoint drop it.
+#[derive(Clone, Debug)]
+pub struct Table {
+    /// Each with its first group.
+    pub(crate) sections: Vec<(GroupKey, OnceLock<Section>)>,
+}
+
+impl Default for Table {
+    fn default() -> Self {
+        Self::encode([].into_iter())
+    }
+}
+
+impl From<Section> for Table {
+    fn from(section: Section) -> Self {
+        Self { sections: vec![(GroupKey(0), section.into())] }
+    }
+}
+
+impl Table {
+    pub fn encode(rows: impl Iterator<Item = Row>) -> Self {
+        Section::Packed(PackedRows::encode(rows)).into()
+    }
+
+    /// Its rows in one section.
+    pub(crate) fn packed(&self) -> Bytes {
+        match (self.section(0), self.sections.len()) {
+            (Section::Packed(rows), 1) => rows.bytes.clone(),
+            _ => PackedRows::encode(self.rows()).bytes,
+        }
+    }
+
+    /// The number of the section that would have this group.
+    pub(crate) fn section_of(&self, group: GroupKey) -> usize {
+        self.sections.partition_point(|&(first, _)| first <= group).saturating_sub(1)
+    }
+
+    fn section(&self, number: usize) -> &Section {
+        self.sections[number].1.get().expect("a table's section is loaded before it is read")
+    }
+
     pub fn rows(&self) -> impl Iterator<Item = Row> {
-        (0..self.fences().len()).flat_map(|number| self.slice(number))
+        (0..self.sections.len()).flat_map(|number| self.section(number).rows_from(GroupKey(0)))
     }
 
     /// A group's rows, from the bottom up.
     pub fn stack(&self, group: GroupKey) -> impl Iterator<Item = Row> {
-        let slice =
-            self.slice(self.fences().partition_point(|fence| word(fence, 0) <= group.0).saturating_sub(1));
-        slice.skip_while(move |row| row.group < group).take_while(move |row| row.group == group)
+        self.section(self.section_of(group)).rows_from(group).take_while(move |row| row.group == group)
     }
 
     pub fn has(&self, group: GroupKey) -> bool {

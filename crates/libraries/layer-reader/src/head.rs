@@ -11,6 +11,7 @@ use tidewell_layer_format::{
     Epoch, Error, Extent, Ledger, Manifest, ObjectId, Point, Records, Result, Root, in_object, word,
 };
 
+use crate::head_bytes::HeadBytes;
 use crate::pieces::load_piece;
 use crate::transfers::Transfer;
 use crate::{CacheKey, Cached, Key, Reader, Snapshot, Span, Store, View, blocking};
@@ -43,17 +44,22 @@ pub struct Shelf {
 }
 
 impl Shelf {
+    /// A reader whose snapshot has all its parts.
     pub async fn reader(&self, snapshot: Option<Extent>) -> Result<Reader> {
-        let snapshot = match snapshot {
-            None => Arc::new(Manifest::empty(self.page_size).into()),
-            Some(extent) => {
-                load_piece(extent, &self.store, self.database, |bytes| {
-                    Manifest::decode(bytes).map(Snapshot::from)
-                })
-                .await?
-            }
+        let reader = self.lazy_reader(snapshot).await?;
+        Box::pin(reader.load_parts()).await?;
+        Ok(reader)
+    }
+
+    /// A reader of pages, which loads a large manifest's parts as it needs them.
+    pub async fn lazy_reader(&self, snapshot: Option<Extent>) -> Result<Reader> {
+        let Self { store, database, page_size } = self.clone();
+        let Some(extent) = snapshot else {
+            return Ok(Reader { store, database, snapshot: Arc::new(Manifest::empty(page_size).into()) });
         };
-        Ok(Reader { store: self.store.clone(), database: self.database, snapshot })
+        let decode = move |bytes| Snapshot::stored(bytes, extent, None);
+        let snapshot = load_piece(extent, &store, database, decode).await?;
+        Ok(Reader { store, database, snapshot })
     }
 
     pub async fn chunks(&self, epoch: &Epoch) -> Result<Vec<Bytes>> {
@@ -128,16 +134,7 @@ impl Head {
         let key = &reference.object.key;
         let other = || in_object(key)(OTHER_HEAD);
         let id = ObjectId::parse(database, key).ok_or_else(other)?;
-        let begin = |transfer: Transfer| {
-            let ObjectRef { key, length, checksum: recorded } = reference.object.clone();
-            async move {
-                let bytes = transfer.get_range(&key, 0..length).await?;
-                let is_recorded = (checksum(&bytes) == recorded).then_some(()).ok_or(OTHER_HEAD);
-                is_recorded
-                    .and_then(|()| unpack(&transfer.store, database, id, &bytes))
-                    .map_err(in_object(&key))
-            }
-        };
+        let begin = |transfer| fetch(transfer, database, id, reference.object.clone());
         let root: Arc<Root> = store.load(Key { database, object: id, offset: 0 }, begin).await?;
         if root.epoch.end().position != reference.position {
             return Err(other());
@@ -166,10 +163,8 @@ impl Head {
 
     /// Whether any of a wake's first pages cost it a request, as they would the next.
     pub async fn lacks_any(&self, touched: &[PageNo]) -> Result<bool> {
-        let snapshot = self.shelf.reader(self.root.epoch.snapshot).await?.snapshot;
-        Ok(touched
-            .iter()
-            .any(|&page| page.0 <= snapshot.outline.page_count && snapshot.wake_set.get(page).is_none()))
+        let snapshot = self.shelf.lazy_reader(self.root.epoch.snapshot).await?.snapshot;
+        Ok(touched.iter().any(|&page| page.0 <= snapshot.outline.page_count && !snapshot.carries(page)))
     }
 
     pub fn is_settled(&self) -> bool {
@@ -188,7 +183,7 @@ impl Head {
     pub async fn ledger(&self) -> Result<Arc<Ledger>> {
         let Shelf { store, database, .. } = &self.shelf;
         if self.root.author != *database {
-            let reader = self.shelf.reader(self.root.epoch.snapshot).await?;
+            let reader = self.shelf.lazy_reader(self.root.epoch.snapshot).await?;
             return Ok(Arc::new(Ledger::inherited(&self.root.epoch, &reader.snapshot, self.root.signposts)));
         }
         load_piece(self.ledger_extent(), store, *database, |bytes| Ledger::decode(&bytes)).await
@@ -237,7 +232,7 @@ impl Head {
     pub async fn view(&self, position: Position) -> Result<View> {
         let epoch = self.epoch_at(position).await?;
         let (reader, records) =
-            tokio::try_join!(self.shelf.reader(epoch.snapshot), self.shelf.shared_records(&epoch))?;
+            tokio::try_join!(self.shelf.lazy_reader(epoch.snapshot), self.shelf.shared_records(&epoch))?;
         let point = records.last_point(|point| point.position <= position);
         Ok(View { reader, spans: vec![Span::Records(records)], point })
     }
@@ -272,25 +267,33 @@ impl Head {
     }
 }
 
-/// Decodes a head's root, and caches the pieces that came with it.
-fn unpack(store: &Store, database: DatabaseId, id: ObjectId, bytes: &Bytes) -> Result<Root, FormatError> {
+/// Gives a head's root, and caches the pieces that came with it.
+async fn fetch(transfer: Transfer, database: DatabaseId, id: ObjectId, head: ObjectRef) -> Result<Root> {
     const SHORT: FormatError = FormatError::Length(Root::NAME);
-    let end = bytes.len().checked_sub(4).ok_or(SHORT)?;
-    let start = end.checked_sub(word(bytes, end) as usize).ok_or(SHORT)?;
-    let root = Root::decode(&bytes[start..end])?;
-    if root.id != id {
-        return Err(FormatError::Magic("head of this name"));
+    let (bytes, damage) = (Arc::new(HeadBytes::fetch(&transfer, &head).await?), in_object(&head.key));
+    // Of a large head, the root's own checksum and each piece's seal do as well.
+    if bytes.cut == 0 && checksum(&bytes.end) != head.checksum {
+        return Err(damage(OTHER_HEAD));
     }
-    for extent in root.epoch.extents().filter(|extent| extent.object == id) {
-        let range = extent.range().start as usize..extent.range().end as usize;
-        let sealed = bytes[..start].get(range.clone()).ok_or(SHORT)?;
-        let key = extent.cache_key(database);
+    let length = bytes.end.len().checked_sub(4).map(|at| u64::from(word(&bytes.end, at)));
+    let start = length.and_then(|length| head.length.checked_sub(length + 4)).ok_or_else(|| damage(SHORT))?;
+    let root = match bytes.get(start..head.length - 4).await {
+        Some(root) => root,
+        None => transfer.get_range(&head.key, start..head.length - 4).await?,
+    };
+    let root = Root::decode(&root).map_err(&damage)?;
+    if root.id != id {
+        return Err(damage(FormatError::Magic("head of this name")));
+    }
+    let (cache, own) = (transfer.store.cache(), root.epoch.extents().filter(|extent| extent.object == id));
+    for extent in own.collect::<Vec<_>>() {
+        let Some(sealed) = bytes.get(extent.range()).await else { continue };
+        let (key, piece) = (extent.cache_key(database), extent.unseal(sealed).map_err(&damage)?);
         if root.epoch.snapshot == Some(extent) {
-            let snapshot = Arc::new(Snapshot::from(Manifest::decode(extent.unseal(bytes.slice(range))?)?));
-            store.cache().insert(key, snapshot);
+            cache.insert(key, Arc::new(Snapshot::stored(piece, extent, Some(&bytes)).map_err(&damage)?));
         } else {
             // Copied, so that a small chunk doesn't keep the snapshot's bytes alive.
-            store.cache().insert(key, Arc::new(StoredChunk(extent.unseal(Bytes::copy_from_slice(sealed))?)));
+            cache.insert(key, Arc::new(StoredChunk(Bytes::copy_from_slice(&piece))));
         }
     }
     Ok(root)

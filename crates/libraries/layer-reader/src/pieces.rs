@@ -15,8 +15,6 @@ use crate::{Cached, Key, Store};
 const GAP_BYTES_MAX: u64 = 256 << 10;
 const RUN_BYTES_MAX: u64 = 8 << 20;
 
-type Decoder<T> = fn(Bytes) -> Result<T, FormatError>;
-
 pub trait Decode<T>: Fn(Bytes) -> Result<T, FormatError> {}
 impl<T, F: Fn(Bytes) -> Result<T, FormatError>> Decode<T> for F {}
 
@@ -48,7 +46,7 @@ pub async fn load_piece<T: Cached>(
     extent: Extent,
     store: &Store,
     database: DatabaseId,
-    decode: Decoder<T>,
+    decode: impl Decode<T> + Send + 'static,
 ) -> Result<Arc<T>> {
     let begin = |transfer| transfer_piece(extent, transfer, database, extent.key(database), false, decode);
     store.load(extent.cache_key(database), begin).await
@@ -62,7 +60,7 @@ pub async fn transfer_piece<T>(
     database: DatabaseId,
     key: String,
     keep: bool,
-    decode: Decoder<T>,
+    decode: impl Decode<T>,
 ) -> Result<T> {
     let (disk, place) = (transfer.store.disk(), extent.cache_key(database));
     if let Some(disk) = disk

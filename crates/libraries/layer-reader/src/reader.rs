@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, PageNo, PageSize, ReadClass};
 use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Kind, Manifest, Result, Sheet};
 
+use crate::parts::PartSource;
 use crate::pieces::{load_piece, transfer_piece};
 use crate::usage::{Predictor, Usage};
 use crate::{CacheKey, Cached, Store};
@@ -56,12 +57,13 @@ impl Habits {
 /// A manifest in memory.
 pub struct Snapshot {
     manifest: Manifest,
+    pub(crate) parts: PartSource,
     pub habits: Habits,
 }
 
 impl From<Manifest> for Snapshot {
     fn from(manifest: Manifest) -> Self {
-        Self { manifest, habits: Habits::default() }
+        Self { manifest, parts: PartSource::default(), habits: Habits::default() }
     }
 }
 
@@ -75,7 +77,11 @@ impl Deref for Snapshot {
 
 impl Cached for Snapshot {
     fn bytes(&self) -> usize {
-        self.encoded.len() + self.outline.sheets.len() * 32 + self.outline.packs.len() * 64 + (16 << 10)
+        self.encoded.len()
+            + self.parts_bytes()
+            + self.outline.sheets.len() * 32
+            + self.outline.packs.len() * 64
+            + (16 << 10)
     }
 
     /// In a storm the cache can turn over while a wake waits for one group, and its next read needs this again.
@@ -100,8 +106,11 @@ impl Reader {
     /// A page's image, perhaps still compressed.
     pub async fn image(&self, page: PageNo) -> Result<Entry> {
         self.prefetch_sequels(page);
-        if let Some(entry) = self.snapshot.wake_set.get(page) {
-            self.count(|usage| usage.read_wake_set(page, entry.bytes.len() as u64));
+        if let Some(number) = self.snapshot.missing_part_for_page(page) {
+            Box::pin(self.load_part(number)).await?;
+        }
+        if let Some(entry) = self.snapshot.carried(page) {
+            self.count(|usage| usage.read_some(Predictor::WakeSet, page.0, entry.bytes.len() as u64));
             return Ok(entry);
         }
         let bucket = GroupKey::bucket_of(page, self.size());
@@ -137,6 +146,7 @@ impl Reader {
             }
         }
         // A page that no leader names is probably in its bucket, so that is fetched beside the directory.
+        self.load_rows(bucket).await?;
         self.extents(bucket).for_each(|extent| _ = self.predict::<Block>(Predictor::Bucket, extent));
         let exact = async { self.search(self.sheet(sheet).await?.home(page, self.size()), page).await };
         tokio::select! {
@@ -149,22 +159,30 @@ impl Reader {
     /// Looks in the groups that were read lately, as far as they are in memory.
     fn search_recent(&self, page: PageNo) -> Result<Option<Entry>> {
         let cached = |extent: Extent| self.store.cache().get::<Block>(extent.cache_key(self.database));
-        let groups: Vec<_> = self.snapshot.habits.recent.lock().iter().map(|recent| recent.0).collect();
+        let mut groups: Vec<_> = self.snapshot.habits.recent.lock().iter().map(|recent| recent.0).collect();
+        groups.retain(|&group| self.snapshot.missing_part_for_group(group).is_none());
         let mut stacks =
             groups.into_iter().filter_map(|it| self.extents(it).map(cached).collect::<Option<Vec<_>>>());
         stacks.find_map(|stack| self.find_in(&stack, page).transpose()).transpose()
     }
 
-    pub fn group_led_by(&self, page: PageNo) -> Option<GroupKey> {
-        GroupKey::led_by(page).filter(|&group| self.snapshot.table.has(group))
+    /// Only a guess, if the table isn't loaded there.
+    fn group_led_by(&self, page: PageNo) -> Option<GroupKey> {
+        let is_unknown = |group| self.snapshot.missing_part_for_group(group).is_some();
+        GroupKey::led_by(page).filter(|&group| is_unknown(group) || self.snapshot.table.has(group))
     }
 
     /// Brings the group that a page leads into the cache.
     pub async fn prefetch(&self, page: PageNo) {
-        if let Some(group) = self.group_led_by(page) {
-            self.extents(group).for_each(|extent| _ = self.predict::<Block>(Predictor::Signposts, extent));
-            self.stack(group).await.ok();
+        if let Some(group) = GroupKey::led_by(page) {
+            self.prefetch_group(Predictor::Signposts, group).await.ok();
         }
+    }
+
+    async fn prefetch_group(&self, predictor: Predictor, group: GroupKey) -> Result<()> {
+        self.load_rows(group).await?;
+        self.extents(group).for_each(|extent| _ = self.predict::<Block>(predictor, extent));
+        self.stack(group).await.map(drop)
     }
 
     /// Notes a page that is being served. If it has children in its group, one of them is likely to be read next.
@@ -201,10 +219,13 @@ impl Reader {
         is_missing
     }
 
-    fn count(&self, note: impl FnOnce(&mut Usage)) {
+    pub(crate) fn count(&self, note: impl FnOnce(&mut Usage)) {
         if self.store.class().serves_a_statement() {
-            let new =
-                || Usage::new(self.store.prefetched().clone(), self.snapshot.wake_set.memory_bytes() as u64);
+            let carried = [
+                (Predictor::WakeSet, self.snapshot.wake_set.memory_bytes() as u64),
+                (Predictor::HeadParts, self.snapshot.parts.guessed_bytes()),
+            ];
+            let new = || Usage::new(self.store.prefetched().clone(), carried);
             note(self.snapshot.habits.usage.lock().get_or_insert_with(new));
         }
     }
@@ -234,6 +255,7 @@ impl Reader {
 
     /// Fetches a group's whole stack in one round.
     async fn stack(&self, group: GroupKey) -> Result<Vec<Arc<Block>>> {
+        self.load_rows(group).await?;
         let extents: Vec<_> = self.extents(group).collect();
         try_join_all(extents.into_iter().map(|extent| self.block(extent))).await
     }
@@ -243,11 +265,13 @@ impl Reader {
         let crown = &self.snapshot.outline.crown;
         let first = crown.sequel(page).filter(|_| self.store.class().serves_a_statement());
         let sequels = std::iter::successors(first, |&leader| crown.sequel(leader)).take(SEQUELS_AHEAD);
-        for extent in sequels.filter_map(GroupKey::led_by).flat_map(|group| self.extents(group)) {
-            if self.predict::<Block>(Predictor::Sequels, extent) {
-                let reader = Self { store: self.store.in_class(ReadClass::Prefetch), ..self.clone() };
-                tokio::spawn(async move { reader.block(extent).await.ok() });
-            }
+        let is_missing = |&group: &GroupKey| {
+            self.snapshot.missing_part_for_group(group).is_some()
+                || self.extents(group).any(|it| !self.store.cache().has::<Block>(it.cache_key(self.database)))
+        };
+        for group in sequels.filter_map(GroupKey::led_by).filter(is_missing) {
+            let reader = Self { store: self.store.in_class(ReadClass::Prefetch), ..self.clone() };
+            tokio::spawn(async move { reader.prefetch_group(Predictor::Sequels, group).await.ok() });
         }
     }
 

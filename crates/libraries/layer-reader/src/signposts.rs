@@ -36,7 +36,7 @@ impl Head {
                 // Held from its arrival, since a busy cache may not keep it until the bucket's.
                 let reader = async {
                     let head = Self::open(store, database, head).await?;
-                    head.shelf.reader(head.root.epoch.snapshot).await
+                    head.shelf.lazy_reader(head.root.epoch.snapshot).await
                 };
                 let (pages, reader) = tokio::try_join!(
                     fetch_piece(extent, store, database, |bucket| search(&bucket, clue)),

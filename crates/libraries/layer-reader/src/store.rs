@@ -34,6 +34,8 @@ pub struct StoreOptions {
     pub work_bytes: u64,
     /// How many chunks and snapshots of history make a volume of a ledger.
     pub volume_entries: usize,
+    /// A manifest that would be longer is stored in parts.
+    pub manifest_bytes_max: usize,
 }
 
 impl Default for StoreOptions {
@@ -44,6 +46,7 @@ impl Default for StoreOptions {
             cache_bytes: 64 << 20,
             work_bytes: 512 << 20,
             volume_entries: 128,
+            manifest_bytes_max: 512 << 10,
         }
     }
 }
@@ -171,6 +174,15 @@ impl Store {
         self.shared.options.volume_entries
     }
 
+    pub fn manifest_bytes_max(&self) -> usize {
+        self.shared.options.manifest_bytes_max
+    }
+
+    /// Whether the window has room for more than this handle's reads must have.
+    pub(crate) fn has_slack(&self) -> bool {
+        self.class.serves_a_statement() && self.shared.scheduler.has_slack(self.tenant)
+    }
+
     pub fn class(&self) -> ReadClass {
         self.class
     }
@@ -246,7 +258,7 @@ impl Store {
         range: Range<u64>,
     ) -> Result<Bytes> {
         let Shared { client, options, scheduler, .. } = &*self.shared;
-        let may_hedge = options.hedge && class.serves_a_statement() && scheduler.may_hedge(self.tenant);
+        let may_hedge = options.hedge && class.serves_a_statement() && scheduler.has_slack(self.tenant);
         let urgency = if may_hedge { Urgency::Awaited } else { Urgency::Background };
         let answer = client.get_range(key, range, urgency).await.map_err(about(key))?;
         ticket.finish(answer.body_time, client.lateness());

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewell_core::PageNo;
 use tidewell_layer_format::Extent;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Predictor {
     WakeSet,
+    HeadParts,
     Signposts,
     Sequels,
     Bucket,
@@ -18,8 +18,9 @@ pub enum Predictor {
 }
 
 impl Predictor {
-    pub const ALL: [(Self, &str); 5] = [
+    pub const ALL: [(Self, &str); 6] = [
         (Self::WakeSet, "wake_set"),
+        (Self::HeadParts, "head_parts"),
         (Self::Signposts, "signposts"),
         (Self::Sequels, "sequels"),
         (Self::Bucket, "bucket"),
@@ -41,19 +42,17 @@ pub type Totals = [Bytes; Predictor::ALL.len()];
 pub struct Usage {
     totals: Arc<Totals>,
     unread: BTreeMap<Extent, Predictor>,
-    read_from_wake_set: HashSet<PageNo>,
-    unread_wake_set_bytes: u64,
+    /// What came with the head is counted by its pieces: those that have been read, and the bytes of the rest.
+    read_pieces: HashSet<(Predictor, u32)>,
+    unread_carried: [(Predictor, u64); 2],
 }
 
 impl Usage {
-    pub fn new(totals: Arc<Totals>, wake_set_bytes: u64) -> Self {
-        totals[Predictor::WakeSet as usize].asked.fetch_add(wake_set_bytes, Relaxed);
-        Self {
-            totals,
-            unread: BTreeMap::new(),
-            read_from_wake_set: HashSet::new(),
-            unread_wake_set_bytes: wake_set_bytes,
+    pub fn new(totals: Arc<Totals>, carried: [(Predictor, u64); 2]) -> Self {
+        for (predictor, bytes) in carried {
+            totals[predictor as usize].asked.fetch_add(bytes, Relaxed);
         }
+        Self { totals, unread: BTreeMap::new(), read_pieces: HashSet::new(), unread_carried: carried }
     }
 
     pub fn ask(&mut self, predictor: Predictor, extent: Extent) {
@@ -69,10 +68,14 @@ impl Usage {
         }
     }
 
-    pub fn read_wake_set(&mut self, page: PageNo, bytes: u64) {
-        if self.read_from_wake_set.insert(page) {
-            self.unread_wake_set_bytes = self.unread_wake_set_bytes.saturating_sub(bytes);
-            self.totals[Predictor::WakeSet as usize].used.fetch_add(bytes, Relaxed);
+    /// Notes the use of one numbered piece of what came with the head.
+    pub fn read_some(&mut self, predictor: Predictor, piece: u32, bytes: u64) {
+        if let Some((_, unread)) = self.unread_carried.iter_mut().find(|carried| carried.0 == predictor)
+            && self.read_pieces.insert((predictor, piece))
+        {
+            let bytes = bytes.min(*unread);
+            *unread -= bytes;
+            self.totals[predictor as usize].used.fetch_add(bytes, Relaxed);
         }
     }
 }
@@ -80,7 +83,7 @@ impl Usage {
 impl Drop for Usage {
     fn drop(&mut self) {
         let unread = self.unread.iter().map(|(extent, predictor)| (*predictor, extent.length.into()));
-        for (predictor, bytes) in unread.chain([(Predictor::WakeSet, self.unread_wake_set_bytes)]) {
+        for (predictor, bytes) in unread.chain(self.unread_carried) {
             self.totals[predictor as usize].wasted.fetch_add(bytes, Relaxed);
         }
     }

@@ -77,7 +77,7 @@ impl Draft {
     /// Stores the epoch's snapshot in this head: the same pages at the same position, perhaps with another wake set.
     pub fn restate(&mut self, snapshot: Arc<Snapshot>) {
         snapshot.own_packs().for_each(|pack| self.ledger.own(pack.id, pack.length));
-        self.epoch.snapshot = Some(self.inline(&snapshot.encoded));
+        self.epoch.snapshot = snapshot.pieces().fold(None, |_, piece| Some(self.inline(piece)));
         self.snapshot = snapshot;
     }
 

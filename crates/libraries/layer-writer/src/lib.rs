@@ -7,6 +7,8 @@ mod discover;
 mod draft;
 mod fork;
 mod large;
+#[cfg(test)]
+mod large_head_tests;
 mod layout;
 mod merge;
 mod multipart;

@@ -45,7 +45,7 @@ impl Trees {
     }
 
     pub fn travels_with_head(&self, page: PageNo) -> bool {
-        self.reader.snapshot.wake_set.get(page).is_some()
+        self.reader.snapshot.carries(page)
     }
 
     pub fn is_worth_a_survey(&self) -> bool {

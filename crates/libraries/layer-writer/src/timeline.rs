@@ -164,7 +164,7 @@ impl Timeline {
             Some(reference) => {
                 let mut head = Head::open(store, database, reference).await?;
                 let epoch = &head.root.epoch;
-                let (_, records) = tokio::try_join!(shelf.reader(epoch.snapshot), shelf.records(epoch))?;
+                let (_, records) = tokio::try_join!(shelf.lazy_reader(epoch.snapshot), shelf.records(epoch))?;
                 head.shelf = usual.clone();
                 (Some(head), records)
             }
@@ -230,6 +230,8 @@ impl Timeline {
             }
             Body::Restore { target, pin } => {
                 let target = Box::pin(self.view(target..=target)).await?;
+                // The view may outlast the head that has its manifest.
+                Box::pin(target.reader.load_parts()).await?;
                 self.state.lock().restores.push((position, pin));
                 Span::Restore(point, Arc::new(target))
             }
@@ -260,7 +262,7 @@ impl Timeline {
             Some(span) => span.end(),
         };
         Ok(View {
-            reader: self.shelf.reader(head.and_then(|head| head.root.epoch.snapshot)).await?,
+            reader: self.shelf.lazy_reader(head.and_then(|head| head.root.epoch.snapshot)).await?,
             spans,
             point,
         })
@@ -413,6 +415,7 @@ impl Timeline {
         if let Some((old, new)) = old.zip(new).filter(|(old, new)| old != new) {
             if let Some((old, new)) =
                 store.cache().get::<Snapshot>(old).zip(store.cache().get::<Snapshot>(new))
+                && old.missing_parts().chain(new.missing_parts()).next().is_none()
             {
                 for key in old.superseded_by(&new).map(|extent| extent.cache_key(*database)) {
                     store.cache().remove::<Block>(key);
@@ -469,7 +472,7 @@ impl Timeline {
 /// The pages to learn: those just touched that the wake set has for no other reason, then those learned before.
 fn learned(snapshot: &Snapshot, touched: &[PageNo]) -> Vec<PageNo> {
     let before = &snapshot.outline.crown.learned;
-    let worthwhile = |page: &&PageNo| before.contains(page) || snapshot.wake_set.get(**page).is_none();
+    let worthwhile = |page: &&PageNo| before.contains(page) || !snapshot.carries(**page);
     let mut pages: Vec<_> = touched.iter().filter(worthwhile).take(LEARNED_MAX / 2).copied().collect();
     pages.extend(before.iter().filter(|page| !pages.contains(page)).collect::<Vec<_>>());
     pages.truncate(LEARNED_MAX);
@@ -480,5 +483,7 @@ async fn relearned(base: &Reader, touched: &[PageNo]) -> Result<Arc<Snapshot>> {
     let mut outline = base.snapshot.outline.clone();
     outline.crown.learned = learned(&base.snapshot, touched);
     let wake_set = wake_set::gather(&outline, |page| base.image(page)).await?;
-    Ok(Arc::new(Manifest::assemble(&outline, &base.snapshot.table, &wake_set).into()))
+    Ok(Arc::new(
+        Manifest::assemble(&outline, &base.snapshot.table, wake_set, base.store.manifest_bytes_max()).into(),
+    ))
 }

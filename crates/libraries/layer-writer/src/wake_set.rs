@@ -8,7 +8,7 @@ use std::future::Future;
 
 use futures::future::try_join_all;
 use tidewell_core::{Chain, HeadRef, PageNo, TreeShape};
-use tidewell_layer_format::{Entry, Error, Outline, Result};
+use tidewell_layer_format::{Entry, Error, Outline, Result, WakeSet};
 
 use crate::layout::DEPTH_MAX;
 use crate::layout::chains::is_short;
@@ -17,12 +17,15 @@ const BYTES_MAX: usize = 2 << 20;
 pub(crate) const LEARNED_MAX: usize = 24;
 /// A split at the right edge rebalances this many pages.
 const EDGE_LEAVES: usize = 3;
+const NARROW_PAGES_MAX: usize = 16;
 const READS_AT_ONCE: usize = 16;
 
 struct Gatherer<'a, F> {
     outline: &'a Outline,
     image: F,
     entries: BTreeMap<PageNo, Entry>,
+    /// Those that came only as part of a broad level.
+    broad: BTreeSet<PageNo>,
     bytes: usize,
 }
 
@@ -30,9 +33,9 @@ struct Gatherer<'a, F> {
 pub(crate) async fn gather<F: Future<Output = Result<Entry>>>(
     outline: &Outline,
     image: impl Fn(PageNo) -> F,
-) -> Result<BTreeMap<PageNo, Entry>> {
+) -> Result<WakeSet> {
     let crown = &outline.crown;
-    let mut set = Gatherer { outline, image, entries: BTreeMap::new(), bytes: 0 };
+    let mut set = Gatherer { outline, image, entries: BTreeMap::new(), broad: BTreeSet::new(), bytes: 0 };
     let mut level = vec![PageNo(1)];
     while !level.is_empty() {
         level.sort_unstable();
@@ -79,7 +82,8 @@ pub(crate) async fn gather<F: Future<Output = Result<Entry>>>(
     }
     set.add_whole(&unseen.into_iter().filter(|_| all_fit).collect::<Vec<_>>()).await?;
     set.add_whole(&crown.wide).await?;
-    Ok(set.entries)
+    let (broad, first) = set.entries.into_iter().partition(|(page, _)| set.broad.contains(page));
+    Ok(WakeSet { first, broad })
 }
 
 impl<F: Fn(PageNo) -> R, R: Future<Output = Result<Entry>>> Gatherer<'_, F> {
@@ -103,6 +107,9 @@ impl<F: Fn(PageNo) -> R, R: Future<Output = Result<Entry>>> Gatherer<'_, F> {
 
     /// Adds the pages if a sample says that they will all fit, and gives whether it did.
     async fn add_whole(&mut self, pages: &[PageNo]) -> Result<bool> {
+        if pages.len() > NARROW_PAGES_MAX {
+            self.broad.extend(pages.iter().filter(|page| !self.entries.contains_key(page)));
+        }
         let sample = &pages[..pages.len().min(READS_AT_ONCE)];
         self.add(sample.to_vec()).await?;
         let bytes: usize =

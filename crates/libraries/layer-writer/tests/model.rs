@@ -392,6 +392,7 @@ fn every_kept_position_reads_right_and_nothing_leaks() {
         let options = StoreOptions {
             cache_bytes: [256 << 10, 64 << 20][seed as usize % 2],
             volume_entries: [1, 4, 128][seed as usize % 3],
+            manifest_bytes_max: [512 << 10, 512 << 10, 4096, 64, 512][seed as usize % 5],
             ..StoreOptions::default()
         };
         let folder = tempfile::tempdir().unwrap();

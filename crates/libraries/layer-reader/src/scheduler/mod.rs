@@ -151,7 +151,7 @@ impl Scheduler {
 
     /// Whether a tenant's read may be sent twice: the window could carry a second copy of everything in it, or it is
     /// full of one other tenant's backlog.
-    pub fn may_hedge(&self, tenant: Tenant) -> bool {
+    pub fn has_slack(&self, tenant: Tenant) -> bool {
         let state = self.0.lock();
         let has_hog = || {
             let backlog = state.waiting_by_tenant.values().sum::<u64>().max(BACKLOG_READS_MIN);

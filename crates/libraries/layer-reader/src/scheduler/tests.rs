@@ -100,11 +100,11 @@ fn only_one_neighbours_backlog_leaves_a_team_its_second_copies() {
     let (scheduler, _fillers) = full();
     let backlog =
         |tenant| [(); 100].map(|()| scheduler.join(request(tenant, ReadClass::Prefetch, 1, 1 << 16)));
-    assert!(!scheduler.may_hedge(QUIET));
+    assert!(!scheduler.has_slack(QUIET));
     let _noisy = backlog(NOISY);
-    assert!(scheduler.may_hedge(QUIET) && !scheduler.may_hedge(NOISY));
+    assert!(scheduler.has_slack(QUIET) && !scheduler.has_slack(NOISY));
     let _another = backlog(Tenant(3));
-    assert!(!scheduler.may_hedge(QUIET));
+    assert!(!scheduler.has_slack(QUIET));
 }
 
 #[test]
@@ -115,7 +115,7 @@ fn speculation_takes_only_what_is_spare_and_holds_nobody_up() {
     let mut guesses = [(); 4].map(|()| join(ReadClass::Speculative, WINDOW_BYTES / 2));
     assert_eq!(guesses.each_mut().map(is_called), [true, true, false, false]);
     let mut needed = join(ReadClass::Demand, WINDOW_BYTES / 4);
-    assert!(is_called(&mut needed) && scheduler.may_hedge(QUIET));
+    assert!(is_called(&mut needed) && scheduler.has_slack(QUIET));
 
     let [first, second, mut promoted, mut last] = guesses;
     drop((first, second));
@@ -133,10 +133,10 @@ fn a_shortage_of_memory_stops_hedges_and_speculation_before_reads() {
     let (scheduler, mut records) = (Scheduler::new(&budget), budget.share());
     let join = |bytes| scheduler.join(request(QUIET, ReadClass::Demand, 1, bytes));
     let _first = join(WINDOW_BYTES / 8);
-    assert!(scheduler.may_hedge(QUIET) && scheduler.spare_bytes() > 0);
+    assert!(scheduler.has_slack(QUIET) && scheduler.spare_bytes() > 0);
     records.set(WINDOW_BYTES * 6);
     let _second = join(WINDOW_BYTES / 4);
-    assert!(!scheduler.may_hedge(QUIET) && scheduler.spare_bytes() == 0);
+    assert!(!scheduler.has_slack(QUIET) && scheduler.spare_bytes() == 0);
     let _more = [(); 2].map(|()| join(WINDOW_BYTES / 4));
     assert_eq!((scheduler.load().window_bytes, scheduler.load().waiting), (WINDOW_BYTES / 2, 1));
 }

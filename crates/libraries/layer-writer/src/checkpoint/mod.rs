@@ -50,6 +50,7 @@ struct Contents {
 impl Checkpoint {
     /// Uploads the new snapshot's packs. The snapshot itself goes into a head.
     pub async fn run(self) -> Result<Snapshot> {
+        self.base.load_parts().await?;
         let this = Arc::new(self);
         let layout = this.clone().place().await?;
         let (traffic, layout) = blocking(|| Ok((layout.traffic(), layout))).await?;
@@ -95,7 +96,12 @@ impl Checkpoint {
             images: this.base.snapshot.outline.images + images as u64,
         };
         let wake_set = wake_set::gather(&outline, |page| this.image(page)).await?;
-        let snapshot = Snapshot::from(Manifest::assemble(&outline, &table, &wake_set));
+        let snapshot = Snapshot::from(Manifest::assemble(
+            &outline,
+            &table,
+            wake_set,
+            this.base.store.manifest_bytes_max(),
+        ));
         snapshot.habits.go_on_from(&this.base.snapshot.habits);
         Ok(snapshot)
     }
