@@ -1,0 +1,75 @@
+// A local cluster in a temporary folder, and the management calls that the benchmark makes.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { createReadStream } from "node:fs";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+
+async function call(method, url, { token, json, body = JSON.stringify(json) } = {}) {
+  const headers = { ...(token && { authorization: `Bearer ${token}` }), ...(json && { "content-type": "application/json" }) };
+  const response = await fetch(url, { method, headers, body, duplex: "half" });
+  const text = await response.text();
+  assert(response.ok, `${method} ${url} gave ${response.status}: ${text}`);
+  return text && JSON.parse(text);
+}
+
+// Runs `work` on a new cluster, and removes the cluster afterwards.
+export async function withCluster(binary, upFlags, work) {
+  const dir = await mkdtemp(join(tmpdir(), "better-auth-"));
+  const up = spawn(binary, ["up", "--dir", dir, "--port", "0", ...upFlags], { stdio: ["ignore", "ignore", "inherit"] });
+  const ended = once(up, "exit");
+  try {
+    for (;;) {
+      const manifest = await readFile(join(dir, "cluster.json")).then(JSON.parse, () => null);
+      if (manifest) return await work(new Cluster(manifest));
+      assert.equal(up.exitCode, null, "the cluster didn't start");
+      await sleep(100);
+    }
+  } finally {
+    up.kill();
+    await ended;
+    await rm(dir, { recursive: true });
+  }
+}
+
+class Cluster {
+  constructor(manifest) {
+    this.manifest = manifest;
+  }
+
+  #admin(method, path, content) {
+    return call(method, `${this.manifest.url}/api/v1/${path}`, { token: this.manifest.admin_token, ...content });
+  }
+
+  import(name, path) {
+    return this.#admin("PUT", `databases/${name}/file`, { body: createReadStream(path) });
+  }
+
+  // Makes an independent copy, and gives what a client needs in order to reach it.
+  async copy(name, source) {
+    await this.#admin("POST", "databases", { json: { name, from: { database: source, copy: true } } });
+    const { token } = await this.#admin("POST", `databases/${name}/tokens`, { json: { access: "read_write" } });
+    return { url: `${this.manifest.url}/db/${name}/`, authToken: token };
+  }
+
+  evict(name) {
+    return this.#admin("POST", `databases/${name}/suspend`, { json: { evict: true } });
+  }
+
+  storeStats() {
+    return call("GET", `${this.manifest.store_url}/_stats`);
+  }
+
+  // Lifts the stand-in store's latency and errors while `work` runs.
+  async withFastStore(work) {
+    const url = `${this.manifest.store_url}/_faults`;
+    const { latency_ms, error_rate, profile } = await call("GET", url);
+    await call("PUT", url, { json: { latency_ms: [0, 0], error_rate: 0 } });
+    await work();
+    await call("PUT", url, { json: { latency_ms, error_rate, profile } });
+  }
+}
