@@ -1,20 +1,21 @@
 //! One SQLite connection, which streams borrow in turn: its prepared statements, and how it takes on a stream's state.
 
-use std::cell::RefMut;
+use std::cell::{Cell, RefMut};
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
 use tidewell_hrana::{Error, Stmt, Value, code};
 
+use crate::SessionState;
 use crate::budget::Budget;
 use crate::ffi::{Handle, SqliteError, Statement, fiber, sys};
 use crate::files::DatabaseFile;
 use crate::hooks::Hooks;
+use crate::pool::{Role, Source};
 use crate::prefetch::{Lookups, Routes};
 use crate::rowids::Plans;
 use crate::sql::{self, Kind, Mode, Write, pragmas};
-use crate::{SessionState, Storage};
 
 const CACHED_STATEMENTS_MAX: usize = 32;
 const CACHED_SQL_BYTES_MAX: usize = 4096;
@@ -34,6 +35,10 @@ pub(crate) struct Connection {
     settings: BTreeMap<String, i64>,
     /// It was borrowed again almost as soon as it was last given back.
     pub is_in_demand: bool,
+    /// Absent if it may know more of its database than these pages say, and so can't serve another.
+    source: Option<Source>,
+    /// What SQLite holds for it, which moves with it from one budget to another.
+    sqlite_bytes: Cell<i64>,
 }
 
 pub(crate) struct Prepared {
@@ -63,26 +68,62 @@ impl Prepared {
 }
 
 impl Connection {
-    pub fn open(storage: Arc<dyn Storage>, budget: &Arc<Budget>) -> Result<Self, Error> {
-        let hooks = Hooks::new(DatabaseFile::new(storage, budget.clone()), &budget.config);
+    /// `file` has begun a statement, so that the schema is read within the limits, and not again unless it changes.
+    pub fn open(role: Role, mut file: DatabaseFile) -> Result<Self, Error> {
+        let budget = file.budget.clone();
+        file.source = Some(Source::default());
+        let hooks = Hooks::new(file, &budget.config);
         let handle = Handle::open(hooks, budget.config.value_bytes_max)?;
-        let connection = Self {
+        let mut connection = Self {
             handle: Some(handle),
-            budget: budget.clone(),
+            budget,
             cached: Vec::new(),
             plans: Plans::default(),
             settings: BTreeMap::new(),
             is_in_demand: false,
+            source: None,
+            sqlite_bytes: Cell::new(0),
         };
-        // As a statement of its own, so that the schema is read within the limits, and not again unless it changes.
         connection.hooks().start_clock();
-        connection.file().begin_statement()?;
         connection.hooks().policy.mode.set(Mode::Trusted);
         connection.handle().add_functions().map_err(|error| connection.explain(error))?;
         connection.hooks().policy.mode.set(Mode::User);
         connection.load_schema()?;
+        let source = connection.file().source.take();
+        connection.source = source.filter(|source| source.hash().is_some());
+        // A virtual table remembers some of what its own tables hold, which only a scout can afford to have wrong.
+        let virtuals = "SELECT 1 FROM sqlite_schema WHERE sql LIKE '%virtual%' LIMIT 1";
+        if role == Role::Stream && !connection.run_own(virtuals, &[]).is_ok_and(|rows| rows.is_empty()) {
+            connection.forget_source();
+        }
         connection.end_statement();
         Ok(connection)
+    }
+
+    pub fn source(&self) -> Option<&Source> {
+        self.source.as_ref()
+    }
+
+    pub fn forget_source(&mut self) {
+        self.source = None;
+    }
+
+    /// The memory that it holds, as of its last statement.
+    pub fn bytes(&self) -> usize {
+        self.sqlite_bytes.get().max(0) as usize + self.source().map_or(0, Source::bytes)
+    }
+
+    /// Due before the end of any work on it.
+    fn count_memory(&self) {
+        self.sqlite_bytes.update(|bytes| bytes + fiber::take_allocated());
+    }
+
+    /// Puts it on another file, between transactions and with an empty page cache. It keeps the schema that it has.
+    pub fn move_to(&mut self, file: DatabaseFile) {
+        self.budget.add_memory(-self.sqlite_bytes.get());
+        self.budget = file.budget.clone();
+        self.budget.add_memory(self.sqlite_bytes.get());
+        self.hooks().file.replace(file);
     }
 
     pub fn handle(&self) -> &Arc<Handle> {
@@ -109,11 +150,13 @@ impl Connection {
     pub fn end_statement(&self) {
         let is_autocommit = self.handle().is_autocommit();
         self.file().end_statement(is_autocommit);
+        self.count_memory();
     }
 
     /// This can't be left until a statement needs the schema. A connection whose first look at the file is a write
     /// believes that it was empty, and makes it so on a `ROLLBACK TO` the savepoint that began the transaction.
     fn read_schema(&mut self) -> Result<(), Error> {
+        self.forget_source();
         self.cached.clear();
         self.plans.clear();
         let read = self.run_own("PRAGMA writable_schema = RESET", &[]).and_then(|_| self.load_schema());
@@ -178,6 +221,9 @@ impl Connection {
 
     /// Prepares `sql`, the one statement within `key`.
     pub fn prepare(&mut self, key: &str, sql: &str, kind: Kind) -> Result<Prepared, SqliteError> {
+        if kind.may_change_schema() {
+            self.forget_source();
+        }
         let policy = &self.hooks().policy;
         policy.echo.set(None);
         policy.matches_patterns.set(false);
@@ -289,6 +335,7 @@ impl Connection {
             state.pragmas.clone_from(&self.settings);
         }
         self.record_temp_objects(state);
+        self.count_memory();
         Ok(())
     }
 
@@ -322,6 +369,7 @@ impl Connection {
         if self.handle().page_cache_bytes() > bytes_max {
             self.handle().empty_page_cache();
         }
+        self.count_memory();
         !self.hooks().policy.touched_temp.get() && self.handle().is_autocommit() && self.file().is_unlocked()
     }
 }

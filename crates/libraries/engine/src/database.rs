@@ -1,24 +1,14 @@
-//! One awake database's pool of connections.
+//! One awake database.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
-
-use parking_lot::Mutex;
-use tidewell_hrana::Error;
+use std::time::Duration;
 
 use crate::budget::{Budget, Reservation};
-use crate::connection::Connection;
-use crate::prefetch::Spare;
+use crate::pool::Pool;
 use crate::rowids::Rowids;
 use crate::session::KeysOff;
-use crate::{Config, Session, SessionState, Storage};
-
-const IDLE_CONNECTIONS_MAX: usize = 512;
-/// Connections beyond the first are closed once they have gone unused for this long.
-const SPARE_FOR: Duration = Duration::from_secs(2);
-const IN_DEMAND_WITHIN: Duration = Duration::from_millis(1);
+use crate::{Config, Session, SessionState, Spares, Storage};
 
 /// One awake database. Cheap to make and to clone. Its `Storage` must not own it.
 #[derive(Clone)]
@@ -27,22 +17,26 @@ pub struct Database(Arc<Shared>);
 struct Shared {
     storage: Arc<dyn Storage>,
     budget: Arc<Budget>,
-    /// The most recently used is last, and goes out first, since its caches are the warmest.
-    idle: Mutex<VecDeque<(Instant, Connection)>>,
     keys_off: KeysOff,
     rowids: Rowids,
-    spare: Spare,
+    pool: Pool,
 }
 
 impl Database {
+    /// One that shares no connection with any other.
     pub fn new(config: Arc<Config>, storage: Arc<dyn Storage>) -> Self {
+        Self::sharing(Spares::new(config), None, storage)
+    }
+
+    /// One that has the spares' `Config`, and shares connections with the others of its team.
+    pub fn sharing(spares: Arc<Spares>, team: Option<&str>, storage: Arc<dyn Storage>) -> Self {
+        let budget = Arc::new(Budget::new(spares.config().clone()));
         Self(Arc::new(Shared {
+            pool: Pool::new(storage.clone(), budget.clone(), spares, team),
             storage,
-            budget: Budget::new(config).into(),
-            idle: Mutex::default(),
+            budget,
             keys_off: KeysOff::default(),
             rowids: Rowids::default(),
-            spare: Spare::default(),
         }))
     }
 
@@ -89,36 +83,7 @@ impl Database {
         &self.0.rowids
     }
 
-    pub(crate) fn spare(&self) -> &Spare {
-        &self.0.spare
-    }
-
-    pub(crate) fn take_connection(&self) -> Result<Connection, Error> {
-        let idle = self.0.idle.lock().pop_back();
-        idle.map_or_else(
-            || Connection::open(self.0.storage.clone(), &self.0.budget),
-            |(since, mut connection)| {
-                connection.is_in_demand = since.elapsed() < IN_DEMAND_WITHIN;
-                Ok(connection)
-            },
-        )
-    }
-
-    pub(crate) fn return_connection(&self, mut connection: Connection) {
-        if !connection.retire() {
-            return;
-        }
-        let now = Instant::now();
-        let mut idle = self.0.idle.lock();
-        idle.push_back((now, connection));
-        // Idle connections must leave the database's memory to the streams that are running.
-        let is_tight =
-            idle.len() > 1 && self.memory_bytes() > self.0.budget.config.database_memory_bytes_max / 4;
-        let unused =
-            idle.iter().take_while(|(since, _)| now.saturating_duration_since(*since) > SPARE_FOR).count();
-        let surplus = unused.max(usize::from(is_tight || idle.len() > IDLE_CONNECTIONS_MAX));
-        let closing: Vec<_> = idle.drain(..surplus).collect();
-        drop(idle);
-        drop(closing);
+    pub(crate) fn pool(&self) -> &Pool {
+        &self.0.pool
     }
 }

@@ -16,6 +16,7 @@ mod ffi;
 mod files;
 mod hooks;
 mod memory;
+mod pool;
 mod prefetch;
 mod random;
 mod rowids;
@@ -31,6 +32,7 @@ pub use database::Database;
 pub use ffi::{add_functions, crash};
 pub use files::{ChangedPage, Commit};
 pub use memory::MemoryStorage;
+pub use pool::Spares;
 pub use prefetch::{
     KEY_COLUMNS_MAX, KeyPart, Predictor, PrefetchMeter, clue, clues, fields, follow_route, key_parts,
     read_varint,

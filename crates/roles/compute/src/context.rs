@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicUsize;
 
 use anyhow::Context as _;
 use tidewell_core::NodeName;
-use tidewell_engine::Config;
+use tidewell_engine::{Config, Spares};
 use tidewell_executor::Executor;
 use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_log_client::LogClient;
@@ -34,7 +34,7 @@ pub struct Context {
     pub cache: Cache,
     /// The threads for requests that may wake their database, and their own links to page servers.
     pub wakes: Network,
-    pub engine: Arc<Config>,
+    pub spares: Arc<Spares>,
     pub batons: BatonKey,
     pub gateways: Gateways,
     /// Only for requests that outlast what their gateway could vouch for.
@@ -65,7 +65,7 @@ impl Context {
             surveys: Semaphore::new(SURVEYS_AT_ONCE),
             wakes,
             cache: Cache::new(options.cache_mb << 20),
-            engine: Arc::new(engine.with_threads(node.args.thread_count()?)),
+            spares: Spares::new(engine.with_threads(node.args.thread_count()?).into()),
             batons: BatonKey::new(node.credentials.secret.as_bytes()),
             gateways: Gateways::default(),
             teams: TeamEpochs::new(node.catalog.clone()),
@@ -108,6 +108,7 @@ pub struct Metrics {
     pub aborted_transactions: Counter,
     pub replays: Counter,
     pub conflicts: Counter,
+    pub opened_connections: Counter,
     pub fetched_pages: Counter,
     pub fetch_seconds: Histogram,
 }
@@ -133,6 +134,7 @@ impl Metrics {
                 "Transactions run again under the write lock, after others committed",
             ),
             conflicts: counter("conflicts", "Replays that failed, since an answer had changed"),
+            opened_connections: counter("opened_connections", "SQLite connections that parsed a schema"),
             fetched_pages: counter("fetched_pages", "Pages read from page servers"),
             fetch_seconds: registry.seconds("compute_fetch_seconds", "Reads from page servers"),
         }

@@ -40,10 +40,11 @@ impl Database {
         };
         let context = pages.claim.context.clone();
         let position = pages.versions().tip().position;
+        let team = pages.claim.row().team.clone();
         Arc::new(Self {
             side,
             pages,
-            engine: tidewell_engine::Database::new(context.engine.clone(), storage),
+            engine: tidewell_engine::Database::sharing(context.spares.clone(), team.as_deref(), storage),
             streams: Streams::new(context, position),
             activity: Mutex::new(Activity::new()),
             suspend_asked: Notify::new(),

@@ -299,10 +299,11 @@ impl Host {
     }
 
     pub fn vitals(&self) -> Vitals {
-        let Context { metrics, options, cache, .. } = &*self.context;
+        let Context { metrics, options, cache, spares, .. } = &*self.context;
         let (databases, waking) = (self.listed.load(Relaxed), self.waking.load(Relaxed));
         metrics.databases.set(databases as i64);
         metrics.cache_bytes.set(cache.budget().used_bytes() as i64);
+        metrics.opened_connections.inner().store(spares.opened(), Relaxed);
         let pressure = 1000 * databases / options.databases_max.max(1);
         Vitals {
             ready: true,

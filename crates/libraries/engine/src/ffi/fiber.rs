@@ -103,6 +103,7 @@ struct Turn<'a> {
     gave_way: Cell<bool>,
     short_steps: Cell<u8>,
     unreported_bytes: Cell<i64>,
+    allocated_bytes: Cell<i64>,
     /// The thread's CPU time when the turn was first seen to be far past its slice.
     stuck_at: Cell<Option<Duration>>,
 }
@@ -123,6 +124,7 @@ impl<'a> Turn<'a> {
             gave_way: Cell::new(false),
             short_steps: Cell::new(0),
             unreported_bytes: Cell::new(0),
+            allocated_bytes: Cell::new(0),
             stuck_at: Cell::new(None),
         }
     }
@@ -187,6 +189,7 @@ struct Fiber<'a> {
     urgent_slice: Duration,
     budget: &'a Arc<Budget>,
     cpu: &'a mut Duration,
+    allocated_bytes: i64,
 }
 
 // SAFETY: the work is `Send`, and what it keeps on its stack while parked is tied to no thread (see above).
@@ -208,6 +211,7 @@ impl<'a> Fiber<'a> {
             time: self.time.into(),
             is_urgent: self.is_urgent.into(),
             urgent_slice: self.urgent_slice,
+            allocated_bytes: self.allocated_bytes.into(),
             ..Turn::new(self.budget)
         };
         let stopwatch = Stopwatch::start(turn.started);
@@ -218,6 +222,7 @@ impl<'a> Fiber<'a> {
             take_turn()
         };
         let used = stopwatch.stop();
+        self.allocated_bytes = turn.allocated_bytes.get();
         *self.cpu += used;
         self.budget.cpu_ns.fetch_add(used.as_nanos() as u64, Relaxed);
         (self.yielder, self.weight, self.time, self.is_urgent) =
@@ -301,6 +306,7 @@ pub async fn run_as<T: Send>(
         urgent_slice: SLICE,
         budget,
         cpu,
+        allocated_bytes: 0,
     };
     let mut seat = fiber.seat().await;
     loop {
@@ -432,6 +438,11 @@ pub(super) fn may_allocate(bytes: i64) -> bool {
     bytes < HEAVY_PATTERN_BYTES || with_turn(becomes_heavy) != Some(true) || give_way().is_ok()
 }
 
+/// The memory that this work has taken since it last asked, less what it has given back.
+pub fn take_allocated() -> i64 {
+    with_turn(|turn| turn.allocated_bytes.take()).unwrap_or_default()
+}
+
 /// Counts memory taken, or given back if negative. False is a refusal, and nothing was counted.
 pub(super) fn count_memory(bytes: i64) -> bool {
     let count = |turn: &Turn<'_>| {
@@ -444,6 +455,7 @@ pub(super) fn count_memory(bytes: i64) -> bool {
             return false;
         }
         turn.unreported_bytes.set(unreported);
+        turn.allocated_bytes.update(|allocated| allocated + bytes);
         if unreported.abs() > MEMORY_STEP {
             turn.budget.add_memory(turn.unreported_bytes.take());
         }

@@ -21,6 +21,7 @@ use super::{File, Outcome, header};
 use crate::budget::Budget;
 use crate::ffi::fiber::{self, Cancelled};
 use crate::ffi::sys;
+use crate::pool::Source;
 use crate::prefetch::{Lookout, Nearby, Prefetcher, ReadAhead, Routes};
 use crate::{Access, Report, Snapshot, Storage, WriteLock};
 
@@ -68,10 +69,12 @@ pub(crate) struct DatabaseFile {
     file_version: [u8; 16],
     /// The schema that SQLite has parsed, and the last position that was found to have it.
     schema: Option<(SchemaVersion, Position)>,
+    /// While present, gathers the pages that are read.
+    pub source: Option<Source>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct SchemaVersion {
+pub(crate) struct SchemaVersion {
     epoch: u64,
     /// Absent while the file is empty.
     cookie: Option<[u8; 4]>,
@@ -106,6 +109,7 @@ impl DatabaseFile {
             cached_at: None,
             file_version: [0; 16],
             schema: None,
+            source: None,
         }
     }
 
@@ -137,6 +141,15 @@ impl DatabaseFile {
         let left = self.cold_statements_left;
         self.cold_statements_left = left.saturating_sub(1);
         left > 0
+    }
+
+    pub fn schema_version(&self) -> Option<SchemaVersion> {
+        self.schema.map(|(version, _)| version)
+    }
+
+    /// One of the running statement's pages, unless the database ends before it.
+    pub fn page(&mut self, page: u32) -> Result<Option<Bytes>, Error> {
+        (page <= self.snapshot().page_count()).then(|| self.stored_page(page)).transpose()
     }
 
     pub fn distrust_schema(&mut self) {
@@ -284,6 +297,7 @@ impl DatabaseFile {
             }
         };
         assert_eq!(image.len(), self.page_size.bytes(), "the host gave a page of the wrong size");
+        self.source = self.source.take().and_then(|source| source.with(page, &image));
         if let Some(Lookout { usage, .. }) = self.lookout.as_deref() {
             usage.note_read(page);
             self.read_ahead.note(

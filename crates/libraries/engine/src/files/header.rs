@@ -32,6 +32,11 @@ pub fn same_but_for_counters(old: &[u8], new: &[u8]) -> bool {
         .all(|range| old[range.clone()] == new[range])
 }
 
+/// All of page 1 on which the parse of a schema can depend.
+pub fn parsed_parts(page: &[u8]) -> [&[u8]; 3] {
+    [&page[..FILE_VERSION.start], &page[FILE_VERSION.end..WRITER.start], &page[WRITER.end..]]
+}
+
 /// Whether this is the page 1 that SQLite makes up for an empty file as soon as it takes the write lock.
 pub fn is_blank(page: &[u8]) -> bool {
     [SCHEMA_COOKIE, USER_VERSION, APPLICATION_ID].into_iter().all(|field| page[field] == [0; 4])

@@ -1,14 +1,14 @@
 //! The files that SQLite believes it has.
 
 mod database;
-mod header;
+pub(crate) mod header;
 mod scratch;
 mod spill;
 mod write_buffer;
 
 use std::ffi::c_int;
 
-pub(crate) use database::DatabaseFile;
+pub(crate) use database::{DatabaseFile, SchemaVersion};
 pub(crate) use scratch::ScratchFile;
 pub use write_buffer::{ChangedPage, Commit};
 

@@ -13,9 +13,9 @@ mod overflow;
 mod pretend;
 mod read_ahead;
 mod record;
+mod rig;
 mod route;
 mod scout;
-mod spare;
 mod trail;
 mod usage;
 mod work;
@@ -30,7 +30,6 @@ pub use record::{fields, key_parts};
 pub(crate) use route::Routes;
 pub use route::follow_route;
 pub(crate) use scout::{scout, scout_in_line};
-pub(crate) use spare::Spare;
 pub use usage::{Predictor, PrefetchMeter};
 pub(crate) use work::Work;
 

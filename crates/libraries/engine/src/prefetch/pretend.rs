@@ -74,6 +74,7 @@ struct Notes {
 }
 
 impl Pretend {
+    /// Until the first [`Pretend::begin`], pages are `real`'s, and are waited for.
     pub fn new(real: Arc<dyn Snapshot>, page_size: PageSize) -> Self {
         let first = Pretence {
             real,
@@ -92,13 +93,6 @@ impl Pretend {
         let trail = current.notes.lock().trail.next();
         let notes = Notes { trail, window, rows_wanted, ..Notes::default() }.into();
         *current = Pretence { real: real.clone(), position, page_bytes, kind: Some(kind), notes }.into();
-    }
-
-    /// Until the next [`Pretend::begin`], pages are `real`'s, and are waited for.
-    pub fn stop_pretending(&self, real: Arc<dyn Snapshot>) {
-        let mut current = self.current.lock();
-        let (position, page_bytes) = (current.position.next(), current.page_bytes);
-        *current = Pretence { real, position, page_bytes, kind: None, notes: Mutex::default() }.into();
     }
 
     pub fn count_row(&self) {

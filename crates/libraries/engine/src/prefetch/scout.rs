@@ -21,7 +21,7 @@ use tidewell_hrana::Stmt;
 use tokio::time::Instant;
 
 use super::bytecode::QueryHints;
-use super::spare::{Rig, STATEMENT_TIME};
+use super::rig::{Rig, STATEMENT_TIME};
 use super::{Lookout, Predictor, Routes, Work};
 use crate::ffi::{fiber, sys};
 use crate::random::{Random, Seed};

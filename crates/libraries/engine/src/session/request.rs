@@ -210,12 +210,12 @@ impl<'a> Request<'a> {
 }
 
 impl Stream {
-    pub fn connect(&mut self) -> Result<&mut Connection, Error> {
+    pub fn connect(&mut self, holds_lock: bool) -> Result<&mut Connection, Error> {
         if fiber::is_cancelled() {
             return Err(Cancelled.into());
         }
         if self.connection.is_none() {
-            let mut connection = self.database.take_connection()?;
+            let mut connection = self.database.pool().take(holds_lock)?;
             connection.file().report = self.report;
             connection.file().lookout = Some(self.lookout.clone());
             connection.hooks().random.replace(self.lookout.random.clone());
@@ -243,7 +243,7 @@ impl Stream {
         self.state.in_transaction = !self.is_autocommit();
         let is_needed = self.has_live_transaction() || self.state.has_temp_objects;
         if let Some(connection) = self.connection.take_if(|_| !is_needed) {
-            self.database.return_connection(connection);
+            self.database.pool().give_back(connection);
         }
     }
 }

@@ -58,7 +58,7 @@ impl Request<'_> {
             None if locks_first() => Some(fiber::block_on(self.stream.database.storage().lock())??),
             lock => lock.transpose()?,
         };
-        self.stream.connect()?;
+        self.stream.connect(lock.is_some())?;
         let connection = self.stream.connection.as_mut().expect("it has just connected");
         let kind = connection.cached_kind(text).map_or_else(|| only_statement(text).map(Kind::of), Ok)?;
         if let Some(lock) = lock {
@@ -133,7 +133,7 @@ impl Request<'_> {
         if kind == Kind::AlterColumn {
             return Ok(DescribeResult::default());
         }
-        let connection = self.stream.connect()?;
+        let connection = self.stream.connect(false)?;
         let was_in_transaction = !connection.handle().is_autocommit();
         connection.hooks().policy.mode.set(Mode::Describe);
         // It is prepared afresh, since a kept statement learns of a new schema only when it runs.
@@ -225,6 +225,7 @@ impl Run<'_, '_> {
     fn execute(&mut self, text: &str, kind: Kind, stmt: &Stmt) -> Result<StmtResult, Error> {
         let (connection, keys_off) = (&mut *self.connection, self.database.keys_off());
         if kind == Kind::AlterColumn {
+            connection.forget_source();
             let altered = alter::alter_column(connection, only_statement(text)?);
             return connection.file().check().and(altered).map(|()| StmtResult::default());
         }

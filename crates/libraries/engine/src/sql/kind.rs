@@ -171,6 +171,11 @@ impl Kind {
         )
     }
 
+    /// Whether it may change what SQLite has parsed, the planner's statistics included.
+    pub fn may_change_schema(self) -> bool {
+        self.may_write() && !matches!(self, Self::Insert | Self::UpdateOrDelete)
+    }
+
     /// Whether a statement of this kind could have changed a database, whatever its schema was.
     pub fn may_write(self) -> bool {
         match self {

@@ -131,9 +131,13 @@ impl TestDb {
     pub fn on(storage: MemoryStorage, adjust: impl FnOnce(&mut Config)) -> Self {
         let mut config = Config::new(std::env::temp_dir());
         adjust(&mut config);
+        Self::sharing(&Spares::new(config.into()), None, storage)
+    }
+
+    pub fn sharing(spares: &Arc<Spares>, team: Option<&str>, storage: MemoryStorage) -> Self {
         let conditions = Arc::<Mutex<Conditions>>::default();
-        let database =
-            Database::new(config.into(), Arc::new(Conditioned(storage.clone(), conditions.clone())));
+        let conditioned = Arc::new(Conditioned(storage.clone(), conditions.clone()));
+        let database = Database::sharing(spares.clone(), team, conditioned);
         Self { storage, conditions, database }
     }
 

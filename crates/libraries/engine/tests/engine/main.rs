@@ -16,6 +16,7 @@ mod rebuilds;
 mod routes;
 mod sandbox;
 mod serial;
+mod spares;
 mod storage;
 mod streams;
 mod urgency;
