@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
-use tidewell_layer_reader::Store;
 use tidewell_wire::catalog::CatalogError;
 use tidewell_wire::fleet::{Fleet, NodeInfo};
 use tidewell_wire::row::Process;
@@ -13,7 +12,6 @@ use tidewell_wire::row::Process;
 use crate::marks::Mark;
 use crate::message::{Asker, Call, Message, Question};
 use crate::oracle::Oracle;
-use crate::pages::new_store;
 use crate::weather::Weather;
 
 pub type Rng = rand::rngs::Xoshiro256PlusPlus;
@@ -73,9 +71,6 @@ pub struct Env {
     pub oracle: Oracle,
     pub links: Vec<Vec<Link>>,
     pub names: Vec<NodeName>,
-    pub store: Store,
-    /// Objects deleted since the world last checked what is left.
-    pub deletions: usize,
     pub trace: bool,
     pub store_down_until: Duration,
     /// Calls that have had no answer yet.
@@ -96,8 +91,6 @@ impl Env {
             oracle: Oracle::default(),
             links: Vec::new(),
             names: Vec::new(),
-            store: new_store(),
-            deletions: 0,
             trace,
             store_down_until: Duration::ZERO,
             calls: BTreeSet::new(),
@@ -125,11 +118,6 @@ impl Env {
 
     pub fn mark(&mut self, mark: Mark, reached: bool) {
         self.marks[mark as usize] |= u64::from(reached);
-    }
-
-    pub fn deleted(&mut self, why: Mark, objects: usize) {
-        self.deletions += objects;
-        self.mark(why, objects > 0);
     }
 
     /// Adds a line to a replay's trace.
@@ -161,7 +149,7 @@ impl Env {
         if self.mishap(duplication) {
             self.transmit(from, to, message.clone(), 0.5);
         }
-        let is_call = matches!(message, Message::Ask(..) | Message::Answer(..) | Message::Pins(..));
+        let is_call = matches!(message, Message::Ask(..) | Message::Answer(..));
         let long_delay = self.weather.long_delay + if is_call { self.weather.slow_catalog } else { 0.0 };
         self.transmit(from, to, message, long_delay);
     }

@@ -1,7 +1,8 @@
-//! A deterministic simulator of a whole cluster.
+//! A quick simulation of the log protocol alone. A seed costs a small part of one of `tidewell-sim`, and its network
+//! may drop, repeat and reorder any message, so it reaches interleavings that the other would take days to.
 //!
 //! One seed fixes a cluster's shape, its workload, its faults and the fate of every message. The state machines
-//! are the ones that ship; only what surrounds them (sockets, disks, Raft, SQLite) is modelled. A run
+//! are the ones that ship; only what surrounds them (sockets, disks, Raft, SQLite, the store) is modelled. A run
 //! has a stormy phase and then a healed one, in which every database must commit, read and go back to being one
 //! row. A broken promise panics, at the step that broke it.
 //!
@@ -11,7 +12,7 @@
 //! | `env` | time, the network, and what a node can do to them |
 //! | `hosts` | each role's thin driver around its state machines |
 //! | `weather`, `faults`, `disk` | what goes wrong |
-//! | `oracle`, `pages` | the promises, and what every page must hold |
+//! | `oracle` | the promises |
 
 mod disk;
 mod env;
@@ -20,7 +21,6 @@ mod hosts;
 mod marks;
 mod message;
 mod oracle;
-mod pages;
 mod weather;
 mod world;
 

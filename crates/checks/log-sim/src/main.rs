@@ -6,7 +6,7 @@ use std::time::Instant;
 use clap::Parser;
 use tidewell_log_sim::Mark;
 
-/// Tidewell's deterministic simulator
+/// Simulates Tidewell's log protocol alone
 #[derive(Parser)]
 struct Options {
     /// How many seeds to run

@@ -32,7 +32,6 @@ marks! {
     /// A read that waited for a wake or a take-over was answered without a round of its own.
     ReadConfirmedByStart,
     ZombieMeetsForgetfulNode,
-    ZombiePageServer,
     TornWrite,
     BadFrameAtRecovery,
     BadFrameAtRead,
@@ -51,17 +50,4 @@ marks! {
     FollowerSkipped,
     ReplicaRead,
     DeleteWhileAwake,
-    LargeTransaction,
-    Restore,
-    Branched,
-    BranchOfBranch,
-    BranchOutlastedItsPin,
-    Copied,
-    /// A pin came between a page server's read of the pins and its new floor.
-    HeadRefusedForPin,
-    GarbageDeleted,
-    StraysSwept,
-    Purged,
-    /// A deleted database stayed as a tombstone for its branch.
-    PinnedTombstone,
 }

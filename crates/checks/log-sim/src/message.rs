@@ -5,7 +5,7 @@ use tidewell_core::{DatabaseId, Incarnation, NodeName, Position, SegmentId};
 use tidewell_wire::catalog::{Applied, Command};
 use tidewell_wire::fleet::{FleetUpdate, FleetVersion, NodeInfo};
 use tidewell_wire::log::{CopySegment, FromLog, ToLog};
-use tidewell_wire::row::{Pin, Process, Row};
+use tidewell_wire::row::{Process, Row};
 
 #[derive(Clone, Debug)]
 pub enum Message {
@@ -19,7 +19,6 @@ pub enum Message {
     /// A call to the catalog, and its answer.
     Ask(Call, Question),
     Answer(Call, Box<Answer>),
-    Pins(Call, Vec<Pin>),
     Heartbeat(Box<NodeInfo>, FleetVersion),
     /// Answers a heartbeat of this process.
     Fleet(Incarnation, FleetUpdate),
@@ -29,8 +28,6 @@ pub enum Message {
     Abandoned(DatabaseId),
     StartReplica(Box<Row>, NodeName),
     Upload(DatabaseId),
-    /// Make a branch or a copy of the database.
-    Fork(Box<Row>),
 
     Beat,
     /// The node's periodic work.
@@ -61,7 +58,6 @@ pub enum Asker {
 pub enum Question {
     Apply(Box<Op>),
     ReadRow,
-    ReadPins,
 }
 
 impl Question {

@@ -1,37 +1,28 @@
 //! The promises. Hosts report what a client could see, and each report is checked at once against all before it.
 //!
-//! The oracle remembers who made each record and what it wrote. A record is *seen* once it is acknowledged, or read
+//! The oracle remembers who made each record. A record is *seen* once it is acknowledged, or read
 //! by a follower.
 
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
-use tidewell_core::{DatabaseId, PageNo, Position, Record, Term};
+use tidewell_core::{DatabaseId, Position, Record, Term};
 
 use crate::env::NodeId;
-use crate::pages::{Contents, image};
 
 /// Names a record.
 pub type Serial = u32;
-
-pub enum Effect {
-    Pages { pages: Vec<PageNo>, noise_bytes: usize },
-    Restore(Position),
-}
 
 struct Made {
     database: DatabaseId,
     term: Term,
     position: Position,
-    effect: Effect,
     /// A bit for each log node that has synced it.
     synced_on: u32,
 }
 
 #[derive(Default)]
 pub struct History {
-    /// Where a branch or a copy started.
-    origin: (Position, Contents),
     seen: BTreeMap<Position, Serial>,
     /// The first and last position seen of each term's own records.
     spans: BTreeMap<Term, (Position, Position)>,
@@ -45,7 +36,7 @@ pub struct History {
 
 impl History {
     pub fn end(&self) -> Position {
-        self.seen.last_key_value().map_or(self.origin.0, |(position, _)| *position)
+        self.seen.last_key_value().map_or(Position(0), |(position, _)| *position)
     }
 
     /// Whether a writer of `term` has a successor that clients may have used, or has lost its database.
@@ -66,50 +57,16 @@ impl Oracle {
         self.histories.entry(database).or_default()
     }
 
-    /// The serial number that the next record made will have.
-    pub fn next_serial(&self) -> Serial {
-        self.made.len() as Serial
-    }
-
-    pub fn make(&mut self, record: &Record, effect: Effect) -> (Serial, Bytes) {
-        let (serial, bytes) = (self.next_serial(), record.encode());
+    pub fn make(&mut self, record: &Record) -> (Serial, Bytes) {
+        let (serial, bytes) = (self.made.len() as Serial, record.encode());
         let Record { database, term, position, .. } = *record;
         self.serials.insert(bytes.clone(), serial);
-        self.made.push(Made { database, term, position, effect, synced_on: 0 });
+        self.made.push(Made { database, term, position, synced_on: 0 });
         (serial, bytes)
     }
 
     pub fn identify(&self, record: &Bytes) -> Serial {
         *self.serials.get(record).expect("bytes that no writer made were stored or served")
-    }
-
-    /// `child` is to start as `source` was at `position`.
-    pub fn fork(&mut self, source: DatabaseId, position: Position, child: DatabaseId) {
-        self.history(child).origin = (position, self.contents(source, position));
-    }
-
-    /// What the database held at a position that has been seen.
-    pub fn contents(&self, database: DatabaseId, mut at: Position) -> Contents {
-        let history = &self.histories[&database];
-        let (start, origin) = history.origin;
-        let mut contents = Contents::default();
-        while at > start && contents.contains(&None) {
-            let serial = *history.seen.get(&at).expect("a head holds a position that nobody was shown");
-            at = match &self.made[serial as usize].effect {
-                Effect::Restore(target) => *target,
-                Effect::Pages { pages, .. } => {
-                    pages.iter().for_each(|page| _ = contents[page.0 as usize - 1].get_or_insert(serial));
-                    at.previous()
-                }
-            };
-        }
-        std::array::from_fn(|page| contents[page].or(origin[page]))
-    }
-
-    /// What the record made of a page that it wrote.
-    pub fn image(&self, serial: Serial, page: PageNo) -> Bytes {
-        let Effect::Pages { noise_bytes, .. } = self.made[serial as usize].effect else { unreachable!() };
-        image(serial, page, noise_bytes)
     }
 
     pub fn synced(&mut self, record: &Bytes, node: NodeId) {

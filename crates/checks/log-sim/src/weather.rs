@@ -43,19 +43,13 @@ pub struct Weather {
     pub faults: Vec<Fault>,
     /// About the most that a record's pages take.
     pub noise_bytes_max: usize,
-    pub history_ms: u64,
-    pub grace_ms: u64,
-    /// The chance that an upload is followed by a checkpoint.
-    pub checkpoint: f64,
-    /// Chances, for each request.
+    /// The chance, for each request.
     pub suspend: f64,
-    pub pinned_write: f64,
     /// Chances, for each database at each of the leader's ticks.
     pub wake: f64,
     pub rival: f64,
     pub replica: f64,
     pub delete: f64,
-    pub fork: f64,
 }
 
 impl Weather {
@@ -97,11 +91,6 @@ impl Weather {
             fault_length: ms(pick(&[30.0, 300.0, 1500.0])),
             faults: Vec::new(),
             noise_bytes_max: pick(&[10.0, 100.0, 500.0]) as usize,
-            history_ms: pick(&[0.0, 300.0, 3000.0]) as u64,
-            grace_ms: pick(&[100.0, 1000.0]) as u64,
-            checkpoint: pick(&[0.0, 0.3, 1.0]),
-            pinned_write: pick(&[0.0, 0.0, 0.05]),
-            fork: pick(&[0.0, 0.0, 0.1]),
             suspend: pick(&[0.0, 0.01, 0.1]),
             wake: pick(&[0.2, 1.0]),
             rival: pick(&[0.0, 0.03, 0.15]),

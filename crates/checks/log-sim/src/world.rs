@@ -10,7 +10,7 @@ use tidewell_wire::fleet::{Fleet, NodeInfo, Role};
 use crate::Report;
 use crate::env::{CATALOG, Env, Event, Io, Link, Node, NodeId};
 use crate::faults::Losses;
-use crate::hosts::{CatalogHost, ComputeHost, GatewayHost, Host, LogHost, PageHost};
+use crate::hosts::{CatalogHost, ComputeHost, Host, LogHost, PageHost};
 use crate::message::Message;
 
 const PAGE_SERVERS: usize = 2;
@@ -23,13 +23,12 @@ const STEPS_MAX: u64 = 5_000_000;
 
 pub struct World {
     pub env: Env,
-    /// The catalog, then the log nodes, the computes, the page servers and a gateway.
+    /// The catalog, then the log nodes, the computes and the page servers.
     pub nodes: Vec<Node>,
     pub catalog: CatalogHost,
     pub logs: Vec<LogHost>,
     computes: Vec<ComputeHost>,
     pages: Vec<PageHost>,
-    gateway: GatewayHost,
     pub losses: Losses,
 }
 
@@ -42,7 +41,6 @@ impl World {
             (Role::Log, log_nodes),
             (Role::Compute, computes),
             (Role::Page, PAGE_SERVERS),
-            (Role::Gateway, 1),
         ];
         let mut nodes = Vec::new();
         for role in roles.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count)) {
@@ -75,7 +73,6 @@ impl World {
             logs: (0..log_nodes).map(|_| LogHost::new(&mut env)).collect(),
             computes: (0..computes).map(|_| ComputeHost::default()).collect(),
             pages: (0..PAGE_SERVERS).map(|_| PageHost::default()).collect(),
-            gateway: GatewayHost::default(),
             losses: Losses::default(),
             env,
         }
@@ -131,7 +128,6 @@ impl World {
         for entry in self.catalog.entries.values().filter(|entry| !entry.row.deleted) {
             assert_eq!(entry.row.uploaded(), entry.row.position, "an idle database isn't all in the store");
             self.env.oracle.idle_at(entry.row.id, entry.row.position);
-            self.catalog.check_stored(&self.env, entry.row.id);
         }
         Report { marks: self.env.marks, ..report }
     }
@@ -139,8 +135,7 @@ impl World {
     /// What keeps the cluster from being idle, with every database proven to work.
     fn unfinished(&self) -> Option<String> {
         for row in self.catalog.entries.values().map(|entry| &entry.row) {
-            let due = row.head.as_ref().is_some_and(|head| head.due.is_some());
-            let unproven = !row.deleted && (due || !self.env.oracle.histories[&row.id].recovered);
+            let unproven = !row.deleted && !self.env.oracle.histories[&row.id].recovered;
             if row.page_server.is_some() || row.owner.is_some() || unproven {
                 return Some(if self.is_late() { format!("{row:?}") } else { String::new() });
             }
@@ -162,7 +157,6 @@ impl World {
             Role::Log => &mut self.logs[id - logs.start],
             Role::Compute => &mut self.computes[id - computes.start],
             Role::Page => &mut self.pages[id - computes.end],
-            Role::Gateway => &mut self.gateway,
             _ => &mut self.catalog,
         };
         (host, Io { env: &mut self.env, id, node: &self.nodes[id] })
@@ -187,9 +181,7 @@ impl World {
 
     fn deliver(&mut self, from: NodeId, to: NodeId, message: Message) {
         let node = &mut self.nodes[to];
-        if !node.up
-            || matches!(&message, Message::Answer(call, _) | Message::Pins(call, _) if !self.env.calls.remove(&call.id))
-        {
+        if !node.up || matches!(&message, Message::Answer(call, _) if !self.env.calls.remove(&call.id)) {
             return;
         }
         self.env.note(format_args!("{} > {}: {message:?}", self.env.names[from], node.info.name));
@@ -208,9 +200,6 @@ impl World {
             io.timer(io.env.now + HEARTBEAT_EVERY, Message::Beat);
         } else {
             host.handle(&mut io, from, message);
-        }
-        if std::mem::take(&mut self.env.deletions) > 0 {
-            self.catalog.entries.keys().for_each(|database| self.catalog.check_stored(&self.env, *database));
         }
     }
 }

@@ -12,19 +12,16 @@ use rand::seq::IteratorRandom;
 use tidewell_catalog_state::leader::{self, Chore, Liveness, Placer, Standing, Want};
 use tidewell_catalog_state::{Duty, Entry, MemoryTable, Op, apply, duties, read};
 use tidewell_core::{DatabaseId, NodeName, SegmentId};
-use tidewell_wire::catalog::{Applied, Change, Command, Premises};
+use tidewell_wire::catalog::{Applied, Change, Command};
 use tidewell_wire::fleet::{Role, Vitals};
 use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog};
-use tidewell_wire::row::{Row, Settings};
+use tidewell_wire::row::Row;
 
 use super::Host;
-use crate::env::{Env, Io, NodeId};
+use crate::env::{Io, NodeId};
 use crate::marks::Mark;
 use crate::message::{Message, Question};
-use crate::pages::{check_cold, page_size};
 
-/// No more branches are made beyond this.
-const ROWS_MAX: usize = 5;
 const TICK: Duration = Duration::from_millis(100);
 /// Rows are sent again this often, since the real leader repeats them until they are answered.
 const NEWS_EVERY_TICKS: u32 = 10;
@@ -65,28 +62,12 @@ impl CatalogHost {
             match (change.before, change.after) {
                 (before, Some(after)) => {
                     self.announce(io, before.as_ref().map(|entry| &entry.row), &after.row);
-                    let head = |entry: &Entry| entry.row.head.as_ref().map(|head| head.object.clone());
-                    let (database, swapped) = (after.row.id, before.as_ref().and_then(head) != head(&after));
-                    self.entries.insert(database, after);
-                    if swapped {
-                        self.check_stored(io.env, database);
-                    }
+                    self.entries.insert(after.row.id, after);
                 }
                 (before, None) => drop(before.and_then(|entry| self.entries.remove(&entry.row.id))),
             }
         }
         outcome.applied
-    }
-
-    /// A live database's recorded head shows its floor, its newest position and every pinned one.
-    pub fn check_stored(&self, env: &Env, database: DatabaseId) {
-        let row = &self.entries[&database].row;
-        if let Some(head) = row.head.as_ref().filter(|_| !row.deleted) {
-            let mut positions = Premises::new(&row.settings, &read::pins(&self.table, database)).positions;
-            positions.extend([head.floor, head.position]);
-            positions.dedup();
-            check_cold(&env.store, &env.oracle, row, &positions);
-        }
     }
 
     fn announce(&mut self, io: &mut Io<'_>, before: Option<&Row>, row: &Row) {
@@ -128,19 +109,10 @@ impl CatalogHost {
             if !entry.row.deleted && !entry.deleting {
                 self.use_database(io, &entry);
             }
-            io.env.mark(
-                Mark::PinnedTombstone,
-                entry.row.deleted && !entry.needs_page_server(io.env.timestamp()),
-            );
         }
         for name in (0..io.env.weather.databases).map(|number| format!("db-{number}")) {
             if !self.entries.values().any(|entry| entry.row.name == name && !entry.row.deleted) {
-                let settings = Settings { history_ms: io.env.weather.history_ms, ..Settings::default() };
-                let row = Row {
-                    page_size: page_size(),
-                    settings,
-                    ..Row::new(DatabaseId(io.env.rng.random()), name)
-                };
+                let row = Row::new(DatabaseId(io.env.rng.random()), name);
                 self.apply(io, Command::Create { row: row.into(), branch_of: None });
             }
         }
@@ -169,9 +141,6 @@ impl CatalogHost {
             && let Some(page_server) = self.placer.page_server(&self.liveness, entry)
         {
             io.send_to(&compute, Message::StartReplica(row.clone().into(), page_server));
-        }
-        if self.entries.len() < ROWS_MAX && io.env.mishap(io.env.weather.fork) {
-            io.send(io.env.names.len() - 1, Message::Fork(row.clone().into()));
         }
         if io.env.mishap(delete) {
             io.env.mark(Mark::DeleteWhileAwake, row.owner.is_some());
@@ -227,9 +196,8 @@ impl CatalogHost {
                     }
                 }
             }
-            Chore::ExpirePins => drop(self.apply(io, Op::ExpirePins { database })),
-            // Only log nodes are drained here.
-            Chore::Vacate => {}
+            // Nothing is pinned here, and only log nodes are drained.
+            Chore::ExpirePins | Chore::Vacate => {}
         }
     }
 }
@@ -261,9 +229,6 @@ impl Host for CatalogHost {
             Message::Ask(call, question) => {
                 let applied = match question {
                     Question::Apply(op) => self.apply(io, *op),
-                    Question::ReadPins => {
-                        return io.send(from, Message::Pins(call, read::pins(&self.table, call.database)));
-                    }
                     Question::ReadRow => Applied {
                         verdict: Ok(()),
                         row: self.entries.get(&call.database).map(|entry| entry.row.clone()),

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tidewell_core::DatabaseId;
+use tidewell_core::{DatabaseId, Position};
 use tidewell_wire::log::ToLog;
-use tidewell_writer::{Context, Input, Machine, Output};
+use tidewell_writer::{Context, Followed, Follower, Input, Machine, Output};
 
 use crate::env::{Io, NodeId};
+use crate::marks::Mark;
 use crate::message::{Asker, Call, Message, Question};
 
 pub struct Cell<M> {
@@ -84,5 +85,28 @@ impl<M: Machine> Cell<M> {
         };
         self.step(io, input);
         true
+    }
+}
+
+impl Cell<Follower> {
+    /// Takes what it has for a reader at `position`, and shows that to the oracle.
+    pub fn read(&mut self, io: &mut Io<'_>, position: &mut Position) {
+        while let Some(followed) = self.with(io, Follower::take) {
+            match followed {
+                Followed::Records { first, records } => {
+                    assert_eq!(first, position.next(), "a reader's records have a gap");
+                    for record in &records {
+                        *position = position.next();
+                        let serial = io.env.oracle.identify(record);
+                        io.env.oracle.seen(self.database, *position, serial);
+                    }
+                }
+                Followed::Skipped { uploaded } => {
+                    assert!(uploaded > *position, "a reader went backwards");
+                    *position = uploaded;
+                    io.env.mark(Mark::FollowerSkipped, true);
+                }
+            }
+        }
     }
 }

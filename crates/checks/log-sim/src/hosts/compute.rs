@@ -7,7 +7,7 @@ use rand::RngExt;
 use tidewell_core::{DatabaseId, NodeName, Position};
 use tidewell_wire::catalog::{Applied, Command};
 use tidewell_wire::row::{Replica, Row, Usage};
-use tidewell_writer::{Followed, Follower, Writer};
+use tidewell_writer::{Follower, Writer};
 
 use super::Host;
 use super::cell::Cell;
@@ -117,24 +117,9 @@ impl Host for ComputeHost {
 
 impl Reader {
     fn read(&mut self, io: &mut Io<'_>) {
-        while let Some(followed) = self.cell.with(io, Follower::take) {
-            match followed {
-                Followed::Records { first, records } => {
-                    assert_eq!(first, self.position.next(), "a replica's records have a gap");
-                    for record in &records {
-                        self.position = self.position.next();
-                        let serial = io.env.oracle.identify(record);
-                        io.env.oracle.seen(self.cell.database, self.position, serial);
-                    }
-                    io.env.mark(Mark::ReplicaRead, true);
-                }
-                Followed::Skipped { uploaded } => {
-                    assert!(uploaded > self.position, "a replica went backwards");
-                    self.position = uploaded;
-                    io.env.mark(Mark::FollowerSkipped, true);
-                }
-            }
-        }
+        let before = self.position;
+        self.cell.read(io, &mut self.position);
+        io.env.mark(Mark::ReplicaRead, self.position > before);
     }
 
     /// After healing, it leaves only once it has answered a request for the latest position.

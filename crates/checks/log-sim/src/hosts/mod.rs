@@ -3,15 +3,12 @@
 mod catalog;
 mod cell;
 mod compute;
-mod desk;
-mod gateway;
 mod log;
 mod pages;
 mod primary;
 
 pub use catalog::CatalogHost;
 pub use compute::ComputeHost;
-pub use gateway::GatewayHost;
 pub use log::LogHost;
 pub use pages::PageHost;
 

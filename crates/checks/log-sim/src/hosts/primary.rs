@@ -1,30 +1,24 @@
-//! A primary: the shipped writer, and a client that writes, reads, restores and makes large transactions.
-//! A zombie's client goes on doing so.
+//! A primary: the shipped writer, and a client that writes and reads. A zombie's client goes on doing so.
 
 use std::collections::VecDeque;
 
 use rand::RngExt;
-use tidewell_core::{Body, NodeName, PageChange, PageNo, PinId, Position, Record};
-use tidewell_layer_writer::LargeWriter;
-use tidewell_wire::catalog::Command;
-use tidewell_wire::row::{Pin, PinPurpose, Row, Usage};
+use tidewell_core::{Body, NodeName, PageChange, PageNo, Position, Record};
+use tidewell_wire::row::{Row, Usage};
 use tidewell_writer::{Start, Status, Writer};
 
 use super::cell::Cell;
 use crate::env::{Io, NodeId};
 use crate::marks::Mark;
-use crate::message::{Asker, Message, Question};
-use crate::oracle::{Effect, Serial};
-use crate::pages::{PAGE_COUNT, finish, image, page_size};
+use crate::message::Message;
+use crate::oracle::Serial;
 
-/// A record's bytes beyond its pages' noise, at most.
+/// A record's bytes beyond its noise, at most.
 const RECORD_OVERHEAD_BYTES: usize = 160;
 
 pub struct Primary {
     pub cell: Cell<Writer>,
     serving: bool,
-    /// A restore or a large transaction that holds the write lock while it waits for this call to pin it.
-    pinning: Option<(u64, Pin)>,
     commits: VecDeque<Commit>,
     reads: VecDeque<Read>,
     /// It has acknowledged a commit that was made after healing.
@@ -55,20 +49,13 @@ impl Primary {
         let cell = Cell::start(io, database, writer);
         io.after(io.env.weather.request_gap, Message::Client(cell.tag));
         let (commits, reads) = Default::default();
-        Self { cell, serving: false, pinning: None, commits, reads, committed_since_healing: false }
+        Self { cell, serving: false, commits, reads, committed_since_healing: false }
     }
 
     /// False once the term is over.
     pub fn handle(&mut self, io: &mut Io<'_>, from: NodeId, message: &Message) -> bool {
         match message {
             Message::Client(tag) if *tag == self.cell.tag => self.request(io),
-            Message::Answer(call, answer) if call.asker == Asker::Host => {
-                if let Some((_, pin)) = self.pinning.take_if(|(awaited, _)| *awaited == call.id)
-                    && (**answer).as_ref().is_ok_and(|applied| applied.verdict.is_ok())
-                {
-                    self.write_pinned(io, &pin);
-                }
-            }
             _ => drop(self.cell.offer(io, from, message)),
         }
         self.answer(io)
@@ -87,9 +74,7 @@ impl Primary {
             self.cell.with(io, |writer, cx| writer.suspend(0, Usage::default(), cx));
         } else if io.env.rng.random_bool(0.3) {
             self.read(io);
-        } else if self.pinning.is_none() && io.env.mishap(io.env.weather.pinned_write) {
-            self.pin(io);
-        } else if self.pinning.is_none() {
+        } else {
             (0..io.env.rng.random_range(1..4)).for_each(|_| self.write(io));
         }
     }
@@ -104,9 +89,8 @@ impl Primary {
 
     fn write(&mut self, io: &mut Io<'_>) {
         let writer = &self.cell.machine;
-        let pages = pick_pages(io, writer.appended().next());
-        let noise_bytes = io.env.rng.random_range(0..io.env.weather.noise_bytes_max) / pages.len() + 8;
-        let bytes = (noise_bytes * pages.len() + RECORD_OVERHEAD_BYTES) as u64;
+        let noise_bytes = io.env.rng.random_range(0..io.env.weather.noise_bytes_max) + 8;
+        let bytes = (noise_bytes + RECORD_OVERHEAD_BYTES) as u64;
         if !writer.admits(bytes) {
             io.env.mark(
                 Mark::WriterSlowed,
@@ -114,57 +98,13 @@ impl Primary {
             );
             return self.cell.with(io, |writer, cx| writer.want(bytes, cx));
         }
-        let serial = io.env.oracle.next_serial();
-        let changes = pages
-            .iter()
-            .filter_map(|&page| PageChange::between(page, None, &image(serial, page, noise_bytes)));
-        self.append(io, Body::Pages(changes.collect()), Effect::Pages { pages, noise_bytes });
-    }
-
-    fn pin(&mut self, io: &mut Io<'_>) {
-        let (writer, database) = (&self.cell.machine, self.cell.database);
-        let (term, uploaded) = (writer.term(), writer.row().uploaded());
-        let purpose = if uploaded.0 > 0 && io.env.rng.random() {
-            let floor = writer.row().head.as_ref().map_or(0, |head| head.floor.0);
-            PinPurpose::Restore {
-                position: Position(io.env.rng.random_range(floor.max(1)..=uploaded.0)),
-                term,
-            }
-        } else {
-            PinPurpose::Upload { position: writer.appended().next(), term }
-        };
-        let pin = Pin { id: PinId(io.env.rng.random()), database, purpose };
-        self.pinning = Some((io.ask(database, Asker::Host, Question::apply(Command::Pin(pin.clone()))), pin));
-    }
-
-    fn write_pinned(&mut self, io: &mut Io<'_>, pin: &Pin) {
-        if let PinPurpose::Restore { position: target, .. } = pin.purpose {
-            return self.append(io, Body::Restore { target, pin: pin.id }, Effect::Restore(target));
-        }
-        let (pages, noise_bytes) = (pick_pages(io, self.cell.machine.appended().next()), 16);
-        let mut large = LargeWriter::new(&io.env.store, pin.database, pin.id, page_size());
-        let manifest = finish(async {
-            for &page in &pages {
-                large.push(page, image(io.env.oracle.next_serial(), page, noise_bytes)).await?;
-            }
-            large.finish().await
-        });
-        let body = Body::Stored { manifest: manifest.expect("the store works"), pin: pin.id };
-        self.append(io, body, Effect::Pages { pages, noise_bytes });
-    }
-
-    fn append(&mut self, io: &mut Io<'_>, body: Body, effect: Effect) {
-        let (writer, database) = (&self.cell.machine, self.cell.database);
+        let mut page = vec![0u8; noise_bytes];
+        io.env.rng.fill(&mut page[..]);
+        let body = Body::Pages(PageChange::between(PageNo(1), None, &page.into()).into_iter().collect());
         let (term, position, timestamp) = (writer.term(), writer.appended().next(), io.env.timestamp());
-        let mark = match body {
-            Body::Pages(_) => None,
-            Body::Stored { .. } => Some(Mark::LargeTransaction),
-            Body::Restore { .. } => Some(Mark::Restore),
-        };
-        let record = Record { database, term, position, timestamp, page_count: PAGE_COUNT as u32, body };
-        let (serial, bytes) = io.env.oracle.make(&record, effect);
+        let record = Record { database: self.cell.database, term, position, timestamp, page_count: 1, body };
+        let (serial, bytes) = io.env.oracle.make(&record);
         if self.cell.with(io, |writer, cx| writer.append(position, bytes, cx)) {
-            mark.inspect(|mark| io.env.mark(*mark, true));
             let by_zombie = self.is_zombie(io);
             self.commits.push_back(Commit { position, serial, by_zombie, after_healing: io.env.healed });
         }
@@ -218,12 +158,4 @@ impl Primary {
         }
         !matches!(writer.status(), Status::Ended(_))
     }
-}
-
-/// The first record adds every page.
-fn pick_pages(io: &mut Io<'_>, position: Position) -> Vec<PageNo> {
-    let sure = io.env.rng.random_range(1..=PAGE_COUNT as u32);
-    let picked = (1..=PAGE_COUNT as u32)
-        .filter(|page| position.0 == 1 || *page == sure || io.env.rng.random_bool(0.2));
-    picked.map(PageNo).collect()
 }
