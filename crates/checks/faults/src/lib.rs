@@ -16,6 +16,7 @@ pub mod model;
 pub mod nemesis;
 pub mod record;
 pub mod run;
+pub mod scene;
 pub mod workload;
 
 use std::time::Duration;

@@ -33,6 +33,8 @@ impl Run {
         let (path, mut command) = (dir.path().join("output"), Command::new(env::current_exe()?));
         let output = File::create(&path)?;
         command.args(arguments).env(VARIABLE, format!("{seed} {}", dir.path().display()));
+        // Huge pages, and more blocks kept for each thread, save a fifth of its time.
+        command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=200");
         let status =
             tidewell_kernel::fix_addresses(command.stdout(output.try_clone()?).stderr(output)).status()?;
         let mut output = String::from_utf8_lossy(&fs::read(path)?).into_owned();
@@ -64,12 +66,12 @@ impl Run {
     }
 }
 
-/// Runs the calling test on simulated machines, once for each seed. `play` gets an empty folder, and panics to fail.
+/// Runs the calling test on simulated machines, once for each seed. `play` gets a place for its lab, and panics to fail.
 ///
 /// `TIDEWELL_SIM_SEEDS=FROM..TO` replaces the seeds. A failure leaves its folder behind.
 pub fn scene(seeds: Range<u64>, play: impl AsyncFnOnce(&Path) + Send + 'static) {
     if let Some((seed, dir)) = Run::assigned() {
-        return crate::simulate(seed, async move || play(&dir).await);
+        return crate::simulate(seed, async move || play(&dir.join("lab")).await);
     }
     let parse = |text: String| {
         let (from, to) = text.split_once("..")?;

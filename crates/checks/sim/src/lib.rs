@@ -51,6 +51,12 @@ pub async fn start_lab(dir: &Path, options: &lab::Options, skews_clocks: bool) -
     Lab::start_on(Box::new(machines.clone()), Box::new(machines), dir, options).await
 }
 
+/// Options as they are when none is given.
+pub fn defaults<T: clap::Args>() -> T {
+    let none = T::augment_args(clap::Command::new("defaults")).get_matches_from(["defaults"]);
+    T::from_arg_matches(&none).expect("every option has a default")
+}
+
 /// Lines are timed without a look at the clock, so that a run is the same whatever it logs.
 fn start_logs() {
     fn time(line: &mut Writer<'_>) -> fmt::Result {

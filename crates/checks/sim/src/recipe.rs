@@ -6,8 +6,36 @@ use anyhow::Result;
 use fastrand::Rng;
 use tidewell_faults::check::Report;
 use tidewell_faults::nemesis::Episode;
-use tidewell_faults::workload::{self, Workload};
+use tidewell_faults::workload::{self, Surge, Workload};
 use tidewell_faults::{lab, run};
+
+use crate::defaults;
+
+/// How many times smaller than the fault run's the surges are.
+const SHRINK: u64 = 8;
+/// Each with the share of seeds that have it. The dear ones are rare.
+const SURGES: [(Surge, f64); 9] = [
+    (Surge::Overwrites, 0.08),
+    (Surge::Crowds, 0.08),
+    (Surge::Floods, 0.03),
+    (Surge::LongReads, 0.2),
+    (Surge::Tokens, 0.05),
+    (Surge::Quotas, 0.04),
+    (Surge::Windows, 0.15),
+    (Surge::ColdJoins, 0.005),
+    (Surge::Stampedes, 0.08),
+];
+/// Each seed takes one of each list, so that short runs reach what takes hours with the usual settings.
+const NODE_OPTIONS: [(&str, &[&str]); 8] = [
+    ("page=--upload-age-ms", &["100", "2000", "120000"]),
+    ("page=--grace-ms", &["100", "500", "500", "3000"]),
+    ("page=--ingest-mb", &["4", "640"]),
+    ("page=--disk-cache-mb", &["0", "2048"]),
+    ("compute=--cache-mb", &["1", "8"]),
+    ("compute=--threads", &["1", "2", "3"]),
+    ("gateway=--abandon-ms", &["5000", "15000"]),
+    ("store=--store-latency-ms", &["0..1", "0..10", "20..200"]),
+];
 
 /// Changes to what the seeds draw.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -15,6 +43,9 @@ pub struct Overrides {
     /// The kinds of episode, which take turns
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     pub episodes: Vec<Episode>,
+    /// The surges on top of the steady load
+    #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
+    pub surges: Vec<Surge>,
     /// How long the load and the faults go on, in simulated time
     #[arg(long)]
     pub seconds: Option<u64>,
@@ -30,45 +61,55 @@ pub struct Overrides {
 pub struct Recipe {
     pub lab: lab::Options,
     pub load: workload::Options,
+    pub surges: Vec<Surge>,
 }
 
 impl Recipe {
     pub fn draw(seed: u64, overrides: &Overrides) -> Self {
         let mut rng = Rng::with_seed(seed.rotate_left(16));
-        let episodes = match rng.u8(..16) {
-            0 => vec![Episode::LostCatalogDisks],
-            1 => vec![Episode::TroubledRebuild],
-            2..5 => vec![Episode::Gray],
-            _ => vec![Episode::Mixed],
+        let episode = match rng.u8(..32) {
+            0 => Episode::LostCatalogDisks,
+            1 => Episode::TroubledRebuild,
+            2..8 => Episode::Gray,
+            _ => Episode::Mixed,
         };
+        let drawn = NODE_OPTIONS.map(|(option, values)| format!("{option}={}", rng.choice(values).unwrap()));
         let lab = lab::Options {
-            tidewell: Default::default(),
-            log_disk_limit_mb: 32,
+            log_disk_limit_mb: rng.choice([4, 4, 32]).unwrap(),
             power_loss: true,
-            torn_writes: rng.u8(..8) == 0,
-            rebuild_catalog: rng.u8(..16) == 0,
-            faketime: None,
-            episodes: if overrides.episodes.is_empty() { episodes } else { overrides.episodes.clone() },
-            first_episode: 0,
-            node_option: overrides.node_option.clone(),
+            torn_writes: rng.u8(..16) == 0,
+            rebuild_catalog: rng.u8(..32) == 0,
+            episodes: or(&overrides.episodes, vec![episode]),
+            node_option: [&drawn[..], &overrides.node_option].concat(),
+            ..defaults()
         };
         let load = workload::Options {
             seed,
-            seconds: overrides.seconds.unwrap_or(rng.u64(4..16)),
+            seconds: overrides.seconds.unwrap_or(rng.choice([1, 1, 4, 8]).unwrap()),
             families: rng.u64(1..4),
-            herd: 0,
-            rate: overrides.rate.unwrap_or(rng.choice([10.0, 20.0, 40.0]).unwrap()),
-            history_ms: 5000,
+            herd: 16,
+            rate: overrides.rate.unwrap_or(rng.choice([4.0, 10.0, 10.0, 30.0]).unwrap()),
+            history_ms: rng.choice([400, 5000]).unwrap(),
             skewed_clocks: rng.u8(..8) == 0,
-            clients: None,
+            ..defaults()
         };
-        Self { lab, load }
+        let surges =
+            SURGES.into_iter().filter(|(_, share)| rng.f64() < *share).map(|(surge, _)| surge).collect();
+        Self { lab, load, surges: or(&overrides.surges, surges) }
     }
 
     /// Runs inside [`crate::simulate`].
     pub async fn run(self, dir: &Path) -> Result<Report> {
         let lab = crate::start_lab(dir, &self.lab, self.load.skewed_clocks).await?;
-        let workload = Workload::start(lab.session.clone(), &self.load);
+        let workload = Workload::start(lab.session.clone(), &self.load).with_some_surges(
+            &self.load,
+            &self.surges,
+            SHRINK,
+        );
         run::under_faults(&lab, workload, &self.load).await
     }
+}
+
+fn or<T: Clone>(given: &[T], drawn: Vec<T>) -> Vec<T> {
+    if given.is_empty() { drawn } else { given.to_vec() }
 }

@@ -291,59 +291,6 @@ async fn a_rebuild_keeps_a_large_transaction_whose_pin_the_backup_lacks() {
 }
 
 #[tokio::test]
-async fn a_rebuild_keeps_the_target_of_a_restore_whose_pin_the_backup_lacks() {
-    tokio::join!(lose_a_restores_pin(0), lose_a_restores_pin(1));
-}
-
-/// With a log node down, the rebuild can't be sure where the log ends.
-async fn lose_a_restores_pin(log_nodes_down: usize) {
-    let mut cluster = start(&["--idle-timeout-ms", "600000"]).await;
-    let (api, store) = (cluster.api(), cluster.store());
-    let shop = api.create("shop").await;
-    let target = shop.run("CREATE TABLE t AS SELECT 1 AS x, randomblob(500000)").await;
-    shop.run("UPDATE t SET x = 2").await;
-    api.suspend("shop").await;
-    assert_eq!(shop.value("SELECT x FROM t").await, 2);
-    store.set_faults(json!({"put_error_rate": 1.0, "put_error_keys": "db/"})).await;
-    api.call("PATCH", "databases/shop", json!({"history_ms": 0})).await.unwrap();
-    let backup = whole_backup(&cluster).await;
-    api.post("databases/shop/restore", json!({"position": target})).await;
-    let (page_servers, log_nodes) = (cluster.names("page"), cluster.names("log"));
-    for name in &page_servers {
-        cluster.kill(name).await;
-    }
-    store.set_faults(json!({"put_error_rate": 0.0})).await;
-    let heads = keys(&store.bucket(), "db").await;
-    // The shortest history that an awake database has.
-    tokio::time::sleep(Duration::from_secs(75)).await;
-
-    let down = &log_nodes[..log_nodes_down];
-    for name in down {
-        cluster.kill(name).await;
-    }
-    let _first = rebuild_from(&mut cluster, &backup).await;
-    until_it_serves(&api).await;
-    for name in down {
-        cluster.restart(name).await;
-    }
-    // The page server doesn't learn of the restore until it has made a head.
-    log_nodes.iter().for_each(|name| cluster.pause(name));
-    for name in &page_servers {
-        cluster.restart(name).await;
-    }
-    // The pin that lasts until the database is idle leaves nothing to expire, and so no head to make.
-    eventually("a head is uploaded", async || {
-        !down.is_empty() || keys(&store.bucket(), "db").await.iter().any(|key| !heads.contains(key))
-    })
-    .await;
-    log_nodes.iter().for_each(|name| cluster.resume(name));
-    api.wait_until_healthy().await;
-    assert_eq!(shop.value("SELECT x FROM t").await, 1);
-    api.evict("shop").await;
-    eventually("history expires", async || api.show("shop").await["oldest_position"] == target + 2).await;
-}
-
-#[tokio::test]
 async fn a_rebuild_passes_over_a_head_that_gives_up_a_branchs_packs() {
     let mut cluster = start(&["--node-option", "page=--grace-ms=300"]).await;
     let api = cluster.api();

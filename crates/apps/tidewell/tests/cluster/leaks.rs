@@ -31,43 +31,6 @@ async fn an_upload_that_lands_after_a_deletion_goes_too() {
     eventually("the late upload is deleted", async || keys(&cluster).await.is_empty()).await;
 }
 
-/// The test sends the upload itself, as if the node had been frozen just before sending it.
-async fn a_frozen_nodes_upload_goes_after_the_last_listing(field: &str) {
-    let cluster = start(&["--node-option", "page=--grace-ms=100"]).await;
-    let api = cluster.api();
-    let shop = api.create("shop").await;
-    shop.run("CREATE TABLE t (pad)").await;
-    api.suspend("shop").await;
-    let late = keys(&cluster).await.pop().unwrap();
-    shop.run("INSERT INTO t VALUES (1)").await;
-    let frozen = api.show("shop").await[field].as_str().unwrap().to_owned();
-    if field == "compute" {
-        cluster.store().set_faults(json!({"put_bytes_per_s": 100_000})).await;
-        tokio::spawn(async move { shop.script("INSERT INTO t VALUES (randomblob(60000000))").await });
-        eventually("a large transaction uploads", async || cluster.store().total("bytes_in").await > 200_000)
-            .await;
-    }
-    cluster.pause(&frozen);
-    cluster.store().set_faults(json!({"put_bytes_per_s": null})).await;
-    api.delete("shop").await;
-    eventually("its objects are deleted", async || keys(&cluster).await.is_empty()).await;
-    // Until the last listing, which is over in about 11 s.
-    tokio::time::sleep(std::time::Duration::from_secs(14)).await;
-    cluster.store().bucket().put(&late.into(), "late".into()).await.unwrap();
-    cluster.resume(&frozen);
-    eventually("the late upload is deleted", async || keys(&cluster).await.is_empty()).await;
-}
-
-#[tokio::test]
-async fn a_page_server_that_was_frozen_past_the_last_listing_leaks_nothing() {
-    a_frozen_nodes_upload_goes_after_the_last_listing("page_server").await;
-}
-
-#[tokio::test]
-async fn a_compute_that_was_frozen_past_the_last_listing_leaks_nothing() {
-    a_frozen_nodes_upload_goes_after_the_last_listing("compute").await;
-}
-
 #[tokio::test]
 async fn an_import_whose_gateway_dies_leaves_no_object_and_no_unfinished_upload() {
     let mut cluster = start(&["--node-option", "gateway=--abandon-ms=4000"]).await;

@@ -70,18 +70,6 @@ async fn a_replica_starts_with_every_acknowledged_commit() {
 }
 
 #[tokio::test]
-async fn a_replica_of_an_awake_primary_needs_no_catalog() {
-    let cluster = crate::start(&[]).await;
-    let shop = cluster.api().create("shop").await;
-    shop.run(SCHEMA).await;
-    checked_position(&shop.replica(None)).await;
-    cluster.names("catalog").iter().for_each(|member| cluster.pause(member));
-    tokio::time::sleep(std::time::Duration::from_secs(11)).await;
-    let position = shop.run(COMMIT).await;
-    assert_eq!(checked_position(&shop.replica(None)).await, position);
-}
-
-#[tokio::test]
 async fn a_replica_sleeps_and_never_wakes_the_primary() {
     let cluster = crate::start(&["--idle-timeout-ms", "200"]).await;
     let api = cluster.api();

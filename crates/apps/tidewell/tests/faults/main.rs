@@ -1,26 +1,20 @@
 //! Tests in the fault run's lab: real processes, links that can be cut, and every answer recorded and checked.
 //!
-//! A test sets a scene. Its verdict comes from [`Scene::conclude`], which reads everything from cold and holds the
-//! whole record against the promises. A failure leaves its folder behind.
+//! A failure leaves its folder behind. Scenes that need no real process are in the simulator.
 
 mod aimed;
-mod cut_off;
-mod hand_overs;
 #[path = "../cluster/clients/install.rs"]
 mod install;
-mod lagging_survivor;
-mod snapshots;
-mod zombies;
 
+use std::ops::{Deref, DerefMut};
 use std::path::PathBuf;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
-use serde_json::Value;
 use tidewell_faults::check::{Promise, Report};
-use tidewell_faults::lab::{self, Lab, NodeId};
+use tidewell_faults::lab::{self, Lab};
 use tidewell_faults::nemesis::Episode;
-use tidewell_faults::workload::{self, Database, Operator, Origin, Session};
-use tidewell_faults::{patiently, run};
+use tidewell_faults::scene::{self, commit};
+use tidewell_faults::{run, workload};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// A lab is fifteen processes, though they mostly wait for time-outs.
@@ -103,75 +97,29 @@ async fn the_check_finds_a_real_loss() {
     std::fs::remove_dir_all(&lab.dir).unwrap();
 }
 
+/// A scene on real processes.
 struct Scene {
-    lab: Arc<Lab>,
-    /// Through the first gateway, which is left with the victim.
-    near: Session,
-    /// Through the second, which stays with the rest.
-    far: Session,
-    operator: Operator,
-    /// To be read from cold at the end.
-    databases: Vec<Arc<Database>>,
+    scene: scene::Scene,
     _slot: SemaphorePermit<'static>,
 }
 
 impl Scene {
     async fn new() -> Self {
         let _slot = SLOTS.acquire().await.unwrap();
-        let lab = Lab::start(&folder(), &lab_options()).await.unwrap();
-        let (near, far) = (lab.session.through(0), lab.session.through(1));
-        Self {
-            operator: Operator::new(far.clone(), 600_000, 1000),
-            lab,
-            near,
-            far,
-            databases: Vec::new(),
-            _slot,
-        }
-    }
-
-    fn near_gateway(&self) -> NodeId {
-        self.lab.role("gateway")[0]
-    }
-
-    /// An awake database with a few commits, which both gateways have routed to.
-    async fn create(&mut self, name: &str) -> Arc<Database> {
-        let database = self.operator.create(name, Origin::Empty).await.expect("the database is created");
-        self.databases.push(database.clone());
-        commit(&self.far, &database, 3).await;
-        database
-    }
-
-    async fn delete(&mut self, database: &Database) {
-        self.operator.delete(database).await;
-        self.databases.retain(|other| other.life != database.life);
-    }
-
-    /// The nodes that a field of the awake database names, such as `compute`.
-    async fn serving(&self, database: &Database, field: &str) -> Vec<NodeId> {
-        let path = format!("databases/{}", database.name);
-        let show = || async {
-            self.far.touch(database).await.ok()?;
-            let shown = self.far.client.call("GET", &path, Value::Null).await.ok()?;
-            let names = shown[field].as_array().cloned().unwrap_or_else(|| vec![shown[field].clone()]);
-            let nodes: Option<Vec<_>> = names.iter().map(|name| self.lab.named(name.as_str()?)).collect();
-            nodes.filter(|_| shown["state"] == "active")
-        };
-        patiently(show).await.expect("the database is active")
-    }
-
-    async fn heal(&self) {
-        self.lab.heal().await;
-        assert!(self.lab.require_health().await);
-    }
-
-    async fn conclude(self) {
-        judge(&run::conclude(&self.lab, &self.databases).await.unwrap(), self.lab.dir.clone());
+        Self { scene: scene::Scene::new(Lab::start(&folder(), &lab_options()).await.unwrap()), _slot }
     }
 }
 
-async fn commit(session: &Session, database: &Database, count: usize) {
-    for _ in 0..count {
-        patiently(|| async { session.touch(database).await.ok() }).await.expect("the database commits");
+impl Deref for Scene {
+    type Target = scene::Scene;
+
+    fn deref(&self) -> &Self::Target {
+        &self.scene
+    }
+}
+
+impl DerefMut for Scene {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.scene
     }
 }

@@ -63,6 +63,10 @@ impl Client {
         Self { dialect: Dialect::Json, gateways, token, http, definitions: Arc::default() }
     }
 
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+
     pub fn gateways(&self) -> Vec<String> {
         self.gateways.clone()
     }

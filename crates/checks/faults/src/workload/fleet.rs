@@ -19,7 +19,7 @@ use crate::{library, sleep_ms};
 const HERD_CREATORS: u64 = 8;
 
 impl Workload {
-    pub(super) fn add_fleet(&mut self, options: &Options, mut rng: Rng) {
+    pub(super) fn add_libraries(&mut self, options: &Options, mut rng: Rng) {
         for kind in [Kind::Library { imported: true }, Kind::Library { imported: false }] {
             let family = Arc::<Mutex<Family>>::default();
             let mut operator = Operator::new(self.session.clone(), 400, options.history_ms);
@@ -29,7 +29,9 @@ impl Workload {
             self.repeat(vec![family.clone()], 0..1500, rng.fork(), visit);
             self.resting.push(family);
         }
+    }
 
+    pub(super) fn add_herd(&self, options: &Options, rng: Rng) {
         let (prefix, size) = (format!("h{:x}", fastrand::u32(..)), options.herd);
         for creator in 0..HERD_CREATORS {
             // A quarter stay awake, so that a node's death leaves many to take over.
@@ -46,7 +48,7 @@ impl Workload {
             });
         }
         let herd = self.herd.clone();
-        self.repeat(vec![herd.clone()], 1000..12_000, rng.fork(), move |session, _, rng| {
+        self.repeat(vec![herd.clone()], 1000..12_000, rng, move |session, _, rng| {
             stampede(session, herd.lock().live.clone(), rng)
         });
     }

@@ -24,6 +24,7 @@ use futures::future::join_all;
 pub use operator::{Operator, Origin, Point};
 use parking_lot::Mutex;
 pub use session::{Database, Session, Style};
+pub use surges::Surge;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
@@ -96,6 +97,7 @@ pub struct Workload {
     herd: Arc<Mutex<Family>>,
     /// The database of each, and its count of acknowledged commits.
     applications: Vec<(Arc<Database>, Arc<AtomicU64>)>,
+    shrink: u64,
     stop: CancellationToken,
     tasks: TaskTracker,
 }
@@ -129,6 +131,7 @@ impl Workload {
             resting: Vec::new(),
             herd: Arc::default(),
             applications: Vec::new(),
+            shrink: 1,
             stop,
             tasks,
         }

@@ -21,10 +21,57 @@ const CROWD_REQUESTS: u64 = 2048;
 /// Of [`PAD_BYTES_MAX`] each: more than a compute keeps in memory, or any record holds.
 const GIANT_ROWS: u64 = 4500;
 
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Surge {
+    Overwrites,
+    Crowds,
+    Floods,
+    LongReads,
+    Tokens,
+    Quotas,
+    Windows,
+    ColdJoins,
+    Stampedes,
+}
+
 impl Workload {
-    /// Adds the surges to the steady traffic.
-    pub fn with_surges(mut self, options: &Options) -> Self {
+    /// Adds every surge to the steady traffic.
+    pub fn with_surges(self, options: &Options) -> Self {
+        self.with_some_surges(options, clap::ValueEnum::value_variants(), 1)
+    }
+
+    /// Crowds, floods and overwrites are made `shrink` times smaller.
+    pub fn with_some_surges(mut self, options: &Options, surges: &[Surge], shrink: u64) -> Self {
         let mut rng = Rng::with_seed(options.seed.rotate_left(32));
+        self.shrink = shrink;
+        for surge in surges {
+            let (rng, every) = (rng.fork(), self.families.clone());
+            match surge {
+                Surge::Overwrites => self.add_overwrites(options, rng),
+                Surge::Crowds => self.repeat(every, 500..6000, rng, move |session, database, rng| {
+                    crowd(session, database, shrink, rng)
+                }),
+                Surge::Floods => self.repeat(
+                    every,
+                    10_000 / shrink..60_000 / shrink,
+                    rng,
+                    move |session, database, rng| {
+                        flood(session, database, Instant::now() + CROWD_TIME, shrink, rng)
+                    },
+                ),
+                Surge::LongReads => self.add_long_reads(rng),
+                Surge::Tokens => self.add_tokens(options, rng),
+                Surge::Quotas => self.add_quotas(rng),
+                Surge::Windows => self.add_changing_windows(options, rng),
+                Surge::ColdJoins => self.add_libraries(options, rng),
+                Surge::Stampedes => self.add_herd(options, rng),
+            }
+        }
+        self
+    }
+
+    fn add_overwrites(&mut self, options: &Options, mut rng: Rng) {
+        let shrink = self.shrink;
         for history_ms in [200, options.history_ms / 2] {
             let family = Arc::<Mutex<Family>>::default();
             let mut operator = Operator::new(self.session.clone(), 20, history_ms);
@@ -38,21 +85,17 @@ impl Workload {
                 rng.fork(),
                 self.stop.clone(),
             ));
-            self.repeat(vec![family.clone()], 2000..10_000, rng.fork(), overwrite);
+            self.repeat(vec![family.clone()], 2000..10_000, rng.fork(), move |session, database, rng| {
+                overwrite(session, database, shrink, rng)
+            });
             self.resting.push(family);
         }
+    }
+
+    fn add_long_reads(&self, mut rng: Rng) {
         let every = || self.families.clone();
-        self.repeat(every(), 500..6000, rng.fork(), crowd);
-        self.repeat(every(), 10_000..60_000, rng.fork(), |session, database, rng| {
-            flood(session, database, Instant::now() + CROWD_TIME, rng)
-        });
         self.repeat(every(), 2000..15_000, rng.fork(), |session, database, mut rng| async move {
             let _ = session.read_slowly(&database, source(&mut rng), sleep_ms(rng.u64(..10_000))).await;
-        });
-        let team = format!("t{:x}", fastrand::u32(..));
-        self.repeat(every(), 0..1000, rng.fork(), move |session, _, _| {
-            let team = team.clone();
-            async move { _ = session.revoke(&team).await }
         });
         for _ in 0..3 {
             let stop = self.stop.clone();
@@ -68,21 +111,20 @@ impl Workload {
                 }
             });
         }
+    }
+
+    fn add_tokens(&self, options: &Options, mut rng: Rng) {
+        let every = || self.families.clone();
+        let team = format!("t{:x}", fastrand::u32(..));
+        self.repeat(every(), 0..1000, rng.fork(), move |session, _, _| {
+            let team = team.clone();
+            async move { _ = session.revoke(&team).await }
+        });
         for _ in 0..6 {
             let name = format!("k{:x}", fastrand::u32(..));
             self.repeat(every(), 0..4000, rng.fork(), move |session, _, _| {
                 let name = name.clone();
                 async move { _ = session.revoke_for_database(&name).await }
-            });
-        }
-        let team = format!("q{:x}", fastrand::u32(..));
-        self.repeat(every(), 0..3000, rng.fork(), move |session, _, _| {
-            let team = team.clone();
-            async move { _ = session.press_quota(&team).await }
-        });
-        for _ in 0..2 {
-            self.repeat(every(), 0..3000, rng.fork(), |session, _, rng| async move {
-                _ = session.fill_quota(rng).await
             });
         }
         // Wrong clocks move the cluster's by minutes, whenever a catalog member restarts.
@@ -93,9 +135,20 @@ impl Workload {
                 async move { _ = session.outlast(&name).await }
             });
         }
-        self.add_changing_windows(options, rng.fork());
-        self.add_fleet(options, rng);
-        self
+    }
+
+    fn add_quotas(&self, mut rng: Rng) {
+        let every = || self.families.clone();
+        let team = format!("q{:x}", fastrand::u32(..));
+        self.repeat(every(), 0..3000, rng.fork(), move |session, _, _| {
+            let team = team.clone();
+            async move { _ = session.press_quota(&team).await }
+        });
+        for _ in 0..2 {
+            self.repeat(every(), 0..3000, rng.fork(), |session, _, rng| async move {
+                _ = session.fill_quota(rng).await
+            });
+        }
     }
 
     /// Has a few databases written as fast as they will go.
@@ -104,7 +157,13 @@ impl Workload {
         for _ in 0..rng.u8(1..6) {
             let mut rng = rng.fork();
             if let Some(database) = rng.choice(&databases) {
-                self.spawn(flood(self.session.clone(), database.clone(), Instant::now() + duration, rng));
+                self.spawn(flood(
+                    self.session.clone(),
+                    database.clone(),
+                    Instant::now() + duration,
+                    self.shrink,
+                    rng,
+                ));
             }
         }
     }
@@ -138,13 +197,13 @@ fn source(rng: &mut Rng) -> Source {
 }
 
 /// Many clients on one database, each sending its next request as soon as it has an answer.
-async fn crowd(session: Session, database: Arc<Database>, mut rng: Rng) {
+async fn crowd(session: Session, database: Arc<Database>, shrink: u64, mut rng: Rng) {
     let (clients, end) = (rng.choice([4, 16, 64, 256]).unwrap(), Instant::now() + CROWD_TIME);
     // A crowd of one kind reaches paths that any other request would make it leave.
     let only = rng.choice([None, None, Some(0), Some(5), Some(10), Some(19)]).unwrap();
     let (session, database) = (&session, &*database);
     let client = async |mut rng: Rng| {
-        let mut left = CROWD_REQUESTS / clients;
+        let mut left = CROWD_REQUESTS / shrink / clients;
         while left > 0 && Instant::now() < end {
             let changes = vec![Change { keys: keys(&mut rng, 2), bytes: rng.u64(1..100) }];
             let write = |style| session.write(database, changes.clone(), style, Pipeline);
@@ -173,20 +232,20 @@ async fn crowd(session: Session, database: Arc<Database>, mut rng: Rng) {
 }
 
 /// Transactions of 50 kB to 3 MB, a few at a time.
-async fn flood(session: Session, database: Arc<Database>, end: Instant, mut rng: Rng) {
+async fn flood(session: Session, database: Arc<Database>, end: Instant, shrink: u64, mut rng: Rng) {
     let writer = async |mut rng: Rng| {
-        let cells = rng.choice([8, 32, 256]).unwrap();
+        let cells: u64 = rng.choice([8, 32, 256]).unwrap();
         while Instant::now() < end {
-            let changes = vec![bulk(&mut rng, cells)];
+            let changes = vec![bulk(&mut rng, cells.div_ceil(shrink))];
             let _ = session.write(&database, changes, Style::Single, Pipeline).await;
-            sleep_ms(cells).await;
+            sleep_ms(cells * shrink.isqrt()).await;
         }
     };
     join_all((0..3).map(|_| writer(rng.fork()))).await;
 }
 
 /// Reads what the last rest has left, and then turns much of it into garbage.
-async fn overwrite(session: Session, database: Arc<Database>, mut rng: Rng) {
+async fn overwrite(session: Session, database: Arc<Database>, shrink: u64, mut rng: Rng) {
     let _ = session.audit(&database, source(&mut rng)).await;
     let style = match rng.u8(..24) {
         0 => Style::WithBallast { rows: GIANT_ROWS },
@@ -195,7 +254,7 @@ async fn overwrite(session: Session, database: Arc<Database>, mut rng: Rng) {
         16..20 => Style::Undoing,
         _ => return,
     };
-    let changes = (0..rng.u8(1..4)).map(|_| bulk(&mut rng, KEYS / 2)).collect();
+    let changes = (0..rng.u8(1..4)).map(|_| bulk(&mut rng, KEYS / 2 / shrink)).collect();
     let _ = session.write(&database, changes, style, if rng.bool() { Pipeline } else { Cursor }).await;
 }
 

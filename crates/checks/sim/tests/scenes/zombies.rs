@@ -13,7 +13,7 @@ use tidewell_faults::workload::{Database, Session, Style};
 use tidewell_faults::{patiently, sleep_ms};
 use tokio::task::JoinSet;
 
-use crate::{Scene, commit};
+use crate::{Scene, commit, play};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Zombie {
@@ -37,9 +37,8 @@ enum Meanwhile {
     DeleteAndCreate,
 }
 
-async fn haunt(zombie: Zombie, way: Way) {
+async fn haunt(mut scene: Scene, zombie: Zombie, way: Way) {
     use Meanwhile::*;
-    let mut scene = Scene::new().await;
     for (round, meanwhile) in
         [TakeOver, FullSuspend, LogNodesRestarted, DeleteAndCreate].into_iter().enumerate()
     {
@@ -157,32 +156,32 @@ async fn forgotten(scene: &Scene) -> Option<()> {
     Some(())
 }
 
-#[tokio::test]
-async fn a_paused_compute_acknowledges_nothing_and_reads_nothing_stale() {
-    haunt(Zombie::Compute, Way::Paused).await;
+#[test]
+fn a_paused_compute_acknowledges_nothing_and_reads_nothing_stale() {
+    play(|scene| haunt(scene, Zombie::Compute, Way::Paused));
 }
 
-#[tokio::test]
-async fn a_cut_off_compute_acknowledges_nothing_and_reads_nothing_stale() {
-    haunt(Zombie::Compute, Way::CutOff).await;
+#[test]
+fn a_cut_off_compute_acknowledges_nothing_and_reads_nothing_stale() {
+    play(|scene| haunt(scene, Zombie::Compute, Way::CutOff));
 }
 
-#[tokio::test]
-async fn a_paused_page_server_serves_and_publishes_nothing_old() {
-    haunt(Zombie::PageServer, Way::Paused).await;
+#[test]
+fn a_paused_page_server_serves_and_publishes_nothing_old() {
+    play(|scene| haunt(scene, Zombie::PageServer, Way::Paused));
 }
 
-#[tokio::test]
-async fn a_cut_off_page_server_serves_and_publishes_nothing_old() {
-    haunt(Zombie::PageServer, Way::CutOff).await;
+#[test]
+fn a_cut_off_page_server_serves_and_publishes_nothing_old() {
+    play(|scene| haunt(scene, Zombie::PageServer, Way::CutOff));
 }
 
-#[tokio::test]
-async fn a_paused_catalog_leader_decides_nothing() {
-    haunt(Zombie::CatalogLeader, Way::Paused).await;
+#[test]
+fn a_paused_catalog_leader_decides_nothing() {
+    play(|scene| haunt(scene, Zombie::CatalogLeader, Way::Paused));
 }
 
-#[tokio::test]
-async fn a_cut_off_catalog_leader_decides_nothing() {
-    haunt(Zombie::CatalogLeader, Way::CutOff).await;
+#[test]
+fn a_cut_off_catalog_leader_decides_nothing() {
+    play(|scene| haunt(scene, Zombie::CatalogLeader, Way::CutOff));
 }

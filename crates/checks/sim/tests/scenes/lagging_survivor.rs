@@ -2,10 +2,9 @@
 
 use tidewell_faults::sleep_ms;
 
-use crate::{Scene, commit};
+use crate::{Scene, commit, play};
 
-async fn lose_two_disks(empty_one: bool) {
-    let mut scene = Scene::new().await;
+async fn lose_two_disks(mut scene: Scene, empty_one: bool) {
     let (lab, database) = (scene.lab.clone(), scene.create("db").await);
     let members = lab.role("catalog");
     // A heartbeat may tell a log node of the wake in time, so one try would often prove nothing.
@@ -38,12 +37,12 @@ async fn lose_two_disks(empty_one: bool) {
     scene.conclude().await;
 }
 
-#[tokio::test]
-async fn an_empty_disk_and_an_old_one_cost_no_commit() {
-    lose_two_disks(true).await;
+#[test]
+fn an_empty_disk_and_an_old_one_cost_no_commit() {
+    play(|scene| lose_two_disks(scene, true));
 }
 
-#[tokio::test]
-async fn two_old_disks_cost_no_commit() {
-    lose_two_disks(false).await;
+#[test]
+fn two_old_disks_cost_no_commit() {
+    play(|scene| lose_two_disks(scene, false));
 }

@@ -1,0 +1,102 @@
+//! A compute that only one gateway can reach, while its database's tokens are revoked.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tidewell_faults::client::{Client, Statement, Stream, Transport};
+use tidewell_faults::lab::NodeId;
+use tidewell_faults::patiently;
+use tidewell_faults::record::Source;
+
+use crate::{Scene, play};
+
+/// The bound that the docs give.
+const LEASE: Duration = Duration::from_secs(10);
+/// Ample for an answer that needs no other node.
+const ANSWER_TIME: Duration = Duration::from_secs(3);
+const REPLICA: Source = Source::Replica { min_position: None };
+
+fn stream(client: &Client, source: Source) -> Stream {
+    Stream::new(client, "shop", source, Transport::Pipeline)
+}
+
+async fn answers(stream: &mut Stream, sql: &str) -> bool {
+    matches!(tokio::time::timeout(ANSWER_TIME, stream.run(&[Statement::new(sql)], false)).await, Ok(Ok(_)))
+}
+
+/// Gives the near gateway under the database's token, and the primary.
+async fn set_up(scene: &Scene) -> (Client, NodeId) {
+    let far = &scene.far.client;
+    far.call("POST", "databases", json!({"name": "shop", "idle_timeout_ms": 600_000})).await.unwrap();
+    let token = far.call("POST", "databases/shop/tokens", json!({"access": "read_write"})).await.unwrap();
+    let near = scene.near.client.with_token(token["token"].as_str().unwrap());
+    stream(&near, Source::Primary).run(&[Statement::new("CREATE TABLE t (n)")], true).await.unwrap();
+    let shown = far.call("GET", "databases/shop", Value::Null).await.unwrap();
+    (near, scene.lab.named(shown["compute"].as_str().unwrap()).unwrap())
+}
+
+async fn revoke(scene: &Scene) {
+    let call = || async { scene.far.client.call("DELETE", "databases/shop/tokens", Value::Null).await.ok() };
+    patiently(call).await.expect("the tokens are revoked");
+}
+
+#[test]
+fn a_replica_stops_answering_when_its_lease_ends() {
+    play(async |scene| {
+        let (lab, (near, primary)) = (&scene.lab, set_up(&scene).await);
+        let read = [Statement::new("SELECT count(*) FROM t")];
+        stream(&near, REPLICA).run(&read, true).await.unwrap();
+        let mut side = lab.role("compute");
+        side.retain(|compute| *compute != primary);
+        side.push(scene.near_gateway());
+        lab.network.cut(&side, &lab.except(&side));
+        stream(&near, REPLICA).run(&read, true).await.expect("it answers while its lease lasts");
+
+        revoke(&scene).await;
+        tokio::time::sleep(LEASE).await;
+        assert!(!answers(&mut stream(&near, REPLICA), &read[0].sql).await, "a revoked token still reads");
+        scene.heal().await;
+        scene.conclude().await;
+    });
+}
+
+#[test]
+fn a_revocation_waits_until_the_primary_is_replaced() {
+    play(async |scene| {
+        let (lab, (near, primary)) = (&scene.lab, set_up(&scene).await);
+        // It keeps its log nodes, and no other compute can reach them to take it over.
+        let (side, logs) = ([primary, scene.near_gateway()], lab.role("log"));
+        let mut others = lab.role("compute");
+        others.retain(|compute| *compute != primary);
+        lab.network.cut(&others, &logs);
+        lab.network.cut(&side, &lab.except(&[&side[..], &logs].concat()));
+        let revocation = async {
+            revoke(&scene).await;
+            answers(&mut stream(&near, Source::Primary), "INSERT INTO t VALUES (1)").await
+        };
+        let relief = async {
+            tokio::time::sleep(2 * ANSWER_TIME).await;
+            lab.network.join(&others, &logs);
+        };
+        assert!(!tokio::join!(revocation, relief).0, "a revoked token still writes");
+        scene.heal().await;
+        scene.conclude().await;
+    });
+}
+
+#[test]
+fn a_transaction_on_a_replaced_primary_does_not_outlast_its_token() {
+    play(async |scene| {
+        let (lab, (near, primary)) = (&scene.lab, set_up(&scene).await);
+        let mut open = stream(&near, Source::Primary);
+        open.run(&["BEGIN IMMEDIATE", "SELECT * FROM t"].map(Statement::new), false).await.unwrap();
+        let side = [primary, scene.near_gateway()];
+        lab.network.cut(&side, &lab.except(&side));
+
+        revoke(&scene).await;
+        tokio::time::sleep(LEASE).await;
+        assert!(!answers(&mut open, "SELECT * FROM t").await, "a revoked token still reads");
+        scene.heal().await;
+        scene.conclude().await;
+    });
+}

@@ -1,0 +1,126 @@
+//! What happens once a long timer has run out.
+
+use object_store::ObjectStoreExt;
+use serde_json::json;
+use tidewell_faults::client::Transport::Pipeline;
+use tidewell_faults::record::Source;
+use tidewell_faults::{patiently, sleep_ms};
+use tidewell_testkit::eventually;
+
+use crate::{Scene, api, commit, keys, play, play_with};
+
+const BACKUP: &str = "catalog/backup";
+const AWAKE_FOR_LONG: &[&str] = &["compute=--idle-timeout-ms=600000"];
+
+#[test]
+fn a_rebuild_keeps_the_target_of_a_restore_whose_pin_the_backup_lacks() {
+    play_with(AWAKE_FOR_LONG, |scene| lose_a_restores_pin(scene, false));
+}
+
+#[test]
+fn a_rebuild_keeps_that_target_though_it_cannot_be_sure_where_the_log_ends() {
+    play_with(AWAKE_FOR_LONG, |scene| lose_a_restores_pin(scene, true));
+}
+
+async fn lose_a_restores_pin(scene: Scene, log_node_is_down: bool) {
+    let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+    let shop = api.create("shop").await;
+    let target = shop.run("CREATE TABLE t AS SELECT 1 AS x, randomblob(500000)").await;
+    shop.run("UPDATE t SET x = 2").await;
+    api.suspend("shop").await;
+    assert_eq!(shop.value("SELECT x FROM t").await, 2);
+    lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "db/"})).await;
+    api.call("PATCH", "databases/shop", json!({"history_ms": 0})).await.unwrap();
+    let leader = lab.leader_among(&lab.role("catalog")).await.unwrap();
+    eventually("the backup is whole", async || {
+        lab.metric(leader, "tidewell_catalog_backup_behind").await == Some(0.0)
+    })
+    .await;
+    let backup = keys(lab, BACKUP).await;
+    api.post("databases/shop/restore", json!({"position": target})).await;
+    let member = lab.named(api.show("shop").await["log_nodes"][0].as_str().unwrap());
+    let (page_servers, log_nodes, down) =
+        (lab.role("page"), lab.role("log"), member.filter(|_| log_node_is_down));
+    page_servers.iter().for_each(|node| lab.kill(*node));
+    lab.store_faults(json!({"put_error_rate": 0.0})).await;
+    let heads = keys(lab, "db").await;
+    // The shortest history that an awake database has.
+    sleep_ms(75_000).await;
+
+    down.into_iter().for_each(|node| lab.kill(node));
+    lab.role("catalog").into_iter().for_each(|member| lab.wipe(member));
+    for late in keys(lab, BACKUP).await.iter().filter(|key| !backup.contains(key)) {
+        lab.bucket().delete(late).await.unwrap();
+    }
+    lab.set_rebuilding(true);
+    for node in [lab.role("compute"), lab.role("catalog")].concat() {
+        lab.restart(node).await;
+    }
+    lab.set_rebuilding(false);
+    eventually("the catalog serves", async || api.call("GET", "databases", json!(null)).await.is_ok()).await;
+    for node in &log_nodes {
+        lab.start_node(*node).await;
+    }
+    // The page server doesn't learn of the restore until it has made a head.
+    log_nodes.iter().for_each(|node| lab.pause(*node));
+    for node in page_servers {
+        lab.start_node(node).await;
+    }
+    // The pin that lasts until the database is idle leaves nothing to expire, and so no head to make.
+    let has_head = async || log_node_is_down || keys(lab, "db").await.iter().any(|key| !heads.contains(key));
+    eventually("a head is uploaded", has_head).await;
+    scene.heal().await;
+    assert_eq!(shop.value("SELECT x FROM t").await, 1);
+    api.evict("shop").await;
+    eventually("history expires", async || api.show("shop").await["oldest_position"] == target + 2).await;
+}
+
+#[test]
+fn a_page_server_that_was_frozen_past_the_last_listing_leaks_nothing() {
+    play_with(&["page=--grace-ms=100"], |scene| upload_after_the_last_listing(scene, "page_server"));
+}
+
+#[test]
+fn a_compute_that_was_frozen_past_the_last_listing_leaks_nothing() {
+    play_with(&["page=--grace-ms=100"], |scene| upload_after_the_last_listing(scene, "compute"));
+}
+
+/// The test sends the upload itself, as if the node had been frozen just before sending it.
+async fn upload_after_the_last_listing(scene: Scene, field: &str) {
+    let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t (pad)").await;
+    api.suspend("shop").await;
+    let late = keys(lab, "db").await.pop().unwrap();
+    shop.run("INSERT INTO t VALUES (1)").await;
+    let frozen = lab.named(api.show("shop").await[field].as_str().unwrap()).unwrap();
+    if field == "compute" {
+        lab.store_faults(json!({"put_bytes_per_s": 100_000})).await;
+        tokio::spawn(async move { shop.script("INSERT INTO t VALUES (randomblob(60000000))").await });
+        eventually("a large transaction uploads", async || lab.store_total("bytes_in").await > Some(200_000))
+            .await;
+    }
+    lab.pause(frozen);
+    lab.store_faults(json!({"put_bytes_per_s": null})).await;
+    api.delete("shop").await;
+    eventually("its objects are deleted", async || keys(lab, "db").await.is_empty()).await;
+    // Until the last listing, which is over in about 11 s.
+    sleep_ms(14_000).await;
+    lab.bucket().put(&late, "late".into()).await.unwrap();
+    lab.resume(frozen);
+    eventually("the late upload is deleted", async || keys(lab, "db").await.is_empty()).await;
+}
+
+#[test]
+fn a_replica_of_an_awake_primary_needs_no_catalog() {
+    play(async |mut scene| {
+        let database = scene.create("db").await;
+        let read = || scene.far.read(&database, Source::Replica { min_position: None }, 0..8, Pipeline);
+        patiently(|| async { read().await.ok() }).await.expect("a replica starts");
+        scene.lab.role("catalog").into_iter().for_each(|member| scene.lab.pause(member));
+        sleep_ms(11_000).await;
+        commit(&scene.far, &database, 1).await;
+        read().await.expect("the replica answers");
+        scene.conclude().await;
+    });
+}

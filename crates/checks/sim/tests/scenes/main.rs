@@ -1,0 +1,39 @@
+//! Faults that are lined up by hand, on simulated machines. So waiting is cheap, and a failure repeats.
+
+mod cut_off;
+mod hand_overs;
+mod lagging_survivor;
+mod long_waits;
+mod snapshots;
+mod zombies;
+
+use futures::TryStreamExt;
+use object_store::ObjectStore;
+use object_store::path::Path as Key;
+use tidewell_faults::lab::{self, Lab};
+use tidewell_faults::scene::{Scene, commit};
+use tidewell_sim::{defaults, start_lab};
+use tidewell_testkit::Api;
+
+fn play(script: impl AsyncFnOnce(Scene) + Send + 'static) {
+    play_with(&[], script)
+}
+
+/// Each option is as in `page=--grace-ms=100`.
+fn play_with(node_options: &'static [&str], script: impl AsyncFnOnce(Scene) + Send + 'static) {
+    tidewell_sim::scene(0..2, async move |dir| {
+        let node_option = node_options.iter().map(|option| option.to_string()).collect();
+        let options = lab::Options { power_loss: true, node_option, ..defaults() };
+        script(Scene::new(start_lab(dir, &options, false).await.unwrap())).await
+    })
+}
+
+/// For SQL of a test's own, which is left out of the record.
+fn api(lab: &Lab, gateway: usize) -> Api {
+    let client = lab.session.client.through(gateway);
+    Api::new(&client.gateways()[0], client.token())
+}
+
+async fn keys(lab: &Lab, folder: &str) -> Vec<Key> {
+    lab.bucket().list(Some(&folder.into())).map_ok(|object| object.location).try_collect().await.unwrap()
+}
