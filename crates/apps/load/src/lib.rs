@@ -57,6 +57,8 @@ enum Command {
     Faults(faults::Options),
     /// Commit at a steady rate, or as fast as possible
     Writers(writers::Options),
+    /// Send 2 MB/s of indexed rows or blobs to each database, and count what each MB costs
+    Hot(hot::Options),
     /// Measure what each idle database costs
     Idle(idle::Options),
     /// Run the same transactions on Tidewell and on PostgreSQL with two standbys
@@ -116,6 +118,7 @@ impl Cli {
                     .await
             }
             Command::Writers(options) => writers::run(options, &bench().await?).await,
+            Command::Hot(options) => hot::run(options, &bench().await?).await,
             Command::Idle(options) => idle::run(options, &bench().await?).await,
             Command::Versus(options) => versus::run(options, &self.target, bench, report).await,
             Command::Interactive(options) => interactive::run(options, &self.target, bench, report).await,

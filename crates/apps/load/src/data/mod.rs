@@ -1,6 +1,7 @@
 //! Databases whose right answers are known without a second copy of them.
 
 pub mod dataset;
+pub mod events;
 pub mod field;
 pub mod fill;
 pub mod ledger;

@@ -129,23 +129,36 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
 }
 
 async fn probe(bench: &Bench, dataset: Dataset, database: &Database, line: &str) -> Result<()> {
+    for (kind, by_index) in [("key", false), ("index", true)] {
+        let read = async || dataset.read_turned(database, fastrand::u64(..dataset.rows()), by_index).await;
+        count_rounds(bench, database, (line, kind), PROBES, read).await?;
+    }
+    Ok(())
+}
+
+/// Reports the mean store rounds, requests and bytes of a read from cold.
+pub(super) async fn count_rounds(
+    bench: &Bench,
+    database: &Database,
+    (line, kind): (&str, &str),
+    wakes: u32,
+    read: impl AsyncFn() -> Result<()>,
+) -> Result<()> {
     let store = &bench.cluster.store;
     let _fixed = store
         .with_faults(json!({"latency_ms": [FIXED_LATENCY_MS, FIXED_LATENCY_MS], "error_rate": 0.0}))
         .await?;
-    for by_index in [false, true] {
-        let (mut serial, mut gets) = (0, 0.0);
-        for _ in 0..PROBES {
-            bench.cluster.admin.suspend(&database.name, true).await?;
-            let (row, before, start) =
-                (fastrand::u64(..dataset.rows()), store.stats().await?, Instant::now());
-            dataset.read_turned(database, row, by_index).await?;
-            serial += start.elapsed().as_millis() as u64 / FIXED_LATENCY_MS;
-            gets += store.stats().await?.since(before).get;
-        }
-        let kind = if by_index { "index" } else { "key" };
-        bench.report.figure(line, &format!("{kind} serial"), serial as f64 / f64::from(PROBES));
-        bench.report.figure(line, &format!("{kind} GETs"), gets / f64::from(PROBES));
+    let (mut serial, mut gets, mut bytes) = (0, 0.0, 0.0);
+    for _ in 0..wakes {
+        bench.cluster.admin.suspend(&database.name, true).await?;
+        let (before, start) = (store.stats().await?, Instant::now());
+        read().await?;
+        serial += start.elapsed().as_millis() as u64 / FIXED_LATENCY_MS;
+        let used = store.stats().await?.since(before);
+        (gets, bytes) = (gets + used.get, bytes + used.bytes_out);
+    }
+    for (name, sum) in [("serial", serial as f64), ("GETs", gets), ("MB", bytes / 1e6)] {
+        bench.report.figure(line, &format!("{kind} {name}"), sum / f64::from(wakes));
     }
     Ok(())
 }

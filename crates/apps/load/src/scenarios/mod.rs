@@ -9,6 +9,7 @@ pub mod failover;
 pub mod faults;
 mod floor;
 pub mod generate;
+pub mod hot;
 pub mod idle;
 pub mod interactive;
 mod meeting;
