@@ -2,6 +2,7 @@
 //!
 //! Nothing here does I/O or knows SQLite.
 
+pub mod compression;
 pub mod diff;
 pub mod format;
 mod ids;

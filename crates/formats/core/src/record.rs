@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::append_postcard;
 use crate::{DatabaseId, Format, FormatError, ObjectRef, PageNo, PinId, Position, Term, Timestamp};
-use crate::{checksum, diff};
+use crate::{checksum, compression, diff};
 
 /// Bodies shorter than this gain too little from compression.
 const COMPRESS_FROM_BYTES: usize = 2048;
@@ -21,7 +21,7 @@ pub struct Record {
     pub position: Position,
     /// Never below that of the record before.
     pub timestamp: Timestamp,
-    /// Pages above this no longer exist. A record that raises it holds an image of every page that it adds.
+    /// Pages above this no longer exist. A record that raises it has a change for every page that it adds.
     pub page_count: u32,
     pub body: Body,
 }
@@ -47,30 +47,46 @@ pub struct PageChange {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
     Image(Bytes),
-    /// Ranges from [`diff::between`].
+    /// A [`diff`] from the database as it was before the record.
     Diff(Bytes),
 }
 
 impl PageChange {
-    /// Describes a page's new image, as a difference if the old one is known and that is much smaller.
-    /// Gives `None` if nothing changed.
-    pub fn between(page: PageNo, old: Option<&[u8]>, new: &Bytes) -> Option<Self> {
-        let content = match old.map(|old| diff::between(old, new)) {
-            Some(ranges) if ranges.is_empty() => return None,
-            Some(ranges) if ranges.len() < new.len() * 3 / 4 => Content::Diff(ranges.into()),
-            _ => Content::Image(new.clone()),
+    /// Describes the new images of a transaction's pages, each of which comes with its old one if that is known. Leaves
+    /// out those that haven't changed.
+    pub fn between<'a>(pages: impl IntoIterator<Item = (PageNo, Option<&'a [u8]>, &'a Bytes)>) -> Vec<Self> {
+        // Each checksum is taken as its page is compared, so that the page is fetched from memory once.
+        let mut images = Vec::new();
+        let differences = diff::between(pages.into_iter().map(|(page, old, new)| {
+            images.push((page, new, checksum(new)));
+            (page, old, &new[..])
+        }));
+        let change = |((page, new, checksum), steps): ((_, &Bytes, _), Option<Vec<u8>>)| {
+            let content = match steps {
+                Some(steps) if steps.is_empty() => return None,
+                Some(steps) => Content::Diff(steps.into()),
+                None => Content::Image(new.clone()),
+            };
+            Some(Self { page, checksum, content })
         };
-        Some(Self { page, checksum: checksum(new), content })
+        images.into_iter().zip(differences).filter_map(change).collect()
     }
 
-    /// Turns the page's previous image into its new one, and checks the result.
-    pub fn apply(&self, page: &mut [u8]) -> Result<(), FormatError> {
-        match &self.content {
-            Content::Image(image) if image.len() == page.len() => page.copy_from_slice(image),
+    /// The page's checked new image, made from pages as they were before the record. `None` if `old` lacks one.
+    pub fn apply<'a>(
+        &self,
+        page_bytes: usize,
+        old: impl Fn(PageNo) -> Option<&'a [u8]>,
+    ) -> Result<Option<Bytes>, FormatError> {
+        let new = match &self.content {
+            Content::Image(image) if image.len() == page_bytes => Some(image.to_vec()),
             Content::Image(_) => return Err(FormatError::Length("page image")),
-            Content::Diff(ranges) => diff::apply(ranges, page)?,
+            Content::Diff(steps) => diff::apply(steps, self.page, page_bytes, old)?,
+        };
+        match new {
+            Some(new) if checksum(&new) != self.checksum => Err(FormatError::Checksum("replayed page")),
+            new => Ok(new.map(Bytes::from)),
         }
-        if checksum(page) == self.checksum { Ok(()) } else { Err(FormatError::Checksum("replayed page")) }
     }
 }
 
@@ -92,7 +108,7 @@ struct Encoded {
     position: Position,
     timestamp: Timestamp,
     page_count: u32,
-    /// The body's length before LZ4, if it is compressed.
+    /// The body's length before zstd, if it is compressed.
     expanded_bytes: Option<u32>,
     body: Bytes,
 }
@@ -100,6 +116,16 @@ struct Encoded {
 impl Format for Encoded {
     const NAME: &'static str = "record";
     const MAGIC: [u8; 4] = *b"TWrc";
+    const VERSION: u16 = 2;
+}
+
+/// Version 1 was compressed with LZ4, and its differences were [ranges](diff::from_ranges).
+#[derive(Serialize, Deserialize)]
+struct EncodedV1;
+
+impl Format for EncodedV1 {
+    const NAME: &'static str = Encoded::NAME;
+    const MAGIC: [u8; 4] = Encoded::MAGIC;
     const VERSION: u16 = 1;
 }
 
@@ -110,11 +136,10 @@ impl Record {
     pub fn encode(&self) -> Bytes {
         let Self { database, term, position, timestamp, page_count, .. } = *self;
         let plain = append_postcard(&self.body, Vec::with_capacity(self.body.bytes_max()));
-        let packed = (plain.len() >= COMPRESS_FROM_BYTES).then(|| lz4_flex::block::compress(&plain));
+        let packed = (plain.len() >= COMPRESS_FROM_BYTES).then(|| compression::compress(&plain)).flatten();
         let (expanded_bytes, body) = match packed {
-            // A smaller saving isn't worth a page server's holding it in both forms.
-            Some(packed) if packed.len() < plain.len() / 8 * 7 => (Some(plain.len() as u32), packed.into()),
-            _ => (None, plain.into()),
+            Some(packed) => (Some(plain.len() as u32), packed),
+            None => (None, plain.into()),
         };
         let capacity = Bytes::len(&body) + 80;
         Encoded { database, term, position, timestamp, page_count, expanded_bytes, body }
@@ -137,18 +162,26 @@ impl Record {
         // Postcard stores a struct as the tuple of its fields, and a variant as its number and then its fields.
         type Fields<'a> = (DatabaseId, Term, Position, Timestamp, u32, Option<u32>, &'a [u8]);
         type Change<'a> = (PageNo, u32, u32, &'a [u8]);
+        let (payload, is_v1) = match Encoded::payload(bytes) {
+            Err(FormatError::Version(_, EncodedV1::VERSION)) => (EncodedV1::payload(bytes)?, true),
+            payload => (payload?, false),
+        };
         let (author, term, at, timestamp, page_count, expanded_bytes, body): Fields<'_> =
-            postcard::from_bytes(Encoded::payload(bytes)?).map_err(|_| MALFORMED)?;
+            postcard::from_bytes(payload).map_err(|_| MALFORMED)?;
         if (author, at) != (database, position) {
             return Err(FormatError::Magic("record of this database and position"));
         }
         let plain: Bytes = match expanded_bytes.map(|bytes| bytes as usize) {
             None => bytes.slice_ref(body),
             Some(bytes) if bytes > Self::BYTES_MAX => return Err(MALFORMED),
-            Some(bytes) => lz4_flex::block::decompress(body, bytes).map_err(|_| MALFORMED)?.into(),
+            Some(bytes) if is_v1 => lz4_flex::block::decompress(body, bytes).map_err(|_| MALFORMED)?.into(),
+            Some(bytes) => compression::expand(body, bytes).ok_or(MALFORMED)?,
         };
         let change = |(page, checksum, kind, bytes): Change<'_>| match kind {
             0 => Ok(PageChange { page, checksum, content: Content::Image(plain.slice_ref(bytes)) }),
+            1 if is_v1 => {
+                Ok(PageChange { page, checksum, content: Content::Diff(diff::from_ranges(bytes)?.into()) })
+            }
             1 => Ok(PageChange { page, checksum, content: Content::Diff(plain.slice_ref(bytes)) }),
             _ => Err(MALFORMED),
         };

@@ -35,8 +35,9 @@ fn page_pair() -> impl Strategy<Value = (Vec<u8>, Bytes)> {
 }
 
 fn record() -> impl Strategy<Value = Record> {
-    let change = (any::<u32>(), page_pair(), any::<bool>())
-        .prop_map(|(page, (old, new), known)| PageChange::between(PageNo(page), known.then_some(&old), &new));
+    let change = (any::<u32>(), page_pair(), any::<bool>()).prop_map(|(page, (old, new), known)| {
+        PageChange::between([(PageNo(page), known.then_some(&old[..]), &new)])
+    });
     let stored = any::<(String, u64, u32, u128)>().prop_map(|(key, length, checksum, pin)| Body::Stored {
         manifest: ObjectRef { key, length, checksum },
         pin: PinId(pin),
@@ -61,21 +62,22 @@ proptest! {
 
     #[test]
     fn a_difference_turns_the_old_page_into_the_new((old, new) in page_pair()) {
-        let (ranges, mut page) = (diff::between(&old, &new), old.clone());
-        diff::apply(&ranges, &mut page).unwrap();
-        prop_assert!(page == new && ranges.is_empty() == (old == new));
+        let changes = PageChange::between([(PageNo(1), Some(&old[..]), &new)]);
+        prop_assert_eq!(changes.is_empty(), old == new);
+        for change in changes {
+            prop_assert_eq!(change.apply(old.len(), |_| Some(&old)), Ok(Some(new.clone())));
+        }
     }
 
     #[test]
     fn a_change_gives_its_page_or_an_error_on_any_base((old, new) in page_pair(), harm in edits(3, 4)) {
-        let Some(mut change) = PageChange::between(PageNo(1), Some(&old), &new) else { return Ok(()) };
-        let mut wrong_base = edited(&old, &harm);
-        prop_assert!(change.apply(&mut wrong_base).is_err() || wrong_base == new);
+        let Some(mut change) = PageChange::between([(PageNo(1), Some(&old[..]), &new)]).pop() else { return Ok(()) };
+        let wrong_base = edited(&old, &harm);
+        prop_assert!(change.apply(old.len(), |_| Some(&wrong_base)).ok().is_none_or(|page| page == Some(new.clone())));
 
         let (Content::Image(bytes) | Content::Diff(bytes)) = &mut change.content;
         *bytes = edited(bytes, &harm).into();
-        let mut page = old;
-        prop_assert!(change.apply(&mut page).is_err() || page == new);
+        prop_assert!(change.apply(old.len(), |_| Some(&old)).ok().is_none_or(|page| page == Some(new)));
     }
 
     #[test]
@@ -100,7 +102,7 @@ proptest! {
         let mut forged = edited(&bytes[..bytes.len() - 4], &harm);
         forged.extend(checksum(&forged).to_le_bytes());
         if let Ok(Record { body: Body::Pages(changes), .. }) = Record::decode(&forged, DATABASE, POSITION) {
-            changes.iter().for_each(|change| _ = change.apply(&mut [0; 4096]));
+            changes.iter().for_each(|change| _ = change.apply(4096, |_| Some(&[0; 4096])));
         }
     }
 }

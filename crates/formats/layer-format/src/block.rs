@@ -1,7 +1,7 @@
 //! A block: entries for some pages, searched in place.
 //!
 //! ```text
-//! | "TWb1" | count: u32 | count × (page: u32, end: u32, checksum: u32, tag: u8) | the entries' bytes |
+//! | "TWb2" | count: u32 | count × (page: u32, end: u32, checksum: u32, tag: u8) | the entries' bytes |
 //! ```
 //!
 //! Pages ascend. `end` is where an entry's bytes stop, counted from where the first one's start.
@@ -9,11 +9,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidewell_core::{FormatError, PageNo, PageSize};
+use tidewell_core::{FormatError, PageNo};
 
-use crate::{Entry, Error, Kind, Result};
+use crate::{Entry, Result};
 
-const MAGIC: &[u8; 4] = b"TWb1";
+const MAGIC: &[u8; 4] = b"TWb2";
+/// Its layout is the same, and its differences are all of the first format.
+const MAGIC_V1: &[u8; 4] = b"TWb1";
 const HEADER_BYTES: usize = 8;
 pub const SLOT_BYTES: usize = 13;
 
@@ -47,7 +49,7 @@ impl Block {
 
     pub fn decode(mut bytes: Bytes) -> Result<Self, FormatError> {
         const MALFORMED: FormatError = FormatError::Malformed("block");
-        if bytes.len() < HEADER_BYTES || !bytes.starts_with(MAGIC) {
+        if bytes.len() < HEADER_BYTES || !bytes.starts_with(MAGIC) && !bytes.starts_with(MAGIC_V1) {
             return Err(FormatError::Magic("block"));
         }
         let slot_bytes = word(&bytes.split_to(HEADER_BYTES), 4) as usize * SLOT_BYTES;
@@ -88,24 +90,4 @@ impl Block {
     pub fn entries(&self) -> impl Iterator<Item = (PageNo, Entry)> {
         (0..self.slots().len()).map(|index| self.at(index))
     }
-}
-
-/// Folds a stack of entries, oldest first, into one entry for each page. `whole` says that nothing lies below.
-pub fn flatten(
-    stack: impl Iterator<Item = (PageNo, Entry)>,
-    whole: bool,
-    size: PageSize,
-) -> Result<BTreeMap<PageNo, Entry>> {
-    let mut stack: Vec<_> = stack.collect();
-    stack.sort_by_key(|&(page, _)| page);
-    let mut flat = BTreeMap::new();
-    for versions in stack.chunk_by(|a, b| a.0 == b.0) {
-        let page = versions[0].0;
-        let entry =
-            Entry::fold(versions.iter().map(|(_, entry)| entry), size).map_err(Error::in_page(page))?;
-        if !(whole && entry.kind == Kind::Gone) {
-            flat.insert(page, entry);
-        }
-    }
-    Ok(flat)
 }

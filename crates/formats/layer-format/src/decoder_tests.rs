@@ -9,11 +9,11 @@ use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
-use tidewell_core::{DatabaseId, Format, Generation, PageNo, PageSize, Position, checksum, diff};
+use tidewell_core::{DatabaseId, Format, Generation, PageNo, PageSize, Position, checksum};
 
 use crate::{
-    Block, Chunk, Entry, Epoch, Extent, GroupKey, Kind, LargeManifest, Ledger, Manifest, ObjectId, Pack,
-    Point, Records, Root, Row, Sheet, Table, WakeSet,
+    Block, Chunk, Entry, Epoch, Extent, GroupKey, LargeManifest, Ledger, Manifest, ObjectId, Pack, Point,
+    Records, Root, Row, Sheet, Table, WakeSet, find_in,
 };
 
 const OBJECT: ObjectId = ObjectId { generation: Generation(3), nonce: 7 };
@@ -60,8 +60,9 @@ fn read_all(block: &Block) {
         assert_eq!(block.get(page).as_ref(), Some(&entry));
         _ = (
             entry.page(size()),
-            entry.touches(0..1, size()),
-            Entry::fold([&entry, &entry].into_iter(), size()),
+            entry.touches(page, 0..1, size()),
+            entry.sources(page, size()),
+            find_in(&[block, block], page, size()),
         );
     }
 }
@@ -158,18 +159,5 @@ proptest! {
         }
         let bad = Bytes::from(damaged(sealed.to_vec(), &damage));
         prop_assert!(bad == sealed || extent.unseal(bad).is_err());
-    }
-
-    #[test]
-    fn folded_differences_equal_their_replay(first in page(), edits in vec(vec(any::<(Index, u8)>(), 1..40), 2..6)) {
-        let (mut last, mut diffs) = (first.clone(), Vec::new());
-        for edit in edits {
-            let next = damaged(last.clone(), &(edit, None));
-            let bytes = diff::between(&last, &next).into();
-            diffs.push(Entry { kind: Kind::Diff, packed: false, checksum: checksum(&next), bytes }.pack());
-            last = next;
-        }
-        let stack = [Entry::image(first.into()), Entry::fold(diffs.iter(), size()).unwrap().pack()];
-        prop_assert_eq!(Entry::fold(stack.iter(), size()).unwrap().page(size()).unwrap(), last);
     }
 }

@@ -2,30 +2,25 @@
 //!
 //! Each is compressed on its own, so a read expands one page and a merge moves untouched pages as they are.
 
-use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewell_core::{Content, FormatError, PageChange, PageSize, checksum, diff};
-use zstd::bulk::{Compressor, Decompressor};
+use futures::future::try_join_all;
+use tidewell_core::diff::{self, Origin, Pieces};
+use tidewell_core::{Content, FormatError, PageChange, PageNo, PageSize, checksum, compression};
 
-use crate::Result;
+use crate::{Error, Result};
 
-const ZSTD_LEVEL: i32 = 1;
 const PACK_FROM_BYTES: usize = 192;
 const MALFORMED: FormatError = FormatError::Malformed("page entry");
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Image,
-    Diff,
+    /// A difference in its first format, which is only read. [`Entry::plain`] converts it.
+    Ranges,
     Gone,
+    Diff,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,7 +36,7 @@ impl From<PageChange> for Entry {
     fn from(change: PageChange) -> Self {
         let (kind, bytes) = match change.content {
             Content::Image(image) => (Kind::Image, image),
-            Content::Diff(ranges) => (Kind::Diff, ranges),
+            Content::Diff(steps) => (Kind::Diff, steps),
         };
         Self { kind, packed: false, checksum: change.checksum, bytes }
     }
@@ -66,32 +61,37 @@ impl Entry {
     }
 
     pub fn tagged(tag: u8, checksum: u32, bytes: Bytes) -> Result<Self, FormatError> {
-        let kind = *[Kind::Image, Kind::Diff, Kind::Gone].get(usize::from(tag >> 1)).ok_or(MALFORMED)?;
+        let kind = *[Kind::Image, Kind::Ranges, Kind::Gone, Kind::Diff]
+            .get(usize::from(tag >> 1))
+            .ok_or(MALFORMED)?;
         Ok(Self { kind, packed: tag & 1 == 1, checksum, bytes })
     }
 
     /// Compresses the entry, if that saves an eighth.
     #[must_use]
     pub fn pack(self) -> Self {
-        if self.packed || self.bytes.len() < PACK_FROM_BYTES || is_noise(&self.bytes) {
-            return self;
+        let may_gain = !self.packed && self.bytes.len() >= PACK_FROM_BYTES;
+        match may_gain.then(|| compression::compress(&self.bytes)).flatten() {
+            Some(bytes) => Self { packed: true, bytes, ..self },
+            None => self,
         }
-        let packed =
-            COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(&self.bytes)).expect("the buffer is ample");
-        if packed.len() > self.bytes.len() * 7 / 8 {
-            return self;
-        }
-        Self { packed: true, bytes: Bytes::copy_from_slice(&packed), ..self }
     }
 
+    /// The bytes of its image, or the steps of its difference.
     pub fn plain(&self, size: PageSize) -> Result<Bytes, FormatError> {
-        if !self.packed {
-            return Ok(self.bytes.clone());
-        }
-        // A range's header is four bytes, so a difference can be larger than its page.
-        let limit = if self.kind == Kind::Image { size.bytes() } else { size.bytes() * 3 };
-        let plain = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&self.bytes, limit));
-        plain.map(Bytes::from).map_err(|_| MALFORMED)
+        // A step for a single byte can take eleven.
+        let limit = size.bytes() * if self.kind == Kind::Image { 1 } else { 11 };
+        let plain = match self.packed {
+            true => compression::expand(&self.bytes, limit).ok_or(MALFORMED)?,
+            false => self.bytes.clone(),
+        };
+        Ok(if self.kind == Kind::Ranges { diff::from_ranges(&plain)?.into() } else { plain })
+    }
+
+    /// The same entry, in the form that is quickest to read.
+    pub fn expanded(&self, size: PageSize) -> Result<Self, FormatError> {
+        let kind = if self.kind == Kind::Ranges { Kind::Diff } else { self.kind };
+        Ok(Self { kind, packed: false, checksum: self.checksum, bytes: self.plain(size)? })
     }
 
     /// The checked page that an image entry holds.
@@ -108,73 +108,55 @@ impl Entry {
         }
     }
 
-    /// One entry with the effect of several, given oldest first. There must be at least one.
-    pub fn fold<'a>(
-        entries: impl DoubleEndedIterator<Item = &'a Self>,
-        size: PageSize,
-    ) -> Result<Self, FormatError> {
-        let mut diffs = Vec::new();
-        let mut under = None;
-        for entry in entries.rev() {
-            if entry.kind != Kind::Diff {
-                under = Some(entry);
-                break;
+    /// The pages beneath it that `page`'s difference copies from, in ascending order.
+    pub fn sources(&self, page: PageNo, size: PageSize) -> Result<Vec<PageNo>, FormatError> {
+        let mut sources = Vec::new();
+        if self.kind != Kind::Image {
+            for piece in Pieces::new(&self.plain(size)?, page, size.bytes()) {
+                if let Origin::Copy(source, _) = piece?.origin
+                    && let Err(at) = sources.binary_search(&source)
+                {
+                    sources.insert(at, source);
+                }
             }
-            diffs.push(entry);
         }
-        let replay = |mut page: Vec<u8>| {
-            diffs
-                .iter()
-                .rev()
-                .try_for_each(|entry| diff::apply(&entry.plain(size)?, &mut page))
-                .map(|()| page)
-        };
-        let (kind, bytes) = match (under, &diffs[..]) {
-            (Some(only), []) | (None, &[only]) => return Ok(only.clone()),
-            (Some(image), _) => (Kind::Image, replay(image.page(size)?.into())?),
-            // Replayed over zeros and over ones, the two results agree just where some range wrote.
-            (None, _) => {
-                (Kind::Diff, agreeing(&replay(vec![0; size.bytes()])?, &replay(vec![255; size.bytes()])?))
-            }
-        };
-        let entry = Self { kind, packed: false, checksum: diffs[0].checksum, bytes: bytes.into() };
-        if kind == Kind::Image {
-            entry.page(size)?;
-        }
-        Ok(entry)
+        Ok(sources)
     }
 
-    /// Whether a difference writes any of these bytes.
-    pub fn touches(&self, offsets: Range<usize>, size: PageSize) -> Result<bool, FormatError> {
-        for range in diff::ranges(&self.plain(size)?) {
-            let (start, bytes) = range?;
-            if start < offsets.end && offsets.start < start + bytes.len() {
+    /// The checked image that `page`'s difference makes of its [sources](Self::sources), whose images `beneath` reads.
+    /// They are read side by side.
+    pub async fn over<F: Future<Output = Result<Self>>>(
+        self,
+        page: PageNo,
+        size: PageSize,
+        beneath: impl Fn(PageNo) -> F,
+    ) -> Result<Self> {
+        if self.kind == Kind::Image {
+            return Ok(self);
+        }
+        let sources = self.sources(page, size).map_err(Error::in_page(page))?;
+        let images = try_join_all(sources.iter().map(|&source| beneath(source))).await?;
+        let apply = || {
+            let images: Vec<_> = images.iter().map(|image| image.page(size)).collect::<Result<_, _>>()?;
+            let old = |source| sources.binary_search(&source).ok().map(|at| &images[at][..]);
+            let bytes = diff::apply(&self.plain(size)?, page, size.bytes(), old)?.ok_or(MALFORMED)?.into();
+            let image = Self { kind: Kind::Image, packed: false, checksum: self.checksum, bytes };
+            image.page(size).map(|_| image)
+        };
+        apply().map_err(Error::in_page(page))
+    }
+
+    /// Whether `page`'s difference may change any of these bytes.
+    pub fn touches(&self, page: PageNo, offsets: Range<usize>, size: PageSize) -> Result<bool, FormatError> {
+        for piece in Pieces::new(&self.plain(size)?, page, size.bytes()) {
+            let piece = piece?;
+            if piece.start >= offsets.end {
+                break;
+            }
+            if offsets.start < piece.end && piece.origin != Origin::Copy(page, piece.start) {
                 return Ok(true);
             }
         }
         Ok(false)
     }
-}
-
-/// Whether bytes have neither a skewed alphabet nor repeats. Asking is much quicker than letting zstd find out.
-fn is_noise(bytes: &[u8]) -> bool {
-    // Of 256 random bytes, 162 differ, give or take 5.
-    const DISTINCT_MIN: usize = 148;
-    let mut seen = [false; 256];
-    let step = (bytes.len() / 256).max(1);
-    bytes.iter().step_by(step).take(256).for_each(|&byte| seen[usize::from(byte)] = true);
-    seen.iter().filter(|&&seen| seen).count() >= DISTINCT_MIN
-        && lz4_flex::block::compress(bytes).len() > bytes.len() / 16 * 15
-}
-
-/// The stretches where two pages agree, as a difference.
-fn agreeing(a: &[u8], b: &[u8]) -> Vec<u8> {
-    let mut ranges = Vec::new();
-    let next = |from: usize, same: bool| (from..a.len()).find(|&at| (a[at] == b[at]) == same);
-    let mut end = 0;
-    while let Some(start) = next(end, true) {
-        end = next(start, false).unwrap_or(a.len());
-        diff::push(&mut ranges, start, &a[start..end]);
-    }
-    ranges
 }

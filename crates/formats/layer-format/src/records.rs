@@ -1,13 +1,12 @@
 //! Log records after a snapshot: stored as they came, and indexed in memory by page.
 
-use std::collections::HashMap;
-
 use bytes::Bytes;
 use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{Body, DatabaseId, Format, FormatError, PageChange, PageNo, PageSize, Position, Record};
 
-use crate::{Entry, Error, Point, Result};
+use crate::{Entry, Point, Result, fold};
 
 /// What an entry costs in memory beyond its bytes.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
@@ -47,7 +46,7 @@ pub struct Records {
 #[derive(Default)]
 struct Index {
     points: Vec<Point>,
-    pages: HashMap<PageNo, Vec<(Position, Entry)>>,
+    pages: FxHashMap<PageNo, Vec<(Position, Entry)>>,
     bytes: usize,
 }
 
@@ -96,16 +95,15 @@ impl Records {
         index.points[..index.points.partition_point(test)].last().copied().unwrap_or(self.after)
     }
 
-    /// All that the records up to `at` did to a page.
+    /// All that the records up to `at` did to a page: its image, or its difference from the database before them.
     pub fn entry(&self, page: PageNo, at: Position, size: PageSize) -> Result<Option<Entry>> {
         let index = self.index.read();
-        let versions = index.pages.get(&page).map_or(&[][..], Vec::as_slice);
-        match &versions[..versions.partition_point(|&(position, _)| position <= at)] {
-            [] => Ok(None),
-            seen => {
-                Entry::fold(seen.iter().map(|(_, entry)| entry), size).map(Some).map_err(Error::in_page(page))
-            }
-        }
+        let newest = |page, below: u64| {
+            let versions = index.pages.get(&page).map_or(&[][..], Vec::as_slice);
+            let seen = &versions[..versions.partition_point(|(position, _)| position.0 < below)];
+            Ok(seen.last().map(|(position, entry)| (position.0, entry.clone())))
+        };
+        fold(page, at.0 + 1, size, newest)
     }
 
     /// The pages that exist at `at` and have changed by then, in no order.

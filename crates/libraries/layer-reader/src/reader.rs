@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, PageNo, PageSize, ReadClass};
-use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Kind, Manifest, Result, Sheet};
+use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Manifest, Result, Sheet, find_in};
 
 use crate::parts::PartSource;
 use crate::pieces::{load_piece, transfer_piece};
@@ -288,10 +288,6 @@ impl Reader {
     }
 
     fn find_in(&self, stack: &[Arc<Block>], page: PageNo) -> Result<Option<Entry>> {
-        let entries: Vec<_> = stack.iter().filter_map(|block| block.get(page)).collect();
-        if entries.last().is_none_or(|entry| entry.kind == Kind::Gone) {
-            return Ok(None);
-        }
-        Entry::fold(entries.iter(), self.size()).map(Some).map_err(Error::in_page(page))
+        find_in(stack, page, self.size())
     }
 }

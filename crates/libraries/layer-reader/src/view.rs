@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
-use tidewell_layer_format::{Entry, Error, Kind, LargeManifest, Point, Records, Result};
+use tidewell_layer_format::{Entry, Error, LargeManifest, Point, Records, Result};
 
 use crate::{Reader, large};
 
@@ -74,26 +75,33 @@ impl View {
         self.reader.snapshot.outline.shape?.next_in_chain(page, image).filter(|next| next.0 != 0)
     }
 
-    async fn image(&self, page: PageNo) -> Result<Entry> {
-        let mut newest_first = Vec::new();
-        for span in self.spans.iter().rev() {
-            newest_first.extend(match span {
-                Span::Records(records) => records.entry(page, self.point.position, self.page_size())?,
-                Span::Large(_, manifest) => {
-                    Box::pin(large::image(manifest, &self.reader.store, page)).await?
+    /// A page's image, perhaps still compressed.
+    pub async fn image(&self, page: PageNo) -> Result<Entry> {
+        self.image_in(&self.spans, page).await
+    }
+
+    /// The same, after only these spans.
+    fn image_in<'a>(&'a self, spans: &'a [Span], page: PageNo) -> BoxFuture<'a, Result<Entry>> {
+        Box::pin(async move {
+            for (at, span) in spans.iter().enumerate().rev() {
+                let entry = match span {
+                    Span::Records(records) => records.entry(page, self.point.position, self.page_size())?,
+                    Span::Large(_, manifest) => {
+                        Box::pin(large::image(manifest, &self.reader.store, page)).await?
+                    }
+                    Span::Restore(_, target) => {
+                        let target = Box::new(Self::clone(target).in_class(self.reader.store.class()));
+                        Some(target.image_in(&target.spans, page).await?)
+                    }
+                };
+                if let Some(entry) = entry {
+                    return entry
+                        .over(page, self.page_size(), |source| self.image_in(&spans[..at], source))
+                        .await;
                 }
-                Span::Restore(_, target) => {
-                    Some(Box::pin(Self::clone(target).in_class(self.reader.store.class()).image(page)).await?)
-                }
-            });
-            if newest_first.last().is_some_and(|entry| entry.kind == Kind::Image) {
-                break;
             }
-        }
-        if newest_first.last().is_none_or(|entry| entry.kind != Kind::Image) {
-            newest_first.push(self.reader.image(page).await?);
-        }
-        Entry::fold(newest_first.iter().rev(), self.page_size()).map_err(Error::in_page(page))
+            self.reader.image(page).await
+        })
     }
 
     pub fn records(&self) -> Arc<Records> {

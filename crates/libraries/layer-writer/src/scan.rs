@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_core::{PageNo, PageSize};
+use tidewell_core::{PageNo, PageSize, ReadClass};
 use tidewell_layer_format::{Block, Entry, Error, Extent, Point, Records, Result, flatten};
 use tidewell_layer_reader::{View, blocking, fetch_many};
 
@@ -14,6 +14,7 @@ use crate::Spool;
 /// A scan's batches hold this much once expanded.
 const SCAN_BATCH_BYTES: usize = 16 << 20;
 const SCAN_BATCHES_IN_FLIGHT: usize = 12;
+const READS_IN_FLIGHT: usize = 16;
 
 /// Copies every page to a spool, from which they can be read in order. It goes past the cache.
 pub async fn to_spool(view: &View, folder: impl AsRef<Path>) -> Result<Arc<Spool>> {
@@ -36,7 +37,8 @@ pub async fn to_spool(view: &View, folder: impl AsRef<Path>) -> Result<Arc<Spool
     let added = added.chunks(SCAN_BATCH_BYTES / size.bytes());
     batches.extend(added.map(|added| Batch { stacks: Vec::new(), added: added.to_vec() }));
 
-    let (store, database) = (view.reader.store.background(), view.reader.database);
+    let view = &view.clone().in_class(ReadClass::Background);
+    let (store, database) = (view.reader.store.clone(), view.reader.database);
     let target = spool.clone();
     let copy = move |batch: Batch| {
         let (store, records, spool) = (store.clone(), records.clone(), target.clone());
@@ -44,7 +46,15 @@ pub async fn to_spool(view: &View, folder: impl AsRef<Path>) -> Result<Arc<Spool
             let extents = batch.stacks.concat();
             let blocks = fetch_many(&store, extents, |extent| extent.key(database), Block::decode).await?;
             let images = move || batch.images(&blocks.into_iter().collect(), &records, point, size);
-            blocking(move || spool.write_entries(images()?.into_iter())).await
+            let target = spool.clone();
+            let write = move || {
+                let (images, borrowers) = images()?;
+                target.write_entries(images.into_iter()).map(|()| borrowers)
+            };
+            let read = |page| async move { Ok::<_, Error>((page, view.image(page).await?.detached())) };
+            let reads = stream::iter(blocking(write).await?).map(read).buffered(READS_IN_FLIGHT);
+            let images: Vec<_> = reads.try_collect().await?;
+            blocking(move || spool.write_entries(images.into_iter())).await
         }
     };
     stream::iter(batches).map(copy).buffer_unordered(SCAN_BATCHES_IN_FLIGHT).try_collect::<()>().await?;
@@ -59,26 +69,36 @@ struct Batch {
 }
 
 impl Batch {
+    /// Its pages' images, but for those that copy from pages of other batches, which are only listed.
     fn images(
         &self,
         blocks: &BTreeMap<Extent, Block>,
         records: &Records,
         point: Point,
         size: PageSize,
-    ) -> Result<BTreeMap<PageNo, Entry>> {
-        let mut entries = Vec::new();
+    ) -> Result<(BTreeMap<PageNo, Entry>, Vec<PageNo>)> {
+        let mut stored = BTreeMap::new();
         for stack in &self.stacks {
-            let group = flatten(stack.iter().flat_map(|extent| blocks[extent].entries()), true, size)?;
-            entries.extend(group.into_iter().filter(|(page, _)| page.0 <= point.page_count));
+            let layers: Vec<_> = stack.iter().map(|extent| blocks[extent].entries().collect()).collect();
+            stored.extend(flatten(&layers, true, size)?);
         }
-        let stored: Vec<_> = entries.iter().map(|&(page, _)| page).collect();
-        for page in stored {
-            entries.extend(records.entry(page, point.position, size)?.map(|entry| (page, entry)));
+        let (mut changed, mut borrowers) = (BTreeMap::new(), Vec::new());
+        for &page in stored.keys().filter(|page| page.0 <= point.page_count).chain(&self.added) {
+            match records.entry(page, point.position, size)? {
+                Some(entry) => {
+                    let sources = entry.sources(page, size).map_err(Error::in_page(page))?;
+                    match sources.iter().all(|source| stored.contains_key(source)) {
+                        true => _ = changed.insert(page, entry),
+                        false => borrowers.push(page),
+                    }
+                }
+                None if stored.contains_key(&page) => {}
+                None => return Err(Error::never_written(page)),
+            }
         }
-        for &page in &self.added {
-            let entry = records.entry(page, point.position, size)?;
-            entries.push((page, entry.ok_or_else(|| Error::never_written(page))?));
-        }
-        flatten(entries.into_iter(), true, size)
+        borrowers.sort_unstable();
+        let mut images = flatten(&[stored, changed], true, size)?;
+        images.retain(|page, _| page.0 <= point.page_count && borrowers.binary_search(page).is_err());
+        Ok((images, borrowers))
     }
 }

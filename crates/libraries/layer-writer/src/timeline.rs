@@ -9,7 +9,7 @@
 //!
 //! A checkpoint may be made beside uploads of records, which then run past it. It waits until an upload takes it in.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -20,7 +20,9 @@ use tidewell_core::{
     Body, DatabaseId, Generation, HeadRef, PageNo, PageSize, PinId, Position, ReadClass, Record, Timestamp,
     TreeShape,
 };
-use tidewell_layer_format::{Block, Chunk, Error, Manifest, Point, Records, Result, Retention};
+use tidewell_layer_format::{
+    Block, Chunk, Error, GroupKey, Manifest, Point, Records, Result, Retention, Sheet,
+};
 use tidewell_layer_reader::{CacheKey, Head, Reader, Shelf, Snapshot, Span, Store, View, large};
 
 use crate::checkpoint::{Changes, Checkpoint};
@@ -281,6 +283,14 @@ impl Timeline {
         };
         let base = self.base().await?;
 
+        let (open, unuploaded_bytes) = {
+            let state = self.state.lock();
+            (state.open.clone(), state.unuploaded_bytes as u64)
+        };
+        let is_scattered = upload.depth == Depth::Settle
+            && epoch.log_bytes() + unuploaded_bytes <= INLINE_LOG_BYTES
+            && borrow_across_groups(&open, &base).await?;
+
         let (span, ready, chunks) = {
             let mut state = self.state.lock();
             let wanted = match upload.depth {
@@ -290,6 +300,7 @@ impl Timeline {
                     epoch.log.len() >= CHUNKS_MAX
                         || epoch.log_bytes() + state.unuploaded_bytes as u64 > INLINE_LOG_BYTES
                         || base.snapshot.table.deeper_than(BLOCKS_AT_REST)
+                        || is_scattered
                 }
             };
             if wanted && state.closed.is_empty() {
@@ -467,6 +478,30 @@ impl Timeline {
         head.reference.due = ledger.due(self.state.lock().deleted_through, retention);
         Ok(ledger.expiries(retention).is_none_or(|(first, _)| first > retention.now).then_some(head))
     }
+}
+
+/// Whether some page of these records is made from several groups, which would cost a wake more than its own.
+async fn borrow_across_groups(records: &Records, base: &Reader) -> Result<bool> {
+    let (end, size) = (records.end(), base.size());
+    for page in records.pages(end) {
+        let entry = records.entry(page, end.position, size)?.expect("it changed");
+        let sources = entry.sources(page, size).map_err(Error::in_page(page))?;
+        if sources.iter().all(|&source| source == page) {
+            continue;
+        }
+        let mut homes = BTreeSet::new();
+        let is_stored = page.0 <= base.snapshot.outline.page_count;
+        for page in sources.into_iter().chain(is_stored.then_some(page)) {
+            homes.insert(match base.snapshot.sheet_extent(Sheet::number(page)) {
+                Some(extent) => base.sheet(extent).await?.home(page, size),
+                None => GroupKey::bucket_of(page, size),
+            });
+        }
+        if homes.len() > 1 {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The pages to learn: those just touched that the wake set has for no other reason, then those learned before.

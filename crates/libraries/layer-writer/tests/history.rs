@@ -52,8 +52,8 @@ impl Story {
 
     /// Rewrites every page, so that the next checkpoint uses none of the last one's packs.
     async fn fill(&self, fill: u8) -> Position {
-        let change = |page| PageChange::between(PageNo(page), None, &image(fill)).unwrap();
-        self.commit(Body::Pages((1..=PAGES).map(change).collect())).await
+        let change = |page| PageChange::between([(PageNo(page), None, &image(fill))]);
+        self.commit(Body::Pages((1..=PAGES).flat_map(change).collect())).await
     }
 
     async fn upload(&self, depth: Depth) {

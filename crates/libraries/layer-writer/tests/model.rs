@@ -115,6 +115,19 @@ impl World {
         written
     }
 
+    /// Deals the contents of a few pages out again among them and the last page, which may be new.
+    fn rebalance(&mut self, old: &[Bytes], page_count: usize, reach: usize) -> Vec<(usize, Bytes)> {
+        let mut pages = (1..=reach.min(old.len())).sample(&mut self.rng, 3);
+        let mut bytes: Vec<u8> = pages.iter().flat_map(|page| old[page - 1].to_vec()).collect();
+        let by = self.rng.random_range(0..=bytes.len());
+        bytes.rotate_left(by);
+        bytes.extend_from_within(..);
+        pages.extend(self.rng.random_ratio(1, 3).then_some(page_count));
+        pages.shuffle(&mut self.rng);
+        let dealt = pages.into_iter().zip(bytes.chunks(PAGE_BYTES).map(Bytes::copy_from_slice));
+        dealt.filter(|&(page, _)| page <= page_count).collect()
+    }
+
     async fn add(&mut self, id: DatabaseId, head: Option<HeadRef>, state: (Timestamp, Arc<Vec<Bytes>>)) {
         let timeline = Timeline::open(&self.store, id, size(), head.as_ref()).await.unwrap();
         let states = BTreeMap::from([(timeline.applied().position, state)]);
@@ -186,6 +199,9 @@ impl World {
             new.insert(page, image);
         }
         new.extend((old.len() + 1..=count).map(|page| (page, self.page(page, count))));
+        while self.rng.random_ratio(1, 2) {
+            new.extend(self.rebalance(&old, count, reach.max(12)));
+        }
         while self.rng.random_ratio(1, 6) {
             new.extend(self.chain(count));
         }
@@ -200,10 +216,10 @@ impl World {
             }
             Body::Stored { manifest: writer.finish().await.unwrap(), pin }
         } else {
-            let change = |(&page, image): (&usize, _)| {
-                PageChange::between(PageNo(page as u32), old.get(page - 1).map(|old| &old[..]), image)
+            let with_old = |(&page, image): (&usize, _)| {
+                (PageNo(page as u32), old.get(page - 1).map(|old| &old[..]), image)
             };
-            Body::Pages(new.iter().filter_map(change).collect())
+            Body::Pages(PageChange::between(new.iter().map(with_old)))
         };
         self.append(at, body, pages.into()).await;
     }

@@ -1,13 +1,12 @@
 //! A read replica: it follows the committed records, and serves snapshots at the newest that it has applied.
 //!
-//! It applies a record only to the pages that it holds. Of the others it notes that they changed, so following
+//! It applies a record only to the pages that it holds, with those that they copy from. Of the others it notes that they changed, so following
 //! never waits for a page server, and never fills the cache with pages that nobody reads here.
 //! Its `lease` keeps it from answering when it is far behind.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewell_core::{Body, FormatError, NodeName, PageSize, Position, Record};
@@ -185,9 +184,9 @@ impl Replica {
             return Ok(());
         };
         let changed = |change: &tidewell_core::PageChange| {
-            let mut image = versions.peek(change.page).map(|old| old.to_vec());
-            image.as_mut().map(|image| change.apply(image)).transpose()?;
-            Ok((change.page, image.map(Bytes::from)))
+            let old = |page| versions.peek(page).map(|image| &image[..]);
+            let image = old(change.page).map(|own| change.apply(own.len(), old)).transpose()?;
+            Ok((change.page, image.flatten()))
         };
         let images = changes.iter().map(changed).collect::<Result<Vec<_>, FormatError>>()?;
         versions.push(tip, images);

@@ -76,7 +76,10 @@ impl Table {
             })
         };
         let trees = [("events", rows), ("events_by_uuid", index(0)), ("events_by_created", index(1))];
-        Streamed::new(&schema.map(String::from), trees.map(|(name, it)| (name.into(), self.rows(), it)).into())
+        Streamed::new(
+            &schema.map(String::from),
+            trees.map(|(name, it)| (name.into(), self.rows(), it)).into(),
+        )
     }
 }
 

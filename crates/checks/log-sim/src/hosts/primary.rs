@@ -100,7 +100,7 @@ impl Primary {
         }
         let mut page = vec![0u8; noise_bytes];
         io.env.rng.fill(&mut page[..]);
-        let body = Body::Pages(PageChange::between(PageNo(1), None, &page.into()).into_iter().collect());
+        let body = Body::Pages(PageChange::between([(PageNo(1), None, &page.into())]));
         let (term, position, timestamp) = (writer.term(), writer.appended().next(), io.env.timestamp());
         let record = Record { database: self.cell.database, term, position, timestamp, page_count: 1, body };
         let (serial, bytes) = io.env.oracle.make(&record);

@@ -15,9 +15,17 @@ const PAGES_A_TASK: usize = 1024;
 const TASKS: usize = 6;
 
 pub(crate) enum Changes {
-    /// With the links of the images among them.
-    Memory(BTreeMap<PageNo, Entry>, Links),
+    Memory(Folded),
     Spool(Arc<Spool>),
+}
+
+#[derive(Default)]
+pub(crate) struct Folded {
+    pub entries: BTreeMap<PageNo, Entry>,
+    /// Of the images among them.
+    links: Links,
+    /// Each page whose difference *borrows*, which is to copy from another page, with all its sources.
+    borrowers: BTreeMap<PageNo, Vec<PageNo>>,
 }
 
 impl Changes {
@@ -27,33 +35,42 @@ impl Changes {
         size: PageSize,
         shape: Option<TreeShape>,
     ) -> Result<Self> {
-        let batches: Vec<_> = records.pages(at).chunks(PAGES_A_TASK).map(<[_]>::to_vec).collect();
+        let mut pages = records.pages(at);
+        pages.sort_unstable();
+        let batches: Vec<_> = pages.chunks(PAGES_A_TASK).map(<[_]>::to_vec).collect();
         let fold = |pages: Vec<PageNo>| {
             let records = records.clone();
             blocking(move || {
-                let (mut entries, mut links) = (Vec::new(), Links::default());
+                let (mut entries, mut links, mut borrowers) = (Vec::new(), Links::default(), Vec::new());
                 for page in pages {
                     let entry = records.entry(page, at.position, size)?.expect("it changed");
                     // Looked at before it is compressed.
                     if let Some(shape) = shape.filter(|_| entry.kind == Kind::Image) {
                         links.note(&shape, page, &entry.page(size).map_err(Error::in_page(page))?);
                     }
+                    let sources = entry.sources(page, size).map_err(Error::in_page(page))?;
+                    if sources.iter().any(|&source| source != page) {
+                        borrowers.push((page, sources));
+                    }
                     entries.push((page, entry.pack()));
                 }
-                Ok((entries, links))
+                Ok((entries, links, borrowers))
             })
         };
-        let folded: Vec<_> = stream::iter(batches).map(fold).buffer_unordered(TASKS).try_collect().await?;
-        let (entries, parts): (Vec<_>, Vec<_>) = folded.into_iter().unzip();
-        let mut links = Links::default();
-        parts.into_iter().for_each(|part| links.extend(part));
-        Ok(Self::Memory(entries.into_iter().flatten().collect(), links))
+        let parts: Vec<_> = stream::iter(batches).map(fold).buffered(TASKS).try_collect().await?;
+        let (mut entries, mut folded) = (Vec::with_capacity(pages.len()), Folded::default());
+        for (part, links, borrowers) in parts {
+            entries.extend(part);
+            folded.links.extend(links);
+            folded.borrowers.extend(borrowers);
+        }
+        Ok(Self::Memory(Folded { entries: entries.into_iter().collect(), ..folded }))
     }
 
     /// The links of the changed images. A spool gives its own up, so this is asked once.
     pub fn links(&self) -> Result<Links> {
         match self {
-            Self::Memory(_, links) => Ok(links.clone()),
+            Self::Memory(folded) => Ok(folded.links.clone()),
             Self::Spool(spool) => spool.take_links(),
         }
     }
@@ -61,29 +78,41 @@ impl Changes {
     /// Ascending.
     pub fn pages(&self) -> Vec<PageNo> {
         match self {
-            Self::Memory(entries, _) => entries.keys().copied().collect(),
+            Self::Memory(Folded { entries, .. }) => entries.keys().copied().collect(),
             Self::Spool(spool) => spool.pages(),
         }
     }
 
     pub fn entry(&self, page: PageNo) -> Result<Option<Entry>> {
         match self {
-            Self::Memory(entries, _) => Ok(entries.get(&page).cloned()),
+            Self::Memory(Folded { entries, .. }) => Ok(entries.get(&page).cloned()),
             Self::Spool(spool) => spool.entry(page),
         }
     }
 
     pub fn entry_bytes(&self, page: PageNo) -> Option<usize> {
         match self {
-            Self::Memory(entries, _) => entries.get(&page).map(|entry| entry.bytes.len()),
+            Self::Memory(Folded { entries, .. }) => entries.get(&page).map(|entry| entry.bytes.len()),
             Self::Spool(spool) => spool.entry_bytes(page),
         }
     }
 
     pub fn is_image(&self, page: PageNo) -> bool {
         match self {
-            Self::Memory(entries, _) => entries.get(&page).is_some_and(|entry| entry.kind == Kind::Image),
+            Self::Memory(Folded { entries, .. }) => {
+                entries.get(&page).is_some_and(|entry| entry.kind == Kind::Image)
+            }
             Self::Spool(spool) => spool.entry_bytes(page).is_some(),
         }
+    }
+
+    pub fn borrowers(&self) -> &BTreeMap<PageNo, Vec<PageNo>> {
+        static NONE: BTreeMap<PageNo, Vec<PageNo>> = BTreeMap::new();
+        if let Self::Memory(folded) = self { &folded.borrowers } else { &NONE }
+    }
+
+    /// Whether a page's contents may have nothing to do with what it held before.
+    pub fn is_rewritten(&self, page: PageNo) -> bool {
+        self.is_image(page) || self.borrowers().contains_key(&page)
     }
 }

@@ -14,8 +14,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{Generation, PageNo, TreeShape};
 use tidewell_layer_format::{
-    Directory, Entry, Error, Extent, GroupKey, Kind, Layer, Manifest, ObjectId, Outline, Pack, Result, Row,
-    Sheet, Table,
+    Directory, Entry, Extent, GroupKey, Layer, Manifest, ObjectId, Outline, Pack, Result, Row, Sheet, Table,
 };
 use tidewell_layer_reader::{CacheKey, Reader, Snapshot, blocking, fetch_many};
 
@@ -53,7 +52,11 @@ impl Checkpoint {
         self.base.load_parts().await?;
         let this = Arc::new(self);
         let layout = this.clone().place().await?;
-        let (traffic, layout) = blocking(|| Ok((layout.traffic(), layout))).await?;
+        let planner = this.clone();
+        let (traffic, layout) = blocking(move || {
+            Ok((layout.traffic(|page| planner.changes.is_image(page), planner.changes.borrowers()), layout))
+        })
+        .await?;
         let Layout { before, after: mut directory, mut crown, .. } = layout;
         directory.sheets.retain(|number, sheet| !Arc::ptr_eq(sheet, &before.sheets[number]));
         drop(before);
@@ -85,7 +88,7 @@ impl Checkpoint {
         }));
         let sheets =
             contents.sheets.iter().map(|(&sheet, at)| (sheet, (number(at), at.offset, at.length))).collect();
-        let images = this.changes.pages().into_iter().filter(|&page| this.changes.is_image(page)).count();
+        let images = this.changes.pages().into_iter().filter(|&page| this.changes.is_rewritten(page)).count();
         let outline = Outline {
             page_size: this.base.size(),
             page_count: this.page_count,
@@ -109,11 +112,8 @@ impl Checkpoint {
     /// A page's image after the changes.
     async fn image(&self, page: PageNo) -> Result<Entry> {
         match self.changes.entry(page)? {
-            Some(image) if image.kind == Kind::Image => Ok(image),
-            diff => {
-                let old = self.base.image(page).await?;
-                Entry::fold([old].iter().chain(&diff), self.base.size()).map_err(Error::in_page(page))
-            }
+            Some(entry) => entry.over(page, self.base.size(), |source| self.base.image(source)).await,
+            None => self.base.image(page).await,
         }
     }
 

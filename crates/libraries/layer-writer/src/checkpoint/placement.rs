@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewell_core::{PageNo, diff};
+use tidewell_core::PageNo;
+use tidewell_core::diff::{Origin, Piece, Pieces};
 use tidewell_layer_format::{Directory, Entry, Error, Kind, Result, Role, Sheet};
 use tidewell_layer_reader::blocking;
 
@@ -48,13 +49,15 @@ impl Checkpoint {
         let mut pages = self.changes.pages();
         pages.retain(|page| page.0 <= self.page_count);
         let mut added = (old_count..self.page_count).map(|before| PageNo(before + 1));
-        if let Some(page) = added.find(|&page| !self.changes.is_image(page)) {
+        if let Some(page) = added.find(|&page| !self.changes.is_rewritten(page)) {
             return Err(Error::never_written(page));
         }
 
         let mut directory = Directory { size: self.base.size(), sheets: BTreeMap::new() };
         let cut_off = (self.page_count..old_count).map(|before| PageNo(before + 1));
-        self.load_sheets(&mut directory, sheets_of(pages.iter().copied().chain(cut_off))).await?;
+        let sources = self.changes.borrowers().values().flatten();
+        self.load_sheets(&mut directory, sheets_of(pages.iter().chain(sources).copied().chain(cut_off)))
+            .await?;
         self.read(&mut known, self.relinked(&directory)?).await?;
         if let Some(roots) = &self.roots {
             trees::keep_reachable(&mut known.links.interiors, roots);
@@ -69,9 +72,9 @@ impl Checkpoint {
         }
 
         blocking(move || {
-            let is_image = &|page| self.changes.is_image(page);
+            let is_rewritten = &|page| self.changes.is_rewritten(page);
             let changed =
-                Changed { page_count: self.page_count, pages: &pages, is_image, links: &known.links };
+                Changed { page_count: self.page_count, pages: &pages, is_rewritten, links: &known.links };
             Ok((trees::place(&self.base.snapshot, directory, &changed), known))
         })
         .await
@@ -139,14 +142,14 @@ impl Checkpoint {
 
     fn differences(&self) -> impl Iterator<Item = (PageNo, &Entry)> {
         let entries = match &self.changes {
-            Changes::Memory(entries, _) => Some(entries),
+            Changes::Memory(folded) => Some(&folded.entries),
             Changes::Spool(_) => None,
         };
         let entries = entries.into_iter().flatten().map(|(&page, entry)| (page, entry));
         entries.filter(|(page, entry)| entry.kind != Kind::Image && page.0 <= self.page_count)
     }
 
-    /// The differences of interior pages, and those that change a page's kind or its place in a chain.
+    /// The differences of interior pages, those that borrow, and those that change a page's kind or its place in a chain.
     fn relinked(&self, directory: &Directory) -> Result<BTreeSet<PageNo>> {
         let mut pages = BTreeSet::new();
         let Some(shape) = self.shape else { return Ok(pages) };
@@ -154,7 +157,8 @@ impl Checkpoint {
             let kind = shape.kind_offset(page);
             let header = kind..kind + if directory.role(page) == Role::Overflow { NUMBER_BYTES } else { 1 };
             if trees::is_interior(&self.base.snapshot.outline.crown, directory, page)
-                || entry.touches(header, self.base.size()).map_err(Error::in_page(page))?
+                || self.changes.borrowers().contains_key(&page)
+                || entry.touches(page, header, self.base.size()).map_err(Error::in_page(page))?
             {
                 pages.insert(page);
             }
@@ -177,9 +181,10 @@ impl Checkpoint {
         let Some((lowest, highest)) = unowned.first().zip(unowned.last()) else { return Ok(pages) };
         let is_reuse = lowest.0 <= self.base.snapshot.outline.page_count;
         for (page, entry) in self.differences() {
-            let ranges = entry.plain(self.base.size()).map_err(Error::in_page(page))?;
+            let steps = entry.plain(self.base.size()).map_err(Error::in_page(page))?;
             // A range leaves out the zeros that it would start with.
-            let names_one = |(_, bytes): (usize, &[u8])| {
+            let names_one = |piece: Piece| {
+                let Origin::Literal(bytes) = piece.origin else { return false };
                 let mut number = PageNo(0);
                 bytes.iter().enumerate().any(|(at, &byte)| {
                     number.0 = number.0 << 8 | u32::from(byte);
@@ -187,7 +192,7 @@ impl Checkpoint {
                 })
             };
             if is_reuse && layout.before.role(page) == Role::Owner
-                || diff::ranges(&ranges).map_while(Result::ok).any(names_one)
+                || Pieces::new(&steps, page, self.base.size().bytes()).map_while(Result::ok).any(names_one)
             {
                 pages.insert(page);
             }
@@ -199,15 +204,13 @@ impl Checkpoint {
     async fn read(&self, known: &mut Known, mut pages: BTreeSet<PageNo>) -> Result<bool> {
         pages.retain(|&page| !self.changes.is_image(page) && known.read.insert(page));
         let Some(shape) = self.shape.filter(|_| !pages.is_empty()) else { return Ok(false) };
-        let (images, size) = (self.images(pages.into_iter().collect()).await?, self.base.size());
-        let note = move || {
-            let mut links = Links::default();
-            for (page, image) in images {
-                links.note(&shape, page, &image.page(size).map_err(Error::in_page(page))?);
-            }
-            Ok(links)
-        };
-        known.links.extend(blocking(note).await?);
+        let reads =
+            stream::iter(pages).map(|page| async move { Ok::<_, Error>((page, self.image(page).await?)) });
+        let mut images = reads.buffer_unordered(READS_IN_FLIGHT).boxed();
+        while let Some((page, image)) = images.try_next().await? {
+            known.links.note(&shape, page, &image.page(self.base.size()).map_err(Error::in_page(page))?);
+            tokio::task::consume_budget().await;
+        }
         known.links.tidy(self.page_count);
         Ok(true)
     }

@@ -41,11 +41,13 @@ impl Job {
         let members = stack.last().map_or(0, |top| usize::from(top.members)) + traffic.arrived.len();
         let members = members.checked_sub(traffic.left.len()).expect("only a group's members leave it");
         let guess = checkpoint.base.size().bytes() / 2;
-        let bytes = |&page| changes.entry_bytes(page).unwrap_or(guess) + SLOT_BYTES;
-        let incoming_bytes = traffic.changed.iter().chain(&traffic.arrived).map(bytes).sum::<usize>() as u64;
-        if traffic.arrived.len() + traffic.changed.iter().filter(|&&page| changes.is_image(page)).count()
-            == members
-        {
+        let is_stranger = |page: &PageNo| traffic.strangers.binary_search(page).is_ok();
+        let bytes = |page: &PageNo| {
+            changes.entry_bytes(*page).filter(|_| !is_stranger(page)).unwrap_or(guess) + SLOT_BYTES
+        };
+        let incoming = || traffic.changed.iter().chain(&traffic.arrived);
+        let incoming_bytes = incoming().map(bytes).sum::<usize>() as u64;
+        if incoming().filter(|&page| changes.is_image(*page) || is_stranger(page)).count() == members {
             stack.clear();
         }
         let merged = stack.split_off(merge::blocks_kept(
@@ -77,24 +79,30 @@ impl Job {
     }
 
     fn build(&self, checkpoint: &Checkpoint, inputs: &Inputs) -> Result<Vec<u8>> {
-        let mut stack: Vec<_> =
-            self.merged.iter().flat_map(|layer| inputs.blocks[&layer.extent].entries()).collect();
-        stack.extend(self.traffic.left.iter().map(|&page| (page, Entry::GONE)));
+        let mut layers: Vec<BTreeMap<_, _>> =
+            self.merged.iter().map(|layer| inputs.blocks[&layer.extent].entries().collect()).collect();
+        let mut top: BTreeMap<_, _> = self.traffic.left.iter().map(|&page| (page, Entry::GONE)).collect();
         for &page in self.traffic.changed.iter().chain(&self.traffic.arrived) {
-            let entry = match inputs.moved.get(&page) {
-                Some(image) => Some(image.clone()),
+            let entry = match inputs.strangers.get(&page) {
+                Some(image) => Some(image.clone().pack()),
                 None => checkpoint.changes.entry(page)?,
             };
-            stack.push((page, entry.expect("a page that didn't move has changed")));
+            top.insert(page, entry.expect("a page that didn't move has changed"));
         }
-        // Only what the merge itself expands is compressed here. The rest has had its chance.
-        let seen: BTreeSet<_> = stack.iter().map(|(page, entry)| (*page, entry.bytes.as_ptr())).collect();
-        let mut entries = flatten(stack.iter().cloned(), self.kept.is_empty(), checkpoint.base.size())?;
-        for (page, entry) in &mut entries {
-            if !seen.contains(&(*page, entry.bytes.as_ptr())) || inputs.moved.contains_key(page) {
-                *entry = entry.clone().pack();
+        let entries = if layers.is_empty() && !self.kept.is_empty() {
+            top
+        } else {
+            layers.push(top);
+            let mut entries = flatten(&layers, self.kept.is_empty(), checkpoint.base.size())?;
+            // Only what the merge itself has made is compressed here. The rest has had its chance.
+            for (page, entry) in &mut entries {
+                let newest = layers.iter().rev().find_map(|layer| layer.get(page));
+                if newest.is_none_or(|newest| newest.bytes.as_ptr() != entry.bytes.as_ptr()) {
+                    *entry = entry.clone().pack();
+                }
             }
-        }
+            entries
+        };
         if self.kept.is_empty() && entries.len() != self.members {
             return Err(Error::damaged(
                 format_args!("group {}", self.group.0),
@@ -107,8 +115,8 @@ impl Job {
 
 struct Inputs {
     blocks: BTreeMap<Extent, Block>,
-    /// The images of pages that change group without having been rewritten.
-    moved: BTreeMap<PageNo, Entry>,
+    /// The images that had to be made from other groups.
+    strangers: BTreeMap<PageNo, Entry>,
 }
 
 async fn build_batch(checkpoint: Arc<Checkpoint>, jobs: Vec<Job>) -> Result<Vec<(Job, Vec<u8>)>> {
@@ -126,12 +134,11 @@ async fn build_batch(checkpoint: Arc<Checkpoint>, jobs: Vec<Job>) -> Result<Vec<
             None => missing.push(*extent),
         }
     }
-    let arrived = jobs.iter().flat_map(|job| &job.traffic.arrived);
-    let moved = arrived.copied().filter(|&page| !checkpoint.changes.is_image(page)).collect();
+    let strangers = jobs.iter().flat_map(|job| &job.traffic.strangers).copied().collect();
     let fetch = fetch_many(store, missing, |extent| extent.key(database), Block::decode);
-    let (fetched, moved) = tokio::try_join!(fetch, checkpoint.images(moved))?;
+    let (fetched, strangers) = tokio::try_join!(fetch, checkpoint.images(strangers))?;
     blocks.extend(fetched);
-    let inputs = Inputs { blocks, moved };
+    let inputs = Inputs { blocks, strangers };
     blocking(move || {
         jobs.into_iter().map(|job| job.build(&checkpoint, &inputs).map(|block| (job, block))).collect()
     })

@@ -23,8 +23,10 @@ const MEMBERS_MAX: usize = 16_384;
 #[derive(Default)]
 pub(crate) struct Traffic {
     pub changed: Vec<PageNo>,
-    /// New, or from another group. These need whole images.
+    /// New, or from another group.
     pub arrived: Vec<PageNo>,
+    /// Those of the two whose contents lie, at least in part, in other groups. Their images have to be made.
+    pub strangers: Vec<PageNo>,
     pub left: Vec<PageNo>,
 }
 
@@ -51,7 +53,12 @@ impl Layout {
         })
     }
 
-    pub fn traffic(&self) -> BTreeMap<GroupKey, Traffic> {
+    /// `borrowers` has the sources of the pages that copy from others. `before` must have their sheets.
+    pub fn traffic(
+        &self,
+        is_image: impl Fn(PageNo) -> bool,
+        borrowers: &BTreeMap<PageNo, Vec<PageNo>>,
+    ) -> BTreeMap<GroupKey, Traffic> {
         let mut traffic = BTreeMap::<_, Traffic>::new();
         for (page, from, to) in self.moves() {
             if from != to {
@@ -60,6 +67,11 @@ impl Layout {
             } else if self.touched.contains(page) {
                 to.inspect(|&group| traffic.entry(group).or_default().changed.push(page));
             }
+            let is_stranger = |&group: &GroupKey| match borrowers.get(&page) {
+                Some(sources) => sources.iter().any(|&source| self.before.home(source) != group),
+                None => from != to && !is_image(page),
+            };
+            to.filter(is_stranger).inspect(|&group| traffic.entry(group).or_default().strangers.push(page));
         }
         traffic
     }

@@ -19,7 +19,7 @@ pub(crate) struct Changed<'a> {
     pub page_count: u32,
     /// Ascending.
     pub pages: &'a [PageNo],
-    pub is_image: &'a dyn Fn(PageNo) -> bool,
+    pub is_rewritten: &'a dyn Fn(PageNo) -> bool,
     /// Of the changed interior pages, and of those that [`unread_interiors`] asked for.
     pub links: &'a Links,
 }
@@ -167,11 +167,11 @@ pub(crate) fn place(base: &Manifest, before: Directory, changed: &Changed) -> La
     }
     for page in touched.iter().filter(|&page| !claimed.contains(page)) {
         // A leader that has changed and no longer names a rewritten page has let it go.
-        let let_go = |leader| leader == page || touched.contains(leader) && (changed.is_image)(page);
+        let let_go = |leader| leader == page || touched.contains(leader) && (changed.is_rewritten)(page);
         let leaves = match before.role(page) {
             Role::Inner => true,
             // A chain can be overwritten in place.
-            Role::Overflow => (changed.is_image)(page) && changed.links.next_of(page).is_none(),
+            Role::Overflow => (changed.is_rewritten)(page) && changed.links.next_of(page).is_none(),
             Role::Plain | Role::Owner => before.home(page).leader().is_some_and(let_go),
         };
         if leaves || page.0 > changed.page_count {

@@ -121,16 +121,15 @@ impl Shop {
                 Some(Timeline::open(&self.store, ID, self.size, self.head.as_ref()).await.unwrap());
         }
         let timeline = self.timeline.as_ref().unwrap();
-        let change = |(at, page): (usize, &[u8])| {
-            PageChange::between(PageNo(at as u32 + 1), old.chunks(bytes).nth(at), &self.file.slice_ref(page))
-        };
+        let pages: Vec<_> = self.file.chunks(bytes).map(|page| self.file.slice_ref(page)).collect();
+        let with_old = |(at, new)| (PageNo(at as u32 + 1), old.chunks(bytes).nth(at), new);
         let record = Record {
             database: ID,
             term: Term(1),
             position: timeline.applied().position.next(),
             timestamp: Timestamp::now(),
             page_count: (self.file.len() / bytes) as u32,
-            body: Body::Pages(self.file.chunks(bytes).enumerate().filter_map(change).collect()),
+            body: Body::Pages(PageChange::between(pages.iter().enumerate().map(with_old))),
         };
         timeline.apply(&record.encode()).await.unwrap();
     }

@@ -72,21 +72,22 @@ impl Turn {
 
 /// `None` if the changes are too many for a record.
 fn encode(mut record: Record, old_page_count: u32, commit: &mut Commit) -> io::Result<Option<Encoded>> {
-    let (mut changes, mut images, mut added, mut changes_bytes) = (Vec::new(), Vec::new(), 0, 0);
-    for changed in commit {
-        let ChangedPage { page, old, new } = changed?;
-        let existed = page.0 <= old_page_count;
-        if let Some(change) = PageChange::between(page, old.as_deref().filter(|_| existed), &new) {
-            let (Content::Image(content) | Content::Diff(content)) = &change.content;
-            changes_bytes += content.len();
-            if changes_bytes > CHANGES_BYTES_MAX {
-                return Ok(None);
-            }
-            added += u32::from(!existed);
-            changes.push(change);
-            images.push((page, new));
-        }
+    let pages = commit.collect::<io::Result<Vec<_>>>()?;
+    let existed = |page: PageNo| page.0 <= old_page_count;
+    let changes = PageChange::between(
+        pages
+            .iter()
+            .map(|ChangedPage { page, old, new }| (*page, old.as_deref().filter(|_| existed(*page)), new)),
+    );
+    let bytes =
+        |PageChange { content: Content::Image(bytes) | Content::Diff(bytes), .. }: &PageChange| bytes.len();
+    if changes.iter().map(bytes).sum::<usize>() > CHANGES_BYTES_MAX {
+        return Ok(None);
     }
+    let added = changes.iter().filter(|change| !existed(change.page)).count() as u32;
+    let mut changed = changes.iter().map(|change| change.page).peekable();
+    let images = pages.into_iter().filter(|it| changed.next_if_eq(&it.page).is_some());
+    let images = images.map(|it| (it.page, it.new)).collect();
     assert_eq!(
         added,
         record.page_count.saturating_sub(old_page_count),

@@ -1,0 +1,215 @@
+//! Finds the differences of one transaction's pages.
+//!
+//! Most pages change in a few places, and are compared with their own old images alone. When a tree is rebalanced its
+//! contents move between pages, so the bytes that the much-changed pages lose are then looked for in those and in the new
+//! pages. A lost range is taken only once. That keeps to what has really moved, and no page comes to depend on
+//! another merely because they hold similar text.
+
+use super::{Origin, Piece, Writer};
+use crate::PageNo;
+
+/// Pages are compared a word at a time. An unchanged word ends a range, since it outweighs a step.
+const WORD: usize = 8;
+/// Most of a page is unchanged, and is skipped in strides this long.
+const STRIDE: usize = 64;
+/// An insertion into an array of small slots shifts its tail by about this much.
+const SHIFTS: [isize; 8] = [-2, 2, -4, 4, -6, 6, -8, 8];
+const SHIFTED_BYTES_MIN: usize = 2 * WORD;
+/// Lost bytes are indexed in aligned windows, so any range of twice this length can be found.
+const WINDOW: usize = 16;
+/// Beyond this, a transaction's pages lend nothing, so that the index stays quick.
+const LENDERS_BYTES_MAX: usize = 16 << 20;
+/// After each so many misses in a row the search takes longer steps, as fresh bytes are likely to follow.
+const MISSES_A_GEAR: usize = 64;
+
+/// For each page, with its old image if that is known and its new one, a difference that is worth having. It is empty if
+/// nothing changed. The pages are all of one size.
+pub fn between<'a>(
+    pages: impl Iterator<Item = (PageNo, Option<&'a [u8]>, &'a [u8])>,
+) -> Vec<Option<Vec<u8>>> {
+    let (mut differences, mut lenders) = (Vec::with_capacity(pages.size_hint().0), Vec::new());
+    let (mut much_changed, mut page_bytes) = (Vec::new(), 0);
+    for (page, old, new) in pages {
+        page_bytes = new.len();
+        assert!(old.is_none_or(|old| old.len() == page_bytes
+            && page_bytes.is_power_of_two()
+            && page_bytes >= STRIDE));
+        let (steps, changed_bytes) = old.map(|old| in_place(page, old, new)).unzip();
+        if changed_bytes.is_none_or(|bytes| bytes > new.len() / 16) {
+            much_changed.push((differences.len(), page, old, new));
+            let has_room = lenders.len() * new.len() < LENDERS_BYTES_MAX;
+            lenders.extend(old.filter(|_| has_room).map(|old| (page, old, new)));
+        }
+        differences.push(steps);
+    }
+    if let Some(mut lost) = Lost::index(lenders) {
+        for (index, page, old, new) in much_changed {
+            let best = &mut differences[index];
+            // A difference that needs other pages is dearer to read, so it has to save more than a little.
+            let bytes_max = best.as_ref().map_or(new.len() / 2, |it| it.len().saturating_sub(new.len() / 32));
+            if bytes_max > 0
+                && let steps = lost.find_in(page, old, new)
+                && steps.len() < bytes_max
+            {
+                *best = Some(steps);
+            }
+        }
+    }
+    differences.iter_mut().for_each(|steps| drop(steps.take_if(|steps| steps.len() >= page_bytes * 3 / 4)));
+    differences
+}
+
+#[inline]
+fn word(bytes: &[u8], at: usize) -> u64 {
+    u64::from_le_bytes(*bytes[at..].first_chunk().expect("the caller has checked"))
+}
+
+/// How many bytes the two start with in common.
+#[inline]
+fn common_prefix(a: &[u8], b: &[u8]) -> usize {
+    // With no early exit this compiles to a few vector instructions, where `==` would be a call.
+    let same =
+        |(a, b): &(&[u8; STRIDE], &[u8; STRIDE])| a.iter().zip(*b).fold(0, |any, (a, b)| any | (a ^ b)) == 0;
+    let mut at = a.as_chunks().0.iter().zip(b.as_chunks().0).take_while(same).count() * STRIDE;
+    while at + WORD <= a.len().min(b.len()) {
+        match word(a, at) ^ word(b, at) {
+            0 => at += WORD,
+            differing => return at + differing.trailing_zeros() as usize / 8,
+        }
+    }
+    at + a[at..].iter().zip(&b[at..]).take_while(|(a, b)| a == b).count()
+}
+
+/// How many bytes the two end with in common.
+#[inline]
+fn common_suffix(a: &[u8], b: &[u8]) -> usize {
+    let words = a.as_rchunks::<WORD>().1.iter().rev().zip(b.as_rchunks::<WORD>().1.iter().rev());
+    let whole = words.take_while(|(a, b)| a == b).count() * WORD;
+    whole + a.iter().rev().zip(b.iter().rev()).skip(whole).take_while(|(a, b)| a == b).count()
+}
+
+/// The difference from a page's own old image, and how many bytes have changed.
+fn in_place(page: PageNo, old: &[u8], new: &[u8]) -> (Vec<u8>, usize) {
+    let (mut writer, mut end, mut changed_bytes) = (Writer::new(page), 0, 0);
+    loop {
+        let start = end + common_prefix(&old[end..], &new[end..]);
+        if start == new.len() {
+            return (writer.finish(), changed_bytes);
+        }
+        end = start - start % WORD + WORD;
+        while end < new.len() && word(old, end) != word(new, end) {
+            end += WORD;
+        }
+        end -= (word(old, end - WORD) ^ word(new, end - WORD)).leading_zeros() as usize / 8;
+        changed_bytes += end - start;
+        shifted_or_literal(&mut writer, old, new, start, end, SHIFTS.len());
+    }
+}
+
+/// Writes a changed range. Its tail may have shifted, and so may that of what is left, up to `depth` times.
+fn shifted_or_literal(writer: &mut Writer, old: &[u8], new: &[u8], start: usize, end: usize, depth: usize) {
+    let shifted = |&shift: &isize| {
+        let old_end = end.checked_add_signed(shift).filter(|&it| (WORD..=old.len()).contains(&it))?;
+        let is_likely = word(old, old_end - WORD) == word(new, end - WORD);
+        let length = is_likely.then(|| common_suffix(&old[..old_end], &new[start..end]))?;
+        let origin = Origin::Copy(writer.page, old_end - length);
+        (length >= SHIFTED_BYTES_MIN).then_some(Piece { start: end - length, end, origin })
+    };
+    match (depth > 0 && end - start >= SHIFTED_BYTES_MIN).then(|| SHIFTS.iter().find_map(shifted)).flatten() {
+        Some(tail) => {
+            shifted_or_literal(writer, old, new, start, tail.start, depth - 1);
+            writer.push(tail);
+        }
+        None => writer.literal(new, start, end),
+    }
+}
+
+/// The bytes that some pages held and no longer hold in the same place.
+struct Lost<'a> {
+    /// Each with its old image and its new.
+    lenders: Vec<(PageNo, &'a [u8], &'a [u8])>,
+    /// Windows are numbered through all the lenders. A page has two to this power.
+    page_bits: u32,
+    is_available: Vec<bool>,
+    /// By hash: a window's number, above a byte of its hash that is never zero.
+    slots: Vec<u32>,
+}
+
+impl<'a> Lost<'a> {
+    /// `None` if nothing was lost.
+    fn index(lenders: Vec<(PageNo, &'a [u8], &'a [u8])>) -> Option<Self> {
+        let page_bits = (lenders.first()?.1.len() / WINDOW).ilog2();
+        // A page's empty space is no loss.
+        let is_lost =
+            |(old, new): (&[u8; WINDOW], &[u8; WINDOW])| old != new && word(old, 0) != word(old, WORD);
+        let mut is_available = Vec::with_capacity(lenders.len() << page_bits);
+        for (_, old, new) in &lenders {
+            is_available.extend(old.as_chunks().0.iter().zip(new.as_chunks().0).map(is_lost));
+        }
+        let count = is_available.iter().filter(|&&is_lost| is_lost).count();
+        if count < 2 {
+            return None;
+        }
+        let mut slots = vec![0; (count * 3).next_power_of_two()];
+        for (lender, (_, old, _)) in lenders.iter().enumerate() {
+            let windows = (lender << page_bits..).zip(old.as_chunks::<WINDOW>().0);
+            for (number, window) in windows.filter(|&(number, _)| is_available[number]) {
+                let (slot, tag) = Self::hash(window, slots.len());
+                slots[slot] = (number as u32) << 8 | u32::from(tag);
+            }
+        }
+        Some(Self { lenders, page_bits, is_available, slots })
+    }
+
+    #[inline]
+    fn hash(window: &[u8], slots: usize) -> (usize, u8) {
+        let product = u128::from(word(window, 0) ^ 0x9e37_79b9_7f4a_7c15)
+            * u128::from(word(window, WORD) ^ 0xbf58_476d_1ce4_e5b9);
+        let hash = (product >> 64) as u64 ^ product as u64;
+        (hash as usize & (slots - 1), (hash >> 56) as u8 | 1)
+    }
+
+    /// The lender and the offset of an available window that `bytes` start with.
+    #[inline]
+    fn find(&self, bytes: &[u8]) -> Option<(usize, usize)> {
+        let (slot, tag) = Self::hash(bytes, self.slots.len());
+        let number = Some(self.slots[slot]).filter(|&slot| slot as u8 == tag)? as usize >> 8;
+        let (lender, offset) = (number >> self.page_bits, number % (1 << self.page_bits) * WINDOW);
+        (self.is_available[number] && self.lenders[lender].1[offset..][..WINDOW] == bytes[..WINDOW])
+            .then_some((lender, offset))
+    }
+
+    /// A page's difference, made of what it has kept in place and of what the lenders have lost.
+    fn find_in(&mut self, page: PageNo, old: Option<&[u8]>, new: &[u8]) -> Vec<u8> {
+        let (mut writer, mut written, mut at, mut misses) = (Writer::new(page), 0, 0, 0);
+        while at + WINDOW <= new.len() {
+            let kept = old.filter(|old| word(old, at) == word(new, at)).map(|old| (page, old, at));
+            let found = self.find(&new[at..]);
+            let moved =
+                found.map(|(lender, offset)| (self.lenders[lender].0, self.lenders[lender].1, offset));
+            if kept.is_none() && moved.is_none() {
+                // Odd steps meet the windows at every alignment.
+                (at, misses) = (at + 1 + misses / MISSES_A_GEAR * 2, misses + 1);
+                continue;
+            }
+            let extend = |(source, image, offset): (PageNo, &[u8], usize)| {
+                let before = common_suffix(&image[..offset], &new[written..at]);
+                let end = at + common_prefix(&image[offset..], &new[at..]);
+                Piece { start: at - before, end, origin: Origin::Copy(source, offset - before) }
+            };
+            let pieces = moved.map(extend).into_iter().chain(kept.map(extend));
+            let piece = pieces.max_by_key(|piece| piece.end - piece.start).expect("one of the two is there");
+            if let (Some((lender, _)), Origin::Copy(source, offset)) = (found, piece.origin)
+                && (source, offset) != (page, piece.start)
+            {
+                let windows = &mut self.is_available[lender << self.page_bits..];
+                windows[offset.div_ceil(WINDOW)..(offset + piece.end - piece.start) / WINDOW].fill(false);
+            }
+            writer.literal(new, written, piece.start);
+            writer.push(piece);
+            (written, at, misses) = (piece.end, piece.end, 0);
+        }
+        writer.literal(new, written, new.len());
+        writer.finish()
+    }
+}
