@@ -139,6 +139,11 @@ pub fn schema(life: Life) -> Vec<Statement> {
            INSERT INTO journal VALUES (NEW.position, 0, NEW.life, NEW.op, NEW.low, NEW.high, NEW.bytes);
            SELECT RAISE(ABORT, NEW.report);
          END",
+        "CREATE VIEW IF NOT EXISTS unplaced (position, parent, life, op, low, high, bytes) AS SELECT 0, 0, 0, 0, 0, 0, 0",
+        "CREATE TRIGGER IF NOT EXISTS place INSTEAD OF INSERT ON unplaced BEGIN
+           INSERT INTO journal VALUES (NEW.position, NEW.parent, NEW.life, NEW.op, NEW.low, NEW.high, NEW.bytes);
+         END",
+        "CREATE TABLE IF NOT EXISTS receipt (id INTEGER PRIMARY KEY AUTOINCREMENT, op UNIQUE, luck, told_id, told_luck)",
     ];
     NOISE.into_iter().chain(statements).map(Statement::new).collect()
 }
@@ -162,6 +167,27 @@ pub fn write(life: Life, op: Op, changes: &[Change]) -> Vec<Statement> {
         Statement::with(sql, [life, op, change.keys.start, change.keys.end, change.bytes])
     };
     changes.iter().enumerate().map(statement).collect()
+}
+
+/// As [`write`], but no answer depends on the position.
+pub fn unplaced_write(life: Life, op: Op, changes: &[Change]) -> Vec<Statement> {
+    let mut statements = write(life, op, changes);
+    statements[0].sql =
+        format!("INSERT INTO unplaced VALUES (tidewell_position() + 1, {LAST_OP}, ?1, ?2, ?3, ?4, ?5)");
+    statements
+}
+
+/// Returns its new rowid and a random number, as a JSON array.
+pub fn receipt(op: Op) -> Statement {
+    Statement::with(
+        "INSERT INTO receipt (op, luck) VALUES (?1, abs(random())) RETURNING json_array(id, luck)",
+        [op],
+    )
+}
+
+/// Stores what [`receipt`] returned, for an audit to compare.
+pub fn countersign(op: Op, [id, luck]: [u64; 2]) -> Statement {
+    Statement::with("UPDATE receipt SET told_id = ?2, told_luck = ?3 WHERE op = ?1", [op, id, luck])
 }
 
 /// Makes a change, and then fails. Its message is the position and state that it saw, as a JSON array.
@@ -190,14 +216,16 @@ pub fn after_padding(query: Statement) -> Statement {
 /// It returns the journal back to position `known` and a little further, so that the record holds the whole
 /// history of every state that anyone saw, unanswered writes included.
 pub fn view(keys: Range<u64>, known: u64, audit: bool) -> Statement {
-    let right_pad = pad("c.v", "length(c.pad)");
+    let digest = digest(&keys).sql;
     let right_ballast = pad("v", &PAD_BYTES_MAX.to_string());
     let audit = match audit {
         true => format!(
             "SELECT json_object('writes', count(*), 'op_sum', coalesce(sum(op), 0),
                'integrity', {INTEGRITY}
                  || (SELECT iif(sum(pad IS NOT {right_ballast}) OR count(*) != max(k) OR min(v - k) != max(v - k),
-                   ', but the ballast is wrong', '') FROM ballast)) FROM journal"
+                   ', but the ballast is wrong', '') FROM ballast)
+                 || (SELECT iif(sum(id IS NOT told_id OR luck IS NOT told_luck), ', but a receipt is wrong', '')
+                   FROM receipt)) FROM journal"
         ),
         false => "NULL".into(),
     };
@@ -207,12 +235,21 @@ pub fn view(keys: Range<u64>, known: u64, audit: bool) -> Statement {
            'keys', json_object('start', ?1, 'end', ?2), 'audit', json(({audit})),
            'links', json((SELECT json_group_array(json_object('position', position, 'op', op, 'parent', parent))
              FROM (SELECT * FROM journal ORDER BY position DESC LIMIT 16 + max(0, tidewell_position() - ?3)))),
-           'digest', json((SELECT json_object(
-               'cells', count(*), 'sum', coalesce(sum(v * (k + 1) % {MODULUS}), 0),
-               'bytes', coalesce(sum(length(pad)), 0),
-               'bad', coalesce(sum(pad IS NOT {right_pad}
-                 OR NOT EXISTS (SELECT 1 FROM cell i INDEXED BY cell_v WHERE i.v = c.v AND i.k = c.k)), 0))
-             FROM cell c WHERE k >= ?1 AND k < ?2)))"
+           'digest', json(({digest})))"
     );
     Statement::with(&sql, [keys.start, keys.end, known])
+}
+
+/// One statement that returns a [`Digest`], as JSON.
+pub fn digest(keys: &Range<u64>) -> Statement {
+    let right_pad = pad("c.v", "length(c.pad)");
+    let sql = format!(
+        "SELECT json_object(
+           'cells', count(*), 'sum', coalesce(sum(v * (k + 1) % {MODULUS}), 0),
+           'bytes', coalesce(sum(length(pad)), 0),
+           'bad', coalesce(sum(pad IS NOT {right_pad}
+             OR NOT EXISTS (SELECT 1 FROM cell i INDEXED BY cell_v WHERE i.v = c.v AND i.k = c.k)), 0))
+         FROM cell c WHERE k >= ?1 AND k < ?2"
+    );
+    Statement::with(&sql, [keys.start, keys.end])
 }

@@ -139,6 +139,8 @@ impl What {
     pub const FIRST: &str = "first";
     /// Begins the `how` of a write through a published client, whose name follows.
     pub const THROUGH: &str = "write through ";
+    /// Begins the `how` of a write that can be replayed. Its `BEGIN` follows, in quotes.
+    pub const LATE: &str = "write after ";
     /// Begins the `how` of a request whose token has expired.
     pub const EXPIRED: &str = "expired";
 }
@@ -177,11 +179,21 @@ pub struct Ack {
     /// The write returned no row, so the link's position is the header's, and its parent isn't known.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub blind: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub told: Option<Told>,
+}
+
+/// What a transaction read of some cells before and after its changes, without learning where in history it was.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Told {
+    pub keys: std::ops::Range<u64>,
+    pub before: Digest,
+    pub after: Digest,
 }
 
 impl Ack {
     pub fn new(link: Link, header: Option<u64>) -> Self {
-        Self { link, header, seen: None, blind: false }
+        Self { link, header, seen: None, blind: false, told: None }
     }
 }
 

@@ -72,7 +72,13 @@ async fn short_run(lab: lab::Options, load: workload::Options) -> Report {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_short_fault_run_keeps_every_promise() {
-    short_run(lab_options(), short_load(rand::random::<u32>().into())).await;
+    let report = short_run(lab_options(), short_load(rand::random::<u32>().into())).await;
+    for begin in ["BEGIN", "BEGIN CONCURRENT"] {
+        assert!(
+            report.counts.contains_key(&format!("write after {begin:?}: ok")),
+            "too little ran: {report}"
+        );
+    }
 }
 
 /// No system survives every disk going back in time at once, so here the check must find commits lost.

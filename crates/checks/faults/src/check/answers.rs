@@ -30,7 +30,9 @@ pub fn check(events: &[Event], report: &mut Report) {
         let (kind, failure) = match &event.what {
             What::Create { from: None, .. } => ("create", None),
             What::Create { .. } => ("branch or copy", None),
-            What::Write { how, result, .. } if how.starts_with(What::THROUGH) => {
+            What::Write { how, result, .. }
+                if how.starts_with(What::THROUGH) || how.starts_with(What::LATE) =>
+            {
                 (&**how, result.as_ref().err())
             }
             What::Write { how, result, .. } if how.ends_with("Protobuf") => {
@@ -161,7 +163,9 @@ fn is_before_setup(event: &Event, failure: &Failure, creations: &Creations) -> b
 
 fn documented(event: &Event, failure: &Failure) -> Result<(), &'static str> {
     let hinted = failure.message.rsplit_once("retry after ").and_then(|(_, hint)| hint.strip_suffix(" ms"));
-    let deferred = matches!(&event.what, What::Write { how, .. } if how.contains("\"BEGIN\""));
+    let locks_late =
+        |how: &str| ["\"BEGIN\"", "\"BEGIN CONCURRENT\""].iter().any(|begin| how.contains(begin));
+    let may_conflict = matches!(&event.what, What::Write { how, .. } if locks_late(how));
     match (&*failure.code, failure.status) {
         (Failure::NOT_SENT | Failure::NO_ANSWER | Failure::TOO_OLD, _) => Ok(()),
         (Failure::MALFORMED, _) => Err("the answer breaks the protocol"),
@@ -170,7 +174,7 @@ fn documented(event: &Event, failure: &Failure) -> Result<(), &'static str> {
         }
         ("OUTCOME_UNKNOWN", 200 | 500) | ("TRANSACTION_ABORTED", 200) => Ok(()),
         ("SQLITE_FULL", 200) if matches!(event.what, What::Grow { .. }) => Ok(()),
-        ("SQLITE_BUSY", 200) if deferred => Ok(()),
+        ("SQLITE_BUSY", 200) if may_conflict => Ok(()),
         ("SQLITE_BUSY", _) if event.end - event.start < WRITERS_WAIT => Err("a writer didn't wait its turn"),
         ("SQLITE_BUSY", 200) => Ok(()),
         ("SQLITE_BUSY", 409) if matches!(event.what, What::Restore { .. }) => Ok(()),

@@ -41,9 +41,21 @@ pub fn check(events: &[Event], writes: &Writes, report: &mut Report) {
                 continue;
             }
         };
-        if let Some(What::Write { changes, .. }) = writes.sent.get(&op).map(|write| &write.what) {
+        if let Some(write @ Event { what: What::Write { changes, result, .. }, .. }) = writes.sent.get(&op) {
+            let told = result.as_ref().ok().and_then(|ack| ack.told.as_ref());
+            let before = told.map(|told| cells.digest(told.keys.clone()));
             stack.push(Step::Leave(op, undo.len()));
             changes.iter().for_each(|change| cells.apply(op, change, |key, cell| undo.push((key, cell))));
+            if let Some((told, before)) = told.zip(before) {
+                let serial = (before, cells.digest(told.keys.clone()));
+                if (told.before, told.after) != serial {
+                    report.breach(
+                        Promise::Atomic,
+                        write,
+                        format!("in its place, it would have read {serial:?}"),
+                    );
+                }
+            }
             journal.writes += 1;
             journal.op_sum += op;
         }

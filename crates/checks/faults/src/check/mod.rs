@@ -32,7 +32,7 @@ pub enum Promise {
     RealTime,
     /// A state holds exactly the writes before it, each whole.
     Contents,
-    /// A transaction sees one snapshot, and one that was aborted stays so.
+    /// A transaction sees one snapshot, a writer reads what it commits on, and one that was aborted stays so.
     Atomic,
     /// What was refused, aborted or rolled back never commits, and nothing commits twice.
     Refusal,

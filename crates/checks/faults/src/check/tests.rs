@@ -3,7 +3,9 @@
 use super::{Promise, REPLICA_LAG, check};
 use crate::library::Joined;
 use crate::model::{Cells, Change, KEYS};
-use crate::record::{Ack, Audit, Event, Failure, Life, Link, Op, Seen, Source, Status, Target, Usage, What};
+use crate::record::{
+    Ack, Audit, Event, Failure, Life, Link, Op, Seen, Source, Status, Target, Told, Usage, What,
+};
 
 const REPLICA: Source = Source::Replica { min_position: None };
 
@@ -265,6 +267,27 @@ fn errors_must_be_documented_ones() {
     }
     let crash = What::Broken { promise: Promise::NoCrash, evidence: String::new() };
     History::new().add(0, crash).breaks(Promise::NoCrash);
+}
+
+#[test]
+fn a_replayed_write_must_have_read_what_it_commits_on() {
+    let late = |before, after| {
+        let told = Some(Told { keys: 0..KEYS, before: view(0, before).digest, after: view(0, after).digest });
+        let (mut history, link) = (History::new(), Link { position: 4, op: 12, parent: 0 });
+        history.write(12, true, Ok(Ack { blind: true, told, ..Ack::new(link, Some(4)) }));
+        history
+    };
+    late(TWO, THREE).holds();
+    late(ONE, THREE).breaks(Promise::Atomic);
+    late(TWO, &[(2, 10), (4, 12)]).breaks(Promise::Atomic);
+
+    let conflict = |begin: &str| {
+        let (how, result) = (format!("{}{begin:?}", What::LATE), Err(error(200, "SQLITE_BUSY")));
+        What::Write { op: 12, how, changes: changes(12), commit_sent: true, result }
+    };
+    History::new().add(1, conflict("BEGIN CONCURRENT")).read(3, TWO).holds();
+    History::new().add(1, conflict("BEGIN CONCURRENT")).read(4, THREE).breaks(Promise::Refusal);
+    History::new().add(1, conflict("BEGIN IMMEDIATE")).breaks(Promise::Errors);
 }
 
 #[test]

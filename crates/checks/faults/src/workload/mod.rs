@@ -7,6 +7,7 @@ mod accounts;
 mod applications;
 mod fleet;
 mod operator;
+mod overlaps;
 mod probes;
 mod quotas;
 mod session;
@@ -41,6 +42,8 @@ const FAMILY_SIZE_MAX: usize = 3;
 /// Each with its share of the rate.
 const DIALECTS: [(Dialect, f64); 3] =
     [(Dialect::Json, 1.0), (Dialect::Protobuf, 0.1), (Dialect::Version1, 0.04)];
+/// The share of the rate at which groups of [`overlaps`] come on top.
+const OVERLAPS_SHARE: f64 = 0.03;
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "workload")]
@@ -105,7 +108,7 @@ pub struct Workload {
 impl Workload {
     pub fn start(session: Session, options: &Options) -> Self {
         let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
-        let mut rng = Rng::with_seed(options.seed);
+        let (mut rng, mut overlaps_rng) = (Rng::with_seed(options.seed), Rng::with_seed(!options.seed));
         let shares: f64 = (1..=options.families).map(|rank| 1.0 / rank as f64).sum();
         let prefix = format!("f{:x}", fastrand::u32(..));
         let mut families = Vec::new();
@@ -120,9 +123,13 @@ impl Workload {
             let rate = options.rate / shares / rank as f64;
             for (dialect, share) in DIALECTS {
                 let session = session.speaking(dialect);
-                let traffic = traffic(session, family.clone(), rate * share, rng.fork(), tasks.clone());
+                let traffic =
+                    traffic(session, family.clone(), Mix::Usual, rate * share, rng.fork(), tasks.clone());
                 tasks.spawn(stop.clone().run_until_cancelled_owned(traffic));
             }
+            let (rate, rng) = (rate * OVERLAPS_SHARE, overlaps_rng.fork());
+            let traffic = traffic(session.clone(), family.clone(), Mix::Overlaps, rate, rng, tasks.clone());
+            tasks.spawn(stop.clone().run_until_cancelled_owned(traffic));
             families.push(family);
         }
         Self {
@@ -205,7 +212,20 @@ impl Session {
     }
 }
 
-async fn traffic(session: Session, family: Arc<Mutex<Family>>, rate: f64, mut rng: Rng, tasks: TaskTracker) {
+#[derive(Clone, Copy)]
+enum Mix {
+    Usual,
+    Overlaps,
+}
+
+async fn traffic(
+    session: Session,
+    family: Arc<Mutex<Family>>,
+    mix: Mix,
+    rate: f64,
+    mut rng: Rng,
+    tasks: TaskTracker,
+) {
     let in_flight = Arc::new(Semaphore::new(IN_FLIGHT_MAX));
     loop {
         // A lull every few seconds lets even the busiest fall asleep, and brings a burst of wakes.
@@ -223,7 +243,10 @@ async fn traffic(session: Session, family: Arc<Mutex<Family>>, rate: f64, mut rn
         };
         let session = session.clone();
         tasks.spawn(async move {
-            transact(&session, &database, rng).await;
+            match mix {
+                Mix::Usual => transact(&session, &database, rng).await,
+                Mix::Overlaps => overlaps::transact(&session, &database, rng).await,
+            }
             drop(permit);
         });
     }
