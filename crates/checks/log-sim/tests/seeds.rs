@@ -16,9 +16,3 @@ fn a_seed_replays_exactly() {
         assert_ne!(run(seed, false).fingerprint, run(seed + 1, false).fingerprint);
     }
 }
-
-#[test]
-fn every_weakening_still_finds_its_rule() {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/teeth.py");
-    assert!(std::process::Command::new("python3").args([script, "--check"]).status().unwrap().success());
-}

@@ -28,3 +28,9 @@ fn a_seed_repeats_exactly() {
     assert!(one[0].contains("fingerprint") && one[1].len() > 10_000 && one[1] != other[1]);
     assert!(replay("1") == one && replay("2") == other);
 }
+
+#[test]
+fn every_weakening_still_finds_its_rule() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/teeth.py");
+    assert!(std::process::Command::new("python3").args([script, "--check"]).status().unwrap().success());
+}

@@ -6,22 +6,13 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tidewell_faults::client::Transport::{Cursor, Pipeline};
 use tidewell_faults::lab::UPLOAD_AGE_MS;
-use tidewell_faults::model::{Change, KEYS, PAD_BYTES_MAX};
+use tidewell_faults::model::KEYS;
 use tidewell_faults::record::Source;
-use tidewell_faults::workload::{self, Database, Session, Style, Workload};
+use tidewell_faults::workload::{self, Database, Workload};
 use tidewell_faults::{patiently, sleep_ms};
 use tidewell_sim::defaults;
 
-use crate::{Scene, commit, play};
-
-/// Gives the database a few megabytes, so that reading it takes many pages.
-async fn fill(session: &Session, database: &Database) {
-    for first in (0..KEYS).step_by(128) {
-        let changes = vec![Change { keys: first..first + 128, bytes: PAD_BYTES_MAX / 4 }];
-        let write = || async { session.write(database, changes.clone(), Style::Batch, Pipeline).await.ok() };
-        patiently(write).await.expect("the database commits");
-    }
-}
+use crate::{Scene, commit, fill, play};
 
 fn churn(scene: &Scene) -> Workload {
     let options = workload::Options { families: 16, rate: 100.0, ..defaults() };

@@ -2,6 +2,7 @@
 
 mod cut_off;
 mod hand_overs;
+mod heads;
 mod lagging_survivor;
 mod long_waits;
 mod snapshots;
@@ -10,8 +11,12 @@ mod zombies;
 use futures::TryStreamExt;
 use object_store::ObjectStore;
 use object_store::path::Path as Key;
+use tidewell_faults::client::Transport::Pipeline;
 use tidewell_faults::lab::{self, Lab};
+use tidewell_faults::model::{Change, KEYS, PAD_BYTES_MAX};
+use tidewell_faults::patiently;
 use tidewell_faults::scene::{Scene, commit};
+use tidewell_faults::workload::{Database, Session, Style};
 use tidewell_sim::{defaults, start_lab};
 use tidewell_testkit::Api;
 
@@ -36,4 +41,13 @@ fn api(lab: &Lab, gateway: usize) -> Api {
 
 async fn keys(lab: &Lab, folder: &str) -> Vec<Key> {
     lab.bucket().list(Some(&folder.into())).map_ok(|object| object.location).try_collect().await.unwrap()
+}
+
+/// Gives the database a few megabytes, so that reading it takes many pages.
+async fn fill(session: &Session, database: &Database) {
+    for first in (0..KEYS).step_by(128) {
+        let changes = vec![Change { keys: first..first + 128, bytes: PAD_BYTES_MAX / 4 }];
+        let write = || async { session.write(database, changes.clone(), Style::Batch, Pipeline).await.ok() };
+        patiently(write).await.expect("the database commits");
+    }
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Shows that the simulator has teeth: with any one rule in teeth.toml removed, it must fail.
+"""Shows that the simulators have teeth: with any one rule in teeth.toml removed, one must fail.
 
 It works on a scratch copy under target/teeth, so the shipped code has no switch for this.
 """
@@ -18,9 +18,6 @@ ROOT = HERE.parents[2]
 SCRATCH = ROOT / "target" / "teeth"
 ENVIRONMENT = os.environ | {
     "CARGO_TARGET_DIR": str(SCRATCH / "target"),
-    "CARGO_PROFILE_RELEASE_LTO": "off",
-    "CARGO_PROFILE_RELEASE_INCREMENTAL": "true",
-    "RUSTFLAGS": "-A warnings",
     "RUST_BACKTRACE": "0",
 }
 
@@ -33,23 +30,40 @@ def weaken(source, text, replacement):
     return weakened
 
 
-def simulate(options):
+def cargo(*arguments):
+    return subprocess.run(["cargo", *arguments], cwd=SCRATCH, env=ENVIRONMENT, capture_output=True, text=True)
+
+
+def simulate(entry, options):
     """Gives the first failure, or None."""
-    subprocess.run(["cargo", "build", "-q", "--release", "-p", "tidewell-log-sim"], cwd=SCRATCH, env=ENVIRONMENT, check=True)
-    command = [SCRATCH / "target/release/tidewell-log-sim", f"--seeds={options.seeds}", f"--threads={options.threads}"]
-    result = subprocess.run(command, env=ENVIRONMENT, capture_output=True, text=True)
+    if "scene" in entry:
+        command, arguments = ["test", "-q", "-p", "tidewell-sim", "--test", "scenes"], [entry["scene"]]
+    elif "cluster" in entry:
+        command = ["run", "-q", "-p", "tidewell-sim"]
+        arguments = [f"--seeds={options.cluster_seeds}", f"--jobs={options.jobs}", *entry["cluster"]]
+    else:
+        command, arguments = ["run", "-q", "-p", "tidewell-log-sim"], [f"--seeds={options.seeds}", f"--threads={options.jobs}"]
+    result = cargo(*command, "--", *arguments)
     if result.returncode == 0:
         return None
-    seed = re.search(r"seed \d+", result.stderr)
-    cause = re.search(r"panicked at .*\n(?:assertion .* failed: )?(.*)", result.stderr)
-    return f"{seed[0]}: {cause[1][:70]}"
+    output = result.stdout + result.stderr
+    seed = re.search(r"seed \d+(?= failed)", output)
+    if not seed:
+        sys.exit(output)
+    for folder in re.findall(r"failed, in (/dev/shm/tidewell-sim-\w+)", output):
+        shutil.rmtree(folder, ignore_errors=True)
+    cause = re.search(r"BROKEN ((?!NoCrash: panicked).*)", output) or re.search(
+        r"panicked at (?!.*isolate.rs).*?:\s(?:assertion .* failed: )?(.*)", output
+    )
+    return f"{seed[0]}: {cause[1][:120]}"
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pattern", nargs="?", default="", help="only the rules whose names match")
-    parser.add_argument("--seeds", type=int, default=100_000, help="the most to try for each rule")
-    parser.add_argument("--threads", type=int, default=os.cpu_count())
+    parser.add_argument("--seeds", type=int, default=100_000, help="the most to try in the log's simulation")
+    parser.add_argument("--cluster-seeds", type=int, default=1000, help="the most to try on whole clusters")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--check", action="store_true", help="only see that each edit still finds its text")
     options = parser.parse_args()
 
@@ -73,7 +87,7 @@ def main():
             path = SCRATCH / "crates" / file
             originals.setdefault(path, path.read_text())
             path.write_text(weaken(path.read_text(), text, replacement))
-        failure = simulate(options)
+        failure = simulate(entry, options)
         print(f"{rule:68} {failure or 'NOT CAUGHT'}", flush=True)
         survivors += failure is None
         for path, original in originals.items():
