@@ -7,8 +7,10 @@ use tidewell_wire::compute::ComputeError;
 use tidewell_wire::row::Usage;
 use tokio::time::Instant;
 
+use crate::claim::Claim;
 use crate::context::Context;
 use crate::failure;
+use crate::ownership::Event;
 
 const REQUESTS_MAX: u32 = 2048;
 const BUFFERED_BYTES_MAX: usize = 256 << 20;
@@ -20,32 +22,20 @@ pub struct Activity {
     /// When `requests` last left or reached zero.
     since: Instant,
     buffered_bytes: usize,
-    /// A client has asked for it since it woke.
-    wanted: bool,
-    /// It is being suspended, and admits only requests that continue a transaction.
-    pub closing: bool,
     /// The claim's total, without the stretch of work that is under way.
     usage: Usage,
 }
 
 impl Activity {
     pub fn new() -> Self {
-        Self {
-            requests: 0,
-            since: Instant::now(),
-            buffered_bytes: 0,
-            wanted: false,
-            closing: false,
-            usage: Usage::default(),
-        }
+        Self { requests: 0, since: Instant::now(), buffered_bytes: 0, usage: Usage::default() }
     }
 
     /// A request that `continues` a held stream passes every limit, since it may be the one that frees the rest.
-    pub fn enter(&mut self, context: &Context, continues: bool) -> Result<(), ComputeError> {
+    pub fn enter(&mut self, claim: &Claim, continues: bool) -> Result<(), ComputeError> {
+        claim.ownership.admit(continues)?;
+        let context = &claim.context;
         if !continues {
-            if self.closing {
-                return Err(ComputeError::NotHere);
-            }
             if self.requests >= REQUESTS_MAX {
                 return Err(failure::overloaded(format_args!(
                     "the database has {REQUESTS_MAX} requests in progress"
@@ -64,7 +54,9 @@ impl Activity {
             self.since = Instant::now();
         }
         self.requests += 1;
-        self.usage.wakes += u64::from(!std::mem::replace(&mut self.wanted, true));
+        if std::mem::replace(&mut self.usage.wakes, 1) == 0 {
+            claim.ownership.note(Event::Requested);
+        }
         Ok(())
     }
 
@@ -84,10 +76,6 @@ impl Activity {
     /// When the last request ended, unless one is in progress.
     pub fn idle_since(&self) -> Option<Instant> {
         (self.requests == 0).then_some(self.since)
-    }
-
-    pub fn is_wanted(&self) -> bool {
-        self.wanted
     }
 
     pub fn usage(&self) -> Usage {

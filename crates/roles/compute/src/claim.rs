@@ -5,10 +5,10 @@ use std::sync::Arc;
 use tidewell_core::DatabaseId;
 use tidewell_wire::row::Row;
 use tokio::sync::watch;
-use tokio_util::sync::CancellationToken;
 
 use crate::Key;
 use crate::context::Context;
+use crate::ownership::{Event, Ownership, Phase};
 
 pub struct Claim {
     pub context: Arc<Context>,
@@ -16,19 +16,19 @@ pub struct Claim {
     /// As the row names it.
     pub id: u64,
     row: watch::Sender<Arc<Row>>,
-    ended: CancellationToken,
+    pub ownership: Arc<Ownership>,
 }
 
 impl Claim {
-    pub fn new(context: Arc<Context>, replica: bool, id: u64, row: Row) -> Arc<Self> {
+    pub fn new(
+        context: Arc<Context>,
+        ownership: Arc<Ownership>,
+        replica: bool,
+        id: u64,
+        row: Row,
+    ) -> Arc<Self> {
         let key = Key { database: row.id, replica };
-        Arc::new(Self {
-            context,
-            key,
-            id,
-            row: watch::Sender::new(Arc::new(row)),
-            ended: CancellationToken::new(),
-        })
+        Arc::new(Self { context, key, id, row: watch::Sender::new(Arc::new(row)), ownership })
     }
 
     pub fn database(&self) -> DatabaseId {
@@ -77,15 +77,15 @@ impl Claim {
         answer.is_ok()
     }
 
-    pub fn end(&self) {
-        self.ended.cancel();
+    fn end(&self) {
+        self.ownership.note(Event::Superseded);
     }
 
     pub fn has_ended(&self) -> bool {
-        self.ended.is_cancelled()
+        self.ownership.is(Phase::has_ended)
     }
 
     pub async fn ended(&self) {
-        self.ended.cancelled().await;
+        self.ownership.ended().await;
     }
 }

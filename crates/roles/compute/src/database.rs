@@ -6,11 +6,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::row::{Row, Usage};
-use tokio::sync::{Notify, SetOnce};
 
 use crate::activity::Activity;
 use crate::claim::Claim;
 use crate::context::Context;
+use crate::ownership::Ownership;
 use crate::pages::Pages;
 use crate::primary::Primary;
 use crate::replica::Replica;
@@ -27,9 +27,6 @@ pub struct Database {
     pub engine: tidewell_engine::Database,
     pub streams: Streams,
     pub activity: Mutex<Activity>,
-    pub suspend_asked: Notify,
-    /// Set once the compute no longer lists it: to true if it was suspended, and to false if it was taken away.
-    pub gone: SetOnce<bool>,
 }
 
 impl Database {
@@ -47,13 +44,15 @@ impl Database {
             engine: tidewell_engine::Database::sharing(context.spares.clone(), team.as_deref(), storage),
             streams: Streams::new(context, position),
             activity: Mutex::new(Activity::new()),
-            suspend_asked: Notify::new(),
-            gone: SetOnce::new(),
         })
     }
 
     pub fn claim(&self) -> &Claim {
         &self.pages.claim
+    }
+
+    pub fn ownership(&self) -> &Ownership {
+        &self.claim().ownership
     }
 
     pub fn context(&self) -> &Context {
@@ -86,10 +85,7 @@ impl Database {
     /// Admits a request, which keeps the database awake. `stream` is the held one that it continues, if any.
     pub fn enter(self: &Arc<Self>, stream: Option<u64>, is_confirmed: bool) -> Result<Visit, ComputeError> {
         let continues = stream.is_some_and(|stream| self.streams.holds(stream));
-        if self.claim().has_ended() {
-            return Err(ComputeError::NotHere);
-        }
-        self.activity.lock().enter(self.context(), continues)?;
+        self.activity.lock().enter(self.claim(), continues)?;
         Ok(Visit { database: self.clone(), buffered_bytes: 0, is_confirmed })
     }
 }

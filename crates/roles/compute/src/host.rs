@@ -17,11 +17,11 @@ use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::fleet::Vitals;
 use tidewell_wire::row::{Row, Usage};
-use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::Context;
 use crate::database::{Database, Visit};
+use crate::ownership::{Event, Ownership};
 use crate::replica::Replica;
 use crate::requests::Abandoned;
 use crate::supervisor::supervise;
@@ -42,7 +42,7 @@ struct Start {
     writer: Option<Writer>,
     /// The newest row that has arrived meanwhile.
     news: Mutex<Option<Row>>,
-    done: SetOnce<Result<(), ComputeError>>,
+    ownership: Arc<Ownership>,
 }
 
 pub struct Host {
@@ -119,7 +119,9 @@ impl Host {
                 Slot::Starting(start) => {
                     let writer = start.writer.as_ref();
                     confirming = writer.filter(|writer| writer.start_will_confirm()).map(Writer::claim);
-                    timeout(WAIT_MAX, start.done.wait()).await.map_err(|_| wake::held_up(writer))?.clone()?;
+                    timeout(WAIT_MAX, start.ownership.started())
+                        .await
+                        .map_err(|_| wake::held_up(writer))??;
                 }
             }
         }
@@ -142,7 +144,7 @@ impl Host {
             return Err(failure::overloaded("too many databases are awake"));
         }
         let writer = (!key.replica).then(|| wake::begin(&self.context, placement));
-        let start = Arc::new(Start { writer, news: Mutex::default(), done: SetOnce::new() });
+        let start = Arc::new(Start { writer, news: Mutex::default(), ownership: Ownership::new().into() });
         vacant.insert(Slot::Starting(start.clone()));
         self.listed.fetch_add(1, Relaxed);
         self.waking.fetch_add(1, Relaxed);
@@ -154,7 +156,9 @@ impl Host {
     /// A database's whole stay on this compute.
     async fn keep(self: Arc<Self>, key: Key, start: Arc<Start>, placement: Box<Placement>) {
         let (started, metrics) = (Instant::now(), &self.context.metrics);
-        let side = Box::pin(wake::finish(&self.context, start.writer.clone(), placement)).await;
+        let side =
+            Box::pin(wake::finish(&self.context, start.ownership.clone(), start.writer.clone(), placement))
+                .await;
         self.waking.fetch_sub(1, Relaxed);
         let database = match side {
             Ok(side) => Database::new(side),
@@ -163,7 +167,7 @@ impl Host {
                 let may_be_named =
                     matches!(failure, ComputeError::Unavailable { .. } | ComputeError::Damaged(_))
                         || start.news.lock().as_ref().is_some_and(|row| self.is_named(row, key));
-                start.done.set(Err(failure)).expect("a start ends once");
+                start.ownership.note(Event::StartFailed(failure));
                 if may_be_named {
                     self.tidy_soon(key);
                 }
@@ -174,9 +178,9 @@ impl Host {
             // Under one lock, so that no request finds it before a revocation that came meanwhile.
             let mut slots = self.slots.write();
             start.news.lock().take().inspect(|row| database.observe(row));
+            start.ownership.note(Event::Started);
             slots.insert(key, Slot::Awake(database.clone()));
         }
-        start.done.set(Ok(())).expect("a start ends once");
         drop(start);
         self.note_wake(started.elapsed());
 
@@ -191,7 +195,7 @@ impl Host {
         if database.claim().row().deleted {
             self.context.cache.evict(key);
         }
-        database.gone.set(suspended).expect("a database goes once");
+        database.ownership().note(Event::Unlisted { was_suspended: suspended });
     }
 
     fn unlist(&self, key: Key) {
@@ -204,7 +208,7 @@ impl Host {
         // Nothing is woken just to be suspended, but a dead owner's database has to be taken over.
         target.placement.take_if(|placement| target.replica || placement.row.open_segment().is_none());
         let database = self.find(&target).await?;
-        database.suspend_asked.notify_one();
+        database.ownership().note(Event::SuspendAsked);
         if until_gone(&database).await? { Ok(()) } else { Err(ComputeError::NotHere) }
     }
 
@@ -213,7 +217,7 @@ impl Host {
         let slots = self.slots.read();
         for slot in slots.values() {
             if let Slot::Awake(database) = slot {
-                database.suspend_asked.notify_one();
+                database.ownership().note(Event::SuspendAsked);
             }
         }
         slots.len()
@@ -333,7 +337,7 @@ impl Slot {
 
 /// Gives whether the database was suspended, rather than taken away.
 async fn until_gone(database: &Database) -> Result<bool, ComputeError> {
-    timeout(WAIT_MAX, database.gone.wait()).await.copied().map_err(|_| {
+    timeout(WAIT_MAX, database.ownership().gone()).await.map_err(|_| {
         let reason = database
             .primary()
             .map_or("the catalog isn't answering".to_owned(), |primary| primary.writer.waiting_for());

@@ -13,6 +13,7 @@ mod failure;
 mod host;
 mod lease;
 mod options;
+mod ownership;
 mod pages;
 mod permit;
 mod primary;

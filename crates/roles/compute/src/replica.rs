@@ -24,6 +24,7 @@ use crate::claim::Claim;
 use crate::context::Context;
 use crate::failure;
 use crate::lease::{self, Current, Lease};
+use crate::ownership::Ownership;
 use crate::pages::{Pages, Snapshot, server};
 
 /// How long a start waits for the primary, or for the end of its take-over.
@@ -45,6 +46,7 @@ impl Replica {
     /// Registers in the row, which leaves the term and the primary alone.
     pub async fn register(
         context: &Arc<Context>,
+        ownership: Arc<Ownership>,
         mut row: Row,
         page_server: NodeName,
     ) -> Result<Arc<Claim>, ComputeError> {
@@ -56,7 +58,7 @@ impl Replica {
             row = applied.row.filter(|row| !row.deleted).ok_or(ComputeError::NotHere)?;
             match applied.verdict {
                 _ if row.replicas.contains(&replica) => {
-                    return Ok(Claim::new(context.clone(), true, replica.claim, row));
+                    return Ok(Claim::new(context.clone(), ownership, true, replica.claim, row));
                 }
                 Err(Refusal::Superseded) if row.version > version => {}
                 Err(quota @ Refusal::Quota(_)) => return Err(failure::overloaded(quota)),

@@ -11,6 +11,7 @@ use tidewell_wire::row::{Row, Usage};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::database::{Database, Side};
+use crate::ownership::{Event, Phase};
 use crate::replica::Replica;
 
 /// The most usage that a crash can leave uncounted.
@@ -31,24 +32,24 @@ pub async fn supervise(database: &Database) -> bool {
     let life = async {
         tokio::select! {
             () = until_idle(database) => {}
-            () = database.suspend_asked.notified() => Box::pin(wind_down(database)).await,
+            () = database.ownership().closing() => Box::pin(wind_down(database)).await,
         }
     };
-    let asked = tokio::select! {
-        () = life => true,
-        () = database.claim().ended() => false,
-        () = follow_log(database) => false,
-        () = meter(database) => false,
+    let end = tokio::select! {
+        () = life => Event::Drained,
+        () = database.claim().ended() => Event::Superseded,
+        () = follow_log(database) => Event::Superseded,
+        () = meter(database) => Event::Superseded,
     };
-    database.claim().end();
+    database.ownership().note(end);
     database.engine.stop();
     database.streams.discard_all();
-    let suspended = Box::pin(give_up(database, asked)).await;
+    let suspended = Box::pin(give_up(database)).await;
     database.pages.versions().merge_all();
     suspended
 }
 
-/// Returns once the database is closed to new requests, with none in progress and no transaction open.
+/// Returns once the database is leaving, with no request in progress and no transaction open.
 async fn until_idle(database: &Database) {
     let (mut rows, mut has_turn) = (database.claim().watch_row(), false);
     loop {
@@ -56,13 +57,15 @@ async fn until_idle(database: &Database) {
         let own_ms = rows.borrow_and_update().settings.idle_timeout_ms;
         let timeout = Duration::from_millis(own_ms.unwrap_or(database.context().options.idle_timeout_ms));
         let left = {
-            let mut activity = database.activity.lock();
+            let activity = database.activity.lock();
             // A request that ended after the census may have left a transaction open, so idleness counts until then.
             let since = activity.idle_since().filter(|_| census.transactions == 0);
             let idle = since.map_or(Duration::ZERO, |since| census.taken_at.saturating_duration_since(since));
-            let stay = if activity.is_wanted() { timeout.max(POLL_EVERY) } else { UNWANTED_STAY };
+            let is_wanted = database.ownership().is(|phase| *phase != Phase::Open { is_wanted: false });
+            let stay = if is_wanted { timeout.max(POLL_EVERY) } else { UNWANTED_STAY };
             if idle >= stay && has_turn {
-                activity.closing = true;
+                // Under the lock, so that no request enters meanwhile.
+                database.ownership().note(Event::Drained);
                 return;
             }
             // The first request may shorten the stay to `timeout`.
@@ -82,9 +85,8 @@ async fn until_idle(database: &Database) {
     }
 }
 
-/// Closes the database to new requests, and gives those in progress a moment to end.
+/// Gives the requests in progress a moment to end.
 async fn wind_down(database: &Database) {
-    database.activity.lock().closing = true;
     let started = Instant::now();
     while started.elapsed() < REQUEST_GRACE + STOP_GRACE {
         if started.elapsed() > REQUEST_GRACE {
@@ -156,12 +158,12 @@ fn on_the_beat(time: Instant) -> Instant {
     *START + METER_BEAT * (time - *START).div_duration_f64(METER_BEAT) as u32
 }
 
-/// Takes this compute out of the row, if it was `asked` to go. Gives whether it left on its own terms.
-async fn give_up(database: &Database, asked: bool) -> bool {
+/// Takes this compute out of the row, unless it is lost. Gives whether it left on its own terms.
+async fn give_up(database: &Database) -> bool {
     let claim = database.claim();
     let Some(primary) = database.primary() else {
         Replica::unregister(&claim.context, claim.database(), claim.id, database.usage()).await;
-        return asked;
+        return claim.ownership.is(|phase| *phase == Phase::Leaving);
     };
     let page_count = primary.stop();
     primary.writer.row_changed(Row::clone(&claim.row()));

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::claim::Claim;
 use crate::context::Context;
 use crate::database::Side;
+use crate::ownership::Ownership;
 use crate::pages::{Pages, Snapshot, server};
 use crate::primary::Primary;
 use crate::replica::Replica;
@@ -72,17 +73,19 @@ pub fn send_clues<'a>(context: &Context, target: &Target, statements: impl Itera
 /// Waits until the database can be served: by `writer`, or else as a replica.
 pub async fn finish(
     context: &Arc<Context>,
+    ownership: Arc<Ownership>,
     writer: Option<Writer>,
     placement: Box<Placement>,
 ) -> Result<Side, ComputeError> {
     match writer {
-        Some(writer) => primary(context, writer, &placement).await.map(Side::Primary),
-        None => replica(context, *placement).await.map(Side::Replica),
+        Some(writer) => primary(context, ownership, writer, &placement).await.map(Side::Primary),
+        None => replica(context, ownership, *placement).await.map(Side::Replica),
     }
 }
 
 async fn primary(
     context: &Arc<Context>,
+    ownership: Arc<Ownership>,
     writer: Writer,
     placement: &Placement,
 ) -> Result<Arc<Primary>, ComputeError> {
@@ -91,7 +94,7 @@ async fn primary(
         End::Overloaded(_) | End::Refused(_) => failure::overloaded(end),
     })?;
     let (row, position) = (writer.row(), writer.commit_point());
-    let claim = Claim::new(context.clone(), false, writer.claim(), row);
+    let claim = Claim::new(context.clone(), ownership, false, writer.claim(), row);
     let Description { page_count, timestamp } = if placement.row.open_segment().is_some() {
         context.metrics.take_overs.inc();
         server::describe(&claim, position).await?
@@ -105,10 +108,14 @@ async fn primary(
     Ok(primary)
 }
 
-async fn replica(context: &Arc<Context>, placement: Placement) -> Result<Arc<Replica>, ComputeError> {
+async fn replica(
+    context: &Arc<Context>,
+    ownership: Arc<Ownership>,
+    placement: Placement,
+) -> Result<Arc<Replica>, ComputeError> {
     drop(prepare(context, &placement, false));
     let registered = Instant::now();
-    let claim = Replica::register(context, placement.row, placement.page_server).await?;
+    let claim = Replica::register(context, ownership, placement.row, placement.page_server).await?;
     let replica = Replica::start(claim.clone(), registered).await;
     if replica.is_err() {
         Replica::unregister(context, claim.database(), claim.id, Usage::default()).await;

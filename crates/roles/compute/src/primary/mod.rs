@@ -103,9 +103,9 @@ impl Primary {
         Usage { commits: tail.commits, bytes_written: tail.bytes, ..usage }
     }
 
-    /// Ends the claim and turns away the writers that wait. Gives the last page count: no record follows it.
+    /// Turns away the writers that wait, once the claim has ended. Gives the last page count: no record follows it.
     pub fn stop(&self) -> u32 {
-        self.pages.claim.end();
+        assert!(self.pages.claim.has_ended(), "a primary stops while it may still commit");
         self.line.close();
         self.tail.lock().page_count
     }
