@@ -35,7 +35,7 @@ use std::cell::{Cell, RefCell};
 use std::net::Ipv4Addr;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -126,21 +126,17 @@ fn nanos(duration: Duration) -> Nanos {
     duration.as_nanos().min(1 << 62) as Nanos
 }
 
-/// Runs `main` as the first process, on a machine at 127.0.0.1, and stops every other when it returns.
-pub fn run<T: Send + 'static>(config: Config, main: impl FnOnce() -> T + Send + 'static) -> T {
-    // SAFETY: these only tune the allocator. Memory is touched once, which halves the cost of a short run.
+/// Runs `main` as the first process, on a machine at 127.0.0.1. What it returns is the real process's exit code.
+pub fn run(config: Config, main: impl FnOnce() -> i32 + Send + 'static) -> ! {
+    // SAFETY: these only tune the allocator. Memory is touched once.
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, 1);
         libc::mallopt(libc::M_MMAP_MAX, 0);
         libc::mallopt(libc::M_TRIM_THRESHOLD, i32::MAX);
         libc::mallopt(libc::M_TOP_PAD, 64 << 20);
     }
-    let (main, (done, outcome)) = (std::sync::Mutex::new(Some(main)), mpsc::channel());
-    let main = move || {
-        let main = main.lock().unwrap().take().expect("the first process runs once");
-        done.send(main()).unwrap();
-        0
-    };
+    let main = Mutex::new(Some(main));
+    let main = move || exit(main.lock().unwrap().take().expect("the first process runs once")(), "");
     // Not on the first thread, whose stack is wherever the environment ends.
     let simulate = move || {
         let mut kernel = Kernel {
@@ -156,15 +152,18 @@ pub fn run<T: Send + 'static>(config: Config, main: impl FnOnce() -> T + Send + 
             files: Default::default(),
         };
         let machine = kernel.add_machine(Ipv4Addr::LOCALHOST);
-        let first = kernel.start(machine, Program { main: Arc::new(main), log: None, clock_ahead_s: 0 });
-        scheduler::run_until_end(Box::leak(Box::new(RefCell::new(kernel))), first);
+        kernel.start(machine, Program { main: Arc::new(main), log: None, clock_ahead_s: 0 });
+        scheduler::run(Box::leak(Box::new(RefCell::new(kernel))))
     };
-    std::thread::spawn(simulate).join().expect("the kernel doesn't panic");
-    outcome.try_recv().expect("the first process returns")
+    _ = std::thread::spawn(simulate).join();
+    exit(101, "the kernel has panicked\n")
 }
 
 /// The run so far. Unlike a look at the clock, this changes nothing.
 pub fn trace() -> Trace {
+    if !is_simulated() {
+        return Trace::default();
+    }
     kernel(|kernel| Trace { time: Duration::from_nanos(kernel.now), ..kernel.trace })
 }
 
@@ -174,10 +173,10 @@ pub fn fix_addresses(command: &mut Command) -> &mut Command {
     unsafe { command.pre_exec(|| Ok(personality::set(Persona::ADDR_NO_RANDOMIZE).map(drop)?)) }
 }
 
-/// Ends the real process at once, with these last words on its standard error.
-pub fn abort(words: &str) -> ! {
+/// Ends the real process, with these last words on its standard error.
+pub fn exit(code: i32, words: &str) -> ! {
     KERNEL.set(None);
     _ = nix::unistd::write(std::io::stderr(), words.as_bytes());
-    // SAFETY: it takes any code.
-    unsafe { libc::_exit(101) }
+    // SAFETY: it takes any code. Unlike `std`'s, it doesn't wait for a simulated thread that has called that before.
+    unsafe { libc::exit(code) }
 }

@@ -48,8 +48,8 @@ pub struct Scheduler {
     joiners: FxHashMap<libc::pthread_t, Option<Waiter>>,
 }
 
-pub fn run_until_end(kernel: &'static RefCell<Kernel>, first: Process) {
-    while kernel.borrow().process(first).status.is_none() {
+pub fn run(kernel: &'static RefCell<Kernel>) -> ! {
+    loop {
         let mut context = kernel.borrow_mut().begin_turn();
         let goes_on = context.resume(kernel);
         kernel.borrow_mut().end_turn(context, goes_on);

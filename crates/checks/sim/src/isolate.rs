@@ -71,7 +71,10 @@ impl Run {
 /// `TIDEWELL_SIM_SEEDS=FROM..TO` replaces the seeds. A failure leaves its folder behind.
 pub fn scene(seeds: Range<u64>, play: impl AsyncFnOnce(&Path) + Send + 'static) {
     if let Some((seed, dir)) = Run::assigned() {
-        return crate::simulate(seed, async move || play(&dir.join("lab")).await);
+        crate::simulate(seed, async move || {
+            play(&dir.join("lab")).await;
+            true
+        });
     }
     let parse = |text: String| {
         let (from, to) = text.split_once("..")?;
@@ -84,7 +87,7 @@ pub fn scene(seeds: Range<u64>, play: impl AsyncFnOnce(&Path) + Send + 'static) 
         let arguments = [&test, "--exact", "--no-capture", "--include-ignored", "--test-threads=1"];
         let Run { passed, output, dir } = Run::make(seed, arguments).expect("this test can be started");
         assert!(
-            passed && output.contains("1 passed"),
+            passed && output.contains("fingerprint"),
             "seed {seed} failed, in {}:\n{output}",
             dir.keep().display()
         );

@@ -28,12 +28,12 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::prelude::*;
 
-/// Runs `main` beside the simulated machines. A real process can do so once.
-pub fn simulate<T: Send + 'static>(seed: u64, main: impl AsyncFnOnce() -> T + Send + 'static) -> T {
+/// Runs `main` beside the simulated machines. Then the real process ends, well if `main` gave true.
+pub fn simulate(seed: u64, main: impl AsyncFnOnce() -> bool + Send + 'static) -> ! {
     // As in a real node, a panic is the end. Its text goes to the real standard error, past the node's log.
     std::panic::set_hook(Box::new(|panic| {
         let (time, backtrace) = (trace().time.as_secs_f64(), std::backtrace::Backtrace::capture());
-        tidewell_kernel::abort(&format!("{time:9.3} BROKEN NoCrash: {panic}\n{backtrace}"))
+        tidewell_kernel::exit(101, &format!("{time:9.3} BROKEN NoCrash: {panic}\n{backtrace}"))
     }));
     let config = Config { swap_static: Timestamp::correct_clock_by, ..Config::new(seed) };
     tidewell_kernel::run(config, move || {
@@ -41,7 +41,9 @@ pub fn simulate<T: Send + 'static>(seed: u64, main: impl AsyncFnOnce() -> T + Se
         tidewell_transfer::start_threads();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let runtime = std::mem::ManuallyDrop::new(runtime.expect("a runtime can be built"));
-        runtime.block_on(main())
+        let passed = runtime.block_on(main());
+        eprintln!("{:?}", trace());
+        i32::from(!passed)
     })
 }
 

@@ -36,11 +36,11 @@ fn main() -> Result<ExitCode> {
     let passed = if let Some((seed, dir)) = Run::assigned() {
         let recipe = Recipe::draw(seed, &options.overrides);
         eprintln!("{recipe:?}");
-        let (report, trace) =
-            simulate(seed, async move || (recipe.run(&dir).await, tidewell_kernel::trace()));
-        let report = report?;
-        println!("{report}\n{trace:?}");
-        report.passed()
+        simulate(seed, async move || {
+            let report = recipe.run(&dir).await.expect("the lab starts");
+            eprintln!("{report}");
+            report.passed()
+        })
     } else if let Some(seed) = options.replay {
         let run = Run::make(seed, std::env::args_os().skip(1))?;
         println!("{}the record and the logs are in {}", run.output, run.dir.keep().display());
