@@ -1,18 +1,19 @@
 //! A machine's disk. Its files are real, and hold all that was written. This keeps what is needed to take back any
 //! write that hasn't been synced, sector by sector.
-//!
-//! A change to a folder counts as synced at once.
 
 use std::collections::BTreeMap;
+use std::ffi::c_int;
 use std::fs::File;
 use std::mem::ManuallyDrop;
 use std::os::fd::FromRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 use std::time::Duration;
 
 use fastrand::Rng;
 use nix::errno::Errno;
 
+use crate::folders::{Change, Journal};
 use crate::poll::Fd;
 use crate::scheduler::{Waiter, sleep, wait};
 use crate::{Kernel, Machine, Nanos, Process, Result, kernel, nanos};
@@ -24,6 +25,7 @@ pub struct Disk {
     /// In the order in which they were first written, since inode numbers don't repeat.
     unsynced: Vec<Unsynced>,
     writes: u64,
+    journal: Journal,
     /// The threads whose syncs wait, if it has stalled.
     stalled: Option<Vec<Waiter>>,
     slowness: Nanos,
@@ -55,7 +57,7 @@ impl Machine {
 
     /// From now on its syncs take time, and what it hasn't synced can be lost. This counts all its files as synced.
     pub fn sync_disk(self) {
-        self.with_disk(|disk| disk.unsynced.clear())
+        self.with_disk(|disk| (disk.unsynced, disk.journal) = Default::default())
     }
 
     /// Makes every sync wait.
@@ -104,7 +106,11 @@ pub fn sync(fd: Fd) {
         });
     }
     kernel(|kernel| {
-        let inode = borrow(fd).metadata().ok()?.ino();
+        let metadata = borrow(fd).metadata().ok()?;
+        let inode = metadata.ino();
+        if metadata.is_dir() {
+            kernel.disk()?.journal.sync(inode);
+        }
         kernel.disk()?.unsynced.retain_mut(|file| {
             file.writes.retain(|write| file.inode != inode || write.number > writes);
             !file.writes.is_empty()
@@ -120,6 +126,18 @@ impl Kernel {
 
     pub(crate) fn is_disk_full(&mut self) -> bool {
         self.disk().is_some_and(|disk| disk.is_full)
+    }
+
+    /// Makes a real change to which file is at `path`, in a way that a loss of power can take back.
+    pub(crate) fn change_name(
+        &mut self,
+        path: &Path,
+        moved_from: Option<&Path>,
+        make: impl FnOnce() -> c_int,
+    ) -> Result<c_int> {
+        let Some(disk) = self.disk() else { return Errno::result(make()) };
+        let change = Change::prepare(path, moved_from);
+        Errno::result(make()).inspect(|_| disk.journal.add(change))
     }
 
     pub(crate) fn note_opened(&mut self, fd: Fd, syncs_writes: bool) {
@@ -172,12 +190,12 @@ impl Kernel {
     }
 
     pub(crate) fn lose_unsynced(&mut self, machine: Machine) -> usize {
-        let files = self.machine_mut(machine).disk.as_mut().map(|disk| std::mem::take(&mut disk.unsynced));
-        files
-            .into_iter()
-            .flatten()
-            .filter(|file| file.lose(&mut self.rng).expect("a file can be written"))
-            .count()
+        let Some(disk) = &mut self.machine_mut(machine).disk else { return 0 };
+        let (files, journal) = (std::mem::take(&mut disk.unsynced), std::mem::take(&mut disk.journal));
+        let torn =
+            files.iter().filter(|file| file.lose(&mut self.rng).expect("a file can be written")).count();
+        journal.lose(&mut self.rng);
+        torn
     }
 }
 

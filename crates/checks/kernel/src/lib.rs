@@ -18,13 +18,14 @@
 //! | `process` | machines and processes |
 //! | `poll` | descriptors, epoll and timers |
 //! | `tcp`, `wire` | sockets, and what happens to the bytes between them |
-//! | `disk` | what a real folder would hold after a loss of power |
+//! | `disk`, `folders` | what real files and their names would hold after a loss of power |
 
 #![allow(unsafe_code)]
 
 mod calls;
 mod context;
 mod disk;
+mod folders;
 mod poll;
 mod process;
 mod scheduler;

@@ -44,6 +44,9 @@ pub(crate) struct ProcessState {
 }
 
 impl Machine {
+    /// The one that the first process runs on.
+    pub const FIRST: Self = Self(0);
+
     pub fn new(ip: Ipv4Addr) -> Self {
         kernel(|kernel| kernel.add_machine(ip))
     }

@@ -1,8 +1,10 @@
 //! Files, and the calls that serve both them and sockets.
 
-use std::ffi::{CStr, c_char, c_int, c_uint};
+use std::ffi::{CStr, OsStr, c_char, c_int, c_uint};
 use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use libc::off_t;
 use nix::errno::Errno;
@@ -19,6 +21,10 @@ const HIDDEN: [&str; 4] = ["/proc/", "/sys/", "/dev/urandom", "/dev/random"];
 const DISK_BLOCKS: u64 = 1 << 24;
 const SENDFILE_BYTES_MAX: usize = 64 << 10;
 
+unsafe fn path_at<'a>(text: *const c_char) -> &'a Path {
+    OsStr::from_bytes(unsafe { CStr::from_ptr(text) }.to_bytes()).as_ref()
+}
+
 /// Makes a real change to a file, in a way that a loss of power can take back.
 fn change(fd: Fd, offset: Option<off_t>, length: usize, make: impl FnOnce() -> isize) -> isize {
     let (result, syncs) = kernel(|kernel| {
@@ -33,7 +39,7 @@ fn change(fd: Fd, offset: Option<off_t>, length: usize, make: impl FnOnce() -> i
 
 calls! {
     fn open64(path: *const c_char, flags: c_int, mode: c_uint) -> Fd {
-        if HIDDEN.iter().any(|hidden| CStr::from_ptr(path).to_bytes().starts_with(hidden.as_bytes())) {
+        if HIDDEN.iter().any(|hidden| path_at(path).starts_with(hidden)) {
             return status(Err(Errno::ENOENT));
         }
         let mut real_flags = flags & !(libc::O_DIRECT | libc::O_SYNC);
@@ -41,7 +47,9 @@ calls! {
             real_flags ^= libc::O_WRONLY | libc::O_RDWR;
         }
         count(kernel(|kernel| {
-            let fd = Errno::result(open64(path, real_flags, mode))?;
+            let open = || open64(path, real_flags, mode);
+            let is_new = flags & libc::O_CREAT != 0 && !path_at(path).exists();
+            let fd = if is_new { kernel.change_name(path_at(path), None, open) } else { Errno::result(open()) }?;
             kernel.note_opened(fd, flags & libc::O_DSYNC != 0);
             Ok(fd as usize)
         })) as Fd
@@ -49,6 +57,14 @@ calls! {
 
     fn open(path: *const c_char, flags: c_int, mode: c_uint) -> Fd {
         open64(path, flags, mode)
+    }
+
+    fn rename(from: *const c_char, to: *const c_char) -> c_int {
+        status(kernel(|kernel| kernel.change_name(path_at(to), Some(path_at(from)), || rename(from, to))).map(drop))
+    }
+
+    fn unlink(path: *const c_char) -> c_int {
+        status(kernel(|kernel| kernel.change_name(path_at(path), None, || unlink(path))).map(drop))
     }
 
     fn close(fd: Fd) -> c_int {
