@@ -29,6 +29,14 @@ pub use crate::pool::block_in_place;
 pub use crate::priority::never_preempt;
 pub use crate::spin::Spin;
 
+/// A timer that the calling thread's executor keeps, if it has one.
+///
+/// It is for short ones that are set often. One of the runtime's that is due before all its others wakes one of its
+/// threads when it is set, and again when it is due, even if it has been dropped by then.
+pub fn sleep_until(deadline: tokio::time::Instant) -> tokio::time::Sleep {
+    Pool::current().map_or_else(|| tokio::time::sleep_until(deadline), |pool| pool.sleep_until(deadline))
+}
+
 #[derive(Clone)]
 pub struct Executor(Kind);
 
@@ -157,6 +165,7 @@ mod tests {
                 noting.note_request(1);
                 if number % 100 == 1 {
                     sleep(Duration::from_millis(1)).await;
+                    sleep_until(tokio::time::Instant::now() + Duration::from_millis(1)).await;
                 }
                 server.write_u16(number).await.unwrap();
             }

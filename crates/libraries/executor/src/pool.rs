@@ -24,6 +24,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
+use tokio::time::Sleep;
 
 use crate::Spin;
 use crate::alarm::Alarm;
@@ -68,7 +69,7 @@ struct Shift {
 }
 
 pub struct Pool {
-    /// Runs no task: it only turns the sockets' events into wakes.
+    /// Runs no task: it only turns the sockets' events, and some timers, into wakes.
     reactor: Runtime,
     /// The process's own, which tasks find as the current one.
     runtime: Handle,
@@ -124,7 +125,7 @@ impl Pool {
     pub fn start(awake_max: usize, spin_max: Duration, gives_way: bool) -> io::Result<Arc<Self>> {
         let (queue, asleep, led_at) = (Queue::default(), Vec::new(), Instant::now());
         let pool = Arc::new(Self {
-            reactor: Builder::new_current_thread().enable_io().build()?,
+            reactor: Builder::new_current_thread().enable_io().enable_time().build()?,
             runtime: Handle::current(),
             awake_max,
             gives_way,
@@ -162,6 +163,11 @@ impl Pool {
     pub fn adopt(&self, socket: TcpStream) -> io::Result<TcpStream> {
         let _context = self.reactor.enter();
         TcpStream::from_std(socket.into_std()?)
+    }
+
+    pub fn sleep_until(&self, deadline: tokio::time::Instant) -> Sleep {
+        let _context = self.reactor.enter();
+        tokio::time::sleep_until(deadline)
     }
 
     pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static, manner: Manner) {
