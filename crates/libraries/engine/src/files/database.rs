@@ -14,7 +14,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
+use tidewell_executor::sleep_until;
 use tidewell_hrana::{Error, code};
+use tokio::time::Instant;
 
 use super::write_buffer::WriteBuffer;
 use super::{File, Outcome, header};
@@ -284,10 +286,16 @@ impl DatabaseFile {
                 let line = self.holds_write_lock().then_some(&self.budget.writer_is_stuck);
                 let watch = self.lookout.as_deref().zip(self.budget.config.scout_after);
                 let watch = watch.filter(|_| !self.needs_no_scout);
+                // A writer's trial run costs as much as its real one, so only the store's waits are worth that.
+                if let Some((lookout, _)) = watch.filter(|_| line.is_none()) {
+                    lookout.call_if_often_missing();
+                }
                 fiber::block_on(async {
                     if let Some((lookout, patience)) = watch {
-                        if let Ok(image) = tokio::time::timeout(patience, &mut read).await {
-                            return image;
+                        tokio::select! {
+                            biased;
+                            image = &mut read => return image,
+                            () = sleep_until(Instant::now() + patience) => {}
                         }
                         lookout.call();
                         line.inspect(|line| line.notify_waiters());

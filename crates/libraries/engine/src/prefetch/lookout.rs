@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use tokio::sync::Notify;
 
 use super::usage::Usage;
 use crate::random::Random;
+
+/// A lookup in an index and its table takes two calls, and from here on a scout's pass saves more than it costs.
+const MISSES_FOR_A_SCOUT: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Lookout {
@@ -19,6 +22,8 @@ pub(crate) struct Lookout {
     is_scanning: AtomicBool,
     /// It has missed some other since the scout last looked.
     has_missed: AtomicBool,
+    /// The request's misses, without those that read-ahead had asked for.
+    misses: AtomicU32,
 }
 
 impl Lookout {
@@ -32,6 +37,7 @@ impl Lookout {
 
     pub fn begin_request(&self) {
         self.progress.store(0, Relaxed);
+        self.misses.store(0, Relaxed);
         self.random.next_statement();
     }
 
@@ -45,6 +51,14 @@ impl Lookout {
         self.usage.note_miss(page);
         self.is_scanning.store(was_read_ahead, Relaxed);
         self.has_missed.fetch_or(!was_read_ahead, Relaxed);
+        self.misses.fetch_add((!was_read_ahead).into(), Relaxed);
+    }
+
+    /// Pages that the page server has at hand come quickly, but a call for each adds up.
+    pub fn call_if_often_missing(&self) {
+        if self.misses.load(Relaxed) >= MISSES_FOR_A_SCOUT {
+            self.call();
+        }
     }
 
     /// The last miss is taking a trip to the store.

@@ -1,7 +1,7 @@
 //! The scout: a throwaway run of the rest of a request, which finds the page faults that don't depend on each other.
 //!
-//! It starts only when a real fault has lasted long enough to be a trip to the store, and runs beside the real
-//! statement, which never waits for it. A pass runs each statement on [`super::pretend`] and asks for all the pages
+//! It starts when a real fault has lasted long enough to be a trip to the store, or a reader has had several. It runs
+//! beside the real statement, which never waits for it. A pass runs each statement on [`super::pretend`] and asks for all the pages
 //! that it missed. When some have arrived, the next pass gets further. It can't shorten a chain of dependent faults.
 //!
 //! Each pass starts from the statement's beginning. So that a long statement needs few of them, a pass may miss the
@@ -14,13 +14,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use tidewell_core::{PageNo, ReadClass};
 use tidewell_hrana::Stmt;
 use tokio::time::Instant;
 
 use super::bytecode::QueryHints;
+use super::interior::TABLE_LEAF;
 use super::rig::{Rig, STATEMENT_TIME};
 use super::{Lookout, Predictor, Routes, Work};
 use crate::ffi::{fiber, sys};
@@ -39,7 +40,7 @@ const PASS_TIME_MAX: Duration = Duration::from_millis(50);
 /// each that finds nothing. A join makes a pass for nearly every page that arrives.
 const EAGER_TIME: Duration = Duration::from_millis(250);
 const REST_A_PASS_TIME: u32 = 3;
-/// Passes are at least this far apart, so that pages that arrive together share one.
+/// Passes are this far apart while pages are on their way, so that those which arrive together share one.
 const GATHER: Duration = Duration::from_millis(3);
 /// In a row.
 const FAILED_PASSES_MAX: u32 = 8;
@@ -100,7 +101,7 @@ async fn explore(
     );
     let mut asked = BTreeSet::new();
     let mut arriving = FuturesUnordered::new();
-    let (began, mut idle_passes, mut failed_passes) = (Instant::now(), 0, 0);
+    let (began, mut idle_passes, mut vain_passes, mut failed_passes) = (Instant::now(), 0, 0, 0);
     loop {
         let (real, cpu_before) = (storage.snapshot().ok()?, cpu);
         let time = STATEMENT_TIME + began.elapsed() / WAIT_A_STATEMENT_TIME;
@@ -108,26 +109,47 @@ async fn explore(
         let earned = lookout.usage.used_pages(predictor) * WINDOW_A_PAGE_USED;
         scout.window = earned.clamp(WINDOW_MIN, WINDOW_MAX);
         let pass = || scout.pass(&real, &work.rest(lookout, stored));
+        let known = asked.len();
         for page in fiber::run(&budget, &mut cpu, pass).await.ok()? {
             if asked.insert(page) {
                 let real = real.clone();
-                arriving.push(async move { real.read(page, ReadClass::Prefetch).await.err().map(|_| page) });
+                arriving.push(async move { real.read(page, ReadClass::Prefetch).await.map_err(|_| page) });
             }
         }
-        let (mut since, is_idle) = (Instant::now(), arriving.is_empty());
-        idle_passes = if is_idle { idle_passes + 1 } else { 0 };
+        let (mut since, awaited) = (Instant::now(), arriving.len());
+        idle_passes = if awaited == 0 { idle_passes + 1 } else { 0 };
+        vain_passes = if asked.len() == known { vain_passes + 1 } else { 0 };
+        // Most rows lead nowhere. While that holds, a pass waits for twice as many of them as the last did.
         let mut failed = Vec::new();
-        if !is_idle {
-            failed.extend(arriving.next().await?);
-            // The real run is waiting for a lone page too, and often needs nothing after it.
-            since = if arriving.is_empty() { Instant::now() } else { since };
+        for _ in 0..awaited.div_ceil(2).min(1 << vain_passes.min(16)) {
+            match arriving.next().await? {
+                Ok(image) if image[0] == TABLE_LEAF => {}
+                Ok(_) => break,
+                Err(page) => failed.push(page),
+            }
         }
-        if is_idle || lookout.is_only_scanning() {
+        if awaited == 1 {
+            // The real run is waiting for a lone page too, and often needs nothing after it.
+            since = Instant::now();
+        }
+        if awaited == 0 || lookout.is_only_scanning() {
             (predictor == Predictor::Scout).then(|| lookout.stuck())?.await;
         }
         let rest = (cpu - cpu_before) * REST_A_PASS_TIME * (1 << idle_passes.min(16));
-        tokio::time::sleep_until(since + if cpu < EAGER_TIME { GATHER } else { rest }).await;
-        failed.extend(std::iter::from_fn(|| arriving.next().now_or_never().flatten()).flatten());
+        let is_eager = cpu < EAGER_TIME;
+        let all_arrive = async {
+            while let Some(arrival) = arriving.next().await {
+                failed.extend(arrival.err());
+            }
+            if awaited < 2 || !is_eager {
+                std::future::pending().await
+            }
+        };
+        tokio::select! {
+            biased;
+            () = all_arrive => {}
+            () = tidewell_executor::sleep_until(since + if is_eager { GATHER } else { rest }) => {}
+        }
         // A prefetch is given up when it waits too long in a queue, which is when the scout is needed most.
         failed_passes = if failed.is_empty() { 0 } else { failed_passes + 1 };
         (failed_passes < FAILED_PASSES_MAX).then_some(())?;

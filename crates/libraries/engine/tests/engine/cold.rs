@@ -55,6 +55,19 @@ pub async fn cold(shop: &TestDb, scouts: bool, request: &StreamRequest) -> (u32,
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_that_keeps_missing_is_scouted_for_even_if_pages_come_quickly() {
+    let (shop, call) = (shop().await, Duration::from_millis(1));
+    let db = TestDb::on(shop.storage.clone(), |_| {});
+    db.stream().ok("SELECT 1").await;
+    db.conditions.lock().latency = Some(call);
+    let (keys, started) = ((1..=30).map(|n| format!("'{}'", n * 3001)).collect::<Vec<_>>(), Instant::now());
+    let query = format!("SELECT sum(length(note)) FROM orders WHERE code IN ({})", keys.join(","));
+    assert_eq!(db.stream().ok(&query).await, shop.stream().ok(&query).await);
+    let pages = db.conditions.lock().arrivals.len();
+    assert!(pages > 60 && started.elapsed() < 16 * call, "{pages} pages took {:?}", started.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_scout_fetches_independent_pages_together_and_changes_nothing() {
     let shop = shop().await;
     let order = [
