@@ -5,6 +5,7 @@
 pub mod compression;
 pub mod diff;
 pub mod format;
+mod hot_set;
 mod ids;
 mod object;
 mod read_class;
@@ -12,6 +13,7 @@ mod record;
 mod shape;
 
 pub use format::{Format, FormatError, checksum, mix};
+pub use hot_set::{Habit, HotObject, HotSet, Reads, Stretch};
 pub use ids::*;
 pub use object::{Clue, HeadRef, ObjectRef, Signposts};
 pub use read_class::ReadClass;

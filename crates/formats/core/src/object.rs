@@ -1,8 +1,8 @@
 //! References to objects in the store, as records and catalog rows hold them.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{DatabaseId, Generation, Position, Timestamp};
+use crate::{DatabaseId, Generation, Habit, HotObject, HotSet, Position, Timestamp};
 
 /// An exact key, with what a reader needs to refuse any other bytes found there.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -14,6 +14,7 @@ pub struct ObjectRef {
 
 /// A head, and the facts about it that the catalog needs without reading it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct HeadRef {
     pub object: ObjectRef,
     /// The uploaded position: the head's layers hold every commit up to here.
@@ -28,6 +29,47 @@ pub struct HeadRef {
     pub due: Option<Timestamp>,
     /// Named here so that a wake can read them without waiting for the head.
     pub signposts: Option<Signposts>,
+    /// Named here and nowhere else, so a head that is found without its row has none.
+    pub hot_set: Option<Box<HotSet>>,
+}
+
+/// A reference's last two fields, as they are stored. The first two cases have the bytes of an `Option<Signposts>`, which
+/// is all that older rows, commands and backups have there.
+#[derive(Serialize, Deserialize)]
+enum Aids<H> {
+    None,
+    Signposts(Signposts),
+    HotSet(Option<Signposts>, H),
+}
+
+impl Serialize for HeadRef {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let Self { object, position, floor, page_count, stored_bytes, due, signposts, hot_set } = self;
+        let aids = match hot_set {
+            Some(hot_set) => Aids::HotSet(*signposts, hot_set),
+            None => signposts.map_or(Aids::None, Aids::Signposts),
+        };
+        (object, position, floor, page_count, stored_bytes, due, aids).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for HeadRef {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let (object, position, floor, page_count, stored_bytes, due, aids) =
+            Deserialize::deserialize(deserializer)?;
+        let (signposts, hot_set) = match aids {
+            Aids::None => (None, None),
+            Aids::Signposts(signposts) => (Some(signposts), None),
+            Aids::HotSet(signposts, hot_set) => (signposts, Some(hot_set)),
+        };
+        Ok(Self { object, position, floor, page_count, stored_bytes, due, signposts, hot_set })
+    }
 }
 
 impl HeadRef {
@@ -35,6 +77,16 @@ impl HeadRef {
     pub const DUE_AT_ONCE: Timestamp = Timestamp(0);
     /// How much of the file's start a head carries. Small tables made with the database have their only page there.
     pub const FILE_START_BYTES: usize = 128 << 10;
+    /// A database of up to this size takes a wake one more request at most, so it needs no hot set.
+    pub const SMALL_BYTES_MAX: usize = 256 << 10;
+
+    pub fn hot_pages(&self) -> Option<HotObject> {
+        self.hot_set.as_ref()?.pages
+    }
+
+    pub fn habit(&self) -> Habit {
+        self.hot_set.as_ref().map(|hot_set| hot_set.habit).unwrap_or_default()
+    }
 }
 
 /// An object that is a hash table from clues to pages.

@@ -146,6 +146,11 @@ impl TreeShape {
             .collect()
     }
 
+    /// Whether an interior page is of the second kind, whose trees are keyed by numbers that are mostly given out in order.
+    pub fn is_keyed_by_number(&self, page: PageNo, bytes: &[u8]) -> bool {
+        bytes.get(self.kind_offset(page)) == Some(&self.interior_kinds[1])
+    }
+
     /// The chains that a page's cells go on in, in key order.
     pub fn chains(&self, page: PageNo, bytes: &[u8]) -> Vec<Chain> {
         let kind = bytes.get(self.kind_offset(page));

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, Position, Signposts, Timestamp};
+use tidewell_core::{Format, HotSet, Position, Signposts, Timestamp};
 
 use crate::{Epoch, Extent, Manifest, ObjectId, Point, signposts};
 
@@ -187,6 +187,13 @@ impl Ledger {
         let own = signposts.filter(|signposts| signposts.owner.is_none())?;
         self.own(signposts::object(&own), signposts::object_bytes(&own));
         Some(signposts::object(&own))
+    }
+
+    /// Gives its object, unless it has none or that is an ancestor's.
+    pub fn own_hot_set(&mut self, hot_set: Option<&HotSet>) -> Option<ObjectId> {
+        let own = hot_set?.pages.filter(|object| object.owner.is_none())?;
+        self.own(own.into(), own.length.into());
+        Some(own.into())
     }
 
     /// Volumes must be unbound.

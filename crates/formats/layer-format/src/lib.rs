@@ -5,6 +5,7 @@
 //! - A snapshot keeps pages in *groups*: an interior page with all that is below it, a section of a long chain of
 //!   overflow pages, or else a bucket of page numbers. A group is a short stack of *blocks*, an image layer under delta layers, all fetched in one round.
 //! - *Signposts* lead from a value that is sought to its group, and are read beside the head.
+//! - A *hot set* has copies of the pages that sessions read, and is read beside the head too.
 //! - A *checkpoint* folds records into a new snapshot. It places pages, and merges the stacks that need it.
 //! - A head's *ledger* lists earlier snapshots and their records, which are the history, and every object that the
 //!   database owns. No wake reads it.
@@ -19,6 +20,8 @@ mod entry;
 mod error;
 mod fold;
 mod head;
+mod heat;
+mod hot;
 mod large;
 mod ledger;
 mod manifest;
@@ -35,6 +38,8 @@ pub use entry::{Entry, Kind};
 pub use error::{Error, ObjectName, Result};
 pub use fold::{find_in, flatten, fold};
 pub use head::{Epoch, Point, Root};
+pub use heat::{BANDS, Heat, Tree};
+pub use hot::{BlockId, Clipping, HotPage, HotPart};
 pub use large::LargeManifest;
 pub use ledger::{Ledger, Retention, Volume};
 pub use manifest::{Crown, Manifest, Outline, Pack, WakeSet};

@@ -38,7 +38,7 @@ pub struct Crown {
     pub wide: Vec<PageNo>,
     /// Where a chain takes several groups: each one's leader, in ascending order, and the next one's.
     pub sequels: Vec<(PageNo, PageNo)>,
-    /// Pages that earlier wakes needed, the latest first.
+    /// Pages that earlier wakes needed first, from before there were hot sets. Nothing adds to them.
     pub learned: Vec<PageNo>,
 }
 

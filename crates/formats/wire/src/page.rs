@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Clue, DatabaseId, HeadRef, PageNo, Position, ReadClass, Timestamp};
+use tidewell_core::{Clue, DatabaseId, HeadRef, PageNo, PageSize, Position, ReadClass, Reads, Timestamp};
 
 use crate::Notice;
 use crate::row::Row;
@@ -44,10 +44,32 @@ pub struct Clues {
     pub team: Option<String>,
     pub head: HeadRef,
     pub clues: Vec<Clue>,
+    pub page_size: PageSize,
+    /// It reads no table, as a client's first statements on a new connection don't. A session is likely to follow.
+    pub is_preamble: bool,
 }
 
 impl Notice for Clues {
     const METHOD: u16 = 0x0320;
+}
+
+/// What a wake's statements have read. The first of these says that the wake may be a session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trail {
+    pub database: DatabaseId,
+    pub statements: Vec<Reads>,
+}
+
+impl Notice for Trail {
+    const METHOD: u16 = 0x0321;
+}
+
+/// A wake that may have something to teach is about to be suspended at this position. Answers once what it taught is safe.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndWake {
+    /// What is left of its trail.
+    pub trail: Trail,
+    pub position: Position,
 }
 
 /// Reads pages, each at a committed position. The server waits until it has applied that much.
@@ -151,6 +173,7 @@ pub struct WakeRoom {
 
 crate::calls! {
     0x0330: RoomForWakes => WakeRoom;
+    0x0322: EndWake => ();
     0x0300: Prepare => ();
     0x0303: ReadPages => Result<Pages, PageError>;
     0x0304: Describe => Result<Description, PageError>;

@@ -34,8 +34,8 @@ pub use files::{ChangedPage, Commit};
 pub use memory::MemoryStorage;
 pub use pool::Spares;
 pub use prefetch::{
-    KEY_COLUMNS_MAX, KeyPart, Predictor, PrefetchMeter, clue, clues, fields, follow_route, key_parts,
-    read_varint,
+    KEY_COLUMNS_MAX, KeyPart, Predictor, PrefetchMeter, clue, clues, fields, follow_route, is_preamble,
+    key_parts, read_varint,
 };
 pub use session::{Access, CommitMark, CursorChunk, Report, Session};
 pub use sql::{Token, quoted, tokens};

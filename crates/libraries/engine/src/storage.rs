@@ -51,6 +51,9 @@ pub trait Snapshot: Send + Sync {
     /// Starts to fetch one page, with any that [`crate::follow_route`] leads to from it. A `read` in the same class
     /// should join that fetch.
     fn fetch_along(&self, _page: PageNo, _class: ReadClass, _route: Bytes) {}
+
+    /// Says which pages a statement has read or written, without the guesses that were made for it. A scan lists none.
+    fn note_statement(&self, _pages: &[PageNo], _writes: bool, _ends_transaction: bool) {}
 }
 
 /// Dropping it releases the lock.

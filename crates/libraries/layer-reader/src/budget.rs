@@ -76,6 +76,18 @@ impl Share {
         left.max(self.budget.transfer_bytes_max() / 2)
     }
 
+    /// How much warm-ups may hold just now: what is left once the cache has what it uses, up to half of its capacity.
+    pub(crate) fn room_for_warm_ups(&self) -> u64 {
+        let Budget { bytes, cache_step_bytes, .. } = *self.budget;
+        let cache_bytes =
+            self.budget.cache.bytes().min(CACHE_STEPS / 2 * cache_step_bytes) + 2 * cache_step_bytes;
+        bytes.saturating_sub(self.others_bytes() + cache_bytes)
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     fn others_bytes(&self) -> u64 {
         self.budget.used_bytes.load(Relaxed) - self.bytes
     }

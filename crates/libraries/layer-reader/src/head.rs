@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewell_core::{
-    DatabaseId, Format, FormatError, HeadRef, ObjectRef, PageNo, PageSize, Position, Timestamp, checksum,
+    DatabaseId, Format, FormatError, HeadRef, ObjectRef, PageSize, Position, Timestamp, checksum,
 };
 use tidewell_layer_format::{
     Epoch, Error, Extent, Ledger, Manifest, ObjectId, Point, Records, Result, Root, in_object, word,
@@ -161,12 +161,6 @@ impl Head {
         self.root.page_size
     }
 
-    /// Whether any of a wake's first pages cost it a request, as they would the next.
-    pub async fn lacks_any(&self, touched: &[PageNo]) -> Result<bool> {
-        let snapshot = self.shelf.lazy_reader(self.root.epoch.snapshot).await?.snapshot;
-        Ok(touched.iter().any(|&page| page.0 <= snapshot.outline.page_count && !snapshot.carries(page)))
-    }
-
     pub fn is_settled(&self) -> bool {
         !self.is_deep && self.root.epoch.extents().all(|extent| extent.object == self.root.id)
     }
@@ -184,7 +178,9 @@ impl Head {
         let Shelf { store, database, .. } = &self.shelf;
         if self.root.author != *database {
             let reader = self.shelf.lazy_reader(self.root.epoch.snapshot).await?;
-            return Ok(Arc::new(Ledger::inherited(&self.root.epoch, &reader.snapshot, self.root.signposts)));
+            let mut ledger = Ledger::inherited(&self.root.epoch, &reader.snapshot, self.root.signposts);
+            ledger.own_hot_set(self.reference.hot_set.as_deref());
+            return Ok(Arc::new(ledger));
         }
         load_piece(self.ledger_extent(), store, *database, |bytes| Ledger::decode(&bytes)).await
     }

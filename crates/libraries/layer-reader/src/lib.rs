@@ -18,6 +18,7 @@ mod store;
 mod transfers;
 pub mod usage;
 mod view;
+mod warm;
 
 pub use budget::Share;
 pub use cache::{Cache, Cached, Key};
@@ -30,6 +31,7 @@ pub use store::{Store, StoreOptions};
 use tidewell_layer_format::{Error, Result};
 
 pub use view::{Span, View};
+pub use warm::{Forest, Plan, Recalled};
 
 /// Runs work that would hold up other tasks: compression, and reads of a spool.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {

@@ -52,7 +52,7 @@ pub async fn load_piece<T: Cached>(
     store.load(extent.cache_key(database), begin).await
 }
 
-/// Reads it from the disk's cache, or else from the object at `key`. The disk then keeps it if `keep` says so, or
+/// Reads it from the disk's cache or a warm-up, or else from the object at `key`. The disk then keeps it if `keep` says so, or
 /// if memory has lately lost it.
 pub async fn transfer_piece<T>(
     extent: Extent,
@@ -68,7 +68,10 @@ pub async fn transfer_piece<T>(
     {
         return decode(piece).map_err(in_object(&key));
     }
-    let sealed = transfer.get_range(&key, extent.range()).await?;
+    let sealed = match Box::pin(transfer.store.warmed(database, extent)).await {
+        Some(sealed) => sealed,
+        None => transfer.get_range(&key, extent.range()).await?,
+    };
     let decoded = extent.unseal(sealed.clone()).and_then(decode).map_err(in_object(&key))?;
     if let Some(disk) = disk.filter(|disk| keep || disk.is_repeat(place)) {
         disk.keep(place, sealed);

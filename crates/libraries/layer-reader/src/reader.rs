@@ -113,6 +113,10 @@ impl Reader {
             self.count(|usage| usage.read_some(Predictor::WakeSet, page.0, entry.bytes.len() as u64));
             return Ok(entry);
         }
+        self.clipped_or(page, self.image_in_group(page)).await
+    }
+
+    async fn image_in_group(&self, page: PageNo) -> Result<Entry> {
         let bucket = GroupKey::bucket_of(page, self.size());
         let crown = &self.snapshot.outline.crown;
         let in_no_group = [&crown.upper, &crown.wide].iter().any(|pages| pages.binary_search(&page).is_ok());
@@ -161,13 +165,15 @@ impl Reader {
         let cached = |extent: Extent| self.store.cache().get::<Block>(extent.cache_key(self.database));
         let mut groups: Vec<_> = self.snapshot.habits.recent.lock().iter().map(|recent| recent.0).collect();
         groups.retain(|&group| self.snapshot.missing_part_for_group(group).is_none());
-        let mut stacks =
-            groups.into_iter().filter_map(|it| self.extents(it).map(cached).collect::<Option<Vec<_>>>());
-        stacks.find_map(|stack| self.find_in(&stack, page).transpose()).transpose()
+        let search = |group| {
+            let stack: Vec<_> = self.extents(group).map(cached).collect::<Option<_>>()?;
+            self.find_in(&stack, page).transpose().inspect(|_| self.note_found(page, group))
+        };
+        groups.into_iter().find_map(search).transpose()
     }
 
     /// Only a guess, if the table isn't loaded there.
-    fn group_led_by(&self, page: PageNo) -> Option<GroupKey> {
+    pub(crate) fn group_led_by(&self, page: PageNo) -> Option<GroupKey> {
         let is_unknown = |group| self.snapshot.missing_part_for_group(group).is_some();
         GroupKey::led_by(page).filter(|&group| is_unknown(group) || self.snapshot.table.has(group))
     }
@@ -234,12 +240,13 @@ impl Reader {
         load_piece(extent, &self.store, self.database, Sheet::decode).await
     }
 
-    fn extents(&self, group: GroupKey) -> impl Iterator<Item = Extent> {
+    pub fn extents(&self, group: GroupKey) -> impl Iterator<Item = Extent> {
         self.snapshot.table.stack(group).map(|row| self.snapshot.layer(row).extent)
     }
 
     async fn block(&self, extent: Extent) -> Result<Arc<Block>> {
         let begin = |transfer| {
+            self.note_miss(extent);
             let is_awake = self.snapshot.habits.fetches.fetch_add(1, Relaxed) >= FETCHES_BEFORE_DISK;
             transfer_piece(
                 extent,
@@ -279,6 +286,7 @@ impl Reader {
         let found = self.find_in(&self.stack(group).await?, page)?;
         let habits = &self.snapshot.habits;
         if found.is_some() {
+            self.note_found(page, group);
             self.count(|usage| self.extents(group).for_each(|extent| usage.read(extent)));
         }
         if found.is_some() && habits.recent.lock().iter().all(|recent| recent.0 != group) {
@@ -287,7 +295,7 @@ impl Reader {
         Ok(found)
     }
 
-    fn find_in(&self, stack: &[Arc<Block>], page: PageNo) -> Result<Option<Entry>> {
+    pub(crate) fn find_in(&self, stack: &[Arc<Block>], page: PageNo) -> Result<Option<Entry>> {
         find_in(stack, page, self.size())
     }
 }

@@ -15,6 +15,7 @@ use crate::budget::Budget;
 use crate::scheduler::{Request, Scheduler, Ticket};
 use crate::transfers::Transfers;
 use crate::usage::Totals;
+use crate::warm::WarmUps;
 use crate::{Cache, DiskCache, Load, Share, Tenant};
 
 /// Uploads, listings and deletions that nobody waits for.
@@ -36,6 +37,12 @@ pub struct StoreOptions {
     pub volume_entries: usize,
     /// A manifest that would be longer is stored in parts.
     pub manifest_bytes_max: usize,
+    /// The most of a database's groups that a wake fetches on speculation.
+    pub warm_bytes: u64,
+}
+
+impl StoreOptions {
+    pub const WARM_MB: u64 = 144;
 }
 
 impl Default for StoreOptions {
@@ -47,6 +54,7 @@ impl Default for StoreOptions {
             work_bytes: 512 << 20,
             volume_entries: 128,
             manifest_bytes_max: 512 << 10,
+            warm_bytes: Self::WARM_MB << 20,
         }
     }
 }
@@ -68,6 +76,7 @@ struct Shared {
     background: Semaphore,
     work_mib: Semaphore,
     prefetched: Arc<Totals>,
+    warm_ups: WarmUps,
 }
 
 struct Caches {
@@ -93,6 +102,7 @@ impl Store {
         let shared = Shared {
             client: client.into(),
             scheduler: Scheduler::new(&budget),
+            warm_ups: WarmUps::new(budget.share()),
             budget,
             background: Semaphore::new(BACKGROUND_CALLS),
             work_mib: Semaphore::new((options.work_bytes >> 20) as usize),
@@ -183,6 +193,14 @@ impl Store {
         self.class.serves_a_statement() && self.shared.scheduler.has_slack(self.tenant)
     }
 
+    pub fn warm_bytes(&self) -> u64 {
+        self.shared.options.warm_bytes
+    }
+
+    pub(crate) fn warm_ups(&self) -> &WarmUps {
+        &self.shared.warm_ups
+    }
+
     pub fn class(&self) -> ReadClass {
         self.class
     }
@@ -202,6 +220,7 @@ impl Store {
     /// Drops all that is cached of a database.
     pub fn evict(&self, database: DatabaseId) {
         self.transfers().disown(database);
+        self.end_warm_up(database);
         self.cache().evict(database);
         self.disk().inspect(|disk| disk.evict(database));
     }

@@ -15,16 +15,20 @@ pub enum Predictor {
     Sequels,
     Bucket,
     Directory,
+    HotPages,
+    HotGroups,
 }
 
 impl Predictor {
-    pub const ALL: [(Self, &str); 6] = [
+    pub const ALL: [(Self, &str); 8] = [
         (Self::WakeSet, "wake_set"),
         (Self::HeadParts, "head_parts"),
         (Self::Signposts, "signposts"),
         (Self::Sequels, "sequels"),
         (Self::Bucket, "bucket"),
         (Self::Directory, "directory"),
+        (Self::HotPages, "hot_pages"),
+        (Self::HotGroups, "hot_groups"),
     ];
 }
 

@@ -158,6 +158,7 @@ pub async fn discover(
         stored_bytes: 0,
         due: Some(HeadRef::DUE_AT_ONCE),
         signposts: root.signposts,
+        hot_set: None,
     };
     let ledger = Head::open(store, database, &reference).await?.whole_ledger().await?;
     reference.stored_bytes = ledger.needed_bytes() + length;

@@ -5,10 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_core::{Format, Generation, HeadRef, ObjectRef, Position, Signposts, Timestamp, checksum};
+use tidewell_core::{
+    Format, Generation, HeadRef, HotSet, ObjectRef, Position, Signposts, Timestamp, checksum,
+};
 use tidewell_layer_format::{Epoch, Extent, Ledger, Manifest, ObjectId, Point, Result, Retention, Root};
-use tidewell_layer_reader::{CacheKey, Head, Key, Shelf, Snapshot, StoredChunk};
+use tidewell_layer_reader::{CacheKey, Head, Key, Reader, Shelf, Snapshot, StoredChunk};
 
+use crate::lesson::{Lesson, relearn};
 use crate::merge::BLOCKS_AT_REST;
 
 /// The most log that a settled head carries, since every wake has to index it.
@@ -26,7 +29,8 @@ pub(crate) struct Draft {
     closed_an_epoch: bool,
     signposts: Option<Signposts>,
     images_surveyed: u64,
-    /// Volumes, and chunks too large for the head, each an object of its own, not yet uploaded.
+    pub hot_set: Option<HotSet>,
+    /// Volumes, a hot set, and chunks too large for the head, each an object of its own, not yet uploaded.
     apart: Vec<(ObjectId, Bytes)>,
     inline_chunks: Vec<(Extent, Bytes)>,
 }
@@ -44,6 +48,7 @@ impl Draft {
             closed_an_epoch: false,
             signposts: None,
             images_surveyed: 0,
+            hot_set: None,
             apart: Vec::new(),
             inline_chunks: Vec::new(),
             shelf,
@@ -59,12 +64,25 @@ impl Draft {
         ledger.own(head.root.id, head.object_bytes());
         let blank = Self::first(head.shelf.clone(), generation, epoch.start, head.reference.floor);
         let Root { signposts, images_surveyed, .. } = *head.root;
-        Ok(Self { epoch, snapshot: reader.snapshot, ledger, signposts, images_surveyed, ..blank })
+        let hot_set = head.reference.hot_set.as_deref().cloned();
+        Ok(Self { epoch, snapshot: reader.snapshot, ledger, signposts, images_surveyed, hot_set, ..blank })
     }
 
     /// Replaces the signposts with those of a survey that was made at this count of images.
     pub fn signpost(&mut self, signposts: Option<Signposts>, images_surveyed: u64) {
         (self.signposts, self.images_surveyed) = (signposts, images_surveyed);
+    }
+
+    /// Brings the hot set up to date with the snapshot, and with what a wake has taught.
+    pub async fn learn(&mut self, lesson: Option<Arc<Lesson>>) -> Result<()> {
+        let Shelf { store, database, .. } = &self.shelf;
+        let reader =
+            Reader { store: store.background(), database: *database, snapshot: self.snapshot.clone() };
+        let made_for = (self.epoch.start.position, self.id.generation);
+        let (hot_set, object) = Box::pin(relearn(&reader, made_for, self.hot_set.as_ref(), lesson)).await?;
+        self.hot_set = hot_set;
+        self.apart.extend(object);
+        Ok(())
     }
 
     fn inline(&mut self, piece: &[u8]) -> Extent {
@@ -151,6 +169,7 @@ impl Draft {
         let floor = self.ledger.expire(&self.epoch, self.floor, self.closed_an_epoch, retention);
         let packs =
             self.snapshot.own_packs().map(|pack| pack.id).chain(self.ledger.own_signposts(self.signposts));
+        let packs = packs.chain(self.ledger.own_hot_set(self.hot_set.as_ref()));
         let used: BTreeSet<_> =
             packs.chain(self.epoch.extents().map(|piece| piece.object)).chain([self.id]).collect();
         self.ledger.discard_unused(&used, Timestamp(retention.now.0 + retention.grace_ms));
@@ -182,8 +201,9 @@ impl Draft {
         let Point { position, page_count, .. } = self.epoch.end();
         let stored_bytes = self.ledger.needed_bytes() + object.length + u64::from(ledger_length);
         let due = self.ledger.due(Timestamp(0), retention);
+        let (signposts, hot_set) = (self.signposts, self.hot_set.map(Box::new));
         let reference =
-            HeadRef { object, position, floor, page_count, stored_bytes, due, signposts: self.signposts };
+            HeadRef { object, position, floor, page_count, stored_bytes, due, signposts, hot_set };
         let is_deep = self.closed_an_epoch && self.snapshot.table.deeper_than(BLOCKS_AT_REST);
         let mut head = Head { shelf: self.shelf, root: root.clone(), reference, is_deep };
         if !head.is_settled() {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{
-    DatabaseId, Format, Generation, HeadRef, ObjectRef, PageNo, Position, Signposts, Timestamp,
+    DatabaseId, Format, Generation, HeadRef, HotSet, ObjectRef, PageNo, Position, Signposts, Timestamp,
 };
 use tidewell_layer_format::{
     Chunk, Epoch, Ledger, ObjectId, Outline, Point, Records, Result, Retention, in_object, signposts,
@@ -50,7 +50,6 @@ impl Import {
             generation: GENERATION,
             blocks_max: BLOCKS_AT_REST,
             roots: Some(roots),
-            learned: Vec::new(),
         };
         let reader = Reader { snapshot: Arc::new(checkpoint.run().await?), ..base };
         Ok(Self(Trees { reader, source: Source::Import(spool) }))
@@ -69,7 +68,11 @@ impl Import {
         let mut draft = Draft::first(shelf, GENERATION, start, start.position);
         draft.restate(snapshot);
         draft.signpost(signposts, images);
-        let head = finish(draft).await;
+        let head = async {
+            draft.learn(None).await?;
+            finish(draft).await
+        };
+        let head = head.await;
         store.evict(database);
         head
     }
@@ -82,6 +85,7 @@ pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Res
     let snapshot = head.shelf.reader(epoch.snapshot).await?.snapshot;
     // No pin holds an ancestor's signposts, so a branch's copy goes without until it is next written.
     let signposts = head.root.signposts.filter(|signposts| signposts.owner.is_none());
+    let hot_set = copy_hot_set(head, target).await;
     // Where it can, the store copies the head too.
     let new_head = position != head.reference.position
         || signposts != head.root.signposts
@@ -100,18 +104,31 @@ pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Res
     };
     let copies = stream::iter(objects).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect::<()>();
     if new_head {
-        return Ok(tokio::try_join!(fork(head, epoch, position, target, signposts, |_| None), copies)?.0);
+        let fork = fork(head, epoch, position, target, (signposts, hot_set), |_| None);
+        return Ok(tokio::try_join!(fork, copies)?.0);
     }
     copies.await?;
     let mut ledger = Ledger::inherited(epoch, &snapshot, signposts);
     ledger.own(head.root.id, head.object_bytes());
+    ledger.own_hot_set(hot_set.as_ref());
     Ok(HeadRef {
         object: ObjectRef { key: head.root.id.key(target), ..head.reference.object },
         floor: position,
         stored_bytes: ledger.needed_bytes(),
         due: (!head.is_settled()).then_some(HeadRef::DUE_AT_ONCE),
+        hot_set: hot_set.map(Box::new),
         ..head.reference
     })
+}
+
+/// No pin holds a hot set's pages, and a copy can do without them.
+async fn copy_hot_set(head: &Head, target: DatabaseId) -> Option<HotSet> {
+    let (Shelf { store, database, .. }, mut hot_set) = (&head.shelf, *head.reference.hot_set.clone()?);
+    if let Some(object) = hot_set.pages {
+        let (id, owner) = (ObjectId::from(object), object.owner.unwrap_or(*database));
+        hot_set.pages = store.copy(&id.key(owner), &id.key(target)).await.ok().map(|()| object);
+    }
+    Some(hot_set.reowned(|_| None))
 }
 
 /// Makes `child` a branch that uses this database's packs in place.
@@ -120,10 +137,8 @@ pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Res
 /// was made.
 pub async fn branch(head: &Head, position: Position, child: DatabaseId) -> Result<HeadRef> {
     let parent = head.shelf.database;
-    fork(head, &head.epoch_at(position).await?, position, child, head.root.signposts, |owner| {
-        owner.or(Some(parent))
-    })
-    .await
+    let aids = (head.root.signposts, head.reference.hot_set.as_deref().cloned());
+    fork(head, &head.epoch_at(position).await?, position, child, aids, |owner| owner.or(Some(parent))).await
 }
 
 async fn fork(
@@ -131,7 +146,7 @@ async fn fork(
     epoch: &Epoch,
     position: Position,
     child: DatabaseId,
-    signposts: Option<Signposts>,
+    (signposts, hot_set): (Option<Signposts>, Option<HotSet>),
     owner: impl Fn(Option<DatabaseId>) -> Option<DatabaseId>,
 ) -> Result<HeadRef> {
     let mut epoch = epoch.clone();
@@ -146,6 +161,7 @@ async fn fork(
     draft.restate(Arc::new(reader.snapshot.reowned(&owner).into()));
     let surveyed = if signposts == head.root.signposts { head.root.images_surveyed } else { 0 };
     draft.signpost(signposts.map(|it| Signposts { owner: owner(it.owner), ..it }), surveyed);
+    draft.hot_set = hot_set.map(|hot_set| hot_set.reowned(&owner));
     for (&(end, extent), chunk) in epoch.log.iter().zip(chunks) {
         if end.position <= position {
             draft.push_chunk(end, chunk.into());

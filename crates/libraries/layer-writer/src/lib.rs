@@ -10,6 +10,7 @@ mod large;
 #[cfg(test)]
 mod large_head_tests;
 mod layout;
+mod lesson;
 mod merge;
 mod multipart;
 mod pack;
@@ -24,6 +25,7 @@ mod wake_set;
 pub use discover::{Candidate, Packs, discover, is_undercut};
 pub use fork::{Import, branch, copy_to};
 pub use large::LargeWriter;
+pub use lesson::Lesson;
 pub use scan::to_spool;
 pub use signposts::SignpostWriter;
 pub use spool::Spool;

@@ -17,18 +17,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_core::{
-    Body, DatabaseId, Generation, HeadRef, PageNo, PageSize, PinId, Position, ReadClass, Record, Timestamp,
-    TreeShape,
+    Body, DatabaseId, Generation, HeadRef, PageSize, PinId, Position, ReadClass, Record, Timestamp, TreeShape,
 };
-use tidewell_layer_format::{
-    Block, Chunk, Error, GroupKey, Manifest, Point, Records, Result, Retention, Sheet,
-};
+use tidewell_layer_format::{Block, Chunk, Error, GroupKey, Point, Records, Result, Retention, Sheet};
 use tidewell_layer_reader::{CacheKey, Head, Reader, Shelf, Snapshot, Span, Store, View, large};
 
 use crate::checkpoint::{Changes, Checkpoint};
 use crate::draft::{Draft, INLINE_LOG_BYTES};
+use crate::lesson::Lesson;
 use crate::merge::{BLOCKS_ACTIVE, BLOCKS_AT_REST};
-use crate::wake_set::{self, LEARNED_MAX};
 
 /// A span of records is closed at this size in memory, which bounds a checkpoint and a read of history.
 const SPAN_BYTES_MAX: usize = 128 << 20;
@@ -56,8 +53,8 @@ pub struct Upload<'a> {
     pub retention: &'a Retention,
     /// For a database whose snapshot has none yet, or one that says nothing of overflow.
     pub shape: Option<TreeShape>,
-    /// The first pages that this wake read.
-    pub touched: &'a [PageNo],
+    /// What this wake has read, for the hot set.
+    pub lesson: Option<Arc<Lesson>>,
     pub scratch: &'a Path,
 }
 
@@ -335,11 +332,14 @@ impl Timeline {
             }
             draft.begin_epoch(span.end(), snapshot);
         } else if upload.depth == Depth::Settle {
-            draft.restate(relearned(&base, upload.touched).await?);
+            draft.restate(base.snapshot);
             draft.gather_log().await?;
             chunks.by_ref().for_each(|(end, chunk)| draft.push_inline(end, chunk.into()));
         }
         chunks.for_each(|(end, chunk)| draft.push_chunk(end, chunk));
+        if upload.lesson.is_some() || upload.depth == Depth::Settle && draft.hot_set.is_some() {
+            draft.learn(upload.lesson).await?;
+        }
         draft.finish(upload.retention).await
     }
 
@@ -386,7 +386,6 @@ impl Timeline {
     async fn fold(&self, mut base: Reader, span: &Span, upload: &Upload<'_>) -> Result<Arc<Snapshot>> {
         let size = self.shelf.page_size;
         let shape = base.snapshot.outline.shape.filter(|shape| shape.overflow.is_some()).or(upload.shape);
-        let learned = learned(&base.snapshot, upload.touched);
         let changes = match span {
             Span::Records(records) => {
                 Changes::of_records(records.clone(), records.end(), size, shape).await?
@@ -409,7 +408,7 @@ impl Timeline {
         };
         let blocks_max = if upload.depth == Depth::Settle { BLOCKS_AT_REST } else { BLOCKS_ACTIVE };
         let (page_count, generation) = (span.end().page_count, upload.generation);
-        Checkpoint { base, changes, page_count, shape, generation, blocks_max, roots: None, learned }
+        Checkpoint { base, changes, page_count, shape, generation, blocks_max, roots: None }
             .run()
             .await
             .map(Arc::new)
@@ -502,23 +501,4 @@ async fn borrow_across_groups(records: &Records, base: &Reader) -> Result<bool> 
         }
     }
     Ok(false)
-}
-
-/// The pages to learn: those just touched that the wake set has for no other reason, then those learned before.
-fn learned(snapshot: &Snapshot, touched: &[PageNo]) -> Vec<PageNo> {
-    let before = &snapshot.outline.crown.learned;
-    let worthwhile = |page: &&PageNo| before.contains(page) || !snapshot.carries(**page);
-    let mut pages: Vec<_> = touched.iter().filter(worthwhile).take(LEARNED_MAX / 2).copied().collect();
-    pages.extend(before.iter().filter(|page| !pages.contains(page)).collect::<Vec<_>>());
-    pages.truncate(LEARNED_MAX);
-    pages
-}
-
-async fn relearned(base: &Reader, touched: &[PageNo]) -> Result<Arc<Snapshot>> {
-    let mut outline = base.snapshot.outline.clone();
-    outline.crown.learned = learned(&base.snapshot, touched);
-    let wake_set = wake_set::gather(&outline, |page| base.image(page)).await?;
-    Ok(Arc::new(
-        Manifest::assemble(&outline, &base.snapshot.table, wake_set, base.store.manifest_bytes_max()).into(),
-    ))
 }

@@ -1,7 +1,7 @@
 //! Chooses the pages that travel with the head.
 //!
 //! In order of worth: the first tree, which describes the others, with its overflow; each tree's root and right edge,
-//! where appends land; the upper interior pages; what earlier wakes needed; the start of the file; and wide interior pages.
+//! where appends land; the upper interior pages; the start of the file; and wide interior pages.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::Future;
@@ -14,7 +14,6 @@ use crate::layout::DEPTH_MAX;
 use crate::layout::chains::is_short;
 
 const BYTES_MAX: usize = 2 << 20;
-pub(crate) const LEARNED_MAX: usize = 24;
 /// A split at the right edge rebalances this many pages.
 const EDGE_LEAVES: usize = 3;
 const NARROW_PAGES_MAX: usize = 16;
@@ -77,9 +76,7 @@ pub(crate) async fn gather<F: Future<Output = Result<Entry>>>(
     }
     let file_start =
         (1..=(HeadRef::FILE_START_BYTES / outline.page_size.bytes()) as u32).map(PageNo).collect();
-    for pages in [crown.learned.clone(), file_start] {
-        set.add(pages).await?;
-    }
+    set.add(file_start).await?;
     set.add_whole(&unseen.into_iter().filter(|_| all_fit).collect::<Vec<_>>()).await?;
     set.add_whole(&crown.wide).await?;
     let (broad, first) = set.entries.into_iter().partition(|(page, _)| set.broad.contains(page));

@@ -66,7 +66,7 @@ impl Story {
             generation,
             retention,
             shape: None,
-            touched: &[],
+            lesson: None,
             scratch,
         };
         self.timeline.recorded(self.timeline.upload(upload).await.unwrap());

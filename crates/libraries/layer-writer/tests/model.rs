@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use object_store::memory::InMemory;
@@ -54,6 +55,8 @@ struct Database {
     /// Each pin's position, and the commit that it waits to see uploaded, if it ever goes.
     pins: Vec<(Position, Option<Position>)>,
     uploads: Vec<(PinId, Position)>,
+    /// What has been read since the last upload.
+    lesson: Option<Lesson>,
 }
 
 impl Database {
@@ -131,7 +134,7 @@ impl World {
     async fn add(&mut self, id: DatabaseId, head: Option<HeadRef>, state: (Timestamp, Arc<Vec<Bytes>>)) {
         let timeline = Timeline::open(&self.store, id, size(), head.as_ref()).await.unwrap();
         let states = BTreeMap::from([(timeline.applied().position, state)]);
-        let (log, pins, uploads) = Default::default();
+        let (log, pins, uploads, lesson) = Default::default();
         self.databases.push(Database {
             id,
             timeline,
@@ -141,6 +144,7 @@ impl World {
             log,
             pins,
             uploads,
+            lesson,
         });
     }
 
@@ -231,17 +235,17 @@ impl World {
 
     async fn upload(&mut self, at: usize, depth: Depth, recorded: bool) {
         let retention = &self.retention(at);
-        let touched = &[PageNo(self.rng.random_range(1..3000))];
         let database = &mut self.databases[at];
         let (generation, scratch) = (database.generation, &std::env::temp_dir());
         let log_bytes_max = *[1, 20_000, usize::MAX].choose(&mut self.rng).unwrap();
+        let lesson = database.lesson.take().map(Arc::new);
         let upload = |depth| Upload {
             depth,
             log_bytes_max,
             generation,
             retention,
             shape: Some(SHAPE),
-            touched,
+            lesson: lesson.clone(),
             scratch,
         };
         if depth == Depth::Checkpoint && self.rng.random() {
@@ -268,6 +272,9 @@ impl World {
     async fn crash(&mut self, at: usize) {
         let database = &mut self.databases[at];
         self.store.evict(database.id);
+        if let Some(head) = database.head.as_ref().filter(|_| self.rng.random_ratio(3, 4)) {
+            self.store.warm_up(database.id, head);
+        }
         database.generation = database.generation.next();
         database.timeline =
             Timeline::open(&self.store, database.id, size(), database.head.as_ref()).await.unwrap();
@@ -310,12 +317,21 @@ impl World {
     }
 
     async fn check_some(&mut self, at: usize, position: Position) {
-        let database = &self.databases[at];
+        let database = &mut self.databases[at];
+        if let Some(head) = database.head.as_ref().filter(|_| self.rng.random_ratio(3, 4)) {
+            self.store.end_warm_up(database.id);
+            self.store.recall_pages(database.id, head);
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
         let (view, pages) =
             (database.timeline.view(position..=position).await.unwrap(), &database.states[&position].1);
         assert_eq!(view.page_count() as usize, pages.len());
-        for (number, page) in (1..).zip(pages.iter()).sample(&mut self.rng, 40) {
+        // Some pages are read every time, so that the hot set has them while they change.
+        let usual = (1..).zip(pages.iter()).skip(260).step_by(7).take(40);
+        for (number, page) in (1..).zip(pages.iter()).sample(&mut self.rng, 40).into_iter().chain(usual) {
             assert_eq!(view.read(PageNo(number)).await.unwrap(), page, "page {number} at {position}");
+            let reads = Reads { pages: vec![PageNo(number)], writes: false };
+            database.lesson.get_or_insert_default().note(&view.reader, &reads, self.rng.random());
         }
     }
 
@@ -421,7 +437,11 @@ fn every_kept_position_reads_right_and_nothing_leaks() {
             world.step().await;
         }
         world.drain().await;
+        let used = &world.store.prefetched()[usage::Predictor::HotPages as usize].used;
+        used.load(Relaxed)
     };
+    let read_from_hot_sets = &AtomicU64::new(0);
+    let run = |seed| async move { read_from_hot_sets.fetch_add(run(seed).await, Relaxed) };
     for seeds in seeds.chunks(8) {
         std::thread::scope(|scope| {
             for &seed in seeds {
@@ -431,4 +451,6 @@ fn every_kept_position_reads_right_and_nothing_leaks() {
             }
         });
     }
+    let bytes = read_from_hot_sets.load(Relaxed);
+    assert!(seeds.len() == 1 || bytes > 100_000, "only {bytes} bytes were read from hot sets");
 }

@@ -166,6 +166,9 @@ async fn give_up(database: &Database) -> bool {
         return claim.ownership.is(|phase| *phase == Phase::Leaving);
     };
     let page_count = primary.stop();
+    if asked {
+        database.pages.end_trail().await;
+    }
     primary.writer.row_changed(Row::clone(&claim.row()));
     // Even when the row has gone, this is what ends the writer and so releases the requests that wait for it.
     let end = tokio::select! {

@@ -9,7 +9,7 @@ use tidewell_log_client::{End, Writer};
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::page::{Clues, Description, Prepare};
-use tidewell_wire::row::Usage;
+use tidewell_wire::row::{Row, Usage};
 use tokio::time::Instant;
 
 use crate::claim::Claim;
@@ -59,13 +59,17 @@ fn prepare(
 
 /// Tells the page server what a request seeks, if it is one that may wake its database.
 pub fn send_clues<'a>(context: &Context, target: &Target, statements: impl Iterator<Item = &'a Stmt>) {
-    if let Some(placement) = &target.placement
-        && let Some(head) = placement.row.head.as_ref().filter(|head| head.signposts.is_some())
-        && let clues = tidewell_engine::clues(statements)
-        && !clues.is_empty()
-    {
+    let Some(placement) = &target.placement else { return };
+    let Some(head) = &placement.row.head else { return };
+    let mut is_preamble = None;
+    let note =
+        |stmt: &&Stmt| is_preamble = Some(is_preamble.unwrap_or(true) && tidewell_engine::is_preamble(stmt));
+    let clues = tidewell_engine::clues(statements.inspect(note));
+    let is_preamble = is_preamble.unwrap_or(false);
+    if is_preamble || head.signposts.is_some() && !clues.is_empty() {
+        let Row { id: database, page_size, ref team, .. } = placement.row;
         let notice =
-            Clues { database: target.database, team: placement.row.team.clone(), head: head.clone(), clues };
+            Clues { database, team: team.clone(), head: head.clone(), clues, page_size, is_preamble };
         context.page_link(&placement.page_server).notify(&notice);
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_core::{DatabaseId, PageNo, Position, ReadClass, Timestamp};
+use tidewell_core::{DatabaseId, Position, ReadClass};
 use tidewell_layer_writer::Timeline;
 use tidewell_log_client::Follower;
 use tidewell_wire::page::PageError;
@@ -16,17 +16,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::damage;
 use crate::keeper::{self, Keeper};
-use crate::lessons::Lessons;
+use crate::lessons::Pupil;
 use crate::memory::Share;
 use crate::schedule::Demands;
 use crate::server::Server;
 use crate::station::Assignment;
 use crate::{ingest, keeper::RETRY_PAUSE};
 
-/// How many of a wake's first pages are offered to the wake set.
-const TOUCHED_MAX: usize = 64;
-/// Long enough for a wake's first requests.
-const LESSON_MS: u64 = 2000;
 /// A read of an old position holds it for at least this long, and at most twice as long.
 const HOLD_TIME: Duration = Duration::from_secs(60);
 
@@ -54,6 +50,7 @@ pub struct Database {
     pub ingest_is_awaited: Notify,
     load_is_awaited: Notify,
     pub share: Share,
+    pub pupil: Pupil,
     notes: Mutex<Notes>,
 }
 
@@ -61,7 +58,6 @@ struct Notes {
     demands: Demands,
     /// The highest position that anyone has waited for.
     wanted: Position,
-    touched: Vec<PageNo>,
     /// The oldest position read in this period of `HOLD_TIME`, and in the one before.
     holds: [Option<Position>; 2],
     period_began: Instant,
@@ -80,7 +76,7 @@ impl Notes {
 
 impl Database {
     pub fn attach(server: &Arc<Server>, row: Row) -> Arc<Self> {
-        let (demands, wanted, touched, holds, upload_failure) = Default::default();
+        let (demands, wanted, holds, upload_failure) = Default::default();
         let database = Arc::new(Self {
             id: row.id,
             row: watch::Sender::new(Arc::new(row)),
@@ -90,14 +86,8 @@ impl Database {
             ingest_is_awaited: Notify::new(),
             load_is_awaited: Notify::new(),
             share: server.memory.share(),
-            notes: Mutex::new(Notes {
-                demands,
-                wanted,
-                touched,
-                holds,
-                period_began: Instant::now(),
-                upload_failure,
-            }),
+            pupil: server.lessons.pupil(),
+            notes: Mutex::new(Notes { demands, wanted, holds, period_began: Instant::now(), upload_failure }),
         });
         tokio::spawn(
             database.detached.clone().run_until_cancelled_owned(database.clone().run(server.clone())),
@@ -242,26 +232,6 @@ impl Database {
             return usize::MAX;
         }
         self.share.unuploaded_bytes() + if demands.memory_pressure { self.share.held_bytes() } else { 0 }
-    }
-
-    pub fn touch(&self, pages: impl IntoIterator<Item = PageNo>, lessons: &Lessons) {
-        let Notes { touched, demands, .. } = &mut *self.notes.lock();
-        if touched.is_empty()
-            && let row = self.row()
-            && lessons.admit(row.term, row.head.as_ref().map_or(0, |head| head.object.length))
-        {
-            demands.learn_at = Some(Timestamp(Timestamp::now().0 + LESSON_MS));
-            self.keeper_has_news.notify_one();
-        }
-        for page in pages {
-            if touched.len() < TOUCHED_MAX && !touched.contains(&page) {
-                touched.push(page);
-            }
-        }
-    }
-
-    pub fn touched(&self) -> Vec<PageNo> {
-        self.notes.lock().touched.clone()
     }
 
     /// Keeps the history floor at or below a position that an open snapshot reads.

@@ -15,11 +15,11 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures::future::{Either, select};
-use tidewell_core::{Generation, HeadRef, NodeName, PageNo, Position, Signposts, Timestamp, TreeShape};
+use tidewell_core::{Generation, HeadRef, NodeName, Position, Signposts, Timestamp, TreeShape};
 use tidewell_layer_format::Retention;
 use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{
-    Backlog, Depth, Listing, Timeline, Upload, delete_database, wants_survey, with_signposts,
+    Backlog, Depth, Lesson, Listing, Timeline, Upload, delete_database, wants_survey, with_signposts,
 };
 use tidewell_wire::catalog::{Answer, Applied, Command, Premises};
 use tidewell_wire::page::PageError;
@@ -43,8 +43,10 @@ pub trait Station {
     fn amend(&self, change: impl FnOnce(&mut Demands));
     /// The oldest position that an open snapshot reads.
     fn held(&self) -> Option<Position>;
-    /// The first pages that this wake read.
-    fn touched(&self) -> Vec<PageNo>;
+    /// Takes what this wake has read, if that is worth an upload.
+    fn lesson(&self) -> Option<Lesson> {
+        None
+    }
     fn report(&self, event: Event);
     /// Passes on a row from the catalog, or word that it is gone. This may end the keeper.
     fn learn(&self, row: Option<Row>);
@@ -96,6 +98,8 @@ pub enum Event {
         began: Timestamp,
         backlog: Backlog,
     },
+    /// A lesson that was due has been recorded, or given up.
+    Learned,
     Deleted(Deletion, usize),
 }
 
@@ -138,7 +142,10 @@ impl<'a, S: Station> Keeper<'a, S> {
             }
             let outcome =
                 match schedule::next_chore(&row, &timeline.backlog(), &station.demands(), station.now()) {
-                    Chore::Upload(depth) => Box::pin(self.upload(&row, depth)).await,
+                    Chore::Upload(depth) => {
+                        let lesson = (depth == Depth::Settle).then(|| station.lesson()).flatten();
+                        Box::pin(self.upload(&row, depth, lesson)).await
+                    }
                     Chore::Checkpoint => Box::pin(self.checkpoint()).await,
                     Chore::Tidy => Box::pin(self.tidy(&row)).await,
                     Chore::Learn => Box::pin(self.learn(&row)).await,
@@ -185,19 +192,20 @@ impl<'a, S: Station> Keeper<'a, S> {
         (retention, premises)
     }
 
-    fn plan<'b>(&'b self, depth: Depth, retention: &'b Retention, touched: &'b [PageNo]) -> Upload<'b> {
+    fn plan<'b>(&'b self, depth: Depth, retention: &'b Retention, lesson: Option<Lesson>) -> Upload<'b> {
         let Terms { scratch, shape, .. } = self.station.terms();
         let log_bytes_max = schedule::log_bytes_max(&self.timeline.backlog(), &self.station.demands());
-        Upload { depth, log_bytes_max, generation: self.generation, retention, shape, touched, scratch }
+        let lesson = lesson.map(Arc::new);
+        Upload { depth, log_bytes_max, generation: self.generation, retention, shape, lesson, scratch }
     }
 
     async fn checkpoint(&self) -> anyhow::Result<()> {
         let Self { station, timeline, .. } = *self;
-        let (turn, retention, touched) = (station.turn().await, &self.retention(&[]).0, &station.touched());
+        let (turn, retention) = (station.turn().await, &self.retention(&[]).0);
         timeline.close_span();
         let mut making = pin!(station.beside(async move {
             let _turn = turn;
-            timeline.checkpoint(self.plan(Depth::Checkpoint, retention, touched)).await
+            timeline.checkpoint(self.plan(Depth::Checkpoint, retention, None)).await
         }));
         // After a failed upload the checkpoint is still worth finishing.
         let mut uploaded = Ok(());
@@ -206,7 +214,7 @@ impl<'a, S: Station> Keeper<'a, S> {
             let due = self.standing(&row) == Standing::Holds
                 && schedule::log_is_due(&timeline.backlog(), &demands, now);
             if due && uploaded.is_ok() {
-                match select(pin!(self.upload(&row, Depth::Log)), making.as_mut()).await {
+                match select(pin!(self.upload(&row, Depth::Log, None)), making.as_mut()).await {
                     Either::Left((outcome, _)) => uploaded = outcome,
                     Either::Right((made, upload)) => {
                         uploaded = upload.await;
@@ -223,13 +231,13 @@ impl<'a, S: Station> Keeper<'a, S> {
         uploaded.and(made.map_err(Into::into))
     }
 
-    async fn upload(&self, row: &Row, depth: Depth) -> anyhow::Result<()> {
+    async fn upload(&self, row: &Row, depth: Depth, lesson: Option<Lesson>) -> anyhow::Result<()> {
         let Self { station, timeline, .. } = *self;
         let upload_age_ms = station.terms().upload_age_ms;
         let turn = station.turn().await;
         let (began, pins) = (station.now(), self.pins().await?);
-        let ((retention, premises), touched) = (self.retention(&pins), &station.touched());
-        let upload = self.plan(depth, &retention, touched);
+        let (retention, premises) = self.retention(&pins);
+        let upload = self.plan(depth, &retention, lesson);
         // The recorded head's garbage goes meanwhile. If that fails, it stays listed.
         let (head, _) = tokio::join!(timeline.upload(upload), self.delete_garbage());
         drop(turn);
@@ -293,13 +301,15 @@ impl<'a, S: Station> Keeper<'a, S> {
     }
 
     async fn learn(&self, row: &Row) -> anyhow::Result<()> {
-        self.station.amend(|demands| demands.learn_at = None);
-        match self.timeline.head() {
-            Some(head) if head.lacks_any(&self.station.touched()).await? => {
-                self.upload(row, Depth::Settle).await
-            }
-            _ => Ok(()),
-        }
+        let backlog = self.timeline.backlog();
+        let depth =
+            if backlog.settled && backlog.applied == backlog.uploaded { Depth::Settle } else { Depth::Log };
+        let outcome = match self.station.lesson() {
+            Some(lesson) => self.upload(row, depth, Some(lesson)).await,
+            None => Ok(()),
+        };
+        self.station.report(Event::Learned);
+        outcome
     }
 
     async fn record_survey(
@@ -343,7 +353,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         let (retention, premises) = self.retention(&pins);
         match timeline.retimed(&retention).await? {
             Some(head) => station.learn(Some(self.swap(row, head, premises).await?.0)),
-            None => self.upload(row, Depth::Settle).await?,
+            None => self.upload(row, Depth::Settle, None).await?,
         }
         Ok(())
     }

@@ -1,42 +1,184 @@
-//! Which wakes that only read may upload a head, so that its wake set learns their first pages.
+//! When a database's warm-up begins, and when what its wake has read goes into a new hot set.
 //!
-//! Such a *lesson* rebuilds and uploads the whole head, which costs more than the wake did. Databases that wake
-//! together are due for lessons together, in the middle of their storm. So a server has a steady allowance of bytes for
-//! lessons. One that is past it is dropped, and a later wake teaches the same.
+//! A compute reports a wake's reads once it shows signs of being a session, and otherwise only for one wake in
+//! eight. They are gathered into a *lesson*, which is uploaded when the session pauses, or with the head that settles it.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_core::Term;
+use tidewell_core::{DatabaseId, Habit, HeadRef, PageSize, Reads, Timestamp};
+use tidewell_layer_reader::Head;
+use tidewell_layer_writer::Lesson;
+use tidewell_wire::page::{EndWake, Trail};
+use tidewell_wire::row::Row;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
-const WAKES_A_LESSON: u64 = 8;
-/// About a twentieth of a core.
-const BYTES_PER_S: u64 = 4 << 20;
-/// What the requests and the catalog's entry for the smallest head are worth.
-const HEAD_BYTES_MIN: u64 = 64 << 10;
-const ADVANCE_MAX: Duration = Duration::from_secs(1);
+use crate::database::Database;
+use crate::server::Server;
 
+/// A lesson ends when its database has read nothing new for this long, and at the latest after a few times as long.
+const PAUSE_MS: u64 = 8000;
+const LESSON_MS_MAX: u64 = 60_000;
+/// For the copies of pages in all lessons. Past it, a lesson notes only which pages it lacks.
+const MEMORY_BYTES_MAX: usize = 96 << 20;
+/// A server's allowance for uploading lessons, which takes about a twentieth of a core. One past it is dropped, and a
+/// later wake teaches the same.
+const BYTES_PER_S: f64 = 48e6;
+const ADVANCE_MAX: Duration = Duration::from_secs(10);
+/// What the requests and the catalog's entry for the smallest are worth.
+const LESSON_BYTES_MIN: u64 = 750_000;
+/// Pages that take no more than this are fetched by every wake, since they cost about what one group does.
+const FEW_PAGES_BYTES_MAX: u32 = 256 << 10;
+
+/// What all of a server's lessons share.
 #[derive(Default)]
 pub struct Lessons {
     spent_until: Mutex<Option<Instant>>,
+    memory_bytes: Arc<AtomicUsize>,
+}
+
+/// One database's lesson so far.
+pub struct Pupil {
+    notes: Mutex<Notes>,
+    all_memory_bytes: Arc<AtomicUsize>,
+    /// Changes whenever the keeper has dealt with a lesson.
+    pub taught: watch::Sender<()>,
+}
+
+#[derive(Default)]
+struct Notes {
+    lesson: Lesson,
+    began: Option<Timestamp>,
+    was_session: bool,
+    has_ended: bool,
 }
 
 impl Lessons {
-    /// Whether this wake gives a lesson. One may overdraw the allowance, so that no size of head is shut out.
-    pub fn admit(&self, term: Term, head_bytes: u64) -> bool {
-        if term.0 % WAKES_A_LESSON != WAKES_A_LESSON / 2 {
-            return false;
-        }
+    /// One may overdraw the allowance, so that no size is shut out.
+    fn admit(&self, bytes: u64) -> bool {
         let (now, mut spent_until) = (Instant::now(), self.spent_until.lock());
         let from = spent_until.map_or(now, |until| until.max(now));
         let is_left = from < now + ADVANCE_MAX;
         if is_left {
-            let seconds = head_bytes.max(HEAD_BYTES_MIN) as f64 / BYTES_PER_S as f64;
-            *spent_until = Some(from + Duration::from_secs_f64(seconds));
+            *spent_until =
+                Some(from + Duration::from_secs_f64(bytes.max(LESSON_BYTES_MIN) as f64 / BYTES_PER_S));
         }
         is_left
     }
+
+    pub fn pupil(&self) -> Pupil {
+        Pupil {
+            notes: Mutex::default(),
+            all_memory_bytes: self.memory_bytes.clone(),
+            taught: watch::Sender::new(()),
+        }
+    }
+}
+
+impl Drop for Pupil {
+    fn drop(&mut self) {
+        self.all_memory_bytes.fetch_sub(self.notes.get_mut().lesson.memory_bytes(), Relaxed);
+    }
+}
+
+/// Begins a database's warm-up, unless it has begun or the head holds all of it.
+pub fn warm_up(
+    server: &Server,
+    (database, size): (DatabaseId, PageSize),
+    team: Option<&str>,
+    head: &HeadRef,
+) {
+    let store = server.store_for(team);
+    if head.page_count as usize * size.bytes() > HeadRef::SMALL_BYTES_MAX && store.warm_up(database, head) {
+        let head = head.clone();
+        tokio::spawn(async move {
+            let head = Head::open(&store, database, &head).await.ok()?;
+            head.shelf.lazy_reader(head.root.epoch.snapshot).await.ok()?.finish_warm_up().await;
+            Some(())
+        });
+    }
+}
+
+/// Fetches beside the head whatever a database's habit justifies before its first request is known.
+pub fn prepare(server: &Server, row: &Row, head: &HeadRef) {
+    if head.habit().is_eager() {
+        warm_up(server, (row.id, row.page_size), row.team.as_deref(), head);
+    } else if head.hot_pages().is_some_and(|object| object.length <= FEW_PAGES_BYTES_MAX) {
+        server.store_for(row.team.as_deref()).recall_pages(row.id, head);
+    }
+}
+
+pub async fn follow_trail(server: Arc<Server>, Trail { database, statements }: Trail) -> Option<()> {
+    let database = server.attached(database)?;
+    let (is_session, row) = (note(&database, &statements).await?, database.row());
+    let head = row.head.as_ref().filter(|head| is_session || head.habit() != Habit::Light)?;
+    warm_up(&server, (row.id, row.page_size), row.team.as_deref(), head);
+    Some(())
+}
+
+/// Adds statements to the lesson, and gives whether that is a session's.
+async fn note(database: &Database, statements: &[Reads]) -> Option<bool> {
+    let timeline = database.progress.borrow().loaded.clone()?.timeline;
+    let applied = timeline.applied().position;
+    let reader = timeline.view(applied..=applied).await.ok()?.reader;
+
+    let (Pupil { notes, all_memory_bytes, .. }, now) = (&database.pupil, Timestamp::now());
+    let mut notes = notes.lock();
+    let (before, may_copy) = (notes.lesson.memory_bytes(), all_memory_bytes.load(Relaxed) < MEMORY_BYTES_MAX);
+    statements.iter().for_each(|reads| notes.lesson.note(&reader, reads, may_copy));
+    all_memory_bytes.fetch_add(notes.lesson.memory_bytes() - before, Relaxed);
+    let (is_session, began) = (notes.lesson.is_session(), *notes.began.get_or_insert(now));
+    notes.was_session |= is_session;
+    drop(notes);
+
+    if is_session {
+        let learn_at = Timestamp((now.0 + PAUSE_MS).min(began.0 + LESSON_MS_MAX));
+        let mut is_first = false;
+        database.amend(|demands| is_first = demands.learn_at.replace(learn_at).is_none());
+        is_first.then(|| database.keeper_has_news.notify_one());
+    }
+    Some(is_session)
+}
+
+/// Answers once the wake's lesson is recorded, or will be with the head that settles its writes.
+pub async fn end_wake(server: Arc<Server>, EndWake { trail, position }: EndWake) {
+    let Some(database) = server.attached(trail.database) else { return };
+    note(&database, &trail.statements).await;
+    database.pupil.notes.lock().has_ended = true;
+    let Some(loaded) = database.progress.borrow().loaded.clone() else { return };
+    let backlog = loaded.timeline.backlog();
+    if backlog.settled && backlog.uploaded >= position {
+        let mut taught = database.pupil.taught.subscribe();
+        database.demand(|demands| demands.learn_at = Some(HeadRef::DUE_AT_ONCE));
+        database.detached.run_until_cancelled(taught.changed()).await;
+    }
+}
+
+/// Ends the lesson, and gives it if it is worth an upload.
+pub fn take(server: &Server, database: &Database) -> Option<Lesson> {
+    database.amend(|demands| demands.learn_at = None);
+    let mut notes = database.pupil.notes.lock();
+    if !notes.has_ended && !notes.lesson.is_session() {
+        return None;
+    }
+    let was_session = notes.was_session && !notes.has_ended;
+    let Notes { mut lesson, was_session, .. } =
+        std::mem::replace(&mut *notes, Notes { was_session, ..Notes::default() });
+    database.pupil.all_memory_bytes.fetch_sub(lesson.memory_bytes(), Relaxed);
+    let row = database.row();
+    let head = row.head.as_ref()?;
+    let old_bytes = head.hot_pages().map_or(0, |object| object.length);
+    lesson.was_in_vain = !was_session && !lesson.is_session() && server.store.is_speculating(row.id);
+    let is_worthwhile = match lesson.is_session() {
+        true => lesson.is_news() || head.habit() != Habit::Sessions,
+        false if lesson.was_in_vain => head.habit() != Habit::Light,
+        false => lesson.is_news() && !was_session && old_bytes <= FEW_PAGES_BYTES_MAX,
+    };
+    let bytes = head.object.length + u64::from(old_bytes) + lesson.memory_bytes() as u64;
+    (is_worthwhile && server.lessons.admit(bytes)).then_some(lesson)
 }
 
 #[cfg(test)]
@@ -44,15 +186,18 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_storm_gives_no_more_lessons_than_a_second_allows_however_long_the_quiet_before_it() {
+    async fn a_storm_gives_no_more_lessons_than_its_allowance_however_long_the_quiet_before_it() {
         let lessons = Lessons::default();
-        let admitted = |wakes, bytes| (0..wakes).filter(|&term| lessons.admit(Term(term), bytes)).count();
-        assert_eq!(admitted(16, 1 << 20), 2);
-        for (quiet_ms, bytes, count) in
-            [(0, 1 << 20, 2), (250, 1 << 20, 1), (60_000, 100, 64), (1000, 12 << 20, 1), (2000, 100, 0)]
-        {
+        for (quiet_ms, bytes, count) in [
+            (0, 48_000_000, 10),
+            (2000, 48_000_000, 2),
+            (60_000, 100, 640),
+            (1000, 480_000_000, 1),
+            (2000, 100, 0),
+        ] {
             tokio::time::sleep(Duration::from_millis(quiet_ms)).await;
-            assert_eq!(admitted(1000, bytes), count, "{bytes} bytes after {quiet_ms} ms");
+            let admitted = (0..5000).filter(|_| lessons.admit(bytes)).count();
+            assert_eq!(admitted, count, "{bytes} bytes after {quiet_ms} ms");
         }
     }
 }

@@ -39,6 +39,9 @@ pub struct Options {
     /// Memory for records that no checkpoint holds yet. Large checkpoints borrow from both
     #[arg(long, value_name = "MB", default_value_t = 640, value_parser = clap::value_parser!(u64).range(4..))]
     pub ingest_mb: u64,
+    /// The most of a database that is fetched ahead of a session, while the link has room for it
+    #[arg(long, value_name = "MB", default_value_t = tidewell_layer_reader::StoreOptions::WARM_MB)]
+    pub warm_mb: u64,
     /// About how long a commit waits for its upload when nothing hurries it
     #[arg(long, value_name = "MS", default_value_t = 120_000)]
     pub upload_age_ms: u64,

@@ -103,6 +103,7 @@ pub async fn reclaim(server: &Server) -> ! {
     loop {
         let mut excess = server.memory.held_bytes().saturating_sub(totals.budget / 2);
         share.set(server.memory.held_bytes() as u64);
+        server.store.tidy_warm_ups(|database| server.attached(database).is_some());
         if excess == 0 {
             timeout(SHARE_PAUSE, totals.over_half.notified()).await.ok();
             continue;

@@ -29,6 +29,7 @@ pub struct Metrics {
     in_flight_bytes: Gauge,
     reads_waiting: Gauge,
     cache_bytes: Gauge,
+    warm_up_bytes: Gauge,
     disk_cache_bytes: Gauge,
     ingest_bytes: Gauge,
     unuploaded_bytes: Gauge,
@@ -70,6 +71,7 @@ impl Metrics {
                 RECENT,
             ),
             cache_bytes: registry.gauge("page_cache_bytes", "Bytes in the cache of heads and layers"),
+            warm_up_bytes: registry.gauge("page_warm_up_bytes", "Bytes that were fetched ahead of sessions"),
             disk_cache_bytes: registry.gauge("page_disk_cache_bytes", "Bytes of layers cached on disk"),
             ingest_bytes: registry
                 .gauge("page_ingest_bytes", "Memory held by records that no checkpoint holds yet"),
@@ -98,6 +100,7 @@ impl Metrics {
         self.in_flight_bytes.set(load.in_flight_bytes as i64);
         self.reads_waiting.set(load.waiting as i64);
         self.cache_bytes.set(store.cached_bytes() as i64);
+        self.warm_up_bytes.set(store.warm_up_bytes() as i64);
         self.disk_cache_bytes.set(store.disk_cached_bytes() as i64);
         self.ingest_bytes.set(memory.held_bytes() as i64);
         self.unuploaded_bytes.set(memory.unuploaded_bytes() as i64);

@@ -57,7 +57,6 @@ async fn serve(
     replies: &Replies<ReadPages>,
 ) -> Result<(), PageError> {
     let database = within(request.patience, server, server.find(request.database)).await?;
-    database.touch(request.pages.iter().map(|&(page, _)| page), &server.lessons);
     if let (Some(route), &[page]) = (&request.route, &request.pages[..]) {
         return crate::routes::serve(server, &database, request, page, route.clone(), replies).await;
     }

@@ -55,7 +55,6 @@ pub async fn serve(
         next.extend(after(page, &image));
         onward.push((page, view.point().position, image));
     }
-    database.touch(onward.iter().map(|&(page, ..)| page), &server.lessons);
     server.metrics.pages.inc_by(onward.len() as u64);
     replies.send(&Ok(Pages { database: database.id, pages: vec![(page, position, image)], onward }));
     if let Some(read) = unfinished {

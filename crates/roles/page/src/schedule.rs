@@ -39,7 +39,7 @@ pub struct Demands {
     pub upload_by: Option<Timestamp>,
     /// When there may be strays to delete.
     pub sweep_at: Option<Timestamp>,
-    /// When this wake's first reads are to be offered to the wake set, if it has written nothing by then.
+    /// When what this wake has read is to go into the hot set.
     pub learn_at: Option<Timestamp>,
 }
 
@@ -57,7 +57,7 @@ pub enum Chore {
     Checkpoint,
     /// Delete garbage and strays, expire history, and record when that is next due.
     Tidy,
-    /// Upload a head whose wake set has what this wake read first, unless it has that already.
+    /// Upload a head whose hot set has what this wake read, unless it has that already.
     Learn,
     /// Nothing until this time, or until something changes.
     Wait(Option<Timestamp>),
@@ -118,7 +118,7 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
     // Only a due head keeps an idle row assigned. The catalog's clock decides that, and it may be ahead.
     let idle = row.owner.is_none() && row.replicas.is_empty() && row.segments.is_empty();
     let due = due.map(|due| if idle { now } else { due });
-    let learn_at = demands.learn_at.filter(|_| backlog.settled && !unuploaded);
+    let learn_at = demands.learn_at;
     let tidy_at = due.into_iter().chain(demands.sweep_at).min();
 
     if at_rest && (unuploaded || !backlog.settled) && !demands.memory_pressure {
@@ -231,19 +231,21 @@ mod tests {
             stored_bytes: 1,
             due,
             signposts: None,
+            hot_set: None,
         });
         assert_eq!(next_chore(&Row { head, ..row() }, &backlog(5, 5), &Demands::default(), NOW), Chore::Tidy);
     }
 
     #[test]
-    fn only_a_wake_that_has_written_nothing_uploads_just_to_learn() {
+    fn a_lesson_is_uploaded_when_it_is_due_or_with_the_head_that_settles_its_wake() {
         let demands = |time| Demands { learn_at: Some(Timestamp(time)), ..Demands::default() };
         assert_eq!(
             next_chore(&row(), &backlog(5, 5), &demands(2000), NOW),
             Chore::Wait(Some(Timestamp(2000)))
         );
         assert_eq!(next_chore(&row(), &backlog(5, 5), &demands(1000), NOW), Chore::Learn);
-        assert_eq!(next_chore(&row(), &backlog(4, 1), &demands(1000), NOW), Chore::Wait(None));
+        assert_eq!(next_chore(&row(), &backlog(4, 1), &demands(1000), NOW), Chore::Learn);
+        assert_eq!(next_chore(&row(), &backlog(5, 1), &demands(1000), NOW), Chore::Upload(Depth::Settle));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
-use tidewell_core::{DatabaseId, Guide, Timestamp, TreeShape};
+use tidewell_core::{DatabaseId, Guide, Habit, Timestamp, TreeShape};
 use tidewell_layer_reader::{DiskCache, Head, Store, StoreOptions, Tenant};
 use tidewell_log_client::LogClient;
 use tidewell_net::{Replies, Router};
@@ -21,7 +21,7 @@ use tidewell_wire::row::Row;
 use tokio::sync::Semaphore;
 
 use crate::database::Database;
-use crate::lessons::Lessons;
+use crate::lessons::{self, Lessons};
 use crate::memory::Memory;
 use crate::metrics::Metrics;
 use crate::turns::Turns;
@@ -61,6 +61,7 @@ impl Server {
             memory_bytes: options.budget_bytes(),
             cache_bytes: options.cache_mb << 20,
             work_bytes: ingest_bytes / 2,
+            warm_bytes: options.warm_mb << 20,
             ..StoreOptions::default()
         };
         let disk = DiskCache::new(&node.args.data_dir.join("cache"), options.disk_cache_mb << 20)?;
@@ -82,7 +83,7 @@ impl Server {
     }
 
     pub fn routes(self: &Arc<Self>) -> Router {
-        let [read, prepared, told, pressed] = [(); 4].map(|()| self.clone());
+        let [read, prepared, told, trailed, pressed] = [(); 5].map(|()| self.clone());
         self.log
             .routes(Router::new())
             .stream(move |request, replies| pages::read_pages(read.clone(), request, replies))
@@ -92,6 +93,7 @@ impl Server {
             .call(self.handler(reads::is_working))
             .call(self.handler(crate::history::find_time))
             .call(self.handler(crate::history::branch))
+            .call(self.handler(lessons::end_wake))
             .call(self.handler(Self::evict))
             .call(self.handler(Self::room))
             .call(self.handler(|server, ListRows| async move {
@@ -102,6 +104,7 @@ impl Server {
             }))
             .stream(move |request, replies| prepared.clone().prepare(request, replies))
             .notice(move |clues, _| told.follow(clues))
+            .notice(move |trail, _| drop(tokio::spawn(lessons::follow_trail(trailed.clone(), trail))))
             .notice(move |UploadSoon(databases), _| {
                 for database in databases.into_iter().filter_map(|id| pressed.attached(id)) {
                     database.demand(|demands| demands.press(Timestamp::now()));
@@ -163,6 +166,7 @@ impl Server {
             }
             database.detach();
             databases.remove(&row.id);
+            self.store.end_warm_up(row.id);
             // It was taken away, perhaps in mid-upload, and perhaps long ago.
             if !known.deleted && (row.deleted || row.generation != known.generation) {
                 self.node.catalog.uploads_ended(row.id);
@@ -230,6 +234,7 @@ impl Server {
     async fn prepare(self: Arc<Self>, Prepare { row, wants_answer }: Prepare, replies: Replies<Prepare>) {
         let began = Instant::now();
         if let Some(head) = &row.head {
+            lessons::prepare(&self, &row, head);
             Head::open(&self.store_for(row.team.as_deref()), row.id, head).await.ok();
         }
         if wants_answer && began.elapsed() < Prepare::ANSWER_WITHIN {
@@ -237,7 +242,10 @@ impl Server {
         }
     }
 
-    fn follow(&self, Clues { database, team, head, clues }: Clues) {
+    fn follow(&self, Clues { database, team, head, clues, page_size, is_preamble }: Clues) {
+        if is_preamble && head.habit() != Habit::Light {
+            lessons::warm_up(self, (database, page_size), team.as_deref(), &head);
+        }
         let store = self.store_for(team.as_deref());
         if let Some(fetches) = Head::follow(&store, database, head, &clues) {
             tokio::spawn(fetches);

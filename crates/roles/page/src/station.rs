@@ -4,8 +4,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_core::{PageNo, Position, Signposts, Timestamp};
+use tidewell_core::{Position, Signposts, Timestamp};
 use tidewell_layer_reader::Head;
+use tidewell_layer_writer::Lesson;
 use tidewell_wire::catalog::{Answer, Applied, Command, ReadPins};
 use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use tidewell_wire::row::{Pin, Row};
@@ -13,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::database::Database;
 use crate::keeper::{Event, Station, Terms};
+use crate::lessons;
 use crate::schedule::Demands;
 use crate::server::Server;
 use crate::survey::{self, Surveying};
@@ -63,8 +65,8 @@ impl Station for Assignment {
         self.database.held()
     }
 
-    fn touched(&self) -> Vec<PageNo> {
-        self.database.touched()
+    fn lesson(&self) -> Option<Lesson> {
+        lessons::take(&self.server, &self.database)
     }
 
     fn report(&self, event: Event) {
@@ -85,6 +87,7 @@ impl Station for Assignment {
                 database.hurry_ingest();
                 metrics.upload_seconds.observe(self.now().0.saturating_sub(began.0) as f64 / 1e3);
             }
+            Event::Learned => database.pupil.taught.send_replace(()),
             Event::Deleted(_, count) => drop(metrics.objects_deleted.inc_by(count as u64)),
         }
     }

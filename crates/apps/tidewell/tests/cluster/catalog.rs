@@ -329,7 +329,7 @@ pub async fn upload_a_forgetful_head(cluster: &Cluster, after: &str, with_a_comm
         generation: Generation(1000),
         retention: &Retention { now, history_ms: 0, grace_ms: 0, hold: None, pins: Some(vec![]) },
         shape: None,
-        touched: &[],
+        lesson: None,
         scratch: cluster.dir(),
     };
     timeline.upload(upload).await.unwrap().reference().object.key.clone()

@@ -29,6 +29,8 @@ use crate::{Access, Report, Snapshot, Storage, WriteLock};
 
 /// A connection counts as cold for this many statements after a miss.
 const COLD_STATEMENTS: u8 = 8;
+/// A statement that reads this many pages is taken for a scan.
+const SCAN_PAGES: usize = 512;
 
 pub(crate) struct DatabaseFile {
     storage: Arc<dyn Storage>,
@@ -54,6 +56,8 @@ pub(crate) struct DatabaseFile {
     pub may_write_tentatively: bool,
     /// To be taken in place of the newest.
     pub next_snapshot: Option<Arc<dyn Snapshot>>,
+    /// The pages that the running statement has read or written, and whether it has written any.
+    trail: (Vec<PageNo>, bool),
 
     snapshot: Option<Arc<dyn Snapshot>>,
     is_shared: bool,
@@ -101,6 +105,7 @@ impl DatabaseFile {
             reads_everything: false,
             may_write_tentatively: false,
             next_snapshot: None,
+            trail: Default::default(),
             snapshot: None,
             is_shared: false,
             is_observed: false,
@@ -164,6 +169,12 @@ impl DatabaseFile {
     }
 
     pub fn end_statement(&mut self, is_autocommit: bool) {
+        let (pages, wrote) = (&mut self.trail.0, std::mem::take(&mut self.trail.1));
+        if let Some(snapshot) = self.snapshot.as_ref().filter(|_| self.lookout.is_some()) {
+            let listed = if pages.len() < SCAN_PAGES { &pages[..] } else { &[] };
+            snapshot.note_statement(listed, wrote || self.writes.is_some(), is_autocommit);
+        }
+        pages.clear();
         if self.writes.is_none() {
             (self.write_lock, self.nearby) = Default::default();
         }
@@ -250,7 +261,14 @@ impl DatabaseFile {
         self.snapshot.insert(snapshot)
     }
 
+    fn leave_trail(&mut self, page: u32) {
+        if self.trail.0.len() < SCAN_PAGES {
+            self.trail.0.push(PageNo(page));
+        }
+    }
+
     fn stored_page(&mut self, page: u32) -> Result<Bytes, Error> {
+        self.leave_trail(page);
         let snapshot = &**self.snapshot.as_ref().expect("a running statement has a snapshot");
         let cached = snapshot.cached(PageNo(page));
         let was_missed = cached.is_none();
@@ -444,6 +462,8 @@ impl File for DatabaseFile {
             let inserted = writes.insert((offset / page_bytes) as u32 + 1, bytes);
             inserted.map_err(|error| self.fail(spill_error(error)))?;
         }
+        self.trail.1 = true;
+        self.leave_trail((offset / page_bytes) as u32 + 1);
         if offset == 0 {
             self.file_version.copy_from_slice(&bytes[header::FILE_VERSION]);
         }

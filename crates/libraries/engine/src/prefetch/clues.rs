@@ -109,6 +109,14 @@ pub fn clues<'a>(statements: impl Iterator<Item = &'a Stmt>) -> Vec<Clue> {
     clues
 }
 
+/// Whether a statement is of the kind with which a client sets up or tries a new connection.
+pub fn is_preamble(stmt: &Stmt) -> bool {
+    let mut words = tokens(stmt.sql.as_deref().filter(|sql| sql.len() <= SQL_BYTES_MAX).unwrap_or_default());
+    words
+        .next()
+        .is_some_and(|first| first.is("pragma") || first.is("select") && !words.any(|word| word.is("from")))
+}
+
 #[cfg(test)]
 mod tests {
     use tidewell_hrana::NamedArg;

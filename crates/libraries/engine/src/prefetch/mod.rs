@@ -20,7 +20,7 @@ mod trail;
 mod usage;
 mod work;
 
-pub use clues::{KEY_COLUMNS_MAX, KeyPart, clue, clues};
+pub use clues::{KEY_COLUMNS_MAX, KeyPart, clue, clues, is_preamble};
 pub use interior::read_varint;
 pub(crate) use lookout::Lookout;
 pub(crate) use lookups::Lookups;

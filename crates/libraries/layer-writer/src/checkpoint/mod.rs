@@ -34,8 +34,6 @@ pub(crate) struct Checkpoint {
     pub blocks_max: usize,
     /// Every root, if the changes are a whole database and the caller knows them.
     pub roots: Option<Vec<PageNo>>,
-    /// Pages for the wake set, in place of those that the base has learned.
-    pub learned: Vec<PageNo>,
 }
 
 /// Where everything in a snapshot is.
@@ -60,7 +58,7 @@ impl Checkpoint {
         let Layout { before, after: mut directory, mut crown, .. } = layout;
         directory.sheets.retain(|number, sheet| !Arc::ptr_eq(sheet, &before.sheets[number]));
         drop(before);
-        crown.learned.clone_from(&this.learned);
+        crown.learned.clear();
         if let Some(roots) = &this.roots {
             crown.roots = roots.iter().copied().collect::<BTreeSet<_>>().into_iter().collect();
         }

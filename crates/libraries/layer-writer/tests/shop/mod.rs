@@ -146,7 +146,7 @@ impl Shop {
             generation,
             retention,
             shape: self.shape,
-            touched: &[],
+            lesson: None,
             scratch,
         };
         let head = timeline.upload(upload).await.unwrap();

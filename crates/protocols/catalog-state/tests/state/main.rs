@@ -60,6 +60,7 @@ fn head(floor: u64, position: u64) -> HeadRef {
         stored_bytes: 100,
         due: None,
         signposts: None,
+        hot_set: None,
     }
 }
 

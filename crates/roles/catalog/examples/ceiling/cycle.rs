@@ -48,6 +48,7 @@ fn head(database: DatabaseId, position: Position) -> HeadRef {
         stored_bytes: 3 << 30,
         due: None,
         signposts: None,
+        hot_set: None,
     }
 }
 

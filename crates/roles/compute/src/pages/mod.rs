@@ -7,6 +7,7 @@ mod meter;
 mod reader;
 mod resident;
 pub mod server;
+mod trail;
 mod versions;
 
 pub use cache::Cache;

@@ -11,15 +11,13 @@ use tidewell_hrana::Error;
 
 use super::ahead::Ahead;
 use super::fetch::{Fetching, Version};
+use super::trail::Trail;
 use super::versions::{Found, Snapshot, Versions};
 use crate::claim::Claim;
 use crate::failure;
 
 /// Prefetches beyond this much for one database are dropped.
 const FETCHING_BYTES_MAX: usize = 32 << 20;
-/// A small database's first miss brings the start of its file, which the page server got with the head. One call for
-/// all of that costs less than one for each page that a statement needs.
-const SMALL_BYTES_MAX: usize = 256 << 10;
 
 pub struct Pages {
     pub claim: Arc<Claim>,
@@ -27,12 +25,19 @@ pub struct Pages {
     versions: Arc<Mutex<Versions>>,
     /// Locked before `versions`.
     pub(super) fetching: Mutex<Fetching>,
+    pub(super) trail: Trail,
 }
 
 impl Pages {
     pub fn new(claim: Arc<Claim>, start: Snapshot) -> Arc<Self> {
         let versions = claim.context.cache.attach(claim.key, start);
-        Arc::new(Self { page_size: claim.row().page_size, claim, versions, fetching: Mutex::default() })
+        Arc::new(Self {
+            page_size: claim.row().page_size,
+            claim,
+            versions,
+            fetching: Mutex::default(),
+            trail: Trail::default(),
+        })
     }
 
     pub fn versions(&self) -> MutexGuard<'_, Versions> {
@@ -80,8 +85,10 @@ impl View {
         (bytes / self.pages.page_size.bytes()) as u32
     }
 
+    /// Its first miss brings the start of its file, which the page server got with the head. One call for all of that
+    /// costs less than one for each page that a statement needs.
     fn is_small(&self) -> bool {
-        self.at.page_count <= self.pages_in(SMALL_BYTES_MAX)
+        self.at.page_count <= self.pages_in(HeadRef::SMALL_BYTES_MAX)
     }
 
     fn missing(&self, pages: impl Iterator<Item = PageNo>) -> impl Iterator<Item = Version> {
@@ -123,6 +130,8 @@ impl tidewell_engine::Snapshot for View {
                 let start =
                     (1..=self.pages_in(HeadRef::FILE_START_BYTES)).map(PageNo).filter(|&other| other != page);
                 self.first_miss.call_once(|| versions.extend(self.missing(start)));
+            } else {
+                self.pages.note_miss(page);
             }
             self.pages.fetch(&mut fetching, self.at, &versions, class, usize::MAX, None);
             fetching[&version].clone()
@@ -139,6 +148,12 @@ impl tidewell_engine::Snapshot for View {
         let mut fetching = self.pages.fetching.lock();
         if let Some(version) = self.missing([page].into_iter()).next().filter(|_| !self.is_small()) {
             self.pages.fetch(&mut fetching, self.at, &[version], class, 1, Some(route));
+        }
+    }
+
+    fn note_statement(&self, pages: &[PageNo], writes: bool, ends_transaction: bool) {
+        if !self.is_small() {
+            self.pages.note_statement(pages, writes, ends_transaction);
         }
     }
 

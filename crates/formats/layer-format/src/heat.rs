@@ -1,0 +1,121 @@
+//! Which parts of which trees sessions read, and so what is worth fetching before one asks. No I/O.
+//!
+//! A new user reads other pages than earlier ones did, but in the same trees and about as far from their right edges,
+//! where new rows land. So a tree is cut into *bands* by distance from that edge. A statement waits for the store unless it
+//! finds all of its groups, so it counts for the farthest band that it reaches.
+
+use serde::{Deserialize, Serialize};
+use tidewell_core::PageNo;
+
+/// Where each band ends, as a share of its tree's bytes.
+const BAND_ENDS: [f32; BANDS] =
+    [0.001, 0.004, 0.016, 0.04, 0.08, 0.125, 0.19, 0.25, 0.33, 0.42, 0.5, 0.625, 0.75, 1.0];
+pub const BANDS: usize = 14;
+/// What is left of the heat after each session.
+const FADE: f32 = 0.9;
+/// The guess that stands for a database without sessions weighs as much as this many.
+const PRIOR_SESSIONS: f32 = 0.3;
+const PRIOR_WAITS: f32 = 0.5;
+/// The next session may reach a little farther than this one: the share of a wait that goes to each band from its own on.
+const SPREAD: [f32; 3] = [0.45, 0.25, 0.15];
+const TREES_MAX: usize = 512;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Heat {
+    sessions: f32,
+    /// By root, the waits in each band.
+    trees: Vec<(PageNo, [f32; BANDS])>,
+}
+
+/// What ranking needs to know of a tree.
+#[derive(Clone, Copy, Debug)]
+pub struct Tree {
+    pub root: PageNo,
+    /// Its keys are given out in order, so that recent rows lie together.
+    pub grows_right: bool,
+}
+
+impl Tree {
+    /// The band of a group that starts this far from the right edge.
+    pub fn band(share: f32) -> usize {
+        BAND_ENDS.partition_point(|&end| end <= share).min(BANDS - 1)
+    }
+
+    /// The share of waits in a band, if nothing else is known.
+    fn prior(&self, band: usize) -> f32 {
+        let within = |share: f32| if self.grows_right { share.powf(0.4) } else { share };
+        within(BAND_ENDS[band]) - band.checked_sub(1).map_or(0.0, |before| within(BAND_ENDS[before]))
+    }
+}
+
+impl Heat {
+    pub fn stored_bytes(&self) -> usize {
+        16 + self.trees.len() * (8 + BANDS * size_of::<f32>())
+    }
+
+    /// Takes in a session's waits, each with its tree, its band and its weight.
+    pub fn add_session(&mut self, waits: impl Iterator<Item = (Tree, usize, f32)>) {
+        self.sessions = self.sessions * FADE + 1.0;
+        self.trees.iter_mut().flat_map(|(_, bands)| bands).for_each(|heat| *heat *= FADE);
+        for (tree, band, weight) in waits {
+            let at = self.trees.iter().position(|&(root, _)| root == tree.root).unwrap_or_else(|| {
+                self.trees.push((tree.root, [0.0; BANDS]));
+                self.trees.len() - 1
+            });
+            let (bands, anywhere) = (&mut self.trees[at].1, 1.0 - SPREAD.iter().sum::<f32>());
+            (band..).zip(SPREAD).for_each(|(band, share)| bands[band.min(BANDS - 1)] += weight * share);
+            (0..BANDS).for_each(|band| bands[band] += weight * anywhere * tree.prior(band));
+        }
+        let total = |(_, bands): &(PageNo, [f32; BANDS])| bands.iter().sum::<f32>();
+        self.trees.sort_by(|a, b| total(b).total_cmp(&total(a)));
+        self.trees.truncate(TREES_MAX);
+    }
+
+    /// The waits that a session is spared for each MB of each band, given the bands' sizes. It never rises with distance,
+    /// since a band is no use without those nearer the edge.
+    pub fn worth(&self, tree: Tree, bytes: [u64; BANDS]) -> [f32; BANDS] {
+        let seen = self.trees.iter().find(|&&(root, _)| root == tree.root).map_or([0.0; BANDS], |it| it.1);
+        // Each pool is some neighbouring bands: their count, waits and MB.
+        let mut pools = Vec::<(usize, f32, f32)>::new();
+        for band in 0..BANDS {
+            let waits = seen[band] + PRIOR_SESSIONS * PRIOR_WAITS * tree.prior(band);
+            let mut pool = (1, waits / (self.sessions + PRIOR_SESSIONS), bytes[band] as f32 / 1e6);
+            while let Some(nearer) = pools.pop_if(|nearer| nearer.1 * pool.2 <= pool.1 * nearer.2) {
+                pool = (pool.0 + nearer.0, pool.1 + nearer.1, pool.2 + nearer.2);
+            }
+            pools.push(pool);
+        }
+        let mut worths =
+            pools.into_iter().flat_map(|(count, waits, mb)| std::iter::repeat_n(waits / mb, count));
+        [(); BANDS].map(|()| worths.next().expect("each band is in a pool"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: u64 = 1_000_000;
+
+    fn worth(heat: &Heat, tree: Tree, mb: u64) -> [f32; BANDS] {
+        let mut bytes = [0; BANDS];
+        (0..1000).for_each(|group| bytes[Tree::band(group as f32 / 1000.0)] += mb * MB / 1000);
+        heat.worth(tree, bytes)
+    }
+
+    #[test]
+    fn small_trees_and_right_edges_come_first_until_sessions_say_otherwise() {
+        let [table, index, idle] = [(2, true), (3, false), (4, false)]
+            .map(|(root, grows_right)| Tree { root: PageNo(root), grows_right });
+        let mut heat = Heat::default();
+        let [rows, keys, unread] = [(table, 100), (index, 20), (idle, 5)].map(|it| worth(&heat, it.0, it.1));
+        assert!(rows[0] > unread[0] && unread[BANDS - 1] > keys[0] && keys[BANDS - 1] > rows[BANDS - 1]);
+
+        for _ in 0..3 {
+            heat.add_session([(table, Tree::band(0.3), 1.0), (index, BANDS - 1, 1.0)].into_iter());
+        }
+        let [rows, keys, unread] = [(table, 100), (index, 20), (idle, 5)].map(|it| worth(&heat, it.0, it.1));
+        assert!(keys[BANDS - 1] > unread[0] && rows[Tree::band(0.45)] > unread[0]);
+        assert!(rows[BANDS - 1] < unread[0] && rows.is_sorted_by(|a, b| a >= b));
+    }
+}

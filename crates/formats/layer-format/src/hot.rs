@@ -1,0 +1,137 @@
+//! The object of a hot set: copies of the pages that sessions have read, and the heat of each tree.
+//!
+//! ```text
+//! each part, of 1 MiB but for the last: | part (TWho) | zeros | seal |
+//! ```
+//!
+//! A copy names the top block of its group's stack. Blocks never change, so the copy is the page in any snapshot whose
+//! stack ends in that block, and in any other it is ignored. That holds across writes, restores, branches and copies.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewell_core::{Format, FormatError, HotObject, PageNo};
+
+use crate::{Entry, Extent, Heat, ObjectId};
+
+const PART_BYTES: u32 = 1 << 20;
+/// More than an envelope and a seal take, and than a page takes beside its image.
+const OVERHEAD_BYTES: usize = 64;
+
+/// Where a block is, whoever owns it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockId(u64, u32);
+
+impl From<Extent> for BlockId {
+    fn from(extent: Extent) -> Self {
+        Self(extent.object.nonce, extent.offset)
+    }
+}
+
+/// A copy of a page.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Clipping {
+    pub group: u32,
+    /// The highest block that says anything of the page, and the highest of all.
+    pub source: BlockId,
+    pub top: BlockId,
+    packed: bool,
+    checksum: u32,
+    bytes: Bytes,
+}
+
+impl Clipping {
+    pub fn new(group: u32, source: BlockId, top: BlockId, image: Entry) -> Self {
+        let Entry { packed, checksum, bytes, .. } = image.pack().detached();
+        Self { group, source, top, packed, checksum, bytes }
+    }
+
+    /// The same, now that blocks up to this one are known to say nothing of the page.
+    #[must_use]
+    pub fn under(self, top: Option<Extent>) -> Self {
+        Self { top: top.map_or(self.source, BlockId::from), ..self }
+    }
+
+    pub fn image(&self) -> Entry {
+        Entry {
+            kind: crate::Kind::Image,
+            packed: self.packed,
+            checksum: self.checksum,
+            bytes: self.bytes.clone(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HotPage {
+    pub page: PageNo,
+    /// Rises with each session that reads it, and fades with each that doesn't.
+    pub score: u16,
+    /// Absent while the snapshot lacks the page, or if it was too dear to read.
+    pub clipping: Option<Clipping>,
+}
+
+impl HotPage {
+    pub fn stored_bytes(&self) -> usize {
+        OVERHEAD_BYTES + self.clipping.as_ref().map_or(0, |clipping| clipping.bytes.len())
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HotPart {
+    /// Only the first part has any.
+    pub heat: Heat,
+    /// The best first.
+    pub pages: Vec<HotPage>,
+}
+
+impl Format for HotPart {
+    const NAME: &'static str = "part of a hot set";
+    const MAGIC: [u8; 4] = *b"TWho";
+    const VERSION: u16 = 1;
+}
+
+impl HotPart {
+    pub fn unpadded(bytes: Bytes) -> Result<Self, FormatError> {
+        Ok(Self::decode_first(&bytes)?.0)
+    }
+
+    /// Cuts it into the sealed parts of one object.
+    pub fn into_object(mut self, id: ObjectId) -> (HotObject, Bytes) {
+        let (mut object, padded) = (Vec::new(), (PART_BYTES - Extent::sealed_length(&[])) as usize);
+        loop {
+            let mut room = padded - OVERHEAD_BYTES - self.heat.stored_bytes();
+            let fits =
+                |page: &&HotPage| room.checked_sub(page.stored_bytes()).map(|left| room = left).is_some();
+            let rest = self.pages.split_off(self.pages.iter().take_while(fits).count());
+            let mut part = self.encode_in(PART_BYTES as usize);
+            assert!(part.len() <= padded, "a part's size was overestimated");
+            if !rest.is_empty() {
+                part.resize(padded, 0);
+            }
+            object.extend_from_slice(&Extent::seal(part, id, object.len() as u32).1);
+            if rest.is_empty() {
+                let ObjectId { generation, nonce } = id;
+                return (
+                    HotObject { owner: None, generation, nonce, length: object.len() as u32 },
+                    object.into(),
+                );
+            }
+            self = Self { heat: Heat::default(), pages: rest };
+        }
+    }
+
+    pub fn extents(object: HotObject) -> impl Iterator<Item = Extent> {
+        (0..object.length).step_by(PART_BYTES as usize).map(move |offset| Extent {
+            owner: object.owner,
+            object: object.into(),
+            offset,
+            length: PART_BYTES.min(object.length - offset),
+        })
+    }
+}
+
+impl From<HotObject> for ObjectId {
+    fn from(object: HotObject) -> Self {
+        Self { generation: object.generation, nonce: object.nonce }
+    }
+}

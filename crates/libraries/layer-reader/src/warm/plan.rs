@@ -1,0 +1,159 @@
+//! Ranks a snapshot's groups by [`Heat`], and turns the best into ranges of its packs. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
+
+use tidewell_core::{HotObject, HotSet, PageNo, Stretch};
+use tidewell_layer_format::{BANDS, Extent, GroupKey, Heat, Layer, Manifest, ObjectId, Tree};
+
+/// A database that is stored in no more than this is fetched whole.
+const WHOLE_BYTES_MAX: u64 = 64 << 20;
+/// What isn't expected to spare a session this many waits for each MB is left, unless the database keeps missing.
+const WORTH_MIN: f32 = 1.0 / 400.0;
+/// The directory is small, and any leaf may need it.
+const SHEETS_WORTH: f32 = 0.05;
+/// A request costs about as much CPU as this many bytes, so a smaller gap is fetched too.
+const GAP_BYTES_MAX: u64 = 256 << 10;
+const RANGES_MAX: usize = 96;
+/// With these, a row is at most about 300 bytes longer.
+const ROW_PACKS_MAX: usize = 8;
+const ROW_STRETCHES_MAX: usize = 36;
+/// Stands for the groups that no tree leads to, which are mostly buckets of long values.
+const REST: Tree = Tree { root: PageNo(0), grows_right: true };
+
+/// A snapshot's groups, by tree.
+pub struct Forest<'a> {
+    snapshot: &'a Manifest,
+    stacks: BTreeMap<GroupKey, Vec<Layer>>,
+    /// Each one's groups from its right edge, with their bands.
+    trees: Vec<(Tree, Vec<(GroupKey, usize)>)>,
+}
+
+/// The best first.
+pub struct Plan(Vec<(HotObject, Range<u64>)>);
+
+fn bytes_of(stack: &[Layer]) -> u64 {
+    stack.iter().map(|layer| u64::from(layer.extent.length)).sum()
+}
+
+impl<'a> Forest<'a> {
+    /// It goes by the pages that travel with the head. A group below any other counts as in no tree.
+    pub fn of(snapshot: &'a Manifest) -> Self {
+        let (outline, stacks) = (&snapshot.outline, snapshot.groups());
+        let image = |page| snapshot.carried(page)?.page(outline.page_size).ok();
+        let mut unplaced: BTreeSet<_> = stacks.keys().copied().collect();
+        let mut unseen: BTreeSet<_> = outline.crown.upper.iter().copied().collect();
+        let mut trees = Vec::new();
+        for (&root, shape) in outline.crown.roots.iter().filter_map(|root| Some((root, outline.shape?))) {
+            let (mut groups, mut next) = (Vec::new(), vec![root]);
+            while let Some(page) = next.pop() {
+                if unseen.remove(&page) {
+                    next.extend(
+                        image(page).and_then(|image| shape.children(page, &image)).into_iter().flatten(),
+                    );
+                } else {
+                    groups.extend(GroupKey::led_by(page).filter(|group| unplaced.remove(group)));
+                }
+            }
+            let grows_right = || image(root).is_some_and(|image| shape.is_keyed_by_number(root, &image));
+            trees.extend((!groups.is_empty()).then(|| (Tree { root, grows_right: grows_right() }, groups)));
+        }
+        trees.push((REST, unplaced.into_iter().rev().collect()));
+        let banded = |(tree, groups): (Tree, Vec<GroupKey>)| {
+            let (total, mut before) = (groups.iter().map(|group| bytes_of(&stacks[group])).sum::<u64>(), 0);
+            let band = |group| {
+                let share = before as f32 / total as f32;
+                before += bytes_of(&stacks[&group]);
+                (group, Tree::band(share))
+            };
+            (tree, groups.into_iter().map(band).collect())
+        };
+        let trees = trees.into_iter().map(banded).collect();
+        Self { snapshot, stacks, trees }
+    }
+
+    /// The tree and the band of each of these groups.
+    pub fn places(&self, groups: &BTreeSet<GroupKey>) -> HashMap<GroupKey, (Tree, usize)> {
+        let all = self.trees.iter().flat_map(|(tree, groups)| groups.iter().map(|it| (it.0, (*tree, it.1))));
+        all.filter(|(group, _)| groups.contains(group)).collect()
+    }
+
+    /// Every block and sheet with its worth, the best first.
+    fn ranked(&self, heat: &Heat) -> Vec<(f32, Extent)> {
+        let mut pieces: Vec<_> =
+            self.snapshot.sheet_extents().into_values().map(|it| (SHEETS_WORTH, it)).collect();
+        for (tree, groups) in &self.trees {
+            let mut bytes = [0; BANDS];
+            groups.iter().for_each(|(group, band)| bytes[*band] += bytes_of(&self.stacks[group]));
+            let worth = heat.worth(*tree, bytes);
+            for (group, band) in groups {
+                pieces.extend(self.stacks[group].iter().map(|layer| (worth[*band], layer.extent)));
+            }
+        }
+        pieces.sort_by(|a, b| b.0.total_cmp(&a.0));
+        pieces
+    }
+
+    /// Chooses up to `bytes` of pieces, and gives the ranges that hold those which are wanted.
+    pub fn plan(&self, heat: &Heat, bytes: u64, is_greedy: bool, is_wanted: impl Fn(Extent) -> bool) -> Plan {
+        let (mut pieces, mut room) = (self.ranked(heat), bytes);
+        let takes_all =
+            is_greedy || pieces.iter().map(|it| u64::from(it.1.length)).sum::<u64>() <= WHOLE_BYTES_MAX;
+        let fits = |(worth, extent): &&(f32, Extent)| {
+            (takes_all || *worth >= WORTH_MIN)
+                && room.checked_sub(extent.length.into()).map(|left| room = left).is_some()
+        };
+        pieces.truncate(pieces.iter().take_while(fits).count());
+        pieces.retain(|&(_, extent)| is_wanted(extent));
+        pieces.sort_unstable_by_key(|&(_, extent)| extent);
+
+        // Each with the waits that it spares, for each MB.
+        let mut ranges = Vec::<(ObjectId, Range<u64>, f32)>::new();
+        for (worth, extent) in pieces {
+            let (Range { start, end }, waits) = (extent.range(), worth * extent.length as f32);
+            match ranges.last_mut() {
+                Some(last) if last.0 == extent.object && start <= last.1.end + GAP_BYTES_MAX => {
+                    (last.1.end, last.2) = (end, last.2 + waits);
+                }
+                _ => ranges.push((extent.object, start..end, waits)),
+            }
+        }
+        let worth = |(_, range, waits): &(_, Range<u64>, f32)| {
+            waits / (range.end - range.start + GAP_BYTES_MAX) as f32
+        };
+        ranges.sort_by(|a, b| b.2.total_cmp(&a.2));
+        ranges.truncate(RANGES_MAX);
+        ranges.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
+        let packs: HashMap<_, _> = self.snapshot.outline.packs.iter().map(|pack| (pack.id, pack)).collect();
+        let named = |(id @ ObjectId { generation, nonce }, range, _)| {
+            let length = u32::try_from(packs[&id].length).ok()?;
+            Some((HotObject { owner: packs[&id].owner, generation, nonce, length }, range))
+        };
+        Plan(ranges.into_iter().filter_map(named).collect())
+    }
+}
+
+impl Plan {
+    pub(super) fn ranges(self) -> impl Iterator<Item = (HotObject, Range<u64>)> {
+        self.0.into_iter()
+    }
+
+    /// Names as much of it as a row has room for.
+    pub fn write_into(self, hot_set: &mut HotSet) {
+        let HotSet { packs, stretches, is_abridged, .. } = hot_set;
+        (*packs, *stretches, *is_abridged) = Default::default();
+        // Which ranges are left out goes by size, since the others take one request each after the head as before it.
+        let mut sizes: Vec<_> = self.0.iter().map(|(_, range)| range.end - range.start).collect();
+        sizes.sort_unstable_by(|a, b| b.cmp(a));
+        let too_small = sizes.get(ROW_STRETCHES_MAX).copied().unwrap_or(0);
+        for (pack, range) in self.0 {
+            let number = packs.iter().position(|&other| other == pack).unwrap_or(packs.len());
+            if number == ROW_PACKS_MAX || range.end - range.start <= too_small {
+                *is_abridged = true;
+                continue;
+            }
+            packs.extend((number == packs.len()).then_some(pack));
+            stretches.push(Stretch::around(number as u8, &range));
+        }
+    }
+}

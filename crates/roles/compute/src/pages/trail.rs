@@ -1,0 +1,98 @@
+//! Tells the page server which pages a wake's statements really read, so that it can warm up the next wake.
+//!
+//! The page server can't tell that from what it is asked for, much of which is guessed. Each page is reported once. A wake
+//! of one short transaction seldom reports, and one that has reported its fill costs a statement only the reading of a flag.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use tidewell_core::{Habit, HeadRef, PageNo, Reads};
+use tidewell_wire::page::{self, EndWake};
+use tokio::time::timeout;
+
+use super::Pages;
+
+/// About ten sessions' worth.
+const PAGES_MAX: usize = 4096;
+/// A first transaction of more statements than this is reported before it ends.
+const UNSENT_MAX: usize = 5;
+/// One in this many of the wakes that are no sessions is reported too, in case they keep reading the same few pages.
+const WAKES_A_SAMPLE: u64 = 8;
+/// A suspend waits no longer for its wake's lesson to be stored.
+const LESSON_TIME_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Trail {
+    is_full: AtomicBool,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    seen: FxHashSet<PageNo>,
+    unsent: Vec<Reads>,
+    has_ended_a_transaction: bool,
+    /// It has missed a page other than the first.
+    has_missed: bool,
+    is_reporting: bool,
+}
+
+impl Pages {
+    pub(super) fn note_statement(&self, pages: &[PageNo], writes: bool, ends_transaction: bool) {
+        if self.trail.is_full.load(Relaxed) {
+            return;
+        }
+        let state = &mut *self.trail.state.lock();
+        state.has_ended_a_transaction |= ends_transaction;
+        let pages: Vec<_> = pages.iter().copied().filter(|&page| state.seen.insert(page)).collect();
+        if !pages.is_empty() {
+            state.unsent.push(Reads { pages, writes });
+            if state.is_reporting || state.unsent.len() > UNSENT_MAX {
+                self.report(state);
+            }
+        }
+        if state.seen.len() >= PAGES_MAX {
+            self.trail.is_full.store(true, Relaxed);
+            state.seen = FxHashSet::default();
+        }
+    }
+
+    /// A wake that misses in a second transaction may be a session.
+    pub(super) fn note_miss(&self, page: PageNo) {
+        let state = &mut *self.trail.state.lock();
+        state.has_missed |= page != PageNo(1);
+        if state.has_ended_a_transaction && !state.is_reporting {
+            self.report(state);
+        }
+    }
+
+    fn report(&self, state: &mut State) {
+        state.is_reporting = true;
+        let trail =
+            page::Trail { database: self.claim.database(), statements: std::mem::take(&mut state.unsent) };
+        if let Some(server) = &self.claim.row().page_server {
+            self.claim.context.page_link(server).notify(&trail);
+        }
+    }
+
+    /// Lets the page server store what it has learned, before the database is taken from it.
+    pub async fn end_trail(&self) {
+        let row = self.claim.row();
+        let habit = row.head.as_ref().map(HeadRef::habit).unwrap_or_default();
+        let statements = {
+            let state = &mut *self.trail.state.lock();
+            let was_only_a_preamble = state.has_ended_a_transaction && !state.has_missed;
+            let is_sample = state.has_missed && row.term.0 % WAKES_A_SAMPLE == WAKES_A_SAMPLE / 2;
+            let may_have_speculated =
+                habit.is_eager() || state.is_reporting || was_only_a_preamble && habit == Habit::Unknown;
+            (is_sample || may_have_speculated).then(|| std::mem::take(&mut state.unsent))
+        };
+        if let Some((server, statements)) = row.page_server.as_ref().zip(statements) {
+            let trail = page::Trail { database: row.id, statements };
+            let end = EndWake { trail, position: self.versions().tip().position };
+            timeout(LESSON_TIME_MAX, self.claim.context.page_link(server).call(&end)).await.ok();
+        }
+    }
+}
