@@ -16,6 +16,7 @@ mod disks;
 mod dumps;
 mod formats;
 mod gateway;
+mod hot_sets;
 mod identity;
 mod imports;
 mod kills;

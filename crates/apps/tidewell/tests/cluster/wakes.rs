@@ -77,7 +77,7 @@ async fn signposts_lead_to_rows_however_the_database_was_made() {
 }
 
 #[tokio::test]
-async fn the_wake_set_learns_from_wakes_that_only_read() {
+async fn the_hot_set_learns_from_wakes_that_only_read_one_row() {
     let cluster = start(&NO_HEDGE).await;
     let api = cluster.api();
     let database = api.import("shop", sqlite_file(CONTENT)).await.unwrap();
@@ -93,7 +93,20 @@ async fn the_wake_set_learns_from_wakes_that_only_read() {
         assert_eq!(read().await, 2);
     }
     eventually("the fourth wake teaches", async || stored().await != imported).await;
-    assert_eq!(read().await, 1);
+    // The head and the hot set, in one round.
+    api.evict("shop").await;
+    let before = gets(&cluster).await;
+    database.rows("SELECT n FROM small").await;
+    let landed = async || {
+        let mut bytes = 0.0;
+        for server in cluster.names("page") {
+            bytes += cluster.metric(&server, "tidewell_page_warm_up_bytes").await.unwrap();
+        }
+        bytes > 0.0
+    };
+    eventually("the hot set comes with the head", landed).await;
+    assert_eq!(database.value("SELECT length(pad) FROM people WHERE rowid IN (3000)").await, 400);
+    assert_eq!(gets(&cluster).await - before, 2);
 }
 
 #[tokio::test]
