@@ -17,6 +17,8 @@ const SESSION_STATEMENTS: usize = 5;
 const FIRST_STATEMENTS: usize = 16;
 const LATER_WEIGHT: f32 = 0.35;
 const WRITE_WEIGHT: f32 = 0.2;
+/// A write of more pages is taken for a bulk job, which will land on others next time.
+const WRITE_PAGES_MAX: usize = 32;
 /// What a page gains from a statement of full weight. An eighth of a score goes with each session.
 const SCORE: f32 = 2048.0;
 const SCORE_MIN: u16 = 16;
@@ -56,10 +58,12 @@ impl Lesson {
                 groups.extend(self.groups.insert(recalled.group).then_some(recalled.group));
                 *if recalled.was_hot { &mut self.known } else { &mut self.unknown } += 1;
             }
-            let clipping = recalled.and_then(|it| it.clipping).filter(|_| may_copy);
-            let page = HotPage { page, score: (weight * SCORE) as u16, clipping };
-            self.bytes += page.stored_bytes();
-            self.pages.push(page);
+            if !writes || pages.len() <= WRITE_PAGES_MAX {
+                let clipping = recalled.and_then(|it| it.clipping).filter(|_| may_copy);
+                let page = HotPage { page, score: (weight * SCORE) as u16, clipping };
+                self.bytes += page.stored_bytes();
+                self.pages.push(page);
+            }
             is_beyond_head |= needs_group;
         }
         self.statements.extend(is_beyond_head.then_some((weight, groups)));

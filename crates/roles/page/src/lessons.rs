@@ -164,7 +164,8 @@ pub fn take(server: &Server, database: &Database) -> Option<Lesson> {
     if !notes.has_ended && !notes.lesson.is_session() {
         return None;
     }
-    let was_session = notes.was_session && !notes.has_ended;
+    let has_ended = notes.has_ended;
+    let was_session = notes.was_session && !has_ended;
     let Notes { mut lesson, was_session, .. } =
         std::mem::replace(&mut *notes, Notes { was_session, ..Notes::default() });
     database.pupil.all_memory_bytes.fetch_sub(lesson.memory_bytes(), Relaxed);
@@ -177,8 +178,11 @@ pub fn take(server: &Server, database: &Database) -> Option<Lesson> {
         false if lesson.was_in_vain => head.habit() != Habit::Light,
         false => lesson.is_news() && !was_session && old_bytes <= FEW_PAGES_BYTES_MAX,
     };
+    // A checkpoint may leave a head that needs no settling.
+    let checkpointed = database.progress.borrow().loaded.as_ref()?.timeline.backlog().checkpointed;
+    let is_stale = has_ended && head.hot_set.as_ref().is_some_and(|hot_set| hot_set.position != checkpointed);
     let bytes = head.object.length + u64::from(old_bytes) + lesson.memory_bytes() as u64;
-    (is_worthwhile && server.lessons.admit(bytes)).then_some(lesson)
+    ((is_worthwhile || is_stale) && server.lessons.admit(bytes)).then_some(lesson)
 }
 
 #[cfg(test)]

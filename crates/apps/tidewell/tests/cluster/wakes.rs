@@ -6,6 +6,8 @@ use tidewell_testkit::{Cluster, eventually};
 use crate::{sqlite_file, start};
 
 const NO_HEDGE: [&str; 2] = ["--node-option", "page=--no-hedge"];
+/// A second statement that misses is a sign of a session, at which these small databases would be fetched whole.
+const NO_WARM_UP: [&str; 4] = ["--node-option", "page=--no-hedge", "--node-option", "page=--warm-mb=0"];
 const CONTENT: &str = "
     CREATE TABLE small (n);
     CREATE TABLE people (id INTEGER PRIMARY KEY, mail TEXT UNIQUE COLLATE NOCASE, team, seat, pad, UNIQUE (team, seat));
@@ -50,7 +52,7 @@ async fn assert_signposted(cluster: &Cluster, name: &str) {
 
 #[tokio::test]
 async fn signposts_lead_to_rows_however_the_database_was_made() {
-    let cluster = start(&NO_HEDGE).await;
+    let cluster = start(&NO_WARM_UP).await;
     let api = cluster.api();
     api.import("imported", sqlite_file(CONTENT)).await.unwrap();
     api.create("written").await.run(&format!("BEGIN; {CONTENT} COMMIT")).await;
@@ -78,7 +80,7 @@ async fn signposts_lead_to_rows_however_the_database_was_made() {
 
 #[tokio::test]
 async fn the_hot_set_learns_from_wakes_that_only_read_one_row() {
-    let cluster = start(&NO_HEDGE).await;
+    let cluster = start(&NO_WARM_UP).await;
     let api = cluster.api();
     let database = api.import("shop", sqlite_file(CONTENT)).await.unwrap();
     let read = async || {
