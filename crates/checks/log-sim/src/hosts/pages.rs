@@ -69,6 +69,7 @@ impl PageHost {
                 stored_bytes: 0,
                 due: None,
                 signposts: None,
+                hot_set: None,
             };
             let replaces = row.head.as_ref().map(|head| head.object.clone());
             Command::SwapHead {
