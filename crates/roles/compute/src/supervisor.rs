@@ -166,7 +166,7 @@ async fn give_up(database: &Database) -> bool {
         return claim.ownership.is(|phase| *phase == Phase::Leaving);
     };
     let page_count = primary.stop();
-    if asked {
+    if claim.ownership.is(|phase| *phase == Phase::Leaving) {
         database.pages.end_trail().await;
     }
     primary.writer.row_changed(Row::clone(&claim.row()));
