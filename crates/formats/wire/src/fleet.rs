@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{ClusterId, DiskId, Incarnation, NodeName};
 
 use crate::catalog::Answer;
+use crate::links::{BadLinks, Measure};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
@@ -74,6 +75,11 @@ impl NodeState {
     pub fn takes_work(&self) -> bool {
         self.alive && !self.draining && !self.retired_disks.contains(&self.info.disk)
     }
+
+    /// It has been retired, and its process has ended. Only its retired disks still matter.
+    pub fn is_removed(&self) -> bool {
+        !self.alive && self.retired_disks.contains(&self.info.disk)
+    }
 }
 
 /// Every node's copy of the membership. It guides placement, and no promise depends on its being fresh.
@@ -101,13 +107,44 @@ pub struct FleetUpdate {
 pub struct Heartbeat {
     pub info: NodeInfo,
     pub vitals: Vitals,
+    pub links: BadLinks,
     pub known: FleetVersion,
 }
 
-/// Reports a node that didn't answer. The leader tries it at once, and decides for itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    pub update: FleetUpdate,
+    pub progress: Progress,
+    /// When the next is due, if the node has no news before then.
+    pub interval: Duration,
+}
+
+/// A node's standing call to each member of the catalog, which answers whenever it has something for the node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attend;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Summons {
+    /// The leader wants a heartbeat now. It is this member, or else has asked this member to pass the word on.
+    Beat { from_leader: bool },
+    /// What has changed in the fleet.
+    News { since: FleetVersion, update: FleetUpdate },
+}
+
+/// Has a member pass on the leader's wish for a heartbeat from a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summon(pub NodeName);
+
+impl crate::Notice for Summon {
+    const METHOD: u16 = 0x0184;
+}
+
+/// Reports a node that didn't answer. The leader tries it at once, decides for itself, and says whether it answered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Suspect {
     pub node: NodeName,
+    /// Nothing at all has come from it for a while, not even the answer to a ping.
+    pub is_silent: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,8 +154,11 @@ pub struct ListNodes;
 pub struct NodeReport {
     pub state: NodeState,
     pub vitals: Vitals,
-    /// Alive, and nothing that it lost is still short of copies.
+    /// Alive, not to blame for any bad link, and nothing that it lost is still short of copies.
     pub healthy: bool,
+    /// As it finds them itself.
+    pub links: BadLinks,
+    pub measure: Option<Measure>,
     /// How many changes the fleet had had after this node's last.
     pub changed: u64,
 }
@@ -126,9 +166,15 @@ pub struct NodeReport {
 /// In a small fleet.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Heartbeats are rarer in a fleet of over 200 nodes, since each costs the catalog's leader three packets.
+/// The leader hears at most 100 heartbeats a second from a fleet at rest, however large. Where that makes them too
+/// rare to show a failure, the nodes watch each other.
 pub fn heartbeat_interval(nodes: usize) -> Duration {
-    Duration::from_micros(1250 * nodes as u64).clamp(HEARTBEAT_INTERVAL, Duration::from_millis(750))
+    Duration::from_millis(10 * nodes as u64).max(HEARTBEAT_INTERVAL)
+}
+
+/// The least time between the heartbeats of a node whose load keeps changing.
+pub fn busy_heartbeat_interval(nodes: usize) -> Duration {
+    Duration::from_micros(1250 * nodes as u64).max(HEARTBEAT_INTERVAL)
 }
 
 /// Roll-overs that can wait are spread over this long, so that those which a dead node causes leave the catalog
@@ -180,7 +226,8 @@ crate::calls! {
     0x018d: FindProbe => Answer<bool>;
     0x018e: ReadProgress => Option<Progress>;
     0x018f: ReadClock => tidewell_core::Timestamp;
-    0x0180: Heartbeat => Answer<(FleetUpdate, Progress)>;
-    0x0181: Suspect => Answer<()>;
+    0x0180: Heartbeat => Answer<HeartbeatReply>;
+    0x0181: Suspect => Answer<bool>;
+    0x0183: Attend => Summons;
     0x0182: ListNodes => Answer<Vec<NodeReport>>;
 }

@@ -11,6 +11,7 @@ pub mod catalog;
 pub mod compute;
 pub mod crashes;
 pub mod fleet;
+pub mod links;
 pub mod log;
 pub mod page;
 pub mod rebuild;

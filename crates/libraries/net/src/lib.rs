@@ -16,6 +16,6 @@ mod outbox;
 mod router;
 
 pub use handshake::Identity;
-pub use link::{CallError, Link};
+pub use link::{CallError, Link, Traffic};
 pub use network::Network;
 pub use router::{Replies, Router};

@@ -5,7 +5,8 @@ use std::collections::hash_map::Entry;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Instant;
@@ -19,7 +20,7 @@ use serde::de::DeserializeOwned;
 use tidewell_core::format::append_postcard;
 use tidewell_executor::Executor;
 use tidewell_wire::row::Process;
-use tidewell_wire::{Call, Notice};
+use tidewell_wire::{Call, Notice, Ping};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::sync::{Notify, mpsc, oneshot};
 
@@ -66,6 +67,17 @@ struct Shared {
     /// Follows `State::closed`, for those who needn't take the lock.
     is_closed: AtomicBool,
     closing: Notify,
+    reads: AtomicU64,
+}
+
+/// What a link has carried so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// Calls and notices, other than pings.
+    pub sent: u64,
+    /// How often bytes have come.
+    pub reads: u64,
+    pub open_calls: usize,
 }
 
 #[derive(Default)]
@@ -75,6 +87,7 @@ struct State {
     scheduled: bool,
     calls: FxHashMap<u64, Caller>,
     last_call: u64,
+    sent: u64,
     /// When it broke, and what a call now gets.
     closed: Option<(Instant, CallError)>,
 }
@@ -114,8 +127,8 @@ struct Sink {
 impl Link {
     pub(crate) fn new(dialed: Option<String>, flusher: Arc<Flusher>) -> Self {
         let state = Mutex::new(State { scheduled: true, ..State::default() });
-        let (peer, sink, is_closed, closing) = Default::default();
-        Self(Arc::new(Shared { dialed, peer, flusher, state, sink, is_closed, closing }))
+        let (peer, sink, is_closed, closing, reads) = Default::default();
+        Self(Arc::new(Shared { dialed, peer, flusher, state, sink, is_closed, closing, reads }))
     }
 
     /// The address that this end dialed, if it did.
@@ -197,6 +210,11 @@ impl Link {
         self.0.state.lock().outbox.bytes()
     }
 
+    pub fn traffic(&self) -> Traffic {
+        let state = self.0.state.lock();
+        Traffic { sent: state.sent, reads: self.0.reads.load(Relaxed), open_calls: state.calls.len() }
+    }
+
     pub(crate) fn reply<T: Serialize>(&self, method: u16, call: u64, reply: &T) {
         self.send(Header { kind: Kind::Reply, method, call }, None, reply);
     }
@@ -212,6 +230,7 @@ impl Link {
             self.refuse(header, payload.len());
             return false;
         }
+        state.sent += u64::from(header.kind != Kind::Reply && header.method != Ping::METHOD);
         state.outbox.push(header, flow, &mut payload);
         let overfull = state.outbox.is_overfull();
         let scheduled = std::mem::replace(&mut state.scheduled, true);
@@ -304,6 +323,7 @@ impl Link {
                 // A quiet link keeps a small buffer, since a large fleet has many of them.
                 read => room = (read * 4).clamp(4096, 4 * PIECE_BYTES),
             }
+            self.0.reads.fetch_add(1, Relaxed);
             while let Some((header, payload)) = decoder.next()? {
                 self.dispatch(header, payload, router).map_err(io::Error::other)?;
             }

@@ -138,6 +138,11 @@ impl Network {
         link
     }
 
+    /// The latest link to each address that has been dialed.
+    pub fn dialed_links(&self) -> Vec<Link> {
+        self.0.dialed.read().values().cloned().collect()
+    }
+
     /// A link that is already broken, for a node whose address isn't known.
     pub fn unreachable(&self) -> Link {
         let link = Link::new(None, self.0.flusher.clone());

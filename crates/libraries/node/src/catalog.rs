@@ -53,6 +53,11 @@ impl Catalog {
         Self { network, attempt_time, ..self.clone() }
     }
 
+    /// Takes a member's word that it leads, for the requests that are waiting too.
+    pub(crate) fn leader_is(&self, address: &str) {
+        self.leader.send_if_modified(|leader| leader.replace(address.into()).as_deref() != Some(address));
+    }
+
     /// Tries for 15 s. After `NotLeader` a command's outcome is unknown; after another error it did nothing.
     pub async fn call<T, C: Call<Reply = Answer<T>>>(&self, request: &C) -> Answer<T> {
         self.call_within(PATIENCE, request).await

@@ -1,49 +1,112 @@
-//! Heartbeats to the catalog's leader, whose replies keep this node's view of the fleet.
+//! Heartbeats to the catalog's leader, and the news of the fleet that comes back.
 //!
-//! They have a thread and a connection of their own, so that a node that is merely busy doesn't look dead.
-//! The clock's calls keep a connection to each follower open and in use too. Otherwise
-//! every node would dial a new leader
-//! at the same moment, over paths that the network may have forgotten, just as it starts to count their silence.
+//! They have a thread and connections of their own, so that a node that is merely busy doesn't look dead. One goes
+//! when it is due, which in a large fleet is seldom, when the node has news, and when the leader asks for one. For
+//! that the node *attends* every member. So a leader can reach it through the others, and a new leader needn't wait
+//! to be found or dialed.
 
+use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::StreamExt;
 use tidewell_net::{Network, Router};
-use tidewell_wire::fleet::{HEARTBEAT_INTERVAL, Heartbeat};
+use tidewell_wire::fleet::{
+    Attend, HEARTBEAT_INTERVAL, Heartbeat, Role, Summons, Vitals, busy_heartbeat_interval,
+};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Node;
+use crate::{Catalog, Node};
+
+/// So that a flood of misses or of news can't become a flood of heartbeats.
+const GAP_MIN: Duration = Duration::from_millis(25);
 
 pub fn start(node: Arc<Node>) -> std::io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    std::thread::Builder::new().name("heartbeat".into()).spawn(move || runtime.block_on(beat(&node)))?;
+    std::thread::Builder::new().name("heartbeat".into()).spawn(move || runtime.block_on(run(node)))?;
     Ok(())
 }
 
-async fn beat(node: &Arc<Node>) {
+async fn run(node: Arc<Node>) {
     let network = Network::new(node.network.identity().clone());
     network.route(Router::new());
+    let catalog = node.catalog.on(network.clone(), 2 * HEARTBEAT_INTERVAL);
     tokio::spawn(crate::clock::keep(network.clone(), node.clone()));
-    let catalog = node.catalog.on(network, 2 * HEARTBEAT_INTERVAL);
+    if !matches!(node.info.role, Role::Catalog | Role::Store) {
+        tokio::spawn(crate::links::keep(node.clone(), network.clone(), catalog.clone()));
+    }
+    let mut attended = HashSet::new();
     loop {
-        let next = tokio::time::sleep(node.heartbeat_interval());
-        let heartbeat =
-            Heartbeat { info: node.info.clone(), vitals: node.vitals(), known: node.fleet().version };
-        if let Ok((update, progress)) = catalog.call_within(8 * HEARTBEAT_INTERVAL, &heartbeat).await {
-            node.witness.hear(progress);
-            node.fleet.send_if_modified(|fleet| {
-                let newer = update.version > fleet.version;
-                if newer {
-                    node.stamp.renew();
-                    let fleet = Arc::make_mut(fleet);
-                    fleet.version = update.version;
-                    fleet.nodes.extend(update.changed.into_iter().map(|node| (node.info.name.clone(), node)));
+        // A member that joined later may be on no node's list.
+        let fleet = node.fleet();
+        let members = fleet.nodes.values().filter(|it| it.info.role == Role::Catalog && it.alive);
+        for member in node.args.catalog.iter().chain(members.map(|it| &it.info.address)) {
+            if attended.insert(member.clone()) {
+                tokio::spawn(attend(node.clone(), network.clone(), member.clone()));
+            }
+        }
+        drop(fleet);
+        beat(&node, &catalog).await;
+    }
+}
+
+/// Sends one, and waits until the next is wanted.
+async fn beat(node: &Node, catalog: &Catalog) {
+    let began = Instant::now();
+    let heartbeat = Heartbeat {
+        info: node.info.clone(),
+        vitals: node.vitals(),
+        links: node.links.bad.lock().clone(),
+        known: node.fleet().version,
+    };
+    let mut interval = HEARTBEAT_INTERVAL;
+    if let Ok(reply) = catalog.call_within(8 * HEARTBEAT_INTERVAL, &heartbeat).await {
+        node.witness.hear(reply.progress);
+        // Nodes that a new leader has summoned together drift apart again.
+        interval = reply.interval.mul_f64(rand::random_range(0.9..1.0));
+        node.update_fleet(reply.update);
+    }
+    sleep_until(began + GAP_MIN).await;
+    let load_changed = async {
+        let gap = busy_heartbeat_interval(node.fleet().nodes.len());
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            let (was, is) = (&heartbeat.vitals, node.vitals());
+            if is.ready != was.ready || began.elapsed() >= gap && load(&is) != load(was) {
+                break;
+            }
+        }
+    };
+    tokio::select! {
+        () = sleep_until(began + interval) => {}
+        () = node.beat_now.notified() => {}
+        () = load_changed => {}
+    }
+}
+
+/// What placement goes by.
+fn load(vitals: &Vitals) -> impl PartialEq + use<> {
+    (vitals.databases, vitals.waking, vitals.pressure / 50)
+}
+
+async fn attend(node: Arc<Node>, network: Network, member: String) {
+    loop {
+        let link = network.link(&member);
+        if node.allegiance.admits(&link).await {
+            let mut summonses = link.stream(&Attend);
+            while let Some(Ok(summons)) = summonses.next().await {
+                match summons {
+                    Summons::News { since, update } if since <= node.fleet().version => {
+                        node.update_fleet(update)
+                    }
+                    Summons::News { .. } | Summons::Beat { from_leader: false } => node.refresh_fleet(),
+                    Summons::Beat { from_leader: true } => {
+                        node.catalog.leader_is(&member);
+                        node.refresh_fleet();
+                    }
                 }
-                newer
-            });
+            }
         }
-        tokio::select! {
-            () = next => {}
-            // Spaced out, so that a flood of misses can't become a flood of heartbeats.
-            () = async { tokio::time::sleep(HEARTBEAT_INTERVAL / 10).await; node.beat_now.notified().await } => {}
-        }
+        sleep(HEARTBEAT_INTERVAL).await;
     }
 }

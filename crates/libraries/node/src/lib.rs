@@ -11,6 +11,7 @@ mod disk;
 mod heartbeat;
 mod identity;
 mod late_uploads;
+mod links;
 pub mod metrics;
 mod node;
 mod store;

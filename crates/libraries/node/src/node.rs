@@ -22,6 +22,7 @@ use tokio::sync::{Notify, watch};
 use tracing_subscriber::EnvFilter;
 
 use crate::identity::Allegiance;
+use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::store_check::StoreCheck;
 use crate::view::Stamp;
@@ -41,11 +42,13 @@ pub struct Node {
     pub catalog: Catalog,
     pub metrics: Metrics,
     pub(crate) fleet: watch::Sender<Arc<Fleet>>,
+    pub(crate) leaders_fleet: Mutex<Arc<Fleet>>,
+    pub(crate) links: Links,
     pub(crate) stamp: Stamp,
     pub(crate) beat_now: Notify,
     pub(crate) store_check: StoreCheck,
     pub(crate) witness: Witness,
-    allegiance: Arc<Allegiance>,
+    pub(crate) allegiance: Arc<Allegiance>,
     vitals: OnceLock<VitalsSource>,
     suspected: Mutex<HashMap<NodeName, Instant>>,
     _folder_lock: File,
@@ -102,6 +105,8 @@ impl Node {
         Ok(Arc::new(Self {
             catalog: Catalog::new(network.clone(), &args.catalog).bound_by(allegiance.clone()),
             store_check: StoreCheck::new(role),
+            links: Links::new(&metrics),
+            leaders_fleet: Mutex::default(),
             witness,
             allegiance,
             args,
@@ -127,7 +132,7 @@ impl Node {
     /// Starts heartbeats without listening, for a role whose address serves HTTP.
     pub fn join(self: &Arc<Self>, router: Router) -> anyhow::Result<()> {
         let incarnation = self.info.incarnation;
-        let router = router.call(|ReadClock| async { Timestamp::on_this_machine() });
+        let router = self.link_routes(router).call(|ReadClock| async { Timestamp::on_this_machine() });
         let node = self.clone();
         let router = router.call(move |ReadProgress(cluster)| {
             std::future::ready(node.witness.heard().filter(|_| node.cluster() == Some(cluster)))
@@ -194,9 +199,9 @@ impl Node {
             return;
         }
         suspected.insert(name.clone(), Instant::now());
-        let (node, report) = (self.clone(), Suspect { node: name.clone() });
+        let (node, report) = (self.clone(), Suspect { node: name.clone(), is_silent: false });
         tokio::spawn(async move {
-            if node.catalog.call_within(8 * HEARTBEAT_INTERVAL, &report).await.is_ok() {
+            if node.catalog.call_within(8 * HEARTBEAT_INTERVAL, &report).await == Ok(false) {
                 node.refresh_fleet();
             }
         });

@@ -12,7 +12,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use tidewell_core::NodeName;
 use tidewell_net::Link;
-use tidewell_wire::fleet::Fleet;
+use tidewell_wire::fleet::{Fleet, FleetUpdate};
+use tidewell_wire::links::{Condition, Far};
 
 use crate::Node;
 
@@ -40,6 +41,43 @@ pub struct View {
 }
 
 impl Node {
+    pub(crate) fn leaders_fleet(&self) -> Arc<Fleet> {
+        self.leaders_fleet.lock().clone()
+    }
+
+    pub(crate) fn update_fleet(&self, update: FleetUpdate) {
+        {
+            let mut fleet = self.leaders_fleet.lock();
+            if update.version <= fleet.version {
+                return;
+            }
+            let fleet = Arc::make_mut(&mut fleet);
+            fleet.version = update.version;
+            fleet.nodes.extend(update.changed.into_iter().map(|node| (node.info.name.clone(), node)));
+        }
+        self.show_fleet();
+    }
+
+    /// Gives the roles the leader's view, with the nodes that this one is cut from as good as dead.
+    pub(crate) fn show_fleet(&self) {
+        let mut fleet = self.leaders_fleet();
+        for (far, _) in self.links.bad.lock().iter().filter(|(_, condition)| **condition == Condition::Cut) {
+            if let Far::Node(name) = far
+                && let Some(node) = Arc::make_mut(&mut fleet).nodes.get_mut(name)
+            {
+                node.alive = false;
+            }
+        }
+        self.fleet.send_if_modified(|shown| {
+            let differs = *shown != fleet;
+            if differs {
+                self.stamp.renew();
+                *shown = fleet;
+            }
+            differs
+        });
+    }
+
     pub fn view(&self) -> Rc<View> {
         thread_local! {
             static VIEW: RefCell<Rc<View>> = RefCell::default();

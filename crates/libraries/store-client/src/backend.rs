@@ -36,6 +36,11 @@ impl Fault {
     pub fn is_answer(&self) -> bool {
         matches!(self, Self::Missing | Self::CutShort)
     }
+
+    /// Whether the store serves this client, if not just now.
+    pub fn is_in_reach(&self) -> bool {
+        self.is_answer() || matches!(self, Self::Throttled)
+    }
 }
 
 impl From<io::Error> for Fault {

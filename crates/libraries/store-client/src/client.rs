@@ -139,6 +139,12 @@ impl Client {
         self.call(Access::Read, "HeadObject", key, |patience| self.backend.head(key, patience)).await
     }
 
+    /// Whether one request for `key`, which needn't exist, is answered in time.
+    pub async fn probe(&self, key: &str, patience: Duration) -> bool {
+        let attempt = tokio::time::timeout(patience, self.backend.head(key, patience)).await;
+        attempt.is_ok_and(|outcome| outcome.err().is_none_or(|fault| fault.is_in_reach()))
+    }
+
     /// Writes the pieces, end to end, as one object. [`Error::Missing`] means that there is no such bucket.
     pub async fn put(&self, key: &str, pieces: Vec<Bytes>) -> Result<()> {
         let payload = &Payload::new(pieces);

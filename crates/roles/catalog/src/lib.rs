@@ -5,6 +5,7 @@
 //! while this member leads, and so does `backup`. `identity` ties the catalog to its store and its nodes.
 //! What to do is decided in `tidewell-catalog-state`; this crate does the I/O.
 
+mod attendants;
 mod backup;
 mod barrier;
 mod crowd;
@@ -65,10 +66,11 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
 
     let (slot, callers) = (member::Slot::default(), identity::Callers::default());
     let router = service::routes(raft::peers::routes(Router::new(), &gate), &slot);
+    let router = slot.attendants.routes(router);
     node.serve(identity::check_store(callers.routes(router, &gate), &gate))?;
 
     let raft = gate.start_raft(identity::may_found(&gate, &options)).await?;
-    let member = Member::start(&gate, raft, options, callers)?;
+    let member = Member::start(&gate, raft, options, callers, slot.attendants.clone())?;
     slot.fill(member.clone());
     let gate_open = Arc::clone(&gate);
     node.report(move || Vitals { ready: gate_open.is_open(), ..Vitals::default() });

@@ -10,6 +10,7 @@ use tidewell_node::metrics::{Counter, Family, Gauge};
 use tidewell_wire::catalog::{Answer, CatalogError};
 
 use crate::Options;
+use crate::attendants::Attendants;
 use crate::backup::Saved;
 use crate::barrier::Barrier;
 use crate::disk::{LogStore, State};
@@ -28,6 +29,7 @@ pub struct Member {
     pub directory: Directory,
     pub behind: Behind,
     pub callers: Callers,
+    pub attendants: Attendants,
     pub raft: Raft,
     pub log: LogStore,
     pub state: State,
@@ -51,7 +53,13 @@ pub struct Metrics {
 }
 
 impl Member {
-    pub fn start(gate: &Gate, raft: Raft, options: Options, callers: Callers) -> anyhow::Result<Arc<Self>> {
+    pub fn start(
+        gate: &Gate,
+        raft: Raft,
+        options: Options,
+        callers: Callers,
+        attendants: Attendants,
+    ) -> anyhow::Result<Arc<Self>> {
         let node = gate.node.clone();
         let registry = &node.metrics;
         let metrics = Metrics {
@@ -80,6 +88,7 @@ impl Member {
             directory: gate.directory.clone(),
             behind: gate.behind.clone(),
             callers,
+            attendants,
             proposer: Proposer::start(raft.clone(), &node),
             barrier: Barrier::start(raft.clone(), node.clone()),
             saved: Saved::default(),
@@ -108,15 +117,18 @@ impl Member {
 
 /// Where handlers find the member. It is empty while the restart gate waits for the other members.
 #[derive(Clone, Default)]
-pub struct Slot(Arc<OnceLock<Arc<Member>>>);
+pub struct Slot {
+    member: Arc<OnceLock<Arc<Member>>>,
+    pub attendants: Attendants,
+}
 
 impl Slot {
     pub fn fill(&self, member: Arc<Member>) {
-        self.0.get_or_init(|| member);
+        self.member.get_or_init(|| member);
     }
 
     pub fn leader(&self) -> Answer<Arc<Leader>> {
-        let member = self.0.get().ok_or(CatalogError::NotLeader { leader_address: None })?;
+        let member = self.member.get().ok_or(CatalogError::NotLeader { leader_address: None })?;
         let leader = member.leader.read().clone().filter(|leader| leader.has_quorum());
         leader.ok_or_else(|| crate::raft::not_leader(&member.raft))
     }

@@ -14,7 +14,7 @@ use tidewell_wire::catalog::{
     ReadPins, ReadRows, Route, Spread,
 };
 use tidewell_wire::crashes::ReadCrashes;
-use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, Progress, Role, Suspect};
+use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, Role, Suspect};
 use tidewell_wire::log::PollRows;
 use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use tidewell_wire::row::Row;
@@ -83,14 +83,8 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             Ok(names.iter().map(|name| peek(name).map(|entry| entry.row)).collect())
         })
         .call(|leader, EvictEverywhere(database)| async move { leader.evict(database).await })
-        .call(|leader, Heartbeat { info, vitals, known }| async move {
-            let progress = Progress { era: leader.era, index: leader.member.state.applied_index() };
-            Ok((leader.heartbeat(info, vitals, known), progress))
-        })
-        .call(|leader, Suspect { node }| async move {
-            leader.suspect(&node).await;
-            Ok(())
-        })
+        .call(|leader, heartbeat: Heartbeat| async move { Ok(leader.heartbeat(heartbeat)) })
+        .call(|leader, report: Suspect| async move { Ok(leader.suspect(report).await) })
         .call(|leader, FindProbe(probe)| async move { identity::find_probe(&leader.member, probe).await })
         .call(|leader, ReadEra| async move { Ok(leader.era) })
         .call(|leader, AwaitBackup { era }| async move {

@@ -58,6 +58,7 @@ impl Context {
         let wakes = Executor::start_giving_way(node.args.thread_count()?.get())?;
         let wakes = Network::on(wakes, node.network.identity().clone());
         wakes.route(Router::new());
+        node.watch_network(wakes.clone());
         Ok(Arc::new(Self {
             log: LogClient::new(node.clone()),
             batches: Batches::start(&node),

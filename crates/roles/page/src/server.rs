@@ -65,9 +65,11 @@ impl Server {
             ..StoreOptions::default()
         };
         let disk = DiskCache::new(&node.args.data_dir.join("cache"), options.disk_cache_mb << 20)?;
+        let client = node.store()?;
+        node.watch_store(client.clone());
         Ok(Arc::new(Self {
             log: LogClient::new(node.clone()),
-            store: Store::new(node.store()?, limits).with_disk_cache(disk),
+            store: Store::new(client, limits).with_disk_cache(disk),
             lessons: Lessons::default(),
             memory: Memory::new(ingest_bytes as usize),
             metrics: Metrics::new(&node.metrics),

@@ -24,6 +24,8 @@ const PATIENCE_MIN: Duration = Duration::from_secs(30);
 pub struct Counters {
     pub requests: AtomicU64,
     pub errors: AtomicU64,
+    /// Attempts that showed the store to be within reach, those that it throttled too.
+    pub answers: AtomicU64,
     /// What callers were given, which leaves out a hedge's loser.
     pub bytes_read: AtomicU64,
     pub bytes_written: AtomicU64,
@@ -61,6 +63,7 @@ impl Pace {
         let outcome = attempt.await;
         let fault = outcome.as_ref().err();
         self.budgets[access as usize].note(fault);
+        self.counters.answers.fetch_add(fault.is_none_or(Fault::is_in_reach).into(), Relaxed);
         if fault.is_some_and(|fault| !fault.is_answer()) {
             self.counters.errors.fetch_add(1, Relaxed);
         }

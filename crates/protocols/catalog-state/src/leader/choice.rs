@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::Role;
+use tidewell_wire::links::Measure;
 use tidewell_wire::ring::Stretch;
 
 use super::{Liveness, Peer};
@@ -66,6 +67,15 @@ pub struct Wish<'a> {
     /// Where the node that it will talk to stands.
     pub near: Option<Stretch>,
     pub avoid: &'a [NodeName],
+    /// Those that are cut from a node that it will talk to, and those with any bad link to one.
+    pub cut: &'a [NodeName],
+    pub ill_linked: &'a [NodeName],
+}
+
+impl Wish<'_> {
+    pub fn any(role: Role) -> Self {
+        Self { role, home: None, near: None, avoid: &[], cut: &[], ill_linked: &[] }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,9 +123,17 @@ impl<'a> Candidate<'a> {
     }
 
     /// A worse kind of node is used only if there is no better one.
-    fn drawbacks(&self, avoid: &[NodeName]) -> [bool; 4] {
-        let Peer { state, vitals, .. } = self.peer;
-        [!state.takes_work(), self.in_doubt, avoid.contains(self.name()), vitals.pressure >= PRESSURE_HIGH]
+    fn drawbacks(&self, wish: &Wish) -> [bool; 7] {
+        let (Peer { measure, vitals, .. }, name) = (self.peer, self.name());
+        [
+            *measure == Some(Measure::Replaced),
+            wish.cut.contains(name),
+            !self.peer.takes_work(),
+            self.in_doubt,
+            measure.is_some() || wish.ill_linked.contains(name),
+            wish.avoid.contains(name),
+            vitals.pressure >= PRESSURE_HIGH,
+        ]
     }
 
     fn emptiness(&self) -> (u64, u64) {
@@ -136,8 +154,8 @@ pub struct Survey {
 impl Survey {
     pub fn take(fleet: &Liveness, loads: &Loads, role: Role) -> Self {
         let mut all: Vec<_> = fleet.workers(role).map(|peer| Candidate::new(fleet, peer, loads)).collect();
-        let best = all.iter().map(|one| one.drawbacks(&[])).min();
-        all.retain(|one| Some(one.drawbacks(&[])) == best);
+        let best = all.iter().map(|one| one.drawbacks(&Wish::any(role))).min();
+        all.retain(|one| Some(one.drawbacks(&Wish::any(role))) == best);
         let lags = || all.iter().map(|one| one.lag_s);
         Self {
             count: all.len().max(1) as f64,
@@ -175,7 +193,7 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
     let hot = |one: &Candidate| one.recent > recent_max || one.heat > heat_max;
     let fit = |name: &NodeName, slow_margin_s| {
         let one = Candidate::new(fleet, fleet.peer(name)?, loads);
-        let sound = one.drawbacks(wish.avoid) == [false; 4] && !survey.is_slow(one.lag_s, slow_margin_s);
+        let sound = !one.drawbacks(wish).contains(&true) && !survey.is_slow(one.lag_s, slow_margin_s);
         (sound && one.held <= held_max && !hot(&one)).then_some(one)
     };
 
@@ -209,7 +227,7 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
     let alive = fleet.peers().filter(|peer| peer.state.info.role == wish.role && peer.state.alive);
     let rank = |one: &Candidate| {
         (
-            one.drawbacks(wish.avoid),
+            one.drawbacks(wish),
             one.recent > recent_max,
             survey.is_slow(one.lag_s, SLOW_MARGIN_S),
             one.emptiness(),

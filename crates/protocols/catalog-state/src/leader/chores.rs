@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewell_core::{Incarnation, NodeName, Timestamp};
 use tidewell_wire::fleet::{NodeInfo, Role};
+use tidewell_wire::links::Condition;
 use tidewell_wire::row::{Member, Process, Row, Segment};
 
 use super::choice::PRESSURE_HIGH;
@@ -54,7 +55,9 @@ pub fn chores(entry: &Entry, fleet: &Liveness, now: Timestamp) -> Vec<Chore> {
         Chore::Bury => entry.deleting,
         Chore::AssignPageServer => match row.page_server.as_ref().map(|node| fleet.standing(node, None)) {
             None => entry.needs_page_server(now),
-            Some(Standing::Fine) => false,
+            Some(Standing::Fine) => {
+                row.page_server.as_ref().is_some_and(|node| unusable_page_servers(row, fleet).contains(node))
+            }
             Some(Standing::Leaving) => has_workers(Role::Page),
             Some(Standing::Gone) => true,
         },
@@ -71,6 +74,21 @@ pub fn chores(entry: &Entry, fleet: &Liveness, now: Timestamp) -> Vec<Chore> {
         Chore::ExpirePins => entry.pins_expire.is_some_and(|expires| expires <= now),
     };
     Chore::ALL.into_iter().filter(needed).collect()
+}
+
+/// Those that the row's computes are cut from, as long as that leaves one. The primary comes first.
+pub fn unusable_page_servers(row: &Row, fleet: &Liveness) -> Vec<NodeName> {
+    let owner = row.owner.iter().map(|owner| &owner.process);
+    let mut unusable = Vec::new();
+    for process in owner.chain(row.replicas.iter().map(|replica| &replica.process)) {
+        let [cut, doubted] =
+            [Condition::Cut, Condition::Silent].map(|it| fleet.out_of_reach(&process.node, Role::Page, it));
+        let is_left = |name| !doubted.contains(name) && !unusable.contains(name);
+        if !cut.is_empty() && fleet.ring(Role::Page).nodes().iter().any(is_left) {
+            unusable.extend(cut);
+        }
+    }
+    unusable
 }
 
 fn holders(segment: &Segment) -> impl Iterator<Item = (&NodeName, Incarnation)> {

@@ -1,8 +1,9 @@
 //! The leader's decisions. None is replicated, and a wrong one costs only time.
 //!
-//! [`Liveness`] says who is dead, [`Placer`] where work goes, and [`chores`] what a row needs given those two.
+//! [`Liveness`] says who is dead or has bad links, [`Placer`] where work goes, and [`chores`] what a row needs given those two.
 //! Chores follow from the row as it is, not from the event that made it so, so a new leader needs no hand-over.
 
+mod blame;
 mod choice;
 mod chores;
 mod liveness;

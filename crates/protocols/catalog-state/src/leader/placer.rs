@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use tidewell_core::{DatabaseId, NodeName};
 use tidewell_wire::fleet::{NodeInfo, Role};
+use tidewell_wire::links::Condition;
 use tidewell_wire::ring::Stretch;
 use tidewell_wire::row::Process;
 
 use super::choice::{Load, Reason, SLOW_MARGIN_S, Survey, Wish, choose};
+use super::chores::unusable_page_servers;
 use super::{Liveness, Standing};
 use crate::{Entry, RowChange, duties};
 
@@ -164,14 +166,12 @@ impl Placer {
             .filter(|replica| standing(replica) == Standing::Fine)
             .map(|replica| replica.node.clone())
             .collect();
+        let [cut, ill_linked] = &badly_linked(fleet, gateway, Role::Compute);
+        let wish = Wish { cut, ill_linked, ..Wish::any(Role::Compute) };
         if want == Want::Primary {
             let home = entry.last_compute.as_ref();
             return primary.or_else(|| {
-                self.place(
-                    fleet,
-                    (row.id, Slot::Primary),
-                    Wish { role: Role::Compute, home, near: near(), avoid: &taken },
-                )
+                self.place(fleet, (row.id, Slot::Primary), Wish { home, near: near(), avoid: &taken, ..wish })
             });
         }
         // With no primary, stay off the compute where it would wake.
@@ -184,11 +184,7 @@ impl Placer {
         if running.is_some() && (want == Want::Replica || !room()) {
             return running;
         }
-        self.place(
-            fleet,
-            (row.id, Slot::Replica),
-            Wish { role: Role::Compute, home: None, near: near(), avoid: &taken },
-        )
+        self.place(fleet, (row.id, Slot::Replica), Wish { near: near(), avoid: &taken, ..wish })
     }
 
     /// The page server for a row that has none, or whose own must be replaced.
@@ -200,7 +196,10 @@ impl Placer {
         let computes =
             [flight(Slot::Primary), owner, flight(Slot::Replica), replica, entry.last_compute.as_ref()];
         let near = computes.into_iter().find_map(|compute| stretch(fleet, Role::Compute, compute));
-        let wish = Wish { role: Role::Page, home: entry.last_page_server.as_ref(), near, avoid: &[] };
+        let [mut cut, ill_linked] = badly_linked(fleet, computes.into_iter().flatten().next(), Role::Page);
+        cut.extend(unusable_page_servers(row, fleet));
+        let home = entry.last_page_server.as_ref();
+        let wish = Wish { role: Role::Page, home, near, avoid: &[], cut: &cut, ill_linked: &ill_linked };
         self.place(fleet, (row.id, Slot::Pages), wish)
     }
 
@@ -215,7 +214,10 @@ impl Placer {
     }
 
     fn place(&mut self, fleet: &Liveness, key: (DatabaseId, Slot), wish: Wish) -> Option<NodeName> {
-        let usable = |node| fleet.peer(node).is_some_and(|peer| peer.state.takes_work());
+        let usable = |node| {
+            fleet.peer(node).is_some_and(|peer| peer.takes_work() && !fleet.doubts(peer))
+                && !wish.cut.contains(node)
+        };
         if let Some((node, _)) = self.flights.get(&key).filter(|flight| usable(&flight.0)) {
             return Some(node.clone());
         }
@@ -232,6 +234,15 @@ impl Placer {
         self.lapses.push_back((self.now + FLIGHT_TIME, key));
         Some(node)
     }
+}
+
+/// The nodes of a role that are cut from `from`, and those with any bad link to it. If that is most of them, the rest
+/// couldn't take their share.
+fn badly_linked(fleet: &Liveness, from: Option<&NodeName>, role: Role) -> [Vec<NodeName>; 2] {
+    let Some(from) = from else { return Default::default() };
+    let [cut, any] = [Condition::Cut, Condition::Recovering].map(|it| fleet.out_of_reach(from, role, it));
+    let is_most = 2 * any.len() > fleet.ring(role).nodes().len();
+    [cut, if is_most { Vec::new() } else { any }]
 }
 
 fn stretch(fleet: &Liveness, role: Role, node: Option<&NodeName>) -> Option<Stretch> {

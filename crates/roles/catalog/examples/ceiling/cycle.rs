@@ -12,7 +12,7 @@ use tidewell_net::{Identity, Network, Router};
 use tidewell_node::Catalog;
 use tidewell_wire::Ping;
 use tidewell_wire::catalog::{Change, Command, Premises, Route, RowsChanged, Switch};
-use tidewell_wire::fleet::{FleetVersion, Heartbeat, ListNodes, NodeInfo, Role, Vitals, heartbeat_interval};
+use tidewell_wire::fleet::{FleetVersion, HEARTBEAT_INTERVAL, Heartbeat, ListNodes, NodeInfo, Role, Vitals};
 use tidewell_wire::row::{Member, Owner, Process, Row, Segment, Usage};
 
 use crate::members::Members;
@@ -52,14 +52,15 @@ fn head(database: DatabaseId, position: Position) -> HeadRef {
     }
 }
 
-async fn beat(catalog: Catalog, info: NodeInfo, interval: Duration) {
+async fn beat(catalog: Catalog, info: NodeInfo, mut interval: Duration) {
     let mut known = FleetVersion::default();
     tokio::time::sleep(interval.mul_f64(rand::random())).await;
     loop {
         // It claims to hold everything, or the leader would ask it to recover databases.
         let vitals = Vitals { ready: true, databases: u64::MAX, ..Vitals::default() };
-        if let Ok((update, _)) = catalog.call(&Heartbeat { info: info.clone(), vitals, known }).await {
-            known = update.version;
+        let heartbeat = Heartbeat { info: info.clone(), vitals, links: Default::default(), known };
+        if let Ok(reply) = catalog.call(&heartbeat).await {
+            (known, interval) = (reply.update.version, reply.interval);
         }
         tokio::time::sleep(interval).await;
     }
@@ -91,7 +92,7 @@ impl Fleet {
                 incarnation: INCARNATION,
                 disk: DiskId(1),
             };
-            tokio::spawn(beat(catalog.clone(), info, heartbeat_interval(nodes)));
+            tokio::spawn(beat(catalog.clone(), info, HEARTBEAT_INTERVAL));
             clients.push(catalog);
         }
         Ok(Self { clients, rows, turns: AtomicU64::new(0) })

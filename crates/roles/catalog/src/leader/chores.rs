@@ -32,8 +32,8 @@ const COMPLAIN_AT_ATTEMPT: u32 = 10;
 pub fn at_once(chore: Chore) -> usize {
     match chore {
         Chore::Repair => 1024,
-        Chore::AssignPageServer | Chore::TakeOver => 256,
-        Chore::RollOver | Chore::DropReplica | Chore::Bury | Chore::Vacate | Chore::ExpirePins => 64,
+        Chore::AssignPageServer | Chore::TakeOver | Chore::Vacate => 256,
+        Chore::RollOver | Chore::DropReplica | Chore::Bury | Chore::ExpirePins => 64,
     }
 }
 

@@ -12,19 +12,26 @@ use tidewell_catalog_state::leader::{Peer, Probe, Standing};
 use tidewell_catalog_state::read;
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::Call;
-use tidewell_wire::fleet::{FleetUpdate, FleetVersion, NodeInfo, NodeReport, NodeState, Role, Vitals};
+use tidewell_wire::fleet::{
+    Heartbeat, HeartbeatReply, NodeInfo, NodeReport, NodeState, Progress, Role, Summon, Summons, Suspect,
+};
+use tidewell_wire::links::Measure;
 use tidewell_wire::row::Process;
 use tokio::time::{sleep, timeout};
 
 use super::{Desk, Leader};
+use crate::member::Member;
 use crate::probe::dial;
 use crate::raft::members;
 
 const TICK: Duration = Duration::from_millis(50);
 /// A leader that its quorum hasn't answered for this long may have been replaced, and judges nobody.
 const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(1);
-/// How long a report of a silent node waits for the verdict. A refused connection comes well within it.
-const SUSPECT_WAIT: Duration = Duration::from_millis(100);
+/// How long a report of a silent node waits for that node's answer.
+const SUSPECT_WAIT: Duration = Duration::from_millis(200);
+/// News goes to every node, so it is gathered for this long for each of them.
+const NEWS_GAP_FOR_EACH_NODE: Duration = Duration::from_micros(250);
+const PURSUE_EVERY_TICKS: u64 = 3;
 const DUE_ROWS_PER_TICK: usize = 32;
 /// How many rows that aren't awake a page server may hold, on average, before due work waits.
 const ASLEEP_ROWS_PER_SERVER: u64 = 8192;
@@ -56,9 +63,11 @@ impl Scan {
 }
 
 impl Leader {
-    pub fn heartbeat(self: &Arc<Self>, info: NodeInfo, vitals: Vitals, known: FleetVersion) -> FleetUpdate {
+    pub fn heartbeat(self: &Arc<Self>, heartbeat: Heartbeat) -> HeartbeatReply {
+        let Heartbeat { info, vitals, links, known } = heartbeat;
+        let progress = Progress { era: self.era, index: self.member.state.applied_index() };
         let desk = &mut *self.desk.lock();
-        let name = info.name.clone();
+        let (name, role) = (info.name.clone(), info.role);
         let process = |desk: &Desk| desk.fleet.peer(&name).map(|peer| peer.state.info.incarnation);
         let before = process(desk);
         if desk.fleet.heard(info, vitals) {
@@ -67,7 +76,11 @@ impl Leader {
             }
             self.node_changed(desk, &name);
         }
-        desk.fleet.update_since(known)
+        desk.fleet.reported(&name, links);
+        let update = desk.fleet.update_since(known);
+        let has_all = update.version >= desk.fleet.version();
+        let interval = if has_all { desk.fleet.heartbeat_interval(role) } else { Duration::ZERO };
+        HeartbeatReply { update, progress, interval }
     }
 
     /// Raises the generation of a restarted page server's rows, so that what its last process sent is void.
@@ -92,8 +105,12 @@ impl Leader {
         let Some(peer) = desk.fleet.peer(name) else { return };
         let NodeState { info, alive, draining, .. } = &peer.state;
         self.record(desk, peer);
-        desk.placer.joined(&desk.fleet, info);
         tracing::info!(node = %name, incarnation = %info.incarnation, alive, draining, "a node's standing");
+        self.review_node(desk, name);
+    }
+
+    fn review_node(&self, desk: &mut Desk, name: &NodeName) {
+        desk.fleet.peer(name).inspect(|peer| desk.placer.joined(&desk.fleet, &peer.state.info));
         desk.to_scan.insert(name.clone());
         self.scan_wanted.send_replace(());
         self.fleet_changed.send_replace(());
@@ -127,25 +144,42 @@ impl Leader {
         probe
     }
 
-    fn start_probe(
-        self: &Arc<Self>,
-        desk: &mut Desk,
-        name: &NodeName,
-    ) -> Option<tokio::task::JoinHandle<()>> {
-        let peer = desk.fleet.peer(name).filter(|peer| peer.state.alive || !peer.judged)?;
+    fn start_probe(self: &Arc<Self>, desk: &mut Desk, name: &NodeName) {
+        let Some(peer) = desk.fleet.peer(name).filter(|peer| peer.state.alive || !peer.judged) else {
+            return;
+        };
         let (leader, info) = (self.clone(), peer.state.info.clone());
-        (can_be_dialed(&info) && desk.probing.insert(name.clone())).then(|| {
+        if can_be_dialed(&info) && desk.probing.insert(name.clone()) {
             tokio::spawn(async move {
                 leader.probe(&info).await;
                 leader.desk.lock().probing.remove(&info.name);
-            })
-        })
+            });
+        }
     }
 
-    pub async fn suspect(self: &Arc<Self>, name: &NodeName) {
-        let probe = self.start_probe(&mut self.desk.lock(), name);
-        if let Some(probe) = probe {
-            timeout(SUSPECT_WAIT, probe).await.ok();
+    /// Gives whether the node answered.
+    pub async fn suspect(&self, Suspect { node, is_silent }: Suspect) -> bool {
+        let info = {
+            let fleet = &mut self.desk.lock().fleet;
+            if fleet.summon(&node, is_silent) {
+                self.member.attendants.tell(&node, &Summons::Beat { from_leader: true });
+            }
+            let peer = fleet.peer(&node).filter(|peer| peer.state.alive || !peer.judged);
+            peer.map(|peer| peer.state.info.clone()).filter(can_be_dialed)
+        };
+        let Some(info) = info else { return false };
+        timeout(SUSPECT_WAIT, self.probe(&info)).await == Ok(Probe::Answered(info.incarnation))
+    }
+
+    /// Tries every way to some nodes that owe a heartbeat, since the fault may be in this member's own links.
+    fn pursue(self: &Arc<Self>, desk: &mut Desk, late: &[NodeName]) {
+        let Member { node, attendants, .. } = &*self.member;
+        let members = desk.fleet.ring(Role::Catalog).nodes().iter().filter(|name| **name != node.info.name);
+        let members: Vec<_> = members.map(|name| node.link(name)).collect();
+        for name in late {
+            attendants.tell(name, &Summons::Beat { from_leader: true });
+            members.iter().for_each(|member| _ = member.notify(&Summon(name.clone())));
+            self.start_probe(desk, name);
         }
     }
 
@@ -204,11 +238,14 @@ impl Leader {
                 *role != Role::Catalog || members::voter_id(&self.member.raft, name.as_str()).is_some();
             let present =
                 peer.judged && peer.state.alive && seated && answering.get(name) == Some(incarnation);
+            let is_hampered = peer.measure > Some(Measure::PassedOver);
             NodeReport {
                 state: peer.state.clone(),
                 vitals: peer.vitals.clone(),
                 changed: peer.changed,
-                healthy: present && !unrepaired.contains(name),
+                healthy: present && !unrepaired.contains(name) && !is_hampered,
+                links: peer.links.clone(),
+                measure: peer.measure,
             }
         });
         reports.collect()
@@ -219,10 +256,11 @@ impl Leader {
             // Whatever died along with the last leader is found at once.
             let desk = &mut *self.desk.lock();
             let names: Vec<_> = desk.fleet.peers().map(|peer| peer.state.info.name.clone()).collect();
-            names.iter().for_each(|name| drop(self.start_probe(desk, name)));
+            names.iter().for_each(|name| self.start_probe(desk, name));
         }
-        let mut last = Instant::now();
-        loop {
+        self.member.attendants.tell_all(&Summons::Beat { from_leader: true });
+        let (mut last, mut told) = (Instant::now(), (self.desk.lock().fleet.version(), Instant::now()));
+        for round in 0u64.. {
             sleep(TICK).await;
             let elapsed = std::mem::replace(&mut last, Instant::now()).elapsed();
             let raft = &self.member.raft;
@@ -244,7 +282,19 @@ impl Leader {
             }
             let tick = desk.fleet.tick(elapsed);
             tick.dead.iter().for_each(|name| self.died(desk, name));
-            tick.to_probe.iter().for_each(|name| drop(self.start_probe(desk, name)));
+            if !tick.to_probe.is_empty() && round.is_multiple_of(PURSUE_EVERY_TICKS) {
+                self.pursue(desk, &tick.to_probe);
+            }
+            for name in &tick.to_review {
+                let measure = desk.fleet.peer(name).and_then(|peer| peer.measure).map(Measure::as_str);
+                tracing::warn!(node = %name, measure, "a node's links have been judged");
+                self.review_node(desk, name);
+            }
+            if desk.fleet.version() > told.0 && told.1 <= last {
+                let (since, update) = (told.0, desk.fleet.update_since(told.0));
+                told = (update.version, last + NEWS_GAP_FOR_EACH_NODE * desk.fleet.peers().count() as u32);
+                self.member.attendants.tell_all(&Summons::News { since, update });
+            }
             self.start_due_work(desk);
         }
     }

@@ -1,0 +1,277 @@
+//! Decides, with no I/O, what is wrong with each of a node's links.
+//!
+//! A link is watched while it is in use. It is *silent* once it has owed an answer for a while, pings included, and
+//! nothing at all has come over it. That may be the fault of either end, so a witness is asked to try the other. Only
+//! if the witness gets an answer, and the silence outlasts that, is the link *cut*. It is *slow* once several pings in
+//! a row are. Those go aside, over a connection of their own, so that neither this node's queues nor its busy threads count.
+//!
+//! Time is counted in ticks, so a node that stalls blames nobody. One whose silences keep ending by themselves waits
+//! longer before it believes the next. A link that was bad is *recovering* for a time that doubles with each relapse.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewell_wire::links::{BadLinks, Condition, Far};
+
+const TICK_MAX: Duration = Duration::from_millis(100);
+/// A link counts as in use for this long after its last message.
+const USE_LASTS: Duration = Duration::from_secs(2);
+const TIME_EVERY: Duration = Duration::from_millis(90);
+/// A gateway may use hundreds of links. The rest are pinged only when they owe an answer.
+const TIMED_MAX: usize = 16;
+const WARD_EVERY: Duration = Duration::from_millis(390);
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
+const SLOW_IN_A_ROW: u32 = 4;
+const ASK_WITNESS_EVERY: Duration = Duration::from_millis(200);
+/// How long a silence must outlast the witness's answer, and how much longer for each recent false alarm.
+const CUT_AFTER: Duration = Duration::from_millis(250);
+const FALSE_ALARMS_MAX: f64 = 8.0;
+const FALSE_ALARM_LASTS: Duration = Duration::from_secs(4);
+const RECOVERY_MIN: Duration = Duration::from_secs(2);
+const RECOVERY_DOUBLINGS_MAX: u32 = 5;
+const RELAPSES_FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
+
+struct Limits {
+    ping_after: Duration,
+    silent_after: Duration,
+}
+
+const NODES: Limits =
+    Limits { ping_after: Duration::from_millis(90), silent_after: Duration::from_millis(240) };
+const STORE: Limits =
+    Limits { ping_after: Duration::from_millis(290), silent_after: Duration::from_millis(490) };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    /// Over the connection that the node's work uses.
+    Usual,
+    Aside,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// To be answered with [`Watch::pinged`].
+    Ping(Far, Way),
+    /// To be answered with [`Watch::witnessed`].
+    AskWitness(Far),
+    /// Have some others of its kind [`Watch::include`]d, which shows whether the trouble is at this end.
+    Compare(Far),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pong {
+    /// With the round trip, if the ping waited for nothing else.
+    Answered(Option<Duration>),
+    Failed,
+}
+
+/// What a link has carried since the last tick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Activity {
+    pub sent: bool,
+    pub heard: bool,
+    pub awaits_reply: bool,
+    /// This node sends more than the link takes, which explains any delay.
+    pub is_backed_up: bool,
+}
+
+#[derive(Default)]
+struct Path {
+    used_until: Duration,
+    is_timed: bool,
+    is_ward: bool,
+    is_backed_up: bool,
+    /// Since when it has owed an answer and sent nothing.
+    quiet_since: Option<Duration>,
+    /// By [`Way`].
+    is_pinging: [bool; 2],
+    pinged_at: Option<Duration>,
+    slow_in_a_row: u32,
+    is_compared: bool,
+    silence: Option<Silence>,
+    /// When it was last slow or cut, and how many such spells it has had lately.
+    bad_at: Option<Duration>,
+    spells: u32,
+}
+
+#[derive(Default)]
+struct Silence {
+    next_ask: Duration,
+    is_asking: bool,
+    vouched_at: Option<Duration>,
+    is_cut: bool,
+}
+
+#[derive(Default)]
+pub struct Watch {
+    paths: BTreeMap<Far, Path>,
+    now: Duration,
+    false_alarms: f64,
+}
+
+impl Watch {
+    pub fn saw(&mut self, far: &Far, activity: Activity) {
+        if activity.heard {
+            self.heard(far);
+        }
+        if !activity.sent && !activity.awaits_reply {
+            return;
+        }
+        let now = self.now;
+        let has_room =
+            |paths: &BTreeMap<_, Path>| paths.values().filter(|it| it.is_timed).count() < TIMED_MAX;
+        let is_new = self.paths.get(far).is_none_or(|path| path.used_until <= now);
+        let starts_timing = is_new && *far != Far::Store && has_room(&self.paths);
+        let path = self.paths.entry(far.clone()).or_default();
+        path.used_until = now + USE_LASTS;
+        path.is_timed |= starts_timing;
+        path.is_backed_up |= activity.is_backed_up;
+        path.quiet_since.get_or_insert(now);
+    }
+
+    /// Times a link for a while, whether or not it is in use.
+    pub fn include(&mut self, far: Far) {
+        let path = self.paths.entry(far).or_default();
+        (path.used_until, path.is_timed) = (self.now + USE_LASTS, true);
+    }
+
+    /// Sets the nodes that this one watches at all times, on the leader's behalf.
+    pub fn set_wards(&mut self, wards: Vec<Far>) {
+        self.paths.values_mut().for_each(|path| path.is_ward = false);
+        wards.into_iter().for_each(|far| self.paths.entry(far).or_default().is_ward = true);
+    }
+
+    /// For a process that is dead. What was known of the link to it says nothing of the next.
+    pub fn forget(&mut self, far: &Far) {
+        self.paths.remove(far);
+    }
+
+    pub fn pinged(&mut self, far: &Far, way: Way, pong: Pong) {
+        let Some(path) = self.paths.get_mut(far) else { return };
+        path.is_pinging[way as usize] = false;
+        let Pong::Answered(round_trip) = pong else { return };
+        if let Some(round_trip) = round_trip.filter(|_| way == Way::Aside) {
+            let is_excused = std::mem::take(&mut path.is_backed_up) && !path.is_slow();
+            let is_slow = round_trip >= SLOW_ROUND_TRIP && !is_excused;
+            path.slow_in_a_row = if is_slow { path.slow_in_a_row.saturating_add(1) } else { 0 };
+        }
+        self.heard(far);
+    }
+
+    pub fn witnessed(&mut self, far: &Far, was_answered: bool) {
+        if let Some(silence) = self.paths.get_mut(far).and_then(|path| path.silence.as_mut())
+            && std::mem::take(&mut silence.is_asking)
+        {
+            silence.vouched_at = was_answered.then(|| silence.vouched_at.unwrap_or(self.now));
+        }
+    }
+
+    fn heard(&mut self, far: &Far) {
+        let Some(path) = self.paths.get_mut(far) else { return };
+        path.quiet_since = None;
+        if path.silence.take().is_some_and(|silence| !silence.is_cut) {
+            self.false_alarms = FALSE_ALARMS_MAX.min(self.false_alarms + 1.0);
+        }
+    }
+
+    pub fn tick(&mut self, elapsed: Duration) -> Vec<Action> {
+        let elapsed = elapsed.min(TICK_MAX);
+        self.now += elapsed;
+        self.false_alarms = (self.false_alarms - elapsed.div_duration_f64(FALSE_ALARM_LASTS)).max(0.0);
+        let (now, cut_after) = (self.now, CUT_AFTER.mul_f64(1.0 + self.false_alarms));
+        let mut actions = Vec::new();
+        self.paths.retain(|far, path| {
+            path.judge(far, now, cut_after, &mut actions);
+            path.ping(far, now, &mut actions);
+            path.is_ward || path.is_watched(now) || path.bad_at.is_some()
+        });
+        actions
+    }
+
+    /// Whether nothing but the wards is being watched, so that ticks can be rarer.
+    pub fn is_at_rest(&self) -> bool {
+        self.paths.values().all(|path| path.used_until <= self.now && path.silence.is_none())
+    }
+
+    pub fn bad_links(&self) -> BadLinks {
+        let any_cut = self.paths.values().any(Path::is_cut);
+        let condition = |path: &Path| match &path.silence {
+            Some(_) if path.is_cut() => Some(Condition::Cut),
+            Some(_) if any_cut => Some(Condition::Silent),
+            _ if path.is_slow() => Some(Condition::Slow),
+            _ => path.is_recovering(self.now).then_some(Condition::Recovering),
+        };
+        self.paths.iter().filter_map(|(far, path)| Some((far.clone(), condition(path)?))).collect()
+    }
+}
+
+impl Path {
+    fn is_slow(&self) -> bool {
+        self.slow_in_a_row >= SLOW_IN_A_ROW
+    }
+
+    fn is_cut(&self) -> bool {
+        self.silence.as_ref().is_some_and(|silence| silence.is_cut)
+    }
+
+    fn is_recovering(&self, now: Duration) -> bool {
+        let doublings = self.spells.saturating_sub(1).min(RECOVERY_DOUBLINGS_MAX);
+        self.bad_at.is_some_and(|at| now < at + RECOVERY_MIN * (1 << doublings))
+    }
+
+    fn is_watched(&self, now: Duration) -> bool {
+        now < self.used_until || self.quiet_since.is_some() || self.is_recovering(now)
+    }
+
+    fn judge(&mut self, far: &Far, now: Duration, cut_after: Duration, actions: &mut Vec<Action>) {
+        let quiet = self.quiet_since.map_or(Duration::ZERO, |since| now - since);
+        if quiet >= limits(far).silent_after {
+            let silence = self.silence.get_or_insert_default();
+            silence.is_cut |= silence.vouched_at.is_some_and(|at| at + cut_after <= now);
+            if !silence.is_cut && !silence.is_asking && silence.next_ask <= now {
+                (silence.is_asking, silence.next_ask) = (true, now + ASK_WITNESS_EVERY.max(quiet / 4));
+                actions.push(Action::AskWitness(far.clone()));
+            }
+        }
+        let is_doubted = self.silence.is_some() || self.slow_in_a_row >= SLOW_IN_A_ROW / 2;
+        if !std::mem::replace(&mut self.is_compared, is_doubted) && is_doubted {
+            actions.push(Action::Compare(far.clone()));
+        }
+        if self.is_cut() || self.is_slow() {
+            let goes_on = self.bad_at.is_some_and(|at| now - at <= TICK_MAX);
+            (self.bad_at, self.spells) = (Some(now), self.spells + u32::from(!goes_on));
+        } else if self.bad_at.take_if(|at| *at + RELAPSES_FORGOTTEN_AFTER <= now).is_some() {
+            self.spells = 0;
+        }
+        self.is_timed &= now < self.used_until;
+    }
+
+    fn ping(&mut self, far: &Far, now: Duration, actions: &mut Vec<Action>) {
+        let quiet = self.quiet_since.map_or(Duration::ZERO, |since| now - since);
+        let is_owed = quiet >= limits(far).ping_after;
+        let (way, every) = match far {
+            // Each costs a request, and in an outage every page server would be sending them.
+            Far::Store if is_owed => (Way::Usual, (quiet / 8).clamp(TIME_EVERY, RECOVERY_MIN)),
+            Far::Store => return,
+            _ if self.is_timed || self.silence.is_some() || self.is_recovering(now) => {
+                (Way::Aside, TIME_EVERY)
+            }
+            _ if self.is_ward => (Way::Aside, WARD_EVERY),
+            _ if is_owed => (Way::Usual, TIME_EVERY),
+            _ => return,
+        };
+        if self.pinged_at.is_none_or(|at| at + every <= now)
+            && !std::mem::replace(&mut self.is_pinging[way as usize], true)
+        {
+            self.pinged_at = Some(now);
+            actions.push(Action::Ping(far.clone(), way));
+        }
+        if self.is_pinging[way as usize] {
+            self.quiet_since.get_or_insert(now);
+        }
+    }
+}
+
+fn limits(far: &Far) -> Limits {
+    if *far == Far::Store { STORE } else { NODES }
+}
