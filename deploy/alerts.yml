@@ -34,6 +34,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} doesn't answer."
+      - alert: TidewellBadLink
+        expr: max by (instance, to, condition) (tidewell_bad_link) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The link from {{ $labels.instance }} to {{ $labels.to }} is {{ $labels.condition }}. `tidewell nodes list` says whose work has been moved."
       - alert: TidewellCatalogHasNoLeader
         expr: absent(tidewell_catalog_leader == 1)
         for: 30s

@@ -156,7 +156,7 @@ pub struct NodeReport {
     pub vitals: Vitals,
     /// Alive, not to blame for any bad link, and nothing that it lost is still short of copies.
     pub healthy: bool,
-    /// As it finds them itself.
+    /// Whichever end has found them.
     pub links: BadLinks,
     pub measure: Option<Measure>,
     /// How many changes the fleet had had after this node's last.

@@ -20,10 +20,11 @@ const ROLES = {
   store: ["Store", {}],
 };
 
-function health({ retired, alive, draining, healthy }) {
+function health({ retired, alive, draining, healthy, measure }) {
   if (retired) return "retired";
   if (!alive) return "down";
   if (draining) return "draining";
+  if (measure) return "impaired";
   return healthy ? "healthy" : "recovering";
 }
 
@@ -34,6 +35,12 @@ function roleCard(nodes, [title, columns]) {
   const section = card(title, table(headings, nodes.toSorted(sickFirst).map(row)));
   section.classList.add("nodes");
   return nodes.length > 0 && section;
+}
+
+function linksCard(nodes) {
+  const troubled = nodes.filter((node) => node.bad_links.length > 0);
+  const rows = troubled.flatMap((node) => node.bad_links.map((link) => [node.name, link.peer, state(link.condition), node.measure ?? "–"]));
+  return rows.length > 0 && card("Bad links", table(["Node", "Other end", "Link", "The node is"], rows));
 }
 
 export function fleetPage({ signal }) {
@@ -49,7 +56,7 @@ export function fleetPage({ signal }) {
       "Wakes queued or under way": count(sum("gateway", "waking")),
       "Wake p99, last minute": latency(Math.max(0, ...values("gateway", "wake_p99_ms"))),
     });
-    return [summary, ...Object.entries(ROLES).map(([role, layout]) => roleCard(of(role), layout))];
+    return [summary, linksCard(nodes), ...Object.entries(ROLES).map(([role, layout]) => roleCard(of(role), layout))];
   }, 2);
   return [h("h1", "Fleet"), fleet];
 }

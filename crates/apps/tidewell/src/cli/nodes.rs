@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::Client;
 use super::print::Report;
@@ -28,7 +28,10 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
     let (method, name, action, outcome) = match command {
         Command::List => {
             let columns = ["name", "role", "address", "machine", "healthy", "databases"];
-            return Ok(Report::list(client.get(&["nodes"]).await?, "nodes", &columns));
+            let list = client.get(&["nodes"]).await?;
+            let troubles: Vec<_> =
+                list["nodes"].as_array().into_iter().flatten().filter_map(trouble).collect();
+            return Ok(Report::list(list, "nodes", &columns).with_notes(&troubles));
         }
         Command::Drain { name } => {
             (Method::POST, name, "drain", "takes no new work, and is handing over what it has")
@@ -45,6 +48,17 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         client.call(method, &["nodes", &name, action], json!({})).await?,
         format!("{name} {outcome}"),
     ))
+}
+
+/// Such as `page-1 is replaced: the link to the store is cut`.
+fn trouble(node: &Value) -> Option<String> {
+    let link = |link: &Value| {
+        Some(format!("the link to {} is {}", link["peer"].as_str()?, link["condition"].as_str()?))
+    };
+    let links: Vec<_> = node["bad_links"].as_array()?.iter().filter_map(link).collect();
+    let measure = node["measure"].as_str().map(|measure| format!(" is {measure}")).unwrap_or_default();
+    let name = node["name"].as_str().filter(|_| !links.is_empty())?;
+    Some(format!("{name}{measure}: {}", links.join("; ")))
 }
 
 /// A slip of one digit, when one node is dead already, would give up two of some commits' three copies.

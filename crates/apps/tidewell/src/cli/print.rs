@@ -44,6 +44,15 @@ impl Report {
         Self { text: align(&rows, " ", |_| false).join("\n"), json }
     }
 
+    /// Adds lines for a person, after a blank one.
+    pub fn with_notes(mut self, notes: &[String]) -> Self {
+        if !notes.is_empty() {
+            self.text.push('\n');
+        }
+        self.text.extend(notes.iter().map(|note| format!("\n{}", printable(note))));
+        self
+    }
+
     pub fn print(self, as_json: bool) -> Result<()> {
         match as_json {
             _ if self.json.is_null() => Ok(()),

@@ -226,6 +226,24 @@ impl Liveness {
         bad.map(|info| info.name.clone()).collect()
     }
 
+    /// Each node's bad links, with those that only the other end has reported.
+    pub fn links_at_both_ends(&self) -> BTreeMap<NodeName, BadLinks> {
+        let mut all = BTreeMap::<_, BadLinks>::new();
+        let mut add = |name: &NodeName, far: Far, condition: Condition| {
+            let known = all.entry(name.clone()).or_default().entry(far).or_insert(condition);
+            *known = condition.max(*known);
+        };
+        for (name, peer) in &self.peers {
+            for (far, condition) in &peer.links {
+                add(name, far.clone(), *condition);
+                if let Far::Node(other) = far {
+                    add(other, Far::Node(name.clone()), *condition);
+                }
+            }
+        }
+        all
+    }
+
     /// Makes a node owe a heartbeat now. Gives whether it has to be told so.
     pub fn summon(&mut self, name: &NodeName, is_silent: bool) -> bool {
         let Some(peer) = self.peers.get_mut(name).filter(|peer| peer.state.alive) else { return false };

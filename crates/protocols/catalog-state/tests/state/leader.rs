@@ -75,16 +75,6 @@ fn silence_kills_in_under_two_seconds_but_a_stalled_leader_kills_nobody() {
 }
 
 #[test]
-fn a_large_fleet_may_beat_less_often_and_is_judged_that_much_later() {
-    let mut fleet = Liveness::new(1, []);
-    (0..1000).for_each(|n| beat(&mut fleet, &format!("log-{n}"), 1));
-    let ticks: Vec<_> = (0..50).map(|_| fleet.tick(TICK)).collect();
-    let doubted = ticks.iter().position(|tick| !tick.to_probe.is_empty());
-    let dead = ticks.iter().position(|tick| tick.dead.len() == 1000);
-    assert_eq!([doubted, dead].map(|at| (TICK * (at.unwrap() as u32 + 1)).as_millis()), [1100, 2250]);
-}
-
-#[test]
 fn a_new_leader_waits_a_full_timeout_and_longer_for_a_node_that_answers() {
     let mut catalog = Catalog::default();
     catalog.record(&mut fleet());

@@ -232,6 +232,7 @@ impl Leader {
         let is_log =
             |name: &&NodeName| desk.fleet.peer(name).is_some_and(|peer| peer.state.info.role == Role::Log);
         unrepaired.extend(desk.to_scan.iter().chain(&desk.scanning).filter(is_log));
+        let mut links = desk.fleet.links_at_both_ends();
         let reports = desk.fleet.peers().map(|peer| {
             let NodeInfo { name, incarnation, role, .. } = &peer.state.info;
             let seated =
@@ -244,7 +245,7 @@ impl Leader {
                 vitals: peer.vitals.clone(),
                 changed: peer.changed,
                 healthy: present && !unrepaired.contains(name) && !is_hampered,
-                links: peer.links.clone(),
+                links: links.remove(name).unwrap_or_default(),
                 measure: peer.measure,
             }
         });

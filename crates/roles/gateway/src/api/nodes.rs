@@ -5,6 +5,7 @@ use axum::extract::{Path, State};
 use serde::Serialize;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{ListNodes, NodeInfo, NodeReport, NodeState};
+use tidewell_wire::links::{Condition, Far, Measure};
 use utoipa::ToSchema;
 
 use super::Shared;
@@ -24,7 +25,7 @@ pub struct Node {
     address: String,
     machine: String,
     zone: Option<String>,
-    /// It answers, has caught up, and nothing that it lost is still short of copies.
+    /// It answers, has caught up, hasn't had its work moved for bad links, and nothing that it lost is still short of copies.
     healthy: bool,
     alive: bool,
     draining: bool,
@@ -37,12 +38,27 @@ pub struct Node {
     /// Wakes that wait or are under way.
     waking: u64,
     wake_p99_ms: u32,
+    /// Its links that aren't sound, whichever end has found that.
+    bad_links: Vec<BadLink>,
+    /// What is done about it on account of its links: `passed over` for new work, `drained` or `replaced`.
+    measure: Option<&'static str>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct BadLink {
+    /// A node's name, or `the store`.
+    peer: String,
+    /// `cut`, `silent`, `slow` or `recovering`.
+    condition: &'static str,
 }
 
 impl From<NodeReport> for Node {
-    fn from(NodeReport { state, vitals, healthy, .. }: NodeReport) -> Self {
+    fn from(NodeReport { state, vitals, healthy, links, measure, .. }: NodeReport) -> Self {
         let NodeState { info, alive, draining, retired_disks } = state;
+        let link = |(far, it): (Far, Condition)| BadLink { peer: far.to_string(), condition: it.as_str() };
         Self {
+            bad_links: links.into_iter().map(link).collect(),
+            measure: measure.map(Measure::as_str),
             name: info.name.to_string(),
             role: info.role.as_str(),
             address: info.address,
@@ -81,10 +97,13 @@ impl Gateway {
 }
 
 /// List the nodes
+///
+/// One that has been retired and has stopped is left out.
 #[utoipa::path(get, path = "/api/v1/nodes", responses((status = 200, body = NodeList)))]
 pub async fn list_nodes(State(gateway): Shared, _: Admin) -> Result<Json<NodeList>> {
     let nodes = gateway.node.catalog.call(&ListNodes).await?;
-    Ok(Json(NodeList { nodes: nodes.into_iter().map(Into::into).collect() }))
+    let listed = nodes.into_iter().filter(|node| !node.state.is_removed());
+    Ok(Json(NodeList { nodes: listed.map(Into::into).collect() }))
 }
 
 /// Start moving a node's work away

@@ -42,7 +42,8 @@ async fn every_metric_in_the_alert_rules_exists() {
     refused(cluster.api().database("absent").script("SELECT 1").await, 404, "NOT_FOUND");
     let rules = include_str!("../../../../../../deploy/alerts.yml");
     let words = rules.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
-    for metric in words.filter(|word| word.starts_with("tidewell_")) {
+    // A sound cluster has no series of that one. `links` checks it.
+    for metric in words.filter(|word| word.starts_with("tidewell_") && *word != "tidewell_bad_link") {
         let node = format!("{}-1", metric.split('_').nth(1).unwrap());
         assert!(cluster.metric(&node, metric).await.is_some(), "{node} has no {metric}");
     }
