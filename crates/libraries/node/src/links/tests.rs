@@ -1,1 +1,219 @@
+//! The watch, on a pretended network whose links answer after a set time, or never.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewell_core::{DiskId, Incarnation};
+use tidewell_wire::fleet::{Fleet, NodeInfo, NodeState, Role};
+use tidewell_wire::links::Condition::{self, Cut, Recovering, Silent, Slow};
+use tidewell_wire::links::Far;
+
+use super::peers::wards;
+use super::watch::{Action, Activity, Pong, Watch, Way};
+
+const TICK_MS: u64 = 50;
+
+fn far(name: &str) -> Far {
+    if name == "store" { Far::Store } else { Far::Node(name.into()) }
+}
+
+#[derive(Default)]
+struct World {
+    watch: Watch,
+    now_ms: u64,
+    /// A link that isn't listed answers at once.
+    round_trips_ms: BTreeMap<Far, u64>,
+    /// What the node does with each link in each tick.
+    load: BTreeMap<Far, Activity>,
+    is_witness_answered: bool,
+    pings: Vec<(Far, Way, u64)>,
+    actions: Vec<Action>,
+}
+
+impl World {
+    fn using(name: &str) -> Self {
+        let load = [(far(name), Activity { sent: true, ..Activity::default() })].into();
+        Self { load, is_witness_answered: true, ..Self::default() }
+    }
+
+    fn set(&mut self, name: &str, round_trip_ms: u64) {
+        self.round_trips_ms.insert(far(name), round_trip_ms);
+    }
+
+    fn step(&mut self) {
+        self.now_ms += TICK_MS;
+        for action in self.watch.tick(Duration::from_millis(TICK_MS)) {
+            match &action {
+                Action::Ping(far, way) => self.pings.push((far.clone(), *way, self.now_ms)),
+                Action::AskWitness(far) => self.watch.witnessed(far, self.is_witness_answered),
+                Action::Compare(_) => {}
+            }
+            self.actions.push(action);
+        }
+        self.load.iter().for_each(|(far, activity)| self.watch.saw(far, *activity));
+        self.pings.retain(|(far, way, sent_ms)| {
+            let took_ms = self.now_ms - sent_ms;
+            let is_answered = took_ms >= self.round_trips_ms.get(far).copied().unwrap_or(0);
+            if is_answered {
+                self.watch.pinged(far, *way, Pong::Answered(Some(Duration::from_millis(took_ms))));
+            }
+            !is_answered
+        });
+    }
+
+    fn condition(&self, name: &str) -> Option<Condition> {
+        self.watch.bad_links().get(&far(name)).copied()
+    }
+
+    /// How long it takes the link to come into a condition, if it does so within ten minutes.
+    fn until(&mut self, name: &str, condition: Option<Condition>) -> Option<u64> {
+        let began_ms = self.now_ms;
+        while self.condition(name) != condition {
+            if self.now_ms - began_ms > 600_000 {
+                return None;
+            }
+            self.step();
+        }
+        Some(self.now_ms - began_ms)
+    }
+
+    fn run(&mut self, ms: u64) {
+        (0..ms / TICK_MS).for_each(|_| self.step());
+    }
+}
+
+#[test]
+fn a_link_is_cut_only_if_a_witness_reaches_the_other_end() {
+    for (name, within_ms) in [("log", 600), ("store", 850)] {
+        let mut world = World::using(name);
+        world.set(name, u64::MAX);
+        assert!(world.until(name, Some(Cut)).unwrap() <= within_ms);
+
+        let mut world = World { is_witness_answered: false, ..World::using(name) };
+        world.set(name, u64::MAX);
+        assert_eq!(world.until(name, Some(Cut)), None);
+        let asked = world.actions.iter().filter(|action| matches!(action, Action::AskWitness(_))).count();
+        assert!(asked < 50, "the witness was asked {asked} times in ten minutes");
+    }
+}
+
+#[test]
+fn a_link_that_brings_anything_is_not_cut_however_late_its_pings_are() {
+    let mut world = World::using("log");
+    world.set("log", u64::MAX);
+    world.load.insert(far("log"), Activity { sent: true, heard: true, ..Activity::default() });
+    assert_eq!(world.until("log", Some(Cut)), None);
+}
+
+#[test]
+fn a_node_that_stalls_blames_nobody() {
+    let mut world = World::using("log");
+    world.set("log", u64::MAX);
+    world.run(100);
+    let actions = world.watch.tick(Duration::from_secs(60));
+    assert!(!actions.contains(&Action::AskWitness(far("log"))) && world.watch.bad_links().is_empty());
+}
+
+#[test]
+fn silences_that_end_by_themselves_make_the_next_harder_to_believe() {
+    let mut world = World::using("log");
+    for stall_ms in [450, 600, 800, 1000, 1200] {
+        world.set("log", u64::MAX);
+        world.run(stall_ms);
+        assert_ne!(world.condition("log"), Some(Cut), "after {stall_ms} ms");
+        world.set("log", 0);
+        world.run(200);
+    }
+    world.run(30_000);
+    world.set("log", u64::MAX);
+    assert!(world.until("log", Some(Cut)).unwrap() <= 600);
+}
+
+#[test]
+fn a_steady_delay_is_slow_but_stray_ones_and_a_node_s_own_backlog_are_not() {
+    let mut world = World::using("log");
+    world.set("log", 100);
+    assert!(world.until("log", Some(Slow)).unwrap() <= 700);
+    assert!(world.actions.contains(&Action::Compare(far("log"))));
+
+    let mut world = World::using("log");
+    for round_trip_ms in [100, 0].repeat(50) {
+        world.set("log", round_trip_ms);
+        world.run(250);
+        assert_eq!(world.condition("log"), None);
+    }
+    world.set("log", 100);
+    assert!(world.until("log", Some(Slow)).unwrap() >= 500, "the stray ones made it no harder to believe");
+    let mut world = World::using("log");
+    world.set("log", 100);
+    world.load.insert(far("log"), Activity { sent: true, is_backed_up: true, ..Activity::default() });
+    assert_eq!(world.until("log", Some(Slow)), None);
+}
+
+#[test]
+fn a_link_that_flaps_is_distrusted_ever_longer_though_nothing_uses_it() {
+    let mut world = World::using("log");
+    let load = std::mem::take(&mut world.load);
+    let recoveries_s = [(); 7].map(|()| {
+        world.load = load.clone();
+        world.set("log", u64::MAX);
+        world.until("log", Some(Cut)).unwrap();
+        world.load.clear();
+        world.run(5000);
+        world.set("log", 0);
+        assert!(world.until("log", Some(Recovering)).unwrap() <= 100);
+        (world.until("log", None).unwrap() + 100) / 1000
+    });
+    assert_eq!(recoveries_s, [2, 4, 8, 16, 32, 64, 64]);
+}
+
+#[test]
+fn a_silence_is_reported_only_beside_a_cut() {
+    let mut world = World::using("log-1");
+    ["log-1", "log-2"].into_iter().for_each(|name| world.set(name, u64::MAX));
+    world.run(200);
+    world.watch.include(far("log-2"));
+    world.run(300);
+    assert!(world.watch.bad_links().is_empty());
+    world.until("log-1", Some(Cut)).unwrap();
+    assert_eq!(world.condition("log-2"), Some(Silent));
+}
+
+#[test]
+fn pings_are_few_however_many_links_are_busy_and_end_with_their_use() {
+    let busy = Activity { sent: true, heard: true, ..Activity::default() };
+    let load = (0..400).map(|n| (far(&format!("compute-{n}")), busy)).collect();
+    let mut world = World { load, ..World::default() };
+    world.run(1000);
+    assert!(world.actions.len() <= 160, "{} pings", world.actions.len());
+    world.load.clear();
+    world.run(3000);
+    world.actions.clear();
+    world.run(60_000);
+    assert!(world.actions.is_empty() && world.watch.is_at_rest());
+}
+
+#[test]
+fn every_node_of_a_large_fleet_has_two_watchers_and_a_small_fleet_needs_none() {
+    for (size, watchers) in [(20, None), (1000, Some(2))] {
+        let mut fleet = Fleet::default();
+        for (n, role) in [Role::Compute, Role::Log, Role::Page].into_iter().cycle().take(size).enumerate() {
+            let name = format!("{}-{n}", role.as_str());
+            let info = NodeInfo {
+                name: name.as_str().into(),
+                role,
+                address: name.clone(),
+                machine: name,
+                zone: None,
+                incarnation: Incarnation(1),
+                disk: DiskId(1),
+            };
+            let state = NodeState { info, alive: n % 10 != 0, draining: false, retired_disks: Vec::new() };
+            fleet.nodes.insert(state.info.name.clone(), state);
+        }
+        let live = || fleet.nodes.values().filter(|node| node.alive).map(|node| &node.info);
+        let mut counts = BTreeMap::new();
+        live().flat_map(|node| wards(&fleet, node)).for_each(|ward| *counts.entry(ward).or_insert(0) += 1);
+        assert!(live().all(|node| counts.get(&node.name).copied() == watchers));
+    }
+}

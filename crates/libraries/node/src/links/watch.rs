@@ -5,8 +5,9 @@
 //! if the witness gets an answer, and the silence outlasts that, is the link *cut*. It is *slow* once several pings in
 //! a row are. Those go aside, over a connection of their own, so that neither this node's queues nor its busy threads count.
 //!
-//! Time is counted in ticks, so a node that stalls blames nobody. One whose silences keep ending by themselves waits
-//! longer before it believes the next. A link that was bad is *recovering* for a time that doubles with each relapse.
+//! Time is counted in ticks, so a node that stalls blames nobody. Busy machines make links seem slow or silent for a
+//! moment, so trouble must also last several times as long as any that has lately ended by itself. A link that was bad
+//! is *recovering* for a time that doubles with each relapse.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,10 +24,12 @@ const WARD_EVERY: Duration = Duration::from_millis(390);
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
 const SLOW_IN_A_ROW: u32 = 4;
 const ASK_WITNESS_EVERY: Duration = Duration::from_millis(200);
-/// How long a silence must outlast the witness's answer, and how much longer for each recent false alarm.
+/// How long a silence must outlast the witness's answer.
 const CUT_AFTER: Duration = Duration::from_millis(250);
-const FALSE_ALARMS_MAX: f64 = 8.0;
-const FALSE_ALARM_LASTS: Duration = Duration::from_secs(4);
+/// Trouble must last this many times as long as the [`Noise`], which is taken to be no more than these.
+const NOISE_MARGIN: f64 = 3.0;
+const NOISE_MAX: Noise = Noise { wait_s: 0.8, slow_in_a_row: 8.0 };
+const NOISE_HALF_LIFE: Duration = Duration::from_secs(5);
 const RECOVERY_MIN: Duration = Duration::from_secs(2);
 const RECOVERY_DOUBLINGS_MAX: u32 = 5;
 const RELAPSES_FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
@@ -87,6 +90,7 @@ struct Path {
     is_pinging: [bool; 2],
     pinged_at: Option<Duration>,
     slow_in_a_row: u32,
+    is_slow: bool,
     is_compared: bool,
     silence: Option<Silence>,
     /// When it was last slow or cut, and how many such spells it has had lately.
@@ -102,11 +106,42 @@ struct Silence {
     is_cut: bool,
 }
 
+/// The worst trouble that has ended by itself on any link, fading with time.
+#[derive(Clone, Copy, Default)]
+struct Noise {
+    wait_s: f64,
+    slow_in_a_row: f64,
+}
+
+impl Noise {
+    fn add(&mut self, wait: Duration, slow_in_a_row: u32) {
+        // Whatever lasts longer than even the most noise could excuse was a fault.
+        let mix = |known: &mut f64, new: f64, most: f64| {
+            *known = known.max(if new <= NOISE_MARGIN * most { new.min(most) } else { 0.0 });
+        };
+        mix(&mut self.wait_s, wait.as_secs_f64(), NOISE_MAX.wait_s);
+        mix(&mut self.slow_in_a_row, slow_in_a_row.into(), NOISE_MAX.slow_in_a_row);
+    }
+
+    fn fade(&mut self, elapsed: Duration) {
+        let left = 0.5f64.powf(elapsed.div_duration_f64(NOISE_HALF_LIFE));
+        *self = Self { wait_s: self.wait_s * left, slow_in_a_row: self.slow_in_a_row * left };
+    }
+
+    fn cut_after(self) -> Duration {
+        CUT_AFTER.max(Duration::from_secs_f64(NOISE_MARGIN * self.wait_s))
+    }
+
+    fn slow_in_a_row_min(self) -> u32 {
+        SLOW_IN_A_ROW.max((NOISE_MARGIN * self.slow_in_a_row).ceil() as u32)
+    }
+}
+
 #[derive(Default)]
 pub struct Watch {
     paths: BTreeMap<Far, Path>,
     now: Duration,
-    false_alarms: f64,
+    noise: Noise,
 }
 
 impl Watch {
@@ -150,10 +185,16 @@ impl Watch {
         let Some(path) = self.paths.get_mut(far) else { return };
         path.is_pinging[way as usize] = false;
         let Pong::Answered(round_trip) = pong else { return };
-        if let Some(round_trip) = round_trip.filter(|_| way == Way::Aside) {
-            let is_excused = std::mem::take(&mut path.is_backed_up) && !path.is_slow();
-            let is_slow = round_trip >= SLOW_ROUND_TRIP && !is_excused;
-            path.slow_in_a_row = if is_slow { path.slow_in_a_row.saturating_add(1) } else { 0 };
+        if let Some(round_trip) = round_trip.filter(|_| way == Way::Aside && !path.is_cut()) {
+            let is_excused = std::mem::take(&mut path.is_backed_up) && !path.is_slow;
+            if round_trip >= SLOW_ROUND_TRIP && !is_excused {
+                path.slow_in_a_row = path.slow_in_a_row.saturating_add(1);
+                path.is_slow |= path.slow_in_a_row >= self.noise.slow_in_a_row_min();
+                self.noise.add(round_trip, 0);
+            } else {
+                path.is_slow = false;
+                self.noise.add(round_trip, std::mem::take(&mut path.slow_in_a_row));
+            }
         }
         self.heard(far);
     }
@@ -168,17 +209,18 @@ impl Watch {
 
     fn heard(&mut self, far: &Far) {
         let Some(path) = self.paths.get_mut(far) else { return };
-        path.quiet_since = None;
-        if path.silence.take().is_some_and(|silence| !silence.is_cut) {
-            self.false_alarms = FALSE_ALARMS_MAX.min(self.false_alarms + 1.0);
+        if let Some(since) = path.quiet_since.take()
+            && path.silence.take().is_some_and(|silence| !silence.is_cut)
+        {
+            self.noise.add(self.now - since, 0);
         }
     }
 
     pub fn tick(&mut self, elapsed: Duration) -> Vec<Action> {
         let elapsed = elapsed.min(TICK_MAX);
         self.now += elapsed;
-        self.false_alarms = (self.false_alarms - elapsed.div_duration_f64(FALSE_ALARM_LASTS)).max(0.0);
-        let (now, cut_after) = (self.now, CUT_AFTER.mul_f64(1.0 + self.false_alarms));
+        self.noise.fade(elapsed);
+        let (now, cut_after) = (self.now, self.noise.cut_after());
         let mut actions = Vec::new();
         self.paths.retain(|far, path| {
             path.judge(far, now, cut_after, &mut actions);
@@ -198,7 +240,7 @@ impl Watch {
         let condition = |path: &Path| match &path.silence {
             Some(_) if path.is_cut() => Some(Condition::Cut),
             Some(_) if any_cut => Some(Condition::Silent),
-            _ if path.is_slow() => Some(Condition::Slow),
+            _ if path.is_slow => Some(Condition::Slow),
             _ => path.is_recovering(self.now).then_some(Condition::Recovering),
         };
         self.paths.iter().filter_map(|(far, path)| Some((far.clone(), condition(path)?))).collect()
@@ -206,10 +248,6 @@ impl Watch {
 }
 
 impl Path {
-    fn is_slow(&self) -> bool {
-        self.slow_in_a_row >= SLOW_IN_A_ROW
-    }
-
     fn is_cut(&self) -> bool {
         self.silence.as_ref().is_some_and(|silence| silence.is_cut)
     }
@@ -237,7 +275,7 @@ impl Path {
         if !std::mem::replace(&mut self.is_compared, is_doubted) && is_doubted {
             actions.push(Action::Compare(far.clone()));
         }
-        if self.is_cut() || self.is_slow() {
+        if self.is_cut() || self.is_slow {
             let goes_on = self.bad_at.is_some_and(|at| now - at <= TICK_MAX);
             (self.bad_at, self.spells) = (Some(now), self.spells + u32::from(!goes_on));
         } else if self.bad_at.take_if(|at| *at + RELAPSES_FORGOTTEN_AFTER <= now).is_some() {

@@ -30,6 +30,13 @@ enum Plight {
     CutOff,
 }
 
+impl Plight {
+    /// For links that may be slow because the far end is busy. Moving work on that account makes the next node busy.
+    fn unless_busy(self) -> Self {
+        if self == Self::Slow { Self::Unsteady } else { self }
+    }
+}
+
 impl From<Condition> for Plight {
     fn from(condition: Condition) -> Self {
         match condition {
@@ -95,24 +102,24 @@ impl<'a> Judge<'a> {
             }
         };
         let logs = self.count(Role::Log);
+        // Log nodes are seldom short of CPU, so only a whole segment's worth of slow links to them shows a slow line.
+        let with_segment = with(logs.min(SEGMENT_MEMBERS), Role::Log);
         match role {
-            Role::Gateway => with(self.count(Role::Compute) / 2 + 1, Role::Compute),
+            Role::Gateway => with(self.count(Role::Compute) / 2 + 1, Role::Compute).unless_busy(),
             Role::Compute => {
                 let no_new_segment = (logs + 1).saturating_sub(SEGMENT_MEMBERS);
                 let no_majority = 2usize.saturating_sub(self.census.other_log_nodes).max(no_new_segment);
                 // With too few log nodes for anybody's segment, a take-over would only stop what still commits.
                 let worst = if no_new_segment == 0 { Plight::Hampered } else { Plight::CutOff };
-                let opening = match with(no_new_segment, Role::Log) {
-                    Plight::CutOff => Plight::Hampered,
-                    plight => plight.min(Plight::Unsteady),
-                };
-                let pages = with(self.count(Role::Page), Role::Page);
-                opening.max(with(no_majority, Role::Log).min(worst)).max(pages)
+                let needs = [
+                    with(no_new_segment, Role::Log).min(Plight::Hampered),
+                    with(no_majority, Role::Log).min(worst),
+                    with(self.count(Role::Page), Role::Page),
+                ];
+                let line = if with_segment == Plight::Slow { Plight::Slow } else { Plight::Sound };
+                needs.map(Plight::unless_busy).into_iter().fold(line, Plight::max)
             }
-            Role::Page => {
-                let store = links.get(&Far::Store).map_or(Plight::Sound, |it| Plight::from(*it));
-                store.max(with(logs.min(SEGMENT_MEMBERS), Role::Log))
-            }
+            Role::Page => with_segment.max(links.get(&Far::Store).map_or(Plight::Sound, |it| (*it).into())),
             Role::Log | Role::Catalog | Role::Store => Plight::Sound,
         }
     }
@@ -134,12 +141,7 @@ impl<'a> Judge<'a> {
         }
         let plights = complaints.into_iter().map(|((name, from), conditions)| {
             let enough = if from == Role::Gateway { 1 } else { MANY.min(believed[from as usize] / 2 + 1) };
-            // Others can't tell a slow link from a busy node, and moving a busy node's work makes the next one busy.
-            let plight = match shared_by(enough, conditions).map_or(Plight::Sound, Plight::from) {
-                Plight::Slow => Plight::Unsteady,
-                plight => plight,
-            };
-            (name, plight)
+            (name, shared_by(enough, conditions).map_or(Plight::Sound, Plight::from).unless_busy())
         });
         plights.collect()
     }

@@ -11,7 +11,7 @@ use tidewell_wire::row::Replica;
 
 use crate::*;
 
-const TICK: Duration = Duration::from_millis(50);
+pub const TICK: Duration = Duration::from_millis(50);
 const NODES: [&str; 9] =
     ["compute-1", "compute-2", "compute-3", "page-1", "page-2", "log-1", "log-2", "log-3", "log-4"];
 
@@ -32,7 +32,7 @@ pub fn info(name: &str, incarnation: u64) -> NodeInfo {
     }
 }
 
-fn beat(fleet: &mut Liveness, name: &str, incarnation: u64) {
+pub fn beat(fleet: &mut Liveness, name: &str, incarnation: u64) {
     fleet.heard(info(name, incarnation), Vitals { ready: true, ..Vitals::default() });
 }
 
@@ -42,7 +42,7 @@ fn fleet() -> Liveness {
     fleet
 }
 
-fn kill(fleet: &mut Liveness, name: &str) {
+pub fn kill(fleet: &mut Liveness, name: &str) {
     assert!(fleet.probed(&name.into(), Incarnation(1), Probe::Refused));
 }
 
@@ -53,11 +53,11 @@ impl Catalog {
         }
     }
 
-    fn entry(&self, id: DatabaseId) -> Entry {
+    pub fn entry(&self, id: DatabaseId) -> Entry {
         read::entry(&self.table, id).unwrap()
     }
 
-    fn chores(&self, fleet: &Liveness) -> Vec<Chore> {
+    pub fn chores(&self, fleet: &Liveness) -> Vec<Chore> {
         chores(&self.entry(DB), fleet, self.now)
     }
 }

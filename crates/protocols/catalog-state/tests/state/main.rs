@@ -3,6 +3,7 @@
 mod chain;
 mod crashes;
 mod leader;
+mod links;
 mod pins;
 mod premises;
 mod repeats;

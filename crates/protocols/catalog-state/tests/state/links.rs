@@ -1,0 +1,163 @@
+//! What the leader makes of the nodes' reports of each other.
+
+use std::time::Duration;
+
+use tidewell_catalog_state::leader::{Chore, Liveness, Placer, Probe, Want};
+use tidewell_core::NodeName;
+use tidewell_wire::fleet::Role;
+use tidewell_wire::links::Condition::{self, Cut, Recovering, Silent, Slow};
+use tidewell_wire::links::Far;
+use tidewell_wire::links::Measure::{self, Drained, PassedOver, Replaced};
+
+use crate::leader::{TICK, beat, kill};
+use crate::*;
+
+/// Two gateways, three computes and page servers, and so many log nodes.
+fn fleet(logs: usize) -> Liveness {
+    let mut fleet = Liveness::new(1, []);
+    for (role, count) in [("gateway", 2), ("compute", 3), ("page", 3), ("log", logs)] {
+        (1..=count).for_each(|n| beat(&mut fleet, &format!("{role}-{n}"), 1));
+    }
+    fleet
+}
+
+/// A node, and its links in one condition.
+type Report<'a> = (&'a str, Condition, &'a str);
+
+/// Adds to what the nodes have reported, and gives the nodes whose rows are then reviewed.
+fn report(fleet: &mut Liveness, reports: &[Report]) -> Vec<NodeName> {
+    for (from, condition, to) in reports {
+        let far = |name: &str| if name == "store" { Far::Store } else { Far::Node(name.into()) };
+        let mut links = fleet.peer(&(*from).into()).unwrap().links.clone();
+        links.extend(to.split(' ').map(|name| (far(name), *condition)));
+        fleet.reported(&(*from).into(), links);
+    }
+    fleet.tick(Duration::ZERO).to_review.into_iter().collect()
+}
+
+fn measures(fleet: &Liveness) -> Vec<(&str, Measure)> {
+    fleet.peers().filter_map(|peer| Some((peer.state.info.name.as_str(), peer.measure?))).collect()
+}
+
+#[track_caller]
+fn judged(logs: usize, reports: &[Report], expected: &[(&str, Measure)]) {
+    let mut fleet = fleet(logs);
+    report(&mut fleet, reports);
+    assert_eq!(measures(&fleet), expected);
+}
+
+#[test]
+fn a_node_that_reaches_too_little_is_blamed_and_those_it_complains_of_are_not() {
+    let replaced = |name| [(name, Replaced)];
+    judged(4, &[("compute-1", Cut, "log-1 log-2")], &replaced("compute-1"));
+    judged(
+        4,
+        &[("compute-1", Cut, "page-1"), ("compute-1", Silent, "page-2 page-3")],
+        &replaced("compute-1"),
+    );
+    judged(4, &[("gateway-1", Cut, "compute-1"), ("gateway-1", Silent, "compute-2")], &replaced("gateway-1"));
+    judged(4, &[("page-2", Cut, "store")], &replaced("page-2"));
+    judged(4, &[("page-2", Cut, "log-1 log-2 log-3")], &replaced("page-2"));
+    judged(300, &[("compute-1", Cut, "log-1 log-2 log-3 log-4 log-5")], &replaced("compute-1"));
+    judged(4, &[("compute-1", Slow, "log-1 log-2 log-3")], &[("compute-1", Drained)]);
+}
+
+#[test]
+fn a_link_that_can_be_done_without_is_blamed_on_nobody() {
+    judged(4, &[("compute-1", Cut, "log-1 page-1 page-2"), ("page-1", Cut, "log-1 log-2")], &[]);
+    judged(6, &[("compute-1", Cut, "log-1 log-2 log-3")], &[]);
+    // It still commits, but can open no segment.
+    judged(3, &[("compute-1", Cut, "log-1")], &[("compute-1", PassedOver)]);
+}
+
+#[test]
+fn a_node_that_most_complain_of_is_blamed_and_they_are_not() {
+    judged(4, &[("gateway-1", Cut, "compute-2")], &[("compute-2", Replaced)]);
+    for (condition, measure) in [(Cut, Replaced), (Slow, PassedOver)] {
+        let reports = [("compute-1", condition, "page-3"), ("compute-2", condition, "page-3")];
+        judged(4, &reports, &[("page-3", measure)]);
+    }
+}
+
+#[test]
+fn what_ails_a_whole_role_moves_nothing() {
+    judged(4, &["page-1", "page-2", "page-3"].map(|page| (page, Cut, "store")), &[]);
+    judged(4, &["compute-1", "compute-2"].map(|compute| (compute, Slow, "page-1 page-2 page-3")), &[]);
+    let both = |gateway| [(gateway, Cut, "compute-1"), (gateway, Silent, "compute-2 compute-3")];
+    judged(4, &[both("gateway-1"), both("gateway-2")].concat(), &[]);
+
+    let mut fleet = fleet(3);
+    kill(&mut fleet, "log-3");
+    report(&mut fleet, &[("compute-1", Cut, "log-1")]);
+    assert!(measures(&fleet).iter().all(|(_, measure)| *measure == PassedOver));
+}
+
+#[test]
+fn a_replaced_compute_loses_its_databases_and_gets_none_until_its_links_have_recovered() {
+    let (mut catalog, mut fleet) = (Catalog::at(0), fleet(4));
+    catalog.ok(catalog.wake(DB));
+    let place = |fleet: &Liveness, catalog: &Catalog| {
+        Placer::default().compute(fleet, &catalog.entry(DB), Want::Primary, None).unwrap()
+    };
+    assert_eq!(report(&mut fleet, &[("compute-1", Cut, "log-1 log-2")]), ["compute-1".into()]);
+    assert_eq!(catalog.chores(&fleet), [Chore::TakeOver]);
+    assert_ne!(place(&fleet, &catalog).as_str(), "compute-1");
+    report(&mut fleet, &[("compute-1", Slow, "log-1 log-2 log-3")]);
+    assert_eq!(catalog.chores(&fleet), [Chore::Vacate]);
+    report(&mut fleet, &[("compute-1", Recovering, "log-1 log-2 log-3")]);
+    assert_eq!(catalog.chores(&fleet), []);
+    catalog.ok(catalog.suspend(DB, 0, commits(0)));
+    assert_ne!(place(&fleet, &catalog).as_str(), "compute-1");
+    fleet.reported(&"compute-1".into(), Default::default());
+    report(&mut fleet, &[]);
+    assert_eq!(place(&fleet, &catalog).as_str(), "compute-1");
+}
+
+#[test]
+fn a_database_gets_a_page_server_that_its_compute_reaches() {
+    let (mut catalog, mut fleet) = (Catalog::at(0), fleet(4));
+    catalog.ok(catalog.wake(DB));
+    report(&mut fleet, &[("compute-2", Cut, "page-1")]);
+    assert_eq!(catalog.chores(&fleet), []);
+    fleet.reported(&"compute-2".into(), Default::default());
+    assert_eq!(report(&mut fleet, &[("compute-1", Cut, "page-1 page-2")]), ["compute-1".into()]);
+    assert_eq!(catalog.chores(&fleet), [Chore::AssignPageServer]);
+    assert_eq!(Placer::default().page_server(&fleet, &catalog.entry(DB)), Some("page-3".into()));
+}
+
+/// How long after a summons that it doesn't answer a node is declared dead, while the others beat when they must.
+fn verdict_ms(fleet: &mut Liveness, name: &str, is_silent: bool) -> u128 {
+    assert!(fleet.summon(&name.into(), is_silent));
+    let ticks = (1..).find(|_| {
+        let tick = fleet.tick(TICK);
+        let others = tick.to_probe.iter().filter(|other| other.as_str() != name);
+        others.for_each(|other| beat(fleet, other.as_str(), 1));
+        assert!(tick.dead.iter().all(|dead| dead.as_str() == name));
+        !tick.dead.is_empty()
+    });
+    (TICK * ticks.unwrap()).as_millis()
+}
+
+#[test]
+fn neither_the_rate_of_heartbeats_nor_the_time_to_a_verdict_grows_with_the_fleet() {
+    for logs in [100, 1000, 3000] {
+        let mut fleet = fleet(logs);
+        let names: Vec<_> = fleet.peers().map(|peer| peer.state.info.name.clone()).collect();
+        names.iter().for_each(|name| beat(&mut fleet, name.as_str(), 1));
+        assert!(names.len() as f64 / fleet.heartbeat_interval(Role::Log).as_secs_f64() < 101.0);
+        assert_eq!(verdict_ms(&mut fleet, "log-1", true), 450);
+        assert_eq!(verdict_ms(&mut fleet, "log-2", false), 1500);
+    }
+}
+
+#[test]
+fn a_node_that_answers_either_way_is_spared_and_late_answers_buy_the_next_more_time() {
+    let (mut fleet, name) = (fleet(1000), NodeName::from("page-1"));
+    let names: Vec<_> = fleet.peers().map(|peer| peer.state.info.name.clone()).collect();
+    names.iter().for_each(|name| beat(&mut fleet, name.as_str(), 1));
+    fleet.summon(&name, true);
+    fleet.probed(&name, Incarnation(1), Probe::Answered(Incarnation(1)));
+    assert!((0..12).all(|_| fleet.tick(TICK).dead.is_empty()));
+    beat(&mut fleet, "page-1", 1);
+    assert_eq!(verdict_ms(&mut fleet, "log-1", true), 1500);
+}
