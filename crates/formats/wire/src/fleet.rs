@@ -108,6 +108,8 @@ pub struct Heartbeat {
     pub info: NodeInfo,
     pub vitals: Vitals,
     pub links: BadLinks,
+    /// The longest that its heartbeat's thread has lately waited for a core.
+    pub stall: Duration,
     pub known: FleetVersion,
 }
 

@@ -57,6 +57,7 @@ async fn beat(node: &Node, catalog: &Catalog) {
         info: node.info.clone(),
         vitals: node.vitals(),
         links: node.links.bad.lock().clone(),
+        stall: *node.links.stall.lock(),
         known: node.fleet().version,
     };
     let mut interval = HEARTBEAT_INTERVAL;

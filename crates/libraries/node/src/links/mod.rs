@@ -27,7 +27,7 @@ use tidewell_wire::fleet::{Fleet, Role, Suspect};
 use tidewell_wire::links::{BadLinks, Condition, Far, ProbeStore};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use self::watch::{Action, Activity, Pong, Watch, Way};
+use self::watch::{Action, Activity, Pong, Testimony, Watch, Way};
 use crate::metrics::{Family, Gauge, Metrics};
 use crate::{Catalog, Node, probe_key};
 
@@ -41,6 +41,7 @@ const WITNESS_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Links {
     pub bad: Mutex<BadLinks>,
+    pub stall: Mutex<Duration>,
     /// Besides the node's main one.
     networks: Mutex<Vec<Network>>,
     store: OnceLock<Client>,
@@ -50,8 +51,8 @@ pub(crate) struct Links {
 impl Links {
     pub fn new(metrics: &Metrics) -> Self {
         let help = "1 for each link from this node that is slow or cut, or recently was";
-        let (bad, networks, store) = Default::default();
-        Self { bad, networks, store, gauge: metrics.register("bad_link", help, Family::default()) }
+        let (bad, stall, networks, store) = Default::default();
+        Self { bad, stall, networks, store, gauge: metrics.register("bad_link", help, Family::default()) }
     }
 
     async fn store_answers(&self) -> bool {
@@ -101,7 +102,7 @@ impl Node {
 
 enum Outcome {
     Pinged(Far, Way, Pong),
-    Witnessed(Far, bool),
+    Witnessed(Far, Testimony),
 }
 
 struct Watcher {
@@ -129,9 +130,12 @@ pub(crate) async fn keep(node: Arc<Node>, aside: Network, catalog: Catalog) {
             biased;
             Some(outcome) = watcher.pending.next() => match outcome {
                 Outcome::Pinged(far, way, pong) => watcher.watch.pinged(&far, way, pong),
-                Outcome::Witnessed(far, was_answered) => watcher.watch.witnessed(&far, was_answered),
+                Outcome::Witnessed(far, testimony) => watcher.watch.witnessed(&far, testimony),
             },
-            () = sleep_until(next) => watcher.tick(std::mem::replace(&mut last, Instant::now()).elapsed()),
+            () = sleep_until(next) => {
+                watcher.watch.stalled(next.elapsed());
+                watcher.tick(std::mem::replace(&mut last, Instant::now()).elapsed());
+            }
         }
     }
 }
@@ -148,6 +152,7 @@ impl Watcher {
             self.carry_out(action);
         }
         activity.iter().for_each(|(far, activity)| self.watch.saw(far, *activity));
+        *self.node.links.stall.lock() = self.watch.stall();
         let bad = self.watch.bad_links();
         if *self.node.links.bad.lock() != bad {
             self.node.publish_links(bad);
@@ -230,8 +235,13 @@ impl Watcher {
             Action::AskWitness(Far::Node(name)) => {
                 let (catalog, report) = (self.catalog.clone(), Suspect { node: name, is_silent: true });
                 async move {
-                    let answer = catalog.call_within(WITNESS_TIME, &report).await;
-                    Outcome::Witnessed(Far::Node(report.node), answer == Ok(true))
+                    // One that has stopped is declared dead, and so forgotten here, long before `Runs` counts.
+                    let testimony = match catalog.call_within(WITNESS_TIME, &report).await {
+                        Ok(true) => Testimony::Answers,
+                        Ok(false) => Testimony::Runs,
+                        Err(_) => Testimony::Nothing,
+                    };
+                    Outcome::Witnessed(Far::Node(report.node), testimony)
                 }
                 .boxed()
             }
@@ -241,7 +251,9 @@ impl Watcher {
                 let address = other.map(|name| &self.fleet.nodes[name].info.address);
                 let link = address.map_or_else(|| self.aside.unreachable(), |it| self.aside.link(it));
                 let answer = timeout(WITNESS_TIME, link.call(&ProbeStore));
-                answer.map(|answer| Outcome::Witnessed(Far::Store, answer == Ok(Ok(true)))).boxed()
+                let testimony =
+                    |answer| if answer == Ok(Ok(true)) { Testimony::Answers } else { Testimony::Nothing };
+                answer.map(move |answer| Outcome::Witnessed(Far::Store, testimony(answer))).boxed()
             }
             Action::Compare(Far::Store) => return,
             Action::Compare(Far::Node(name)) => {

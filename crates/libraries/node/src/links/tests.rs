@@ -9,7 +9,7 @@ use tidewell_wire::links::Condition::{self, Cut, Recovering, Silent, Slow};
 use tidewell_wire::links::Far;
 
 use super::peers::wards;
-use super::watch::{Action, Activity, Pong, Watch, Way};
+use super::watch::{Action, Activity, Pong, Testimony, Watch, Way};
 
 const TICK_MS: u64 = 50;
 
@@ -25,7 +25,7 @@ struct World {
     round_trips_ms: BTreeMap<Far, u64>,
     /// What the node does with each link in each tick.
     load: BTreeMap<Far, Activity>,
-    is_witness_answered: bool,
+    testimony: Testimony,
     pings: Vec<(Far, Way, u64)>,
     actions: Vec<Action>,
 }
@@ -33,7 +33,7 @@ struct World {
 impl World {
     fn using(name: &str) -> Self {
         let load = [(far(name), Activity { sent: true, ..Activity::default() })].into();
-        Self { load, is_witness_answered: true, ..Self::default() }
+        Self { load, testimony: Testimony::Answers, ..Self::default() }
     }
 
     fn set(&mut self, name: &str, round_trip_ms: u64) {
@@ -45,7 +45,7 @@ impl World {
         for action in self.watch.tick(Duration::from_millis(TICK_MS)) {
             match &action {
                 Action::Ping(far, way) => self.pings.push((far.clone(), *way, self.now_ms)),
-                Action::AskWitness(far) => self.watch.witnessed(far, self.is_witness_answered),
+                Action::AskWitness(far) => self.watch.witnessed(far, self.testimony),
                 Action::Compare(_) => {}
             }
             self.actions.push(action);
@@ -89,12 +89,19 @@ fn a_link_is_cut_only_if_a_witness_reaches_the_other_end() {
         world.set(name, u64::MAX);
         assert!(world.until(name, Some(Cut)).unwrap() <= within_ms);
 
-        let mut world = World { is_witness_answered: false, ..World::using(name) };
+        let mut world = World { testimony: Testimony::Nothing, ..World::using(name) };
         world.set(name, u64::MAX);
         assert_eq!(world.until(name, Some(Cut)), None);
         let asked = world.actions.iter().filter(|action| matches!(action, Action::AskWitness(_))).count();
         assert!(asked < 50, "the witness was asked {asked} times in ten minutes");
     }
+}
+
+#[test]
+fn a_node_that_runs_but_answers_nobody_is_given_time_and_then_given_up() {
+    let mut world = World { testimony: Testimony::Runs, ..World::using("log") };
+    world.set("log", u64::MAX);
+    assert!((3000..4000).contains(&world.until("log", Some(Cut)).unwrap()));
 }
 
 #[test]
@@ -117,7 +124,7 @@ fn a_node_that_stalls_blames_nobody() {
 #[test]
 fn silences_that_end_by_themselves_make_the_next_harder_to_believe() {
     let mut world = World::using("log");
-    for stall_ms in [450, 600, 800, 1000, 1200] {
+    for stall_ms in [400, 600, 800, 1000, 1200] {
         world.set("log", u64::MAX);
         world.run(stall_ms);
         assert_ne!(world.condition("log"), Some(Cut), "after {stall_ms} ms");
@@ -154,7 +161,7 @@ fn a_steady_delay_is_slow_but_stray_ones_and_a_node_s_own_backlog_are_not() {
 fn a_link_that_flaps_is_distrusted_ever_longer_though_nothing_uses_it() {
     let mut world = World::using("log");
     let load = std::mem::take(&mut world.load);
-    let recoveries_s = [(); 7].map(|()| {
+    let recoveries_s = [(); 4].map(|()| {
         world.load = load.clone();
         world.set("log", u64::MAX);
         world.until("log", Some(Cut)).unwrap();
@@ -164,7 +171,7 @@ fn a_link_that_flaps_is_distrusted_ever_longer_though_nothing_uses_it() {
         assert!(world.until("log", Some(Recovering)).unwrap() <= 100);
         (world.until("log", None).unwrap() + 100) / 1000
     });
-    assert_eq!(recoveries_s, [2, 4, 8, 16, 32, 64, 64]);
+    assert_eq!(recoveries_s, [5, 20, 80, 80]);
 }
 
 #[test]
@@ -173,7 +180,7 @@ fn a_silence_is_reported_only_beside_a_cut() {
     ["log-1", "log-2"].into_iter().for_each(|name| world.set(name, u64::MAX));
     world.run(200);
     world.watch.include(far("log-2"));
-    world.run(300);
+    world.run(250);
     assert!(world.watch.bad_links().is_empty());
     world.until("log-1", Some(Cut)).unwrap();
     assert_eq!(world.condition("log-2"), Some(Silent));

@@ -7,7 +7,7 @@
 //!
 //! Time is counted in ticks, so a node that stalls blames nobody. Busy machines make links seem slow or silent for a
 //! moment, so trouble must also last several times as long as any that has lately ended by itself. A link that was bad
-//! is *recovering* for a time that doubles with each relapse.
+//! is *recovering* for a time that grows with each relapse.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,11 +28,16 @@ const ASK_WITNESS_EVERY: Duration = Duration::from_millis(200);
 const CUT_AFTER: Duration = Duration::from_millis(250);
 /// Trouble must last this many times as long as the [`Noise`], which is taken to be no more than these.
 const NOISE_MARGIN: f64 = 3.0;
-const NOISE_MAX: Noise = Noise { wait_s: 0.8, slow_in_a_row: 8.0 };
+const NOISE_MAX: Noise = Noise { wait_s: 0.8, slow_in_a_row: 8.0, stall_s: 0.1 };
+/// Where this thread has waited for a core, others may well wait this many times as long.
+const STALL_MARGIN: f64 = 4.0;
 const NOISE_HALF_LIFE: Duration = Duration::from_secs(5);
-const RECOVERY_MIN: Duration = Duration::from_secs(2);
-const RECOVERY_DOUBLINGS_MAX: u32 = 5;
-const RELAPSES_FORGOTTEN_AFTER: Duration = Duration::from_secs(120);
+/// And how much longer, if the witness only knows that the other end runs. It may then just be busy.
+const BUSY_TIME_MAX: Duration = Duration::from_secs(3);
+const STORE_PROBE_GAP_MAX: Duration = Duration::from_secs(2);
+/// After the first bad spell, the second, and any later one.
+const RECOVERY_S: [u64; 3] = [5, 20, 80];
+const RELAPSES_FORGOTTEN_AFTER: Duration = Duration::from_secs(300);
 
 struct Limits {
     ping_after: Duration,
@@ -40,7 +45,7 @@ struct Limits {
 }
 
 const NODES: Limits =
-    Limits { ping_after: Duration::from_millis(90), silent_after: Duration::from_millis(240) };
+    Limits { ping_after: Duration::from_millis(90), silent_after: Duration::from_millis(190) };
 const STORE: Limits =
     Limits { ping_after: Duration::from_millis(290), silent_after: Duration::from_millis(490) };
 
@@ -66,6 +71,16 @@ pub enum Pong {
     /// With the round trip, if the ping waited for nothing else.
     Answered(Option<Duration>),
     Failed,
+}
+
+/// What a witness says of the other end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Testimony {
+    Answers,
+    /// It doesn't answer the witness either, but its heartbeats still come.
+    Runs,
+    #[default]
+    Nothing,
 }
 
 /// What a link has carried since the last tick.
@@ -95,7 +110,7 @@ struct Path {
     silence: Option<Silence>,
     /// When it was last slow or cut, and how many such spells it has had lately.
     bad_at: Option<Duration>,
-    spells: u32,
+    spells: usize,
 }
 
 #[derive(Default)]
@@ -111,6 +126,8 @@ struct Silence {
 struct Noise {
     wait_s: f64,
     slow_in_a_row: f64,
+    /// How late a tick came.
+    stall_s: f64,
 }
 
 impl Noise {
@@ -125,11 +142,19 @@ impl Noise {
 
     fn fade(&mut self, elapsed: Duration) {
         let left = 0.5f64.powf(elapsed.div_duration_f64(NOISE_HALF_LIFE));
-        *self = Self { wait_s: self.wait_s * left, slow_in_a_row: self.slow_in_a_row * left };
+        *self = Self {
+            wait_s: self.wait_s * left,
+            slow_in_a_row: self.slow_in_a_row * left,
+            stall_s: self.stall_s * left,
+        };
     }
 
     fn cut_after(self) -> Duration {
-        CUT_AFTER.max(Duration::from_secs_f64(NOISE_MARGIN * self.wait_s))
+        CUT_AFTER.max(Duration::from_secs_f64(NOISE_MARGIN * self.wait_s.max(STALL_MARGIN * self.stall_s)))
+    }
+
+    fn slow_round_trip(self) -> Duration {
+        SLOW_ROUND_TRIP.max(Duration::from_secs_f64(STALL_MARGIN * self.stall_s))
     }
 
     fn slow_in_a_row_min(self) -> u32 {
@@ -186,24 +211,30 @@ impl Watch {
         path.is_pinging[way as usize] = false;
         let Pong::Answered(round_trip) = pong else { return };
         if let Some(round_trip) = round_trip.filter(|_| way == Way::Aside && !path.is_cut()) {
+            let slow_from = if path.is_slow { SLOW_ROUND_TRIP } else { self.noise.slow_round_trip() };
             let is_excused = std::mem::take(&mut path.is_backed_up) && !path.is_slow;
-            if round_trip >= SLOW_ROUND_TRIP && !is_excused {
+            if round_trip >= slow_from && !is_excused {
                 path.slow_in_a_row = path.slow_in_a_row.saturating_add(1);
                 path.is_slow |= path.slow_in_a_row >= self.noise.slow_in_a_row_min();
                 self.noise.add(round_trip, 0);
             } else {
-                path.is_slow = false;
-                self.noise.add(round_trip, std::mem::take(&mut path.slow_in_a_row));
+                let run = std::mem::take(&mut path.slow_in_a_row);
+                self.noise.add(round_trip, if std::mem::take(&mut path.is_slow) { 0 } else { run });
             }
         }
         self.heard(far);
     }
 
-    pub fn witnessed(&mut self, far: &Far, was_answered: bool) {
+    pub fn witnessed(&mut self, far: &Far, testimony: Testimony) {
         if let Some(silence) = self.paths.get_mut(far).and_then(|path| path.silence.as_mut())
             && std::mem::take(&mut silence.is_asking)
         {
-            silence.vouched_at = was_answered.then(|| silence.vouched_at.unwrap_or(self.now));
+            let at = match testimony {
+                Testimony::Answers => Some(self.now),
+                Testimony::Runs => Some(self.now + BUSY_TIME_MAX),
+                Testimony::Nothing => None,
+            };
+            silence.vouched_at = at.map(|at| silence.vouched_at.map_or(at, |earlier| earlier.min(at)));
         }
     }
 
@@ -214,6 +245,15 @@ impl Watch {
         {
             self.noise.add(self.now - since, 0);
         }
+    }
+
+    /// Takes in how much later than planned a tick comes.
+    pub fn stalled(&mut self, time: Duration) {
+        self.noise.stall_s = self.noise.stall_s.max(time.as_secs_f64().min(NOISE_MAX.stall_s));
+    }
+
+    pub fn stall(&self) -> Duration {
+        Duration::from_secs_f64(self.noise.stall_s)
     }
 
     pub fn tick(&mut self, elapsed: Duration) -> Vec<Action> {
@@ -253,8 +293,8 @@ impl Path {
     }
 
     fn is_recovering(&self, now: Duration) -> bool {
-        let doublings = self.spells.saturating_sub(1).min(RECOVERY_DOUBLINGS_MAX);
-        self.bad_at.is_some_and(|at| now < at + RECOVERY_MIN * (1 << doublings))
+        let time = || Duration::from_secs(RECOVERY_S[self.spells.min(RECOVERY_S.len()) - 1]);
+        self.bad_at.is_some_and(|at| now < at + time())
     }
 
     fn is_watched(&self, now: Duration) -> bool {
@@ -277,7 +317,7 @@ impl Path {
         }
         if self.is_cut() || self.is_slow {
             let goes_on = self.bad_at.is_some_and(|at| now - at <= TICK_MAX);
-            (self.bad_at, self.spells) = (Some(now), self.spells + u32::from(!goes_on));
+            (self.bad_at, self.spells) = (Some(now), self.spells + usize::from(!goes_on));
         } else if self.bad_at.take_if(|at| *at + RELAPSES_FORGOTTEN_AFTER <= now).is_some() {
             self.spells = 0;
         }
@@ -289,12 +329,10 @@ impl Path {
         let is_owed = quiet >= limits(far).ping_after;
         let (way, every) = match far {
             // Each costs a request, and in an outage every page server would be sending them.
-            Far::Store if is_owed => (Way::Usual, (quiet / 8).clamp(TIME_EVERY, RECOVERY_MIN)),
+            Far::Store if is_owed => (Way::Usual, (quiet / 8).clamp(TIME_EVERY, STORE_PROBE_GAP_MAX)),
             Far::Store => return,
-            _ if self.is_timed || self.silence.is_some() || self.is_recovering(now) => {
-                (Way::Aside, TIME_EVERY)
-            }
-            _ if self.is_ward => (Way::Aside, WARD_EVERY),
+            _ if self.is_timed || self.silence.is_some() || self.is_slow => (Way::Aside, TIME_EVERY),
+            _ if self.is_ward || self.is_recovering(now) => (Way::Aside, WARD_EVERY),
             _ if is_owed => (Way::Usual, TIME_EVERY),
             _ => return,
         };

@@ -70,6 +70,11 @@ pub fn measures(census: &Census) -> BTreeMap<NodeName, Measure> {
     judge.weigh(&plights)
 }
 
+/// Whether a role's other nodes can take on the share of some that work, though badly.
+pub fn can_spare(some: usize, of: usize) -> bool {
+    some < of && some <= of.div_ceil(4)
+}
+
 struct Judge<'a> {
     census: &'a Census<'a>,
     counts: [usize; Role::Store as usize + 1],
@@ -151,12 +156,12 @@ impl<'a> Judge<'a> {
             let role = self.role(name)?;
             let peers = || plights.iter().filter(|(other, _)| self.role(other) == Some(role));
             let no_worse = |than| self.count(role) - peers().filter(|(_, other)| **other > than).count();
-            let has_room = |than| 2 * no_worse(than) >= self.count(role);
+            let has_room = can_spare(self.count(role) - no_worse(Plight::Sound), self.count(role));
             match plight {
                 Plight::CutOff if no_worse(Plight::Slow) > 0 => Some(Measure::Replaced),
                 Plight::Hampered if no_worse(Plight::Slow) > 0 => Some(Measure::PassedOver),
-                Plight::Slow if has_room(Plight::Sound) => Some(Measure::Drained),
-                Plight::Unsteady if has_room(Plight::Sound) => Some(Measure::PassedOver),
+                Plight::Slow if has_room => Some(Measure::Drained),
+                Plight::Unsteady if has_room => Some(Measure::PassedOver),
                 _ => None,
             }
         };

@@ -2,7 +2,7 @@
 //!
 //! A node owes a heartbeat when its interval has passed, or at once when it is *summoned*, as it is when another
 //! reports it. So the time to a verdict doesn't depend on the interval. It is shortest for a node that a peer has
-//! found silent too, unless heartbeats have lately come late from nodes that were alive.
+//! found silent too, unless it is short of CPU, or heartbeats have lately come late from nodes that were alive.
 //!
 //! Silence is counted in the leader's own ticks and not by the clock, so a leader that stalls, or shares a stalled
 //! machine with its nodes, blames nobody. A new leader starts every count at zero, and until it has heard from a
@@ -29,8 +29,10 @@ use crate::{NodeRecord, Op};
 const DOUBT_AFTER: Duration = Duration::from_millis(350);
 const DEAD_AFTER: Duration = Duration::from_millis(1500);
 /// For a node that a peer has found silent, from then. It is also at least this many times the worst recent lateness.
-const MISSED_DEAD_AFTER: Duration = Duration::from_millis(450);
+const MISSED_DEAD_AFTER: Duration = Duration::from_millis(350);
 const LATENESS_MARGIN: u32 = 4;
+/// And this many times the longest that the node has lately waited for a core, since such waits have a long tail.
+const STALL_MARGIN: u32 = 50;
 const LATENESS_HALF_LIFE: Duration = Duration::from_secs(10);
 /// How long a node that answers may take to find a new leader.
 const FINDING_TIME_MAX: Duration = Duration::from_secs(5);
@@ -52,6 +54,7 @@ pub struct Peer {
     due: Duration,
     /// The silence at which a peer first found it silent.
     missed: Option<Duration>,
+    stall: Duration,
     /// The process before this one, whose last heartbeats may still be on their way.
     previous: Option<Incarnation>,
     /// Its record's key in `published`.
@@ -129,6 +132,7 @@ impl Liveness {
             silence,
             due: HEARTBEAT_INTERVAL,
             missed: None,
+            stall: Duration::ZERO,
             previous: None,
             changed: 0,
         })
@@ -214,6 +218,13 @@ impl Liveness {
             self.to_review.insert(name.clone());
         }
         (peer.links, self.must_blame) = (links, true);
+    }
+
+    /// Takes in how long a node has lately had to wait for a core.
+    pub fn stalls(&mut self, name: &NodeName, stall: Duration) {
+        if let Some(peer) = self.peers.get_mut(name) {
+            peer.stall = stall;
+        }
     }
 
     /// The nodes of a role to which `from` reports a link that is at least this bad.
@@ -330,8 +341,9 @@ impl Liveness {
         for (name, peer) in &mut self.peers {
             peer.silence += elapsed;
             if (peer.state.alive || !peer.judged) && (peer.late() >= DOUBT_AFTER || peer.missed.is_some()) {
-                let is_dead = peer.late() >= DEAD_AFTER
-                    || peer.missed.is_some_and(|at| at + missed_dead_after <= peer.silence);
+                let patience = missed_dead_after.max(STALL_MARGIN * peer.stall);
+                let is_dead =
+                    peer.late() >= DEAD_AFTER || peer.missed.is_some_and(|at| at + patience <= peer.silence);
                 let list = if is_dead { &mut tick.dead } else { &mut tick.to_probe };
                 list.push(name.clone());
             }

@@ -13,6 +13,7 @@ use tidewell_wire::links::Condition;
 use tidewell_wire::ring::Stretch;
 use tidewell_wire::row::Process;
 
+use super::blame::can_spare;
 use super::choice::{Load, Reason, SLOW_MARGIN_S, Survey, Wish, choose};
 use super::chores::unusable_page_servers;
 use super::{Liveness, Standing};
@@ -236,13 +237,14 @@ impl Placer {
     }
 }
 
-/// The nodes of a role that are cut from `from`, and those with any bad link to it. If that is most of them, the rest
-/// couldn't take their share.
+/// The nodes of a role that are cut from `from`, and those with any bad link to it. The second is empty if the
+/// rest couldn't take their share.
 fn badly_linked(fleet: &Liveness, from: Option<&NodeName>, role: Role) -> [Vec<NodeName>; 2] {
     let Some(from) = from else { return Default::default() };
     let [cut, any] = [Condition::Cut, Condition::Recovering].map(|it| fleet.out_of_reach(from, role, it));
-    let is_most = 2 * any.len() > fleet.ring(role).nodes().len();
-    [cut, if is_most { Vec::new() } else { any }]
+    let working = fleet.ring(role).nodes();
+    let can_avoid = can_spare(any.iter().filter(|node| working.contains(node)).count(), working.len());
+    [cut, if can_avoid { any } else { Vec::new() }]
 }
 
 fn stretch(fleet: &Liveness, role: Role, node: Option<&NodeName>) -> Option<Stretch> {

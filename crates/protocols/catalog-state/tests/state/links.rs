@@ -145,7 +145,7 @@ fn neither_the_rate_of_heartbeats_nor_the_time_to_a_verdict_grows_with_the_fleet
         let names: Vec<_> = fleet.peers().map(|peer| peer.state.info.name.clone()).collect();
         names.iter().for_each(|name| beat(&mut fleet, name.as_str(), 1));
         assert!(names.len() as f64 / fleet.heartbeat_interval(Role::Log).as_secs_f64() < 101.0);
-        assert_eq!(verdict_ms(&mut fleet, "log-1", true), 450);
+        assert_eq!(verdict_ms(&mut fleet, "log-1", true), 350);
         assert_eq!(verdict_ms(&mut fleet, "log-2", false), 1500);
     }
 }
@@ -155,6 +155,8 @@ fn a_node_that_answers_either_way_is_spared_and_late_answers_buy_the_next_more_t
     let (mut fleet, name) = (fleet(1000), NodeName::from("page-1"));
     let names: Vec<_> = fleet.peers().map(|peer| peer.state.info.name.clone()).collect();
     names.iter().for_each(|name| beat(&mut fleet, name.as_str(), 1));
+    fleet.stalls(&"log-2".into(), Duration::from_millis(20));
+    assert_eq!(verdict_ms(&mut fleet, "log-2", true), 1000);
     fleet.summon(&name, true);
     fleet.probed(&name, Incarnation(1), Probe::Answered(Incarnation(1)));
     assert!((0..12).all(|_| fleet.tick(TICK).dead.is_empty()));

@@ -58,7 +58,8 @@ async fn beat(catalog: Catalog, info: NodeInfo, mut interval: Duration) {
     loop {
         // It claims to hold everything, or the leader would ask it to recover databases.
         let vitals = Vitals { ready: true, databases: u64::MAX, ..Vitals::default() };
-        let heartbeat = Heartbeat { info: info.clone(), vitals, links: Default::default(), known };
+        let heartbeat =
+            Heartbeat { info: info.clone(), vitals, links: Default::default(), stall: Duration::ZERO, known };
         if let Ok(reply) = catalog.call(&heartbeat).await {
             (known, interval) = (reply.update.version, reply.interval);
         }

@@ -64,7 +64,7 @@ impl Scan {
 
 impl Leader {
     pub fn heartbeat(self: &Arc<Self>, heartbeat: Heartbeat) -> HeartbeatReply {
-        let Heartbeat { info, vitals, links, known } = heartbeat;
+        let Heartbeat { info, vitals, links, stall, known } = heartbeat;
         let progress = Progress { era: self.era, index: self.member.state.applied_index() };
         let desk = &mut *self.desk.lock();
         let (name, role) = (info.name.clone(), info.role);
@@ -77,6 +77,7 @@ impl Leader {
             self.node_changed(desk, &name);
         }
         desk.fleet.reported(&name, links);
+        desk.fleet.stalls(&name, stall);
         let update = desk.fleet.update_since(known);
         let has_all = update.version >= desk.fleet.version();
         let interval = if has_all { desk.fleet.heartbeat_interval(role) } else { Duration::ZERO };
