@@ -4,6 +4,7 @@ mod cut_off;
 mod hand_overs;
 mod heads;
 mod lagging_survivor;
+mod links;
 mod long_waits;
 mod snapshots;
 mod zombies;
