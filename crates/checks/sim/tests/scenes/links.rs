@@ -88,9 +88,8 @@ fn cut_compute_from(role: &'static str, count: usize) {
 fn a_slow_compute_is_drained() {
     play(async |mut scene| {
         let (database, compute) = busy(&mut scene, "compute").await;
-        let lab = &scene.lab;
-        lab.network.slow_links(&[compute], &lab.except(&[compute]), 100, None);
-        assert_moves(&scene, &database, "compute", compute, 1500).await;
+        scene.lab.network.delay(compute, 100);
+        assert_moves(&scene, &database, "compute", compute, 2000).await;
         assert_listed(&scene, compute, json!("drained"), "log-1", "slow").await;
         scene.heal().await;
         scene.conclude().await;

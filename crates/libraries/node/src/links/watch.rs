@@ -219,7 +219,9 @@ impl Watch {
                 self.noise.add(round_trip, 0);
             } else {
                 let run = std::mem::take(&mut path.slow_in_a_row);
-                self.noise.add(round_trip, if std::mem::take(&mut path.is_slow) { 0 } else { run });
+                self.noise.add(round_trip, if path.is_slow { 0 } else { run });
+                // It takes two quick ones to end that.
+                path.is_slow &= run > 0;
             }
         }
         self.heard(far);
