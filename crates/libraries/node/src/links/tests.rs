@@ -144,9 +144,9 @@ fn a_steady_delay_is_slow_but_stray_ones_and_a_node_s_own_backlog_are_not() {
     assert!(world.actions.contains(&Action::Compare(far("log"))));
 
     let mut world = World::using("log");
-    for round_trip_ms in [100, 0].repeat(50) {
+    for (round_trip_ms, lasts_ms) in [(100, 300), (0, 400)].repeat(50) {
         world.set("log", round_trip_ms);
-        world.run(250);
+        world.run(lasts_ms);
         assert_eq!(world.condition("log"), None);
     }
     world.set("log", 100);

@@ -2,8 +2,8 @@
 //!
 //! A link is watched while it is in use. It is *silent* once it has owed an answer for a while, pings included, and
 //! nothing at all has come over it. That may be the fault of either end, so a witness is asked to try the other. Only
-//! if the witness gets an answer, and the silence outlasts that, is the link *cut*. It is *slow* once several pings in
-//! a row are. Those go aside, over a connection of their own, so that neither this node's queues nor its busy threads count.
+//! if the witness gets an answer, and the silence outlasts that, is the link *cut*. It is *slow* once several pings more
+//! are late than prompt. Those go aside, over a connection of their own, so that neither this node's queues nor its busy threads count.
 //!
 //! Time is counted in ticks, so a node that stalls blames nobody. Busy machines make links seem slow or silent for a
 //! moment, so trouble must also last several times as long as any that has lately ended by itself. A link that was bad
@@ -22,13 +22,13 @@ const TIME_EVERY: Duration = Duration::from_millis(90);
 const TIMED_MAX: usize = 16;
 const WARD_EVERY: Duration = Duration::from_millis(390);
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
-const SLOW_IN_A_ROW: u32 = 4;
+const SLOWNESS_MIN: u32 = 4;
 const ASK_WITNESS_EVERY: Duration = Duration::from_millis(200);
 /// How long a silence must outlast the witness's answer.
 const CUT_AFTER: Duration = Duration::from_millis(250);
 /// Trouble must last this many times as long as the [`Noise`], which is taken to be no more than these.
 const NOISE_MARGIN: f64 = 3.0;
-const NOISE_MAX: Noise = Noise { wait_s: 0.8, slow_in_a_row: 8.0, stall_s: 0.1 };
+const NOISE_MAX: Noise = Noise { wait_s: 0.8, slowness: 8.0, stall_s: 0.1 };
 /// Where this thread has waited for a core, others may well wait this many times as long.
 const STALL_MARGIN: f64 = 4.0;
 const NOISE_HALF_LIFE: Duration = Duration::from_secs(5);
@@ -104,7 +104,9 @@ struct Path {
     /// By [`Way`].
     is_pinging: [bool; 2],
     pinged_at: Option<Duration>,
-    slow_in_a_row: u32,
+    /// Rises by one with each late ping, and falls by two with any other.
+    slowness: u32,
+    worst_slowness: u32,
     is_slow: bool,
     is_compared: bool,
     silence: Option<Silence>,
@@ -125,28 +127,25 @@ struct Silence {
 #[derive(Clone, Copy, Default)]
 struct Noise {
     wait_s: f64,
-    slow_in_a_row: f64,
+    slowness: f64,
     /// How late a tick came.
     stall_s: f64,
 }
 
 impl Noise {
-    fn add(&mut self, wait: Duration, slow_in_a_row: u32) {
+    fn add(&mut self, wait: Duration, slowness: u32) {
         // Whatever lasts longer than even the most noise could excuse was a fault.
         let mix = |known: &mut f64, new: f64, most: f64| {
             *known = known.max(if new <= NOISE_MARGIN * most { new.min(most) } else { 0.0 });
         };
         mix(&mut self.wait_s, wait.as_secs_f64(), NOISE_MAX.wait_s);
-        mix(&mut self.slow_in_a_row, slow_in_a_row.into(), NOISE_MAX.slow_in_a_row);
+        mix(&mut self.slowness, slowness.into(), NOISE_MAX.slowness);
     }
 
     fn fade(&mut self, elapsed: Duration) {
         let left = 0.5f64.powf(elapsed.div_duration_f64(NOISE_HALF_LIFE));
-        *self = Self {
-            wait_s: self.wait_s * left,
-            slow_in_a_row: self.slow_in_a_row * left,
-            stall_s: self.stall_s * left,
-        };
+        *self =
+            Self { wait_s: self.wait_s * left, slowness: self.slowness * left, stall_s: self.stall_s * left };
     }
 
     fn cut_after(self) -> Duration {
@@ -157,8 +156,8 @@ impl Noise {
         SLOW_ROUND_TRIP.max(Duration::from_secs_f64(STALL_MARGIN * self.stall_s))
     }
 
-    fn slow_in_a_row_min(self) -> u32 {
-        SLOW_IN_A_ROW.max((NOISE_MARGIN * self.slow_in_a_row).ceil() as u32)
+    fn slowness_min(self) -> u32 {
+        SLOWNESS_MIN.max((NOISE_MARGIN * self.slowness).ceil() as u32)
     }
 }
 
@@ -211,18 +210,8 @@ impl Watch {
         path.is_pinging[way as usize] = false;
         let Pong::Answered(round_trip) = pong else { return };
         if let Some(round_trip) = round_trip.filter(|_| way == Way::Aside && !path.is_cut()) {
-            let slow_from = if path.is_slow { SLOW_ROUND_TRIP } else { self.noise.slow_round_trip() };
-            let is_excused = std::mem::take(&mut path.is_backed_up) && !path.is_slow;
-            if round_trip >= slow_from && !is_excused {
-                path.slow_in_a_row = path.slow_in_a_row.saturating_add(1);
-                path.is_slow |= path.slow_in_a_row >= self.noise.slow_in_a_row_min();
-                self.noise.add(round_trip, 0);
-            } else {
-                let run = std::mem::take(&mut path.slow_in_a_row);
-                self.noise.add(round_trip, if path.is_slow { 0 } else { run });
-                // It takes two quick ones to end that.
-                path.is_slow &= run > 0;
-            }
+            let passed_slowness = path.time(round_trip, self.noise);
+            self.noise.add(round_trip, passed_slowness);
         }
         self.heard(far);
     }
@@ -290,6 +279,19 @@ impl Watch {
 }
 
 impl Path {
+    /// Takes in a round trip. If that ends a spell in which the link never came to be slow, gives the spell's worst.
+    fn time(&mut self, round_trip: Duration, noise: Noise) -> u32 {
+        let is_excused = std::mem::take(&mut self.is_backed_up) || round_trip < noise.slow_round_trip();
+        let is_late = round_trip >= SLOW_ROUND_TRIP && (self.is_slow || !is_excused);
+        self.slowness = if is_late { self.slowness + 1 } else { self.slowness.saturating_sub(2) };
+        self.is_slow = self.slowness > 0 && (self.is_slow || self.slowness >= noise.slowness_min());
+        if self.is_slow {
+            self.slowness = self.slowness.min(SLOWNESS_MIN);
+        }
+        self.worst_slowness = if self.is_slow { 0 } else { self.worst_slowness.max(self.slowness) };
+        if self.slowness == 0 { std::mem::take(&mut self.worst_slowness) } else { 0 }
+    }
+
     fn is_cut(&self) -> bool {
         self.silence.as_ref().is_some_and(|silence| silence.is_cut)
     }
@@ -313,7 +315,7 @@ impl Path {
                 actions.push(Action::AskWitness(far.clone()));
             }
         }
-        let is_doubted = self.silence.is_some() || self.slow_in_a_row >= SLOW_IN_A_ROW / 2;
+        let is_doubted = self.silence.is_some() || self.slowness >= SLOWNESS_MIN / 2;
         if !std::mem::replace(&mut self.is_compared, is_doubted) && is_doubted {
             actions.push(Action::Compare(far.clone()));
         }
