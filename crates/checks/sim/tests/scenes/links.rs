@@ -54,7 +54,6 @@ async fn busy(scene: &mut Scene, field: &str) -> (Arc<Database>, NodeId) {
 
 async fn assert_moves(scene: &Scene, database: &Arc<Database>, field: &str, from: NodeId, within_ms: u128) {
     let took_ms = disturbed_for_ms(scene, database).await;
-    eprintln!("TOOK {took_ms} of {within_ms}");
     assert!(took_ms <= within_ms, "commits were disturbed for {took_ms} ms");
     assert_ne!(scene.serving(database, field).await, [from]);
 }
