@@ -3,10 +3,10 @@
 //! The oracle remembers who made each record. A record is *seen* once it is acknowledged, or read
 //! by a follower.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use bytes::Bytes;
-use tidewell_core::{DatabaseId, Position, Record, Term};
+use tidewell_core::{DatabaseId, Generation, Position, Record, Term};
 
 use crate::env::NodeId;
 
@@ -28,6 +28,8 @@ pub struct History {
     spans: BTreeMap<Term, (Position, Position)>,
     /// Each term that has served: its writer's claim, and the position that it found.
     served: BTreeMap<Term, (u64, Position)>,
+    /// The keys of the heads that are in the store, by who wrote them.
+    pub heads: BTreeSet<(Generation, String)>,
     /// Its deletion has been reported done.
     pub deleted: bool,
     /// Since healing, it has committed a new record and then answered a read.

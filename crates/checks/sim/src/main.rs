@@ -36,10 +36,15 @@ fn main() -> Result<ExitCode> {
     let passed = if let Some((seed, dir)) = Run::assigned() {
         let recipe = Recipe::draw(seed, &options.overrides);
         eprintln!("{recipe:?}");
-        simulate(seed, async move || {
-            let report = recipe.run(&dir).await.expect("the lab starts");
-            eprintln!("{report}");
-            report.passed()
+        simulate(seed, async move || match recipe.run(&dir).await {
+            Ok(report) => {
+                eprintln!("{report}");
+                report.passed()
+            }
+            Err(error) => {
+                eprintln!("BROKEN Progress: {error:#}");
+                false
+            }
         })
     } else if let Some(seed) = options.replay {
         let run = Run::make(seed, std::env::args_os().skip(1))?;

@@ -1,13 +1,15 @@
 //! What a seed draws. Each leaves most things out and makes a few common, which finds more than an even mix does.
 
 use std::path::Path;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use fastrand::Rng;
 use tidewell_faults::check::Report;
 use tidewell_faults::nemesis::Episode;
 use tidewell_faults::workload::{self, Surge, Workload};
-use tidewell_faults::{lab, run};
+use tidewell_faults::{PATIENCE, lab, run};
+use tokio::time::timeout;
 
 use crate::defaults;
 
@@ -106,7 +108,10 @@ impl Recipe {
             &self.surges,
             SHRINK,
         );
-        run::under_faults(&lab, workload, &self.load).await
+        let limit = Duration::from_secs(self.load.seconds) + 3 * PATIENCE;
+        let run = timeout(limit, run::under_faults(&lab, workload, &self.load)).await;
+        run.inspect_err(|_| lab.session.record.flush())
+            .with_context(|| format!("the run didn't end in {limit:?}"))?
     }
 }
 

@@ -18,6 +18,7 @@ use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog};
 use tidewell_wire::row::Row;
 
 use super::Host;
+use super::pages::head_key;
 use crate::env::{Io, NodeId};
 use crate::marks::Mark;
 use crate::message::{Message, Question};
@@ -72,6 +73,11 @@ impl CatalogHost {
 
     fn announce(&mut self, io: &mut Io<'_>, before: Option<&Row>, row: &Row) {
         io.env.oracle.history(row.id).deleted |= row.deleted;
+        let heads = &io.env.oracle.history(row.id).heads;
+        assert!(
+            head_key(row).is_none_or(|recorded| heads.iter().any(|(_, key)| key == recorded)),
+            "a recorded head has been deleted"
+        );
         let mut named = duties(row);
         if let Some(before) = before {
             named.extend(duties(before));

@@ -26,6 +26,10 @@ struct Reader {
     applied: Position,
 }
 
+pub fn head_key(row: &Row) -> Option<&String> {
+    row.head.as_ref().map(|head| &head.object.key)
+}
+
 impl PageHost {
     fn learn(&mut self, io: &mut Io<'_>, row: Row) {
         if let Some(known) = self.rows.get(&row.id) {
@@ -39,6 +43,11 @@ impl PageHost {
             }
         }
         if row.page_server.as_ref() == Some(&io.node.info.name) {
+            // It deletes what the recorded head has replaced, and what its predecessors never got recorded.
+            let replaced = self.rows.get(&row.id).and_then(head_key);
+            io.env.oracle.history(row.id).heads.retain(|(generation, key)| {
+                Some(key) == head_key(&row) || *generation >= row.generation && Some(key) != replaced
+            });
             let reader = self.readers.entry(row.id).or_insert_with(|| Reader {
                 cell: Cell::start(io, row.id, Follower::new(row.clone(), row.uploaded())),
                 applied: row.uploaded(),
@@ -59,8 +68,9 @@ impl PageHost {
         let generation = row.generation;
         let command = if row.deleted {
             Command::Purge { database, generation, again_ms: 0 }
-        } else if position > row.uploaded() {
+        } else if position > row.uploaded() || position.0 > 0 && io.env.mishap(0.3) {
             let object = ObjectRef { key: io.env.rng.random::<u64>().to_string(), length: 0, checksum: 0 };
+            io.env.oracle.history(database).heads.insert((generation, object.key.clone()));
             let head = HeadRef {
                 object,
                 position,

@@ -1,38 +1,80 @@
 //! Objects are deleted while somebody who has been held up still means to use them.
 
+use futures::future::join_all;
+use serde_json::json;
 use tidewell_faults::record::Target;
 use tidewell_faults::sleep_ms;
 use tidewell_faults::workload::{Operator, Origin, Point};
 
-use crate::{fill, play_with};
+use crate::{Scene, fill, play_with};
+
+/// Uploads only when asked, and garbage that lasts long enough to be used.
+const UNHURRIED: &[&str] =
+    &["gateway=--abandon-ms=1000", "page=--upload-age-ms=120000", "page=--grace-ms=3000"];
+
+/// Databases without history, whose next suspend makes garbage of their checkpoints. Gives the positions of those.
+async fn prepare_parents(scene: &mut Scene) -> Vec<Point> {
+    scene.operator.history_ms = 0;
+    let mut checkpoints = Vec::new();
+    for number in 0..8 {
+        let parent = scene.create(&format!("parent-{number}")).await;
+        fill(&scene.far, &parent).await;
+        assert!(scene.far.suspend(&parent, false).await);
+        checkpoints.push(Point { target: Target::Position(parent.newest()), since: scene.far.record.now() });
+        fill(&scene.far, &parent).await;
+    }
+    checkpoints
+}
+
+/// Some pins come before the page server reads them, some while it uploads, and some too late.
+#[test]
+fn a_branch_that_races_with_the_end_of_its_history_is_whole_or_refused() {
+    play_with(UNHURRIED, async |mut scene| {
+        let checkpoints = prepare_parents(&mut scene).await;
+        scene.lab.store_faults(json!({"latency_ms": [200, 200]})).await;
+        let races = (0..).zip(&scene.databases).zip(checkpoints).map(async |((number, parent), point)| {
+            let branch = async {
+                sleep_ms(150 * number).await;
+                let mut operator = Operator::new(scene.near.clone(), 600_000, 0);
+                operator.create(&format!("branch-{number}"), Origin::Branch(parent, point)).await
+            };
+            tokio::join!(branch, scene.far.suspend(parent, false)).0
+        });
+        let branches: Vec<_> = join_all(races).await.into_iter().flatten().collect();
+        assert!(!branches.is_empty());
+        sleep_ms(15_000).await;
+        scene.databases.extend(branches);
+        scene.conclude().await;
+    });
+}
 
 /// The position stays in the history, but under a newer checkpoint than the one whose packs the branch names.
 #[test]
 fn a_branch_whose_gateway_was_frozen_past_its_pin_is_whole() {
-    play_with(
-        &["gateway=--abandon-ms=1000", "page=--upload-age-ms=120000", "store=--store-latency-ms=40..60"],
-        async |mut scene| {
-            scene.operator.history_ms = 0;
-            let mut near = Operator::new(scene.near.clone(), 600_000, 0);
-            for (round, freeze_after_ms) in (30..300).step_by(45).enumerate() {
-                let parent = scene.create(&format!("parent-{round}")).await;
-                fill(&scene.far, &parent).await;
-                assert!(scene.far.suspend(&parent, false).await);
-                fill(&scene.far, &parent).await;
-                let (name, now) =
-                    (format!("branch-{round}"), Point { target: Target::Now, since: scene.far.record.now() });
-                let freeze = async {
-                    sleep_ms(freeze_after_ms).await;
-                    scene.lab.pause(scene.near_gateway());
-                    sleep_ms(2000).await;
-                    assert!(scene.far.suspend(&parent, false).await);
-                    sleep_ms(8000).await;
-                    scene.lab.resume(scene.near_gateway());
-                };
-                let (branch, ()) = tokio::join!(near.create(&name, Origin::Branch(&parent, now)), freeze);
-                scene.databases.push(branch.expect("the branch is made"));
-            }
-            scene.conclude().await;
-        },
-    );
+    play_with(UNHURRIED, async |mut scene| {
+        prepare_parents(&mut scene).await;
+        let (lab, gateway) = (&scene.lab, scene.near_gateway());
+        lab.network.slow_links(&lab.role("catalog"), &[gateway], 100, None);
+        // The freeze finds each call at another step.
+        let branches = (0..).zip(&scene.databases).map(async |(number, parent)| {
+            sleep_ms(50 * number).await;
+            let now = Point { target: Target::Now, since: scene.far.record.now() };
+            let mut operator = Operator::new(scene.near.clone(), 600_000, 0);
+            operator
+                .create(&format!("branch-{number}"), Origin::Branch(parent, now))
+                .await
+                .expect("it is made")
+        });
+        let freeze = async {
+            sleep_ms(500).await;
+            lab.pause(gateway);
+            sleep_ms(2500).await;
+            join_all(scene.databases.iter().map(|parent| scene.far.suspend(parent, false))).await;
+            lab.heal().await;
+            sleep_ms(15_000).await;
+        };
+        let (branches, ()) = tokio::join!(join_all(branches), freeze);
+        scene.databases.extend(branches);
+        scene.conclude().await;
+    });
 }
