@@ -2,11 +2,12 @@
 //!
 //! Every command names what it expects to replace, so one whose reply was lost can be sent again unchanged.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
-    DatabaseId, DiskId, Generation, HeadRef, NodeName, ObjectRef, PinId, Position, SegmentId, Term, Timestamp,
+    DatabaseId, DiskId, Generation, HeadRef, Lent, Loans, NodeName, ObjectRef, PinId, Position, SegmentId,
+    Term, Timestamp,
 };
 
 use crate::row::{Owner, Pin, Replica, Row, Segment, Settings, Usage};
@@ -188,6 +189,18 @@ pub enum Command {
         database: DatabaseId,
         since: Timestamp,
     },
+    /// Says that a branch will use nothing of its ancestors but these objects, and unpins those that lend it none.
+    BorrowOnly {
+        branch: DatabaseId,
+        loans: Loans,
+    },
+    /// Says that a tombstone has been cut down to its [`Remains`], which take `stored_bytes`, if they were known.
+    Trimmed {
+        database: DatabaseId,
+        generation: Generation,
+        changes: u64,
+        stored_bytes: Option<u64>,
+    },
 }
 
 /// Several `Switch`es, of different databases, answered in order. An error speaks for all of them.
@@ -323,7 +336,27 @@ pub struct RowsChanged(pub Vec<Row>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EvictEverywhere(pub DatabaseId);
 
+/// Asks for each ancestor that a branch pins, and what it has listed of that one's objects, if it has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBorrowed(pub DatabaseId);
+
+pub type Borrowed = BTreeMap<DatabaseId, Option<Lent>>;
+
+/// Asks what a tombstone must keep. The answer is `None` if nothing pins it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRemains(pub DatabaseId);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remains {
+    /// Rises whenever `lent` may have changed.
+    pub changes: u64,
+    /// Absent if a pin's holder may read anything.
+    pub lent: Option<Lent>,
+}
+
 crate::calls! {
+    0x010e: ReadBorrowed => Answer<Borrowed>;
+    0x010f: ReadRemains => Answer<Option<Remains>>;
     0x0100: Command => Answer<Applied>;
     0x0107: Commands => Answer<Vec<Applied>>;
     0x0101: ReadRows => Answer<Vec<Option<Row>>>;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Clue, DatabaseId, HeadRef, PageNo, PageSize, Position, ReadClass, Reads, Timestamp};
+use tidewell_core::{Clue, DatabaseId, HeadRef, Loans, PageNo, PageSize, Position, ReadClass, Reads, Timestamp};
 
 use crate::Notice;
 use crate::row::Row;
@@ -181,6 +181,6 @@ crate::calls! {
     0x0306: Newest => Result<(Position, Description), PageError>;
     0x0309: IsWorking => bool;
     0x0310: FindTime => Result<Option<Position>, PageError>;
-    0x0311: Branch => Result<HeadRef, PageError>;
+    0x0311: Branch => Result<(HeadRef, Loans), PageError>;
     0x0004: Evict => ();
 }

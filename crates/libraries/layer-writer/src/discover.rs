@@ -128,6 +128,13 @@ impl Candidate {
 #[derive(Default)]
 pub struct Packs(BTreeSet<ObjectId>);
 
+impl Packs {
+    pub async fn are_in(&self, store: &Store, owner: DatabaseId) -> Result<bool> {
+        let keys = BTreeSet::from_iter(store.list(&prefix(owner)).await?);
+        Ok(self.0.iter().all(|pack| keys.contains(&pack.key(owner))))
+    }
+}
+
 /// The reference to the object at `key`, if it is a head. Its floor is no lower than `floor`.
 pub async fn discover(
     store: &Store,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{
-    DatabaseId, Format, Generation, HeadRef, HotSet, ObjectRef, PageNo, Position, Signposts, Timestamp,
+    DatabaseId, Format, Generation, HeadRef, HotSet, Loans, ObjectRef, PageNo, Position, Signposts, Timestamp,
 };
 use tidewell_layer_format::{
     Chunk, Epoch, Ledger, ObjectId, Outline, Point, Records, Result, Retention, in_object, signposts,
@@ -105,7 +105,7 @@ pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Res
     let copies = stream::iter(objects).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect::<()>();
     if new_head {
         let fork = fork(head, epoch, position, target, (signposts, hot_set), |_| None);
-        return Ok(tokio::try_join!(fork, copies)?.0);
+        return Ok(tokio::try_join!(fork, copies)?.0.0);
     }
     copies.await?;
     let mut ledger = Ledger::inherited(epoch, &snapshot, signposts);
@@ -131,11 +131,11 @@ async fn copy_hot_set(head: &Head, target: DatabaseId) -> Option<HotSet> {
     Some(hot_set.reowned(|_| None))
 }
 
-/// Makes `child` a branch that uses this database's packs in place.
+/// Makes `child` a branch that uses this database's packs in place, and says which.
 ///
 /// `position` must be pinned for the child's life, and this head must have been read no earlier than the pin
 /// was made.
-pub async fn branch(head: &Head, position: Position, child: DatabaseId) -> Result<HeadRef> {
+pub async fn branch(head: &Head, position: Position, child: DatabaseId) -> Result<(HeadRef, Loans)> {
     let parent = head.shelf.database;
     let aids = (head.root.signposts, head.reference.hot_set.as_deref().cloned());
     fork(head, &head.epoch_at(position).await?, position, child, aids, |owner| owner.or(Some(parent))).await
@@ -148,7 +148,7 @@ async fn fork(
     child: DatabaseId,
     (signposts, hot_set): (Option<Signposts>, Option<HotSet>),
     owner: impl Fn(Option<DatabaseId>) -> Option<DatabaseId>,
-) -> Result<HeadRef> {
+) -> Result<(HeadRef, Loans)> {
     let mut epoch = epoch.clone();
     let whole_chunks = epoch.log.partition_point(|(end, _)| end.position <= position);
     let reached = epoch.log[..whole_chunks].last().map_or(epoch.start, |&(end, _)| end);
@@ -158,7 +158,9 @@ async fn fork(
     // Nothing of the child stays cached here, where its eviction wouldn't look.
     let shelf = Shelf { database: child, store: head.shelf.store.with_own_cache(), ..head.shelf };
     let mut draft = Draft::first(shelf, GENERATION, epoch.start, position);
-    draft.restate(Arc::new(reader.snapshot.reowned(&owner).into()));
+    let (snapshot, mut loans) = (reader.snapshot.reowned(&owner), Loans::new());
+    crate::loans::add(&mut loans, &snapshot, signposts.map(|it| Signposts { owner: owner(it.owner), ..it }));
+    draft.restate(Arc::new(snapshot.into()));
     let surveyed = if signposts == head.root.signposts { head.root.images_surveyed } else { 0 };
     draft.signpost(signposts.map(|it| Signposts { owner: owner(it.owner), ..it }), surveyed);
     draft.hot_set = hot_set.map(|hot_set| hot_set.reowned(&owner));
@@ -175,5 +177,5 @@ async fn fork(
         let (end, cut) = cut.map_err(in_object(&extent.key(head.shelf.database)))?;
         draft.push_chunk(end, cut);
     }
-    finish(draft).await
+    Ok((finish(draft).await?, loans))
 }

@@ -1,5 +1,6 @@
 //! Decides how much of each group's stack a checkpoint rewrites, and which packs it empties. No I/O.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_layer_format::{Extent, GroupKey, Layer, ObjectId, Pack};
@@ -14,6 +15,8 @@ const OBJECT_COST_BYTES: u64 = 64 << 10;
 const SLACK_BYTES: u64 = 1 << 20;
 /// A snapshot numbers its packs with 16 bits. The rest of those are for the packs that one checkpoint adds.
 const PACKS_MAX: usize = 60_000;
+/// Each ancestor that a branch borrows from costs it, and its own branches, a pin.
+const LENDERS_MAX: usize = 32;
 
 /// How many blocks at the bottom of a stack stay as they are. The rest are merged with `incoming` new bytes.
 pub(crate) fn blocks_kept(
@@ -67,6 +70,8 @@ pub(crate) fn packs_to_empty(
     };
     let mut emptied: BTreeSet<_> = own.into_iter().take_while(over).map(|pack| pack.0).collect();
 
+    emptied.extend(loans_to_end(packs, &live_bytes));
+
     if let Some(excess) = (live_bytes.len() - emptied.len()).checked_sub(PACKS_MAX) {
         let mut rest: Vec<_> = live_bytes.into_iter().filter(|(id, _)| !emptied.contains(id)).collect();
         rest.sort_by_key(|&(_, live)| live);
@@ -75,11 +80,40 @@ pub(crate) fn packs_to_empty(
     emptied
 }
 
+/// The borrowed packs that a branch had better copy what it uses of. A pack may be kept for this branch alone, and
+/// emptying one that is three quarters dead costs a third of what the branch has written over it.
+fn loans_to_end(packs: &[Pack], live_bytes: &BTreeMap<ObjectId, u64>) -> Vec<ObjectId> {
+    let borrowed = packs.iter().filter_map(|pack| Some((pack, pack.owner?, *live_bytes.get(&pack.id)?)));
+    let mut lenders = BTreeMap::<_, u64>::new();
+    borrowed.clone().for_each(|(_, owner, live)| *lenders.entry(owner).or_default() += live);
+    let mut lenders = Vec::from_iter(lenders);
+    lenders.sort_by_key(|&(_, live)| Reverse(live));
+    let least: BTreeSet<_> = lenders.iter().skip(LENDERS_MAX).map(|&(owner, _)| owner).collect();
+    let ended = borrowed.filter(|(pack, owner, live)| 4 * live < pack.length || least.contains(owner));
+    ended.map(|(pack, ..)| pack.id).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use tidewell_core::{DatabaseId, Generation};
 
     use super::*;
+
+    #[test]
+    fn a_branch_stops_borrowing_sparse_packs_and_from_its_least_lenders() {
+        let pack = |nonce: u64| Pack {
+            owner: Some(DatabaseId(nonce.into())),
+            id: ObjectId { generation: Generation(1), nonce },
+            length: 1000,
+        };
+        let packs: Vec<_> = (0..LENDERS_MAX as u64 + 2).map(pack).collect();
+        let ended = |live: &[u64]| {
+            let live = packs.iter().zip(live).map(|(pack, live)| (pack.id, *live)).collect();
+            Vec::from_iter(loans_to_end(&packs, &live).iter().map(|id| id.nonce))
+        };
+        assert_eq!(ended(&[249, 250, 1000]), [0]);
+        assert_eq!(ended(&Vec::from_iter(500..600)), [0, 1]);
+    }
 
     /// A database that is appended to in many small checkpoints leaves packs with no dead bytes at all.
     #[test]

@@ -1,6 +1,6 @@
 //! Finds what no ledger lists: the uploads of zombies, of failed attempts and of finished large transactions.
 
-use tidewell_core::{DatabaseId, Generation, PinId};
+use tidewell_core::{DatabaseId, Generation, Lent, PinId};
 use tidewell_layer_format::{ObjectId, Result, prefix, upload_pin};
 use tidewell_layer_reader::{Head, Store};
 
@@ -8,7 +8,15 @@ use crate::multipart::{delete_listed, marked};
 
 /// Deletes every object of a database that has no row, or whose tombstone nothing pins. Gives how many there were.
 pub async fn delete_database(store: &Store, database: DatabaseId) -> Result<usize> {
-    let Listing { store, keys, .. } = Listing::take(store, database).await?;
+    delete_all_but(store, database, &Lent::new()).await
+}
+
+/// Deletes every object of a deleted database that its branches don't use. Gives how many there were.
+pub async fn delete_all_but(store: &Store, database: DatabaseId, lent: &Lent) -> Result<usize> {
+    let Listing { store, mut keys, .. } = Listing::take(store, database).await?;
+    keys.retain(|key| {
+        ObjectId::parse(database, key).is_none_or(|id| !lent.contains_key(&(id.generation, id.nonce)))
+    });
     let count = keys.len();
     delete_listed(&store, keys).await?;
     store.evict(database);

@@ -97,7 +97,7 @@ async fn a_branch_made_past_an_unfinished_checkpoint_keeps_the_snapshot_before_i
     let past = story.fill(3).await;
     story.upload(Depth::Log).await;
     story.pins.push(past);
-    let branch = branch(&story.timeline.head().unwrap(), past, DatabaseId(2)).await.unwrap();
+    let branch = branch(&story.timeline.head().unwrap(), past, DatabaseId(2)).await.unwrap().0;
 
     story.upload(Depth::Checkpoint).await;
     for fill in [4, 5] {

@@ -309,7 +309,7 @@ impl World {
         let (id, head) = (DatabaseId(self.rng.random()), self.head(at).await);
         let child = if self.rng.random() {
             self.databases[at].pins.push((position, None));
-            branch(&head, position, id).await
+            branch(&head, position, id).await.map(|(head, _)| head)
         } else {
             copy_to(&head, position, id).await
         };
@@ -339,6 +339,11 @@ impl World {
     async fn check_all(&self, at: usize, position: Position) {
         let (head, states) = (self.head(at).await, &self.databases[at].states);
         let (time, pages) = &states[&position];
+        let loans = tidewell_layer_writer::loans(&head).await.unwrap();
+        for pack in &head.view(position).await.unwrap().reader.snapshot.outline.packs {
+            let is_listed = |owner| loans[&owner].contains_key(&(pack.id.generation, pack.id.nonce));
+            assert!(pack.owner.is_none_or(is_listed), "a borrowed pack at {position}");
+        }
         let spool = to_spool(&head.view(position).await.unwrap(), std::env::temp_dir()).await.unwrap();
         let scanned = (1..=spool.page_count()).map(|page| spool.read(PageNo(page)).unwrap());
         assert!(scanned.eq(pages.iter().cloned().map(Some)), "the scan at {position}");

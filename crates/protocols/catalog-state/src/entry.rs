@@ -36,13 +36,15 @@ pub struct Entry {
     pub(crate) grave: Option<Grave>,
 }
 
-/// Why a tombstone's objects are left alone until some time.
+/// What is to become of a tombstone's objects, if they aren't simply waiting for its last pin to go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Grave {
     /// They are being written, for a database that may yet be created.
     Intended(Timestamp),
     /// They have been deleted, and only a late upload can have added any.
     Swept(Timestamp),
+    /// Its branches may use fewer of them than it has. This counts the changes since it was last trimmed.
+    Untrimmed(u64),
 }
 
 impl Format for Entry {
@@ -120,8 +122,11 @@ impl Entry {
 
     fn needs_page_server_from(&self) -> Option<Timestamp> {
         if self.row.deleted {
-            let from = self.grave.map_or(Timestamp(0), |(Grave::Intended(time) | Grave::Swept(time))| time);
-            (!self.pinned).then_some(from)
+            match self.grave {
+                Some(Grave::Untrimmed(_)) => Some(Timestamp(0)),
+                Some(Grave::Intended(time) | Grave::Swept(time)) => (!self.pinned).then_some(time),
+                None => (!self.pinned).then_some(Timestamp(0)),
+            }
         } else if self.is_awake() || !self.row.segments.is_empty() {
             Some(Timestamp(0))
         } else {

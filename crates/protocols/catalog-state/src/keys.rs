@@ -12,6 +12,7 @@
 //! | `d` time, database | nothing: the leader must look at the row then |
 //! | `p` database, pin | the pin |
 //! | `a` branch, ancestor | nothing: the branch has a pin on that ancestor |
+//! | `l` ancestor, pin | the objects that the pin's branch uses. Without this key it may use any |
 //! | `T` team | the team. The one without a name holds the cluster's totals |
 //! | `Q` | nothing: the totals count databases' sizes |
 //! | `u` team or all, hour | usage |
@@ -99,6 +100,14 @@ pub fn pins_on(database: DatabaseId) -> Vec<u8> {
 
 pub fn pin(database: DatabaseId, pin: PinId) -> Vec<u8> {
     [&pins_on(database)[..], &pin.0.to_be_bytes()].concat()
+}
+
+pub fn loans_by(owner: DatabaseId) -> Vec<u8> {
+    with_id(b"l", owner)
+}
+
+pub fn loan(owner: DatabaseId, pin: PinId) -> Vec<u8> {
+    [&loans_by(owner)[..], &pin.0.to_be_bytes()].concat()
 }
 
 pub fn ancestors_of(branch: DatabaseId) -> Vec<u8> {

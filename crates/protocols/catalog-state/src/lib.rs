@@ -11,6 +11,7 @@ mod identity;
 mod keys;
 pub mod leader;
 mod ledger;
+mod loans;
 mod nodes;
 mod op;
 mod pins;

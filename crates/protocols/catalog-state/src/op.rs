@@ -116,7 +116,11 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 Ok(())
             }),
             Op::Bury { database, sealed } => self.edit(database, |machine, entry| {
+                let was_deleted = entry.row.deleted;
                 entry.bury_after(sealed)?;
+                if !was_deleted {
+                    machine.have_trimmed(entry);
+                }
                 machine.drop_spent_pins(entry);
                 Ok(())
             }),
@@ -160,7 +164,11 @@ impl<'a, T: TableMut> Machine<'a, T> {
         match command {
             Command::Create { row, branch_of } => self.create(*row, branch_of),
             Command::Delete { database } => self.edit(database, |machine, entry| {
+                let was_deleted = entry.row.deleted;
                 entry.delete();
+                if !was_deleted {
+                    machine.have_trimmed(entry);
+                }
                 machine.drop_spent_pins(entry);
                 Ok(())
             }),
@@ -223,6 +231,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 machine.unpin(entry, pin);
                 Ok(())
             }),
+            Command::BorrowOnly { branch, loans } => self.borrow_only(branch, loans),
+            Command::Trimmed { database, generation, changes, stored_bytes } => {
+                self.trimmed(database, generation, changes, stored_bytes)
+            }
             Command::Drain { node, seen, draining } => self.drain(&node, seen, draining),
             Command::Retire { node, disk } => self.edit_node(&node, |record| record.retire(disk)),
             Command::CreateTeam { name, id, quota } => ledger::create_team(self.table, name, id, quota),

@@ -1,6 +1,7 @@
 //! Pins, which hold a database's history or uploads against deletion.
 //!
-//! A branch pins its parent and every ancestor that the parent pins, under a pin id equal to the branch's own id.
+//! A branch pins its parent and every ancestor that the parent pins, under a pin id equal to the branch's own id,
+//! until it has said which of them it [borrows from](crate::loans).
 //! The catalog drops the other kinds itself once they are spent, so that a holder that dies leaks nothing.
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,7 @@ use tidewell_wire::row::{Pin, PinPurpose, Row};
 
 use crate::op::{Machine, Verdict, require};
 use crate::table::{collect, collect_from, load};
-use crate::{Entry, TableMut, keys, read};
+use crate::{Entry, Table, TableMut, keys, read};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredPin(pub Pin);
@@ -77,6 +78,8 @@ impl<T: TableMut> Machine<'_, T> {
         let key = keys::pin(entry.row.id, pin);
         let Some(StoredPin(pin)) = load(self.table, &key) else { return };
         self.table.delete(&key);
+        self.table.delete(&keys::loan(entry.row.id, pin.id));
+        self.have_trimmed(entry);
         let prefix = keys::pins_on(entry.row.id);
         entry.pinned = !collect_from(self.table, &prefix, &prefix, 1, |_, _| ()).is_empty();
         let abandoned =
@@ -119,7 +122,7 @@ impl<T: TableMut> Machine<'_, T> {
         let source = read::entry(self.table, parent).ok_or(Refusal::NotFound)?;
         source.require_live()?;
         self.require_in_history(&source.row, position)?;
-        let inherited = self.ancestors(parent).into_iter().filter_map(|ancestor| {
+        let inherited = ancestors(self.table, parent).into_iter().filter_map(|ancestor| {
             let StoredPin(pin) = load(self.table, &keys::pin(ancestor, PinId(parent.0)))?;
             Some((ancestor, pin.held()?))
         });
@@ -140,17 +143,21 @@ impl<T: TableMut> Machine<'_, T> {
     }
 
     pub fn unpin_ancestors(&mut self, child: DatabaseId) {
-        for ancestor in self.ancestors(child) {
-            self.table.delete(&keys::with_id(&keys::ancestors_of(child), ancestor));
-            let unpinned = self.edit(ancestor, |machine, entry| {
-                machine.unpin(entry, PinId(child.0));
-                Ok(())
-            });
-            unpinned.ok();
+        for ancestor in ancestors(self.table, child) {
+            self.unpin_ancestor(child, ancestor);
         }
     }
 
-    fn ancestors(&self, branch: DatabaseId) -> Vec<DatabaseId> {
-        collect(self.table, &keys::ancestors_of(branch), |key, _| keys::last_id(key))
+    pub fn unpin_ancestor(&mut self, child: DatabaseId, ancestor: DatabaseId) {
+        self.table.delete(&keys::with_id(&keys::ancestors_of(child), ancestor));
+        let unpinned = self.edit(ancestor, |machine, entry| {
+            machine.unpin(entry, PinId(child.0));
+            Ok(())
+        });
+        unpinned.ok();
     }
+}
+
+pub(crate) fn ancestors(table: &impl Table, branch: DatabaseId) -> Vec<DatabaseId> {
+    collect(table, &keys::ancestors_of(branch), |key, _| keys::last_id(key))
 }

@@ -69,6 +69,8 @@ fn lane(op: &Op) -> Lane {
         | Command::Unpin { .. }
         | Command::Intend { .. }
         | Command::IntendBranch { .. }
+        | Command::BorrowOnly { .. }
+        | Command::Trimmed { .. }
         | Command::Purge { .. } => Lane::Heads,
         Command::RemoveReplica { .. }
         | Command::Delete { .. }

@@ -11,7 +11,7 @@ use tidewell_net::Router;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{
     Answer, Applied, CatalogError, Command, Commands, EvictEverywhere, List, Lookup, Peek, Placement,
-    ReadPins, ReadRows, Route, Spread,
+    ReadBorrowed, ReadPins, ReadRemains, ReadRows, Route, Spread,
 };
 use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, Role, Suspect};
@@ -99,6 +99,8 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(|table, ReadRows(ids)| ids.into_iter().map(|id| read::row(table, id)).collect())
         .read(|table, ReadCrashes(database)| read::crashes(table, database))
         .read(|table, ReadPins(database)| read::pins(table, database))
+        .read(|table, ReadBorrowed(branch)| read::borrowed(table, branch))
+        .read(|table, ReadRemains(database)| read::remains(table, database))
         .read(|table, Lookup(name)| read::lookup(table, &name).map(|entry| entry.row))
         .read(|table, list: List| read::list(table, &list))
         .read(|table, ReadTeam(name)| read::team(table, &name))

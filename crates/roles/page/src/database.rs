@@ -101,9 +101,14 @@ impl Database {
     }
 
     async fn run(self: Arc<Self>, server: Arc<Server>) {
-        let station =
-            Assignment { server: server.clone(), database: self.clone(), surveying: Default::default() };
+        let station = Assignment {
+            server: server.clone(),
+            database: self.clone(),
+            surveying: Default::default(),
+            loans_due: Default::default(),
+        };
         if self.row().deleted {
+            Box::pin(crate::loans::trim(&station)).await;
             return Box::pin(keeper::purge(&station)).await;
         }
         loop {

@@ -101,6 +101,8 @@ pub enum Event {
     /// A lesson that was due has been recorded, or given up.
     Learned,
     Deleted(Deletion, usize),
+    /// History has expired, or is being tidied, so a branch may use less of its ancestors.
+    Expired,
 }
 
 #[derive(Clone, Copy)]
@@ -268,6 +270,9 @@ impl<'a, S: Station> Keeper<'a, S> {
             station.amend(|demands| demands.upload_by = Some(Timestamp(now + upload_age_ms)));
         }
         station.report(Event::Uploaded { began, backlog });
+        if answer.floor() > row.floor() {
+            station.report(Event::Expired);
+        }
         // The catalog can't tell that a restore is uploaded until its database sleeps, and drops the pin then.
         for pin in timeline.spent_pins() {
             station.apply(&Command::Unpin { database: row.id, pin }).await.ok();
@@ -352,7 +357,10 @@ impl<'a, S: Station> Keeper<'a, S> {
         }
         let (retention, premises) = self.retention(&pins);
         match timeline.retimed(&retention).await? {
-            Some(head) => station.learn(Some(self.swap(row, head, premises).await?.0)),
+            Some(head) => {
+                station.report(Event::Expired);
+                station.learn(Some(self.swap(row, head, premises).await?.0));
+            }
             None => self.upload(row, Depth::Settle, None).await?,
         }
         Ok(())
@@ -376,7 +384,7 @@ async fn until_answered(station: &impl Station, command: &Command) -> Applied {
     }
 }
 
-/// Deletes the objects of a tombstone, which the catalog assigns only once nothing pins it. The catalog
+/// Deletes the objects of a tombstone, once nothing pins it. The catalog
 /// assigns it once more, much later, in case an upload lands after this, and then drops its row.
 pub async fn purge(station: &impl Station) {
     while !matches!(station.deletion_is_backed_up().await, Ok(true)) {

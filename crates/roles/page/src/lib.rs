@@ -11,6 +11,7 @@ mod history;
 mod ingest;
 pub mod keeper;
 mod lessons;
+mod loans;
 mod memory;
 mod metrics;
 mod pages;

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::database::Database;
 use crate::keeper::{Event, Station, Terms};
 use crate::lessons;
+use crate::loans;
 use crate::schedule::Demands;
 use crate::server::Server;
 use crate::survey::{self, Surveying};
@@ -28,6 +29,29 @@ pub struct Assignment {
     pub server: Arc<Server>,
     pub database: Arc<Database>,
     pub surveying: tokio::sync::Mutex<Option<Surveying>>,
+    /// When its loans may next be looked at. `Timestamp(u64::MAX)` if it has none.
+    pub loans_due: Arc<parking_lot::Mutex<Timestamp>>,
+}
+
+impl Assignment {
+    fn give_back(&self) {
+        let (now, mut due) = (self.now(), self.loans_due.lock());
+        // The last upload before it sleeps always counts.
+        if *due == Timestamp(u64::MAX) || (now < *due && self.row().owner.is_some()) {
+            return;
+        }
+        *due = Timestamp(now.0 + loans::GIVE_BACK_EVERY.as_millis() as u64);
+        let (server, id, due) = (self.server.clone(), self.database.id, self.loans_due.clone());
+        tokio::spawn(async move {
+            match loans::give_back(server, id).await {
+                Ok(true) => {}
+                Ok(false) => *due.lock() = Timestamp(u64::MAX),
+                Err(error) => {
+                    tracing::info!(database = %id, %error, "can't give back what it has borrowed yet")
+                }
+            }
+        });
+    }
 }
 
 impl Station for Assignment {
@@ -88,6 +112,7 @@ impl Station for Assignment {
                 metrics.upload_seconds.observe(self.now().0.saturating_sub(began.0) as f64 / 1e3);
             }
             Event::Learned => database.pupil.taught.send_replace(()),
+            Event::Expired => self.give_back(),
             Event::Deleted(_, count) => drop(metrics.objects_deleted.inc_by(count as u64)),
         }
     }

@@ -127,6 +127,39 @@ async fn a_chain_of_branches_outlives_its_ancestors_and_leaves_nothing() {
 }
 
 #[tokio::test]
+async fn deleted_ancestors_keep_only_what_their_branches_can_read() {
+    let cluster = start(&SHORT_GRACE).await;
+    let api = cluster.api();
+    create(&api, "b0", 2000).await;
+    for link in 1..=20 {
+        let (parent, child) = (format!("b{}", link - 1), format!("b{link}"));
+        api.post("databases", json!({"name": child, "history_ms": 1000, "from": {"database": parent}})).await;
+        // Only the parent can read this.
+        overwrite(&api.database(&parent), 1).await;
+        api.suspend(&parent).await;
+        api.database(&child)
+            .run(&format!("UPDATE t SET pad = randomblob(1000) WHERE rowid / 300 = {link} % 7"))
+            .await;
+        api.delete(&parent).await;
+    }
+    api.suspend("b20").await;
+    let size = api.show("b20").await["size_bytes"].as_u64().unwrap();
+    eventually("the ancestors are trimmed", async || stored(&cluster).await < 4 * size).await;
+    due_work_ends(&cluster).await;
+    assert_cold(&api, "b20", 0, 2000).await;
+
+    overwrite(&api.database("b20"), 2).await;
+    api.suspend("b20").await;
+    let own = format!("db/{}/", api.show("b20").await["id"].as_str().unwrap());
+    eventually("the last loan is given back", async || {
+        let objects: Vec<_> = cluster.store().bucket().list(Some(&"db".into())).try_collect().await.unwrap();
+        objects.iter().all(|object| object.location.as_ref().starts_with(&own))
+    })
+    .await;
+    assert_cold(&api, "b20", 2, 2000).await;
+}
+
+#[tokio::test]
 async fn ingest_stays_within_its_budget_while_uploads_are_stuck() {
     const BUDGET_MB: u64 = 32;
     let budget = format!("page=--ingest-mb={BUDGET_MB}");

@@ -1,4 +1,4 @@
-use tidewell_core::PinId;
+use tidewell_core::{Generation, PinId};
 use tidewell_wire::row::{Pin, PinPurpose};
 
 use crate::*;
@@ -117,4 +117,54 @@ fn a_branch_in_the_making_is_pinned_for_as_long_as_it_can_be_created() {
         assert_eq!(catalog.run(late), Err(Refusal::Superseded));
     }
     assert_eq!(read::pins(&catalog.table, DB), []);
+}
+
+fn borrow_only(branch: u128, loans: &[(u128, &[u64])]) -> Command {
+    let lent = |nonces: &[u64]| nonces.iter().map(|&nonce| ((Generation(1), nonce), 10)).collect();
+    let loans = loans.iter().map(|&(owner, nonces)| (DatabaseId(owner), lent(nonces))).collect();
+    Command::BorrowOnly { branch: DatabaseId(branch), loans }
+}
+
+#[test]
+fn a_branch_pins_only_its_lenders_however_deep_it_is() {
+    let mut catalog = Catalog::at(9);
+    for child in 2..50 {
+        catalog.ok(branch(DatabaseId(child), DatabaseId(child - 1), 9));
+        catalog.ok(borrow_only(child, &[(1, &[7])]));
+        assert_eq!(Vec::from_iter(read::borrowed(&catalog.table, DatabaseId(child)).into_keys()), [DB]);
+    }
+}
+
+#[test]
+fn a_deleted_ancestor_is_trimmed_to_what_its_branches_list() {
+    let mut catalog = Catalog::at(9);
+    let remains = |catalog: &Catalog| read::remains(&catalog.table, DB).unwrap();
+    let kept = |catalog: &Catalog| Some(Vec::from_iter(remains(catalog).lent?.keys().map(|it| it.1)));
+    let is_due = |catalog: &Catalog| read::entry(&catalog.table, DB).unwrap().needs_page_server(catalog.now);
+    let trimmed = |catalog: &Catalog| Command::Trimmed {
+        database: DB,
+        generation: catalog.row(DB).generation,
+        changes: remains(catalog).changes,
+        stored_bytes: Some(20),
+    };
+    catalog.ok(branch(DatabaseId(2), DB, 9));
+    catalog.ok(branch(DatabaseId(3), DB, 9));
+    catalog.ok(borrow_only(2, &[(1, &[5, 6])]));
+    catalog.ok(Command::Delete { database: DB });
+    assert_eq!(kept(&catalog), None, "one branch hasn't said what it uses");
+
+    catalog.ok(borrow_only(3, &[(1, &[6, 7])]));
+    let overtaken = trimmed(&catalog);
+    catalog.ok(borrow_only(3, &[(1, &[6])]));
+    catalog.ok(borrow_only(3, &[(1, &[6, 7])]));
+    assert_eq!(kept(&catalog).unwrap(), [5, 6]);
+    catalog.ok(overtaken);
+    assert!(is_due(&catalog));
+    catalog.ok(trimmed(&catalog));
+    assert!(!is_due(&catalog) && read::totals(&catalog.table).stored_bytes == 220);
+
+    catalog.ok(borrow_only(2, &[]));
+    catalog.ok(borrow_only(3, &[]));
+    assert!(is_due(&catalog) && read::remains(&catalog.table, DB).is_none());
+    catalog.ok(catalog.purge(DB));
 }

@@ -231,13 +231,20 @@ impl Rebuild<'_> {
     }
 
     async fn pin_packs(&mut self, child: DatabaseId, ancestor: DatabaseId, packs: &Packs) {
-        let head = read::row(&self.table, ancestor).and_then(|row| row.head);
-        let (heads, _) = insist("read a branch's ancestor", || {
-            Candidate::find(&self.member.store, ancestor, head.as_ref())
-        })
-        .await;
-        let recorded = heads.iter().find(|found| Some(found.head.reference()) == head.as_ref());
-        match recorded.and_then(|head| head.position_using(packs)) {
+        let (store, what) = (&self.member.store, "read a branch's ancestor");
+        let position = match read::entry(&self.table, ancestor).map(|entry| entry.row) {
+            // It may have been trimmed of its head. Any pin keeps all that is left.
+            Some(row) if row.deleted => {
+                insist(what, || packs.are_in(store, ancestor)).await.then(|| row.floor())
+            }
+            row => {
+                let head = row.and_then(|row| row.head);
+                let (heads, _) = insist(what, || Candidate::find(store, ancestor, head.as_ref())).await;
+                let recorded = heads.iter().find(|found| Some(found.head.reference()) == head.as_ref());
+                recorded.and_then(|head| head.position_using(packs))
+            }
+        };
+        match position {
             Some(position) => pin_ancestor(&mut self.table, self.now, child, ancestor, position),
             None => self.findings.push(format!(
                 "Database {} may lack pages: it is a branch, and its ancestor has given them up.",

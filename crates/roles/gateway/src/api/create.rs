@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
-use tidewell_core::{DatabaseId, Generation, HeadRef, Position, Timestamp};
+use tidewell_core::{DatabaseId, Generation, HeadRef, Loans, Position, Timestamp};
 use tidewell_hrana::code;
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::copy_to;
@@ -133,14 +133,20 @@ impl Gateway {
             }
             let head = Head::open(&pinned.store, parent.id, head).await?;
             if copy {
-                copy_to(&head, position, row.id).await
+                Ok((copy_to(&head, position, row.id).await?, Loans::new()))
             } else {
                 tidewell_layer_writer::branch(&head, position, row.id).await
             }
         };
         let read = Row { head: Some(head.clone()), ..parent.clone() };
-        let head = self.read_stored(&read, make).await.inspect_err(|_| self.abandon_objects(row.id))?;
-        self.record(grant, with_head(row, head), branch_of).await
+        let (head, loans) =
+            self.read_stored(&read, make).await.inspect_err(|_| self.abandon_objects(row.id))?;
+        let row = self.record(grant, with_head(row, head), branch_of).await?;
+        if !copy {
+            // If this is lost, the branch holds more than it needs until a page server next tidies it.
+            self.node.catalog.call(&Command::BorrowOnly { branch: row.id, loans }).await.ok();
+        }
+        Ok(row)
     }
 
     /// Has the catalog see to the deletion of an id's objects, unless it gets a row. Dropping the result starts the wait.

@@ -1,0 +1,80 @@
+//! Keeps what branches hold of their ancestors down to what they can read.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use tidewell_core::DatabaseId;
+use tidewell_layer_reader::Head;
+use tidewell_layer_writer::{delete_all_but, loans};
+use tidewell_wire::catalog::{Command, ReadBorrowed, ReadRemains, Remains};
+use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::keeper::{Deletion, Event, RETRY_PAUSE, Station};
+use crate::server::Server;
+use crate::station::Assignment;
+
+/// How often a busy branch is looked at.
+pub const GIVE_BACK_EVERY: Duration = Duration::from_secs(300);
+
+/// Tells the catalog what a branch no longer uses. It may outlast the branch's visit. Nothing depends on it, and the
+/// next visit tries again. Gives whether the database borrows anything.
+pub async fn give_back(server: Arc<Server>, branch: DatabaseId) -> anyhow::Result<bool> {
+    let catalog = &server.node.catalog;
+    let borrowed = catalog.call(&ReadBorrowed(branch)).await?;
+    if borrowed.is_empty() {
+        return Ok(false);
+    }
+    let era = catalog.call(&ReadEra).await?;
+    let Some(head) = catalog.row(branch).await?.filter(|row| !row.deleted).and_then(|row| row.head) else {
+        return Ok(false);
+    };
+    // Reads of an earlier head may be under way, as they may of the branch's own garbage.
+    let ripe = Instant::now() + Duration::from_millis(server.options.grace_ms);
+    let store = server.store.with_own_cache().background();
+    let loans = loans(&Head::open(&store, branch, &head).await?).await?;
+    drop(store);
+    let is_less = |(owner, lent): (_, &Option<tidewell_core::Lent>)| {
+        lent.as_ref()
+            .zip(loans.get(owner))
+            .is_none_or(|(lent, used)| lent.keys().any(|it| !used.contains_key(it)))
+    };
+    if borrowed.iter().any(is_less) {
+        sleep_until(ripe).await;
+        // A rebuild could otherwise go back to a head that uses more.
+        ensure!(catalog.call(&AwaitBackup { era }).await?, "the catalog has been rebuilt");
+        catalog.call(&Command::BorrowOnly { branch, loans }).await?.verdict?;
+    }
+    Ok(true)
+}
+
+/// Deletes what no branch uses of a tombstone, until the catalog takes it away. Returns once nothing pins it.
+pub async fn trim(station: &Assignment) {
+    let (catalog, id) = (&station.server.node.catalog, station.row().id);
+    loop {
+        let trimmed = match catalog.call(&ReadRemains(id)).await {
+            Ok(None) => return,
+            Ok(Some(remains)) => trim_to(station, remains).await,
+            Err(error) => Err(error.into()),
+        };
+        if let Err(error) = trimmed {
+            tracing::warn!(database = %id, %error, "can't delete what its branches don't use");
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn trim_to(station: &Assignment, Remains { changes, lent }: Remains) -> anyhow::Result<()> {
+    let row = station.row();
+    if let Some(lent) = &lent {
+        ensure!(station.deletion_is_backed_up().await?, "the catalog has been rebuilt");
+        let _turn = station.turn().await;
+        let count = delete_all_but(&station.server.store, row.id, lent).await?;
+        station.report(Event::Deleted(Deletion::Purge, count));
+    }
+    let stored_bytes = lent.map(|lent| lent.values().sum());
+    let command = Command::Trimmed { database: row.id, generation: row.generation, changes, stored_bytes };
+    station.learn(station.apply(&command).await?.row);
+    Ok(())
+}
