@@ -5,10 +5,12 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::ws::{CloseFrame, Message, close_code};
 use tidewell_hrana::{ClientMessage, Error, ServerMessage, SocketRequest, SocketResponse, StreamResponse};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::CloseFrame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
 use super::intake::Intake;
 use super::stored::StoredSql;
@@ -31,14 +33,14 @@ const FAREWELL_TIME: Duration = Duration::from_secs(1);
 pub struct Closing(CloseFrame);
 
 impl Closing {
-    pub fn new(code: u16, reason: impl Display) -> Self {
+    pub fn new(code: CloseCode, reason: impl Display) -> Self {
         let mut reason = reason.to_string();
         reason.truncate(reason.floor_char_boundary(CLOSE_REASON_BYTES_MAX));
         Self(CloseFrame { code, reason: reason.into() })
     }
 
     pub fn violation(reason: impl Display) -> Self {
-        Self::new(close_code::POLICY, reason)
+        Self::new(CloseCode::Policy, reason)
     }
 }
 
@@ -105,7 +107,7 @@ impl Connection {
                     return Err(Closing::violation("no hello arrived"));
                 }
                 () = async { stopping.cancelled().await; self.quiet().await } => {
-                    return Err(Closing::new(close_code::AWAY, "the gateway is stopping"));
+                    return Err(Closing::new(CloseCode::Away, "the gateway is stopping"));
                 }
             };
             let Some(message) = next else { break };

@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
-use axum::extract::ws::{Message, WebSocket, close_code};
 use futures::StreamExt;
 use futures::stream::SplitStream;
 use tokio::time::timeout;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
+use tokio_tungstenite::tungstenite::{Error, Message};
 
+use super::WebSocket;
 use super::connection::Closing;
 use crate::body::{Bodies, PACE_BYTES, Payer, SMALL_BYTES};
 use crate::server::Place;
@@ -23,7 +25,7 @@ pub struct Intake {
 }
 
 enum Progress {
-    Whole(Option<Result<Message, axum::Error>>),
+    Whole(Option<Result<Message, Error>>),
     Grown(usize),
 }
 
@@ -32,7 +34,7 @@ impl Intake {
     pub async fn next(&mut self, bodies: &Bodies, payer: Option<Payer>) -> Result<Option<Message>, Closing> {
         let mut covered = self.place.received_bytes.load(Relaxed) + SMALL_BYTES;
         let mut charges = Vec::new();
-        let too_large = || Closing::new(close_code::SIZE, "hello is too large");
+        let too_large = || Closing::new(CloseCode::Size, "hello is too large");
         loop {
             let progress = poll_fn(|task| match self.source.poll_next_unpin(task) {
                 Poll::Ready(message) => Poll::Ready(Progress::Whole(message)),
@@ -50,7 +52,7 @@ impl Intake {
             match progress {
                 Progress::Whole(None | Some(Ok(Message::Close(_)))) => return Ok(None),
                 Progress::Whole(Some(message)) => {
-                    let message = message.map_err(|error| Closing::new(close_code::PROTOCOL, error))?;
+                    let message = message.map_err(|error| Closing::new(CloseCode::Protocol, error))?;
                     // A sender that keeps the socket full gets a whole message read without a pause.
                     let is_allowed = payer.is_some() || message.clone().into_data().len() <= SMALL_BYTES;
                     return is_allowed.then_some(Some(message)).ok_or_else(too_large);
@@ -59,7 +61,7 @@ impl Intake {
                     let payer = payer.ok_or_else(too_large)?;
                     covered += bytes + PACE_BYTES;
                     let charge = bodies.charge(payer, bytes + PACE_BYTES);
-                    charges.push(charge.map_err(|failure| Closing::new(close_code::AGAIN, failure.message))?);
+                    charges.push(charge.map_err(|failure| Closing::new(CloseCode::Again, failure.message))?);
                 }
             }
         }

@@ -4,6 +4,7 @@
 //! on any compute, and it outlives suspends and fail-overs just as an HTTP client does. One task reads the socket
 //! and sorts its requests (`connection`); each stream has a task that runs them in order (`stream`).
 
+mod channel;
 mod connection;
 mod intake;
 mod stored;
@@ -11,28 +12,36 @@ mod stream;
 
 use std::sync::Arc;
 
-use axum::extract::ws::{Message, WebSocket, close_code};
-use axum::extract::{FromRequestParts, WebSocketUpgrade};
+use axum::body::Body;
+use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
 use axum::http::request::Parts;
+use axum::http::{HeaderValue, Request};
 use axum::response::Response;
 use futures::stream::SplitSink;
 use futures::{SinkExt, StreamExt};
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
 use tidewell_core::Position;
 use tidewell_hrana::{ClientMessage, ServerMessage, from_json, protobuf, to_json};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
+use self::channel::Channel;
 use self::connection::{Closing, Connection};
 use self::intake::Intake;
 use super::address::Address;
 use super::http::min_position;
-use crate::body::{Allowance, Charge, SQL_BYTES_MAX, chew};
+use crate::body::{Allowance, Charge, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::server::Place;
 
 /// The best first. Each JSON version takes the later ones' requests too.
 const SUBPROTOCOLS: [&str; 4] = ["hrana3-protobuf", "hrana3", "hrana2", "hrana1"];
-const READ_BUFFER_BYTES: usize = 4096;
+
+type WebSocket = Channel<TokioIo<Upgraded>>;
 
 /// What a socket's tasks share.
 struct Socket {
@@ -54,13 +63,20 @@ pub async fn upgrade(
     gateway: &Arc<Gateway>,
     place: Arc<Place>,
     address: Address,
-    mut head: Parts,
+    head: Parts,
 ) -> Result<Response> {
-    let upgrade = WebSocketUpgrade::from_request_parts(&mut head, &()).await.map_err(Failure::bad_request)?;
-    let upgrade = upgrade.protocols(SUBPROTOCOLS).read_buffer_size(READ_BUFFER_BYTES);
-    let protobuf = upgrade.selected_protocol().is_some_and(|chosen| chosen == SUBPROTOCOLS[0]);
+    let request = Request::from_parts(head, ());
+    let mut response = create_response_with_body(&request, Body::empty).map_err(Failure::bad_request)?;
+    let offers =
+        request.headers().get_all(SEC_WEBSOCKET_PROTOCOL).iter().filter_map(|offer| offer.to_str().ok());
+    let offers: Vec<_> = offers.flat_map(|offers| offers.split(',')).map(str::trim).collect();
+    let chosen = SUBPROTOCOLS.into_iter().find(|known| offers.contains(known));
+    response
+        .headers_mut()
+        .extend(chosen.map(|chosen| (SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(chosen))));
+    let protobuf = chosen == Some(SUBPROTOCOLS[0]);
     let (outbox, outgoing) = mpsc::channel(8);
-    let min_position = min_position(&head.headers)?;
+    let min_position = min_position(request.headers())?;
     let socket = Arc::new(Socket {
         gateway: gateway.clone(),
         place,
@@ -70,17 +86,14 @@ pub async fn upgrade(
         allowance: Allowance::default(),
         outbox,
     });
-    let (executor, running) = (gateway.node.network.executor().clone(), gateway.tasks.token());
-    Ok(upgrade.max_message_size(SQL_BYTES_MAX).max_frame_size(SQL_BYTES_MAX).on_upgrade(
-        async move |connection| {
-            executor.spawn(async move {
-                let _running = running;
-                let (sink, source) = connection.split();
-                let intake = Intake { source, place: socket.place.clone() };
-                tokio::join!(Connection::new(socket).run(intake), write(sink, outgoing));
-            });
-        },
-    ))
+    let (upgraded, running) = (hyper::upgrade::on(request), gateway.tasks.token());
+    gateway.node.network.executor().spawn(async move {
+        let (Ok(connection), _running) = (upgraded.await, running) else { return };
+        let (sink, source) = Channel::new(TokioIo::new(connection)).split();
+        let intake = Intake { source, place: socket.place.clone() };
+        tokio::join!(Connection::new(socket).run(intake), write(sink, outgoing));
+    });
+    Ok(response)
 }
 
 async fn write(mut sink: SplitSink<WebSocket, Message>, mut outgoing: mpsc::Receiver<Outgoing>) {
@@ -102,16 +115,18 @@ impl Socket {
             }
             (Message::Binary(bytes), true) => chew(bytes.len(), || protobuf::decode_client_message(bytes)),
             (Message::Text(_), true) => {
-                return Err(Closing::new(close_code::UNSUPPORTED, "expected a binary frame"));
+                return Err(Closing::new(CloseCode::Unsupported, "expected a binary frame"));
             }
             (Message::Binary(_), false) => {
-                return Err(Closing::new(close_code::UNSUPPORTED, "expected a text frame"));
+                return Err(Closing::new(CloseCode::Unsupported, "expected a text frame"));
             }
-            (Message::Ping(_) | Message::Pong(_) | Message::Close(_), _) => return Ok(None),
+            (Message::Ping(_) | Message::Pong(_) | Message::Close(_) | Message::Frame(_), _) => {
+                return Ok(None);
+            }
         };
         decoded
             .map(Some)
-            .map_err(|error| Closing::new(close_code::INVALID, format_args!("malformed message: {error}")))
+            .map_err(|error| Closing::new(CloseCode::Invalid, format_args!("malformed message: {error}")))
     }
 
     /// Does nothing if the socket has gone.

@@ -1,0 +1,235 @@
+//! A WebSocket that gives back its buffers after a large message.
+//!
+//! The library's buffers grow to the largest message and never shrink. So the library's end is made afresh, on the same
+//! connection, once it has nothing left to write and has handed over every whole message. It may have read the start of
+//! the next one, which the new end must be given. [`Tracked`] keeps that.
+
+use std::io::{self, Cursor};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use futures::{FutureExt, Sink, SinkExt, Stream, StreamExt};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::OpCode;
+use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
+use tokio_tungstenite::tungstenite::{Error, Message};
+
+use crate::body::{SMALL_BYTES, SQL_BYTES_MAX};
+
+const BUFFER_BYTES: usize = 4096;
+/// How much may pass through the buffers before they are given back.
+const WEAR_BYTES_MAX: usize = 32 << 10;
+const HEADER_BYTES_MAX: usize = 14;
+
+pub struct Channel<S> {
+    /// Absent only while it is replaced.
+    end: Option<WebSocketStream<Tracked<S>>>,
+    /// The largest message read, or the most written between two flushes.
+    wear_bytes: usize,
+    unflushed_bytes: Option<usize>,
+    /// The last read found no whole message.
+    is_drained: bool,
+    is_closing: bool,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Channel<S> {
+    pub fn new(stream: S) -> Self {
+        let end = Some(Self::open(Tracked { stream, frames: Frames::default() }));
+        Self { end, wear_bytes: 0, unflushed_bytes: None, is_drained: false, is_closing: false }
+    }
+
+    fn open(stream: Tracked<S>) -> WebSocketStream<Tracked<S>> {
+        let config = WebSocketConfig::default().read_buffer_size(BUFFER_BYTES);
+        let config = config.max_message_size(Some(SQL_BYTES_MAX)).max_frame_size(Some(SQL_BYTES_MAX));
+        let unfinished = stream.frames.unfinished.clone();
+        let end = WebSocketStream::from_partially_read(stream, unfinished, Role::Server, Some(config));
+        end.now_or_never().expect("it does no I/O")
+    }
+
+    fn end(&mut self) -> &mut WebSocketStream<Tracked<S>> {
+        self.end.as_mut().expect("it has been replaced")
+    }
+
+    fn renew_if_due(&mut self, task: &mut Context<'_>) {
+        let is_quiet = self.is_drained && self.unflushed_bytes.is_none() && !self.is_closing;
+        if self.wear_bytes > WEAR_BYTES_MAX
+            && is_quiet
+            && !self.end().get_ref().frames.is_long
+            // A pong may be waiting.
+            && matches!(self.end().poll_flush_unpin(task), Poll::Ready(Ok(())))
+        {
+            self.end = self.end.take().map(|end| Self::open(end.into_inner()));
+            (self.wear_bytes, self.is_drained) = (0, false);
+            // The reader shares this task, and must wait on the new end.
+            task.waker().wake_by_ref();
+        }
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Stream for Channel<S> {
+    type Item = Result<Message, Error>;
+
+    fn poll_next(mut self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let next = self.end().poll_next_unpin(task);
+        self.is_drained = next.is_pending();
+        match &next {
+            Poll::Pending => self.renew_if_due(task),
+            Poll::Ready(Some(Ok(message))) if !message.is_close() => {
+                self.wear_bytes = self.wear_bytes.max(message.len())
+            }
+            Poll::Ready(_) => self.is_closing = true,
+        }
+        next
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Sink<Message> for Channel<S> {
+    type Error = Error;
+
+    fn poll_ready(mut self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<Result<(), Error>> {
+        self.end().poll_ready_unpin(task)
+    }
+
+    fn start_send(mut self: Pin<&mut Self>, message: Message) -> Result<(), Error> {
+        self.is_closing |= message.is_close();
+        *self.unflushed_bytes.get_or_insert(0) += message.len();
+        self.end().start_send_unpin(message)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<Result<(), Error>> {
+        ready!(self.end().poll_flush_unpin(task))?;
+        self.wear_bytes = self.wear_bytes.max(self.unflushed_bytes.take().unwrap_or(0));
+        self.renew_if_due(task);
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_close(mut self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<Result<(), Error>> {
+        self.is_closing = true;
+        self.end().poll_close_unpin(task)
+    }
+}
+
+/// Follows where messages end in the bytes that are read.
+#[derive(Default)]
+struct Frames {
+    /// The start of a header that a read cut short.
+    header: Vec<u8>,
+    payload_left: u64,
+    /// A message has had a frame that wasn't its last.
+    is_fragmented: bool,
+    /// The bytes since a message last ended, unless it `is_long`. A long one must keep up its pace, and so ends.
+    unfinished: Vec<u8>,
+    is_long: bool,
+}
+
+impl Frames {
+    fn note(&mut self, read: &[u8]) {
+        let (mut rest, mut unfinished) = (read, read);
+        while !rest.is_empty() {
+            if self.payload_left > 0 {
+                let taken = self.payload_left.min(rest.len() as u64);
+                (rest, self.payload_left) = (&rest[taken as usize..], self.payload_left - taken);
+            } else {
+                let known = self.header.len();
+                self.header.extend(rest.iter().take(HEADER_BYTES_MAX));
+                let mut cursor = Cursor::new(&self.header);
+                // The library closes the socket on a header that is wrong.
+                let Ok(Some((header, length))) = FrameHeader::parse(&mut cursor) else { break };
+                (rest, self.payload_left) = (&rest[cursor.position() as usize - known..], length);
+                if let OpCode::Data(_) = header.opcode {
+                    self.is_fragmented = !header.is_final;
+                }
+                self.header.clear();
+            }
+            if self.payload_left == 0 && !self.is_fragmented {
+                (unfinished, self.unfinished, self.is_long) = (rest, Vec::new(), false);
+            }
+        }
+        self.is_long |= self.unfinished.len() + unfinished.len() > SMALL_BYTES;
+        if !self.is_long {
+            self.unfinished.extend_from_slice(unfinished);
+        }
+    }
+}
+
+struct Tracked<S> {
+    stream: S,
+    frames: Frames,
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Tracked<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        task: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(task, buffer))?;
+        self.frames.note(&buffer.filled()[before..]);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Tracked<S> {
+    fn poll_write(mut self: Pin<&mut Self>, task: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(task, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(task)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(task)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use tokio::io::AsyncWriteExt;
+    use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+    use tokio_tungstenite::tungstenite::protocol::frame::coding::Data;
+
+    use super::*;
+
+    /// A client's bytes for one message, in two frames with a pong between if `cut` is inside it.
+    fn encode(message: &[u8], cut: usize, wire: &mut Vec<u8>) {
+        let part =
+            |bytes: &[u8], kind, is_final| Frame::message(bytes.to_vec(), OpCode::Data(kind), is_final);
+        let frames = match message.split_at_checked(cut) {
+            Some((first, rest)) => {
+                vec![part(first, Data::Binary, false), Frame::pong(vec![]), part(rest, Data::Continue, true)]
+            }
+            None => vec![part(message, Data::Binary, true)],
+        };
+        for mut frame in frames {
+            frame.header_mut().mask = Some([1, 2, 3, 4]);
+            frame.format(wire).unwrap();
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn messages_arrive_whole_wherever_reads_end_and_no_large_buffer_stays(
+            sizes in prop::collection::vec((prop_oneof![0..200usize, 0..100_000usize], 0..100_000usize), 1..6),
+            steps in prop::collection::vec(prop_oneof![1..20usize, 1..50_000usize], 1..9),
+        ) {
+            let messages: Vec<Vec<u8>> = sizes.iter().map(|&(size, _)| (0..size).map(|at| at as u8).collect()).collect();
+            let mut wire = Vec::new();
+            messages.iter().zip(&sizes).for_each(|(message, &(_, cut))| encode(message, cut, &mut wire));
+            let (mut client, server) = tokio::io::duplex(1 << 20);
+            let (mut channel, mut received, mut rest) = (Channel::new(server), Vec::new(), &wire[..]);
+            for step in steps.iter().cycle().take(500).chain([&usize::MAX]) {
+                client.write_all(rest.split_off(..rest.len().min(*step)).unwrap()).now_or_never().unwrap().unwrap();
+                while let Some(message) = channel.next().now_or_never() {
+                    received.extend(Some(message.unwrap().unwrap()).filter(Message::is_binary).map(|it| it.into_data()));
+                }
+            }
+            prop_assert_eq!(received, messages);
+            prop_assert!(channel.wear_bytes <= WEAR_BYTES_MAX);
+        }
+    }
+}
