@@ -33,6 +33,8 @@ enum Command {
     Teams(cli::Manage<cli::teams::Command>),
     /// Show usage by the hour
     Usage(cli::usage::Options),
+    /// List the management calls that changed or exported something
+    Audit(cli::audit::Options),
     /// List, drain and retire nodes
     Nodes(cli::Manage<cli::nodes::Command>),
     /// Rebuild a database from the store alone, and verify it
@@ -69,6 +71,7 @@ fn run(command: Command) -> Result<()> {
         Command::Sql(options) => block_on(cli::shell::run(options)),
         Command::Teams(manage) => block_on(manage.run(cli::teams::run)),
         Command::Usage(options) => block_on(cli::usage::run(options)),
+        Command::Audit(options) => block_on(cli::audit::run(options)),
         Command::Nodes(manage) => block_on(manage.run(cli::nodes::run)),
         Command::Check(options) => block_on(cli::check::run(options)),
         Command::Credentials(options) => credentials::run(options),

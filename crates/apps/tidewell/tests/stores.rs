@@ -121,7 +121,7 @@ async fn every_use_works(store: Server) {
 
     let folder = format!("db/{}", api.show("doomed").await["id"].as_str().unwrap());
     assert!(!store.keys(&folder).await.is_empty());
-    api.delete("doomed").await;
+    api.erase("doomed").await;
     eventually("its objects are deleted", async || store.keys(&folder).await.is_empty()).await;
     api.evict("branch").await;
     api.evict("copy").await;

@@ -111,6 +111,10 @@ impl Api {
     }
 
     /// Suspends the database, asking again while the answer is 503.
+    pub async fn erase(&self, name: &str) {
+        self.call("DELETE", &format!("databases/{name}?erase=true"), Value::Null).await.unwrap();
+    }
+
     pub async fn suspend(&self, name: &str) {
         self.make_idle(name, false).await;
     }

@@ -10,6 +10,7 @@ use tidewell_core::{
     Term, Timestamp,
 };
 
+use crate::audit::AuditEntry;
 use crate::row::{Owner, Pin, Replica, Row, Segment, Settings, Usage};
 use crate::team::Quota;
 
@@ -201,6 +202,18 @@ pub enum Command {
         changes: u64,
         stored_bytes: Option<u64>,
     },
+    /// Deletes a database so that it can be brought back. Superseded if it has been configured, or brought back, since
+    /// the row's `version`.
+    Trash {
+        database: DatabaseId,
+        version: u64,
+    },
+    Undelete {
+        database: DatabaseId,
+        trashed_at: Timestamp,
+        name: String,
+    },
+    Audit(Box<AuditEntry>),
 }
 
 /// Several `Switch`es, of different databases, answered in order. An error speaks for all of them.
@@ -267,6 +280,8 @@ pub struct Applied {
 pub enum Refusal {
     #[error("it does not exist")]
     NotFound,
+    #[error("the database has delete_protection set; turn that off first")]
+    Protected,
     #[error("the name is taken")]
     NameTaken,
     /// The row is not as the command expected, perhaps because an earlier copy of the command took effect.

@@ -6,6 +6,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub mod audit;
 pub mod baton;
 pub mod catalog;
 pub mod compute;
@@ -19,6 +20,7 @@ pub mod ring;
 pub mod row;
 pub mod signed;
 pub mod team;
+pub mod trash;
 
 /// Raised whenever a message's encoding changes. Nodes of different versions refuse each other.
 pub const PROTOCOL_VERSION: u16 = 3;

@@ -89,11 +89,17 @@ pub struct Settings {
     pub history_ms: u64,
     /// A plain `BEGIN` means `BEGIN CONCURRENT`.
     pub concurrent_transactions: bool,
+    pub delete_protection: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { idle_timeout_ms: None, history_ms: 24 * 60 * 60 * 1000, concurrent_transactions: false }
+        Self {
+            idle_timeout_ms: None,
+            history_ms: 24 * 60 * 60 * 1000,
+            concurrent_transactions: false,
+            delete_protection: false,
+        }
     }
 }
 
@@ -103,14 +109,21 @@ impl Default for Settings {
 enum StoredSettings {
     Window(u64),
     TimeoutAndWindow(u64, u64),
-    Second { idle_timeout_ms: Option<u64>, history_ms: u64, concurrent_transactions: bool },
+    Second {
+        idle_timeout_ms: Option<u64>,
+        history_ms: u64,
+        concurrent_transactions: bool,
+        delete_protection: bool,
+    },
 }
 
 impl From<Settings> for StoredSettings {
-    fn from(Settings { idle_timeout_ms, history_ms, concurrent_transactions }: Settings) -> Self {
+    fn from(
+        Settings { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection }: Settings,
+    ) -> Self {
         match idle_timeout_ms {
-            _ if concurrent_transactions => {
-                Self::Second { idle_timeout_ms, history_ms, concurrent_transactions }
+            _ if concurrent_transactions || delete_protection => {
+                Self::Second { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection }
             }
             Some(timeout) => Self::TimeoutAndWindow(timeout, history_ms),
             None => Self::Window(history_ms),
@@ -125,9 +138,12 @@ impl From<StoredSettings> for Settings {
             StoredSettings::TimeoutAndWindow(timeout, history_ms) => {
                 Self { idle_timeout_ms: Some(timeout), history_ms, ..Self::default() }
             }
-            StoredSettings::Second { idle_timeout_ms, history_ms, concurrent_transactions } => {
-                Self { idle_timeout_ms, history_ms, concurrent_transactions }
-            }
+            StoredSettings::Second {
+                idle_timeout_ms,
+                history_ms,
+                concurrent_transactions,
+                delete_protection,
+            } => Self { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection },
         }
     }
 }

@@ -32,7 +32,7 @@ impl Format for Backup {
 
 /// Whether an op is worth a backup by itself. The others are saved along with the next that is.
 pub fn is_news(op: &Op) -> bool {
-    !matches!(op, Op::Node { .. } | Op::BackedUp(_) | Op::Command(Command::Meter { .. }))
+    !matches!(op, Op::Node { .. } | Op::BackedUp(_) | Op::Command(Command::Meter { .. } | Command::Audit(_)))
 }
 
 pub fn ids(table: &impl Table) -> Vec<DatabaseId> {

@@ -45,6 +45,8 @@ pub(crate) enum Grave {
     Swept(Timestamp),
     /// Its branches may use fewer of them than it has. This counts the changes since it was last trimmed.
     Untrimmed(u64),
+    /// It is no tombstone yet, but [in the trash](crate::trash).
+    Trashed { at: Timestamp, until: Timestamp, has_name: bool },
 }
 
 impl Format for Entry {
@@ -125,7 +127,7 @@ impl Entry {
             match self.grave {
                 Some(Grave::Untrimmed(_)) => Some(Timestamp(0)),
                 Some(Grave::Intended(time) | Grave::Swept(time)) => (!self.pinned).then_some(time),
-                None => (!self.pinned).then_some(Timestamp(0)),
+                None | Some(Grave::Trashed { .. }) => (!self.pinned).then_some(Timestamp(0)),
             }
         } else if self.is_awake() || !self.row.segments.is_empty() {
             Some(Timestamp(0))
@@ -137,18 +139,24 @@ impl Entry {
     /// When the leader must look at the row, if nothing else happens to it.
     fn due(&self) -> Option<Timestamp> {
         let unserved = self.needs_page_server_from().filter(|_| self.row.page_server.is_none());
-        unserved.into_iter().chain(self.pins_expire).min()
+        unserved.into_iter().chain(self.expires()).min()
+    }
+
+    /// When a pin lapses, or its time in the trash is up.
+    pub(crate) fn expires(&self) -> Option<Timestamp> {
+        self.pins_expire.into_iter().chain(self.trashed_until()).min()
     }
 
     fn index_keys(&self) -> BTreeSet<Vec<u8>> {
         let id = self.row.id;
         let duties = duties(&self.row).into_iter().map(|(node, duty)| keys::duty(node, id, duty));
-        duties.chain(self.due().map(|at| keys::due(at, id))).collect()
+        duties.chain(self.due().map(|at| keys::due(at, id))).chain(self.trash_keys()).collect()
     }
 
     fn name_keys(&self) -> BTreeSet<Vec<u8>> {
         let Row { name, team, deleted, .. } = &self.row;
-        [None, team.as_deref()].into_iter().filter(|_| !deleted).map(|team| keys::name(team, name)).collect()
+        let has_name = !deleted && !matches!(self.grave, Some(Grave::Trashed { has_name: false, .. }));
+        [None, team.as_deref()].into_iter().filter(|_| has_name).map(|team| keys::name(team, name)).collect()
     }
 }
 

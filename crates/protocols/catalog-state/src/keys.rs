@@ -13,6 +13,11 @@
 //! | `p` database, pin | the pin |
 //! | `a` branch, ancestor | nothing: the branch has a pin on that ancestor |
 //! | `l` ancestor, pin | the objects that the pin's branch uses. Without this key it may use any |
+//! | `D` team or all, name, database | nothing: it is in the trash |
+//! | `E` team, time, database | the same |
+//! | `Z` team | how many bytes its trash stores |
+//! | `A` team or all, time, number | an entry of the audit log |
+//! | `G` team or all | how many entries that log has |
 //! | `T` team | the team. The one without a name holds the cluster's totals |
 //! | `Q` | nothing: the totals count databases' sizes |
 //! | `u` team or all, hour | usage |
@@ -22,6 +27,7 @@
 //! | `C` | the cluster's id |
 
 use tidewell_core::{DatabaseId, NodeName, PinId, Timestamp};
+use tidewell_wire::audit::CallId;
 use tidewell_wire::team::Scope;
 
 use crate::Duty;
@@ -112,6 +118,32 @@ pub fn loan(owner: DatabaseId, pin: PinId) -> Vec<u8> {
 
 pub fn ancestors_of(branch: DatabaseId) -> Vec<u8> {
     with_id(b"a", branch)
+}
+
+fn of_team(kind: u8, team: &str) -> Vec<u8> {
+    [&[kind], team.as_bytes(), b"\0"].concat()
+}
+
+pub fn trash_named(team: Option<&str>, name: Option<&str>) -> Vec<u8> {
+    let name = name.map(|name| [name.as_bytes(), b"\0"].concat());
+    [of_team(b'D', team.unwrap_or_default()), name.unwrap_or_default()].concat()
+}
+
+pub fn trash_by_age(team: &str, at: Option<Timestamp>) -> Vec<u8> {
+    of_team(b'E', team).into_iter().chain(at.into_iter().flat_map(|at| at.0.to_be_bytes())).collect()
+}
+
+pub fn trash_bytes(team: &str) -> Vec<u8> {
+    of_team(b'Z', team)
+}
+
+pub fn audit(team: &str, id: Option<CallId>) -> Vec<u8> {
+    let id = id.map(|(time, number)| [&time.0.to_be_bytes()[..], &number.to_be_bytes()].concat());
+    [of_team(b'A', team), id.unwrap_or_default()].concat()
+}
+
+pub fn audit_count(team: &str) -> Vec<u8> {
+    of_team(b'G', team)
 }
 
 pub fn team(name: &str) -> Vec<u8> {

@@ -11,7 +11,7 @@ use tidewell_wire::team::{HourlyUsage, Quota, ReadUsage, Scope, Team, Totals};
 
 use crate::op::Verdict;
 use crate::table::{collect, decode, load};
-use crate::{Entry, Table, TableMut, keys, quota, read};
+use crate::{Entry, Table, TableMut, keys, quota, read, trash};
 
 const HOUR_MS: u64 = 3_600_000;
 /// How long hourly usage is kept. Totals are kept for ever.
@@ -70,7 +70,8 @@ pub(crate) fn edit_team(
     name: &str,
     edit: impl FnOnce(&mut Team) -> Verdict,
 ) -> Verdict {
-    let mut team = read::team(table, name).ok_or(Refusal::NotFound)?;
+    let StoredTeam(mut team) =
+        load(table, &keys::team(name)).filter(|_| !name.is_empty()).ok_or(Refusal::NotFound)?;
     edit(&mut team)?;
     save_team(table, team);
     Ok(())
@@ -93,6 +94,9 @@ pub(crate) fn admit_database(table: &impl Table, entry: &Entry) -> Verdict {
 }
 
 pub fn admit_wake(table: &impl Table, entry: &Entry) -> Verdict {
+    if entry.is_trashed() {
+        return Err(Refusal::NotFound);
+    }
     let team = entry.row.team.as_ref().filter(|_| !entry.is_awake()).and_then(|name| read::team(table, name));
     team.map_or(Ok(()), |team| within(&team, team.quota.awake, team.totals.awake + 1, "awake databases"))
 }
@@ -104,7 +108,7 @@ pub(crate) fn stored_bytes(row: &Row) -> u64 {
 /// What one row adds to its team's totals.
 fn share(table: &impl Table, entry: Option<&Entry>) -> Totals {
     entry.map_or_else(Totals::default, |entry| Totals {
-        databases: u64::from(!entry.row.deleted),
+        databases: u64::from(!entry.row.deleted && !entry.is_trashed()),
         stored_bytes: stored_bytes(&entry.row),
         reserved_bytes: quota::reserved_bytes(table, entry),
         awake: u64::from(entry.is_awake()),
@@ -130,6 +134,9 @@ pub(crate) fn account(
     after: Option<&Entry>,
 ) {
     let row = &after.or(before).expect("there is an entry").row;
+    if let Some(team) = &row.team {
+        trash::account(table, team, before, after);
+    }
     let (old, new) = (share(table, before), share(table, after));
     let used =
         combine(row.usage, before.map(|entry| entry.row.usage).unwrap_or_default(), u64::saturating_sub);

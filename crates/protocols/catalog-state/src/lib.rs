@@ -4,6 +4,7 @@
 //! runs one [`Op`] on it, [`read`] answers questions about it, and [`leader`] decides who is dead, where work goes
 //! and what each row needs. An op names what it replaces, so a repeated or late copy of it changes nothing.
 
+mod audit;
 pub mod backup;
 mod crashes;
 mod entry;
@@ -19,6 +20,7 @@ mod quota;
 pub mod read;
 mod rows;
 mod table;
+mod trash;
 
 pub use backup::Backup;
 pub use entry::{Duty, Entry, duties};

@@ -6,7 +6,7 @@ use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::row::Process;
 
-use crate::{Backup, Entry, TableMut, crashes, entry, identity, keys, ledger, quota, read};
+use crate::{Backup, Entry, TableMut, audit, crashes, entry, identity, keys, ledger, quota, read};
 
 /// A node's command, or one of the leader's own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,7 @@ pub enum Op {
         segment: SegmentId,
         holder: Process,
     },
+    /// Also deletes a row whose time in the trash is up.
     ExpirePins {
         database: DatabaseId,
     },
@@ -127,6 +128,11 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Op::Copied { database, segment, holder } => {
                 self.edit(database, |_, entry| entry.add_copy(segment, holder))
             }
+            Op::ExpirePins { database }
+                if read::trashed(self.table, database).is_some_and(|it| it.until <= self.now) =>
+            {
+                self.delete(database)
+            }
             Op::ExpirePins { database } => self.edit(database, |machine, entry| {
                 machine.drop_spent_pins(entry);
                 Ok(())
@@ -163,15 +169,13 @@ impl<'a, T: TableMut> Machine<'a, T> {
     fn command(&mut self, command: Command) -> Verdict {
         match command {
             Command::Create { row, branch_of } => self.create(*row, branch_of),
-            Command::Delete { database } => self.edit(database, |machine, entry| {
-                let was_deleted = entry.row.deleted;
-                entry.delete();
-                if !was_deleted {
-                    machine.have_trimmed(entry);
-                }
-                machine.drop_spent_pins(entry);
+            Command::Delete { database } => self.delete(database),
+            Command::Trash { database, version } => self.trash(database, version),
+            Command::Undelete { database, trashed_at, name } => self.undelete(database, trashed_at, name),
+            Command::Audit(entry) => {
+                audit::record(self.table, self.now, *entry);
                 Ok(())
-            }),
+            }
             Command::Intend { database, lasts_ms } => self.intend(database, lasts_ms),
             Command::IntendBranch { database, lasts_ms, parent, position } => {
                 self.intend(database, lasts_ms)?;

@@ -50,6 +50,9 @@ fn unstored_bytes(row: &Row) -> u64 {
 
 /// What it counts for beyond its stored bytes.
 pub(crate) fn reserved_bytes(table: &impl Table, entry: &Entry) -> u64 {
+    if entry.is_trashed() {
+        return 0;
+    }
     let row = &entry.row;
     let unstored = Some(unstored_bytes(row)).filter(|bytes| *bytes > 0 && counts_sizes(table));
     bytes_of(row, entry.reserved_page_count.saturating_sub(uploaded_page_count(row))) + unstored.unwrap_or(0)

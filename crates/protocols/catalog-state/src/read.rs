@@ -8,6 +8,7 @@ use tidewell_wire::catalog::List;
 use tidewell_wire::row::{Pin, Row};
 use tidewell_wire::team::{ListTeams, Team, Totals};
 
+pub use crate::audit::audit;
 pub use crate::crashes::{crashes, may_take_over};
 pub use crate::identity::{cluster, is_empty};
 use crate::ledger::StoredTeam;
@@ -16,7 +17,8 @@ pub use crate::loans::{borrowed, remains};
 use crate::pins::StoredPin;
 pub use crate::quota::{counts_sizes, storage_room};
 use crate::table::{collect, collect_from, decode, keys_between, load};
-use crate::{Backup, Entry, NodeRecord, Table, keys};
+pub use crate::trash::{list_trash, trashed};
+use crate::{Backup, Entry, NodeRecord, Table, keys, trash};
 
 /// The most that one page of a list holds.
 pub const PAGE_MAX: usize = 10_000;
@@ -99,13 +101,20 @@ pub fn nodes(table: &impl Table) -> Vec<NodeRecord> {
 }
 
 pub fn team(table: &impl Table, name: &str) -> Option<Team> {
-    load::<StoredTeam>(table, &keys::team(name)).map(|team| team.0).filter(|_| !name.is_empty())
+    load(table, &keys::team(name)).filter(|_| !name.is_empty()).map(|team| without_trash(table, team))
+}
+
+/// A team is billed for what its deleted databases store, but that doesn't count against its quota.
+fn without_trash(table: &impl Table, StoredTeam(mut team): StoredTeam) -> Team {
+    team.totals.stored_bytes -= trash::bytes(table, &team.name);
+    team
 }
 
 pub fn teams(table: &impl Table, request: &ListTeams) -> Vec<Team> {
     let from = keys::after(keys::team(request.after.as_deref().unwrap_or_default()));
     let limit = PAGE_MAX.min(request.limit as usize);
-    collect_from(table, keys::TEAMS, &from, limit, |_, team| decode::<StoredTeam>(team).0)
+    let teams = collect_from(table, keys::TEAMS, &from, limit, |_, team| decode(team));
+    teams.into_iter().map(|team| without_trash(table, team)).collect()
 }
 
 pub fn totals(table: &impl Table) -> Totals {

@@ -88,6 +88,18 @@ impl<T: TableMut> Machine<'_, T> {
         Ok(())
     }
 
+    pub fn delete(&mut self, id: DatabaseId) -> Verdict {
+        self.edit(id, |machine, entry| {
+            if entry.require_live().is_ok() {
+                entry.require_unprotected()?;
+                entry.delete();
+                machine.have_trimmed(entry);
+            }
+            machine.drop_spent_pins(entry);
+            Ok(())
+        })
+    }
+
     pub fn switch(&mut self, entry: &mut Entry, term: Term, change: Change) -> Verdict {
         entry.require_live()?;
         require(entry.row.term == term)?;
@@ -212,6 +224,9 @@ impl Entry {
 
     pub(crate) fn configure(&mut self, version: u64, settings: Settings) -> Verdict {
         self.require_live()?;
+        if self.is_trashed() {
+            return Err(Refusal::NotFound);
+        }
         if version < self.configured {
             return require(self.row.settings == settings);
         }
@@ -289,10 +304,9 @@ impl Entry {
         }
     }
 
-    pub(crate) fn delete(&mut self) {
-        if self.require_live().is_err() {
-            return;
-        }
+    fn delete(&mut self) {
+        // A trashed row's name may be another's by now, so this must not take it back while it waits for its seal.
+        self.grave.take_if(|grave| !matches!(grave, Grave::Trashed { has_name: false, .. }));
         self.row.term = self.row.term.next();
         match &mut self.row.owner {
             None => self.bury(),
@@ -313,7 +327,7 @@ impl Entry {
     }
 
     fn bury(&mut self) {
-        self.deleting = false;
+        (self.deleting, self.grave) = (false, None);
         self.row.deleted = true;
         self.row.owner = None;
         self.row.segments.clear();
@@ -328,6 +342,10 @@ impl Entry {
             .retain(|segment| segment.end.is_none_or(|end| end >= segment.first && end > uploaded));
         if !self.needs_page_server(now) {
             self.row.page_server = None;
+        }
+        let is_awake = self.is_awake();
+        if let Some(Grave::Trashed { has_name, .. }) = &mut self.grave {
+            *has_name &= is_awake;
         }
         let meters = std::mem::take(&mut self.meters);
         self.meters = meters.into_iter().filter(|(claim, _)| self.has_claim(*claim)).collect();

@@ -74,6 +74,8 @@ fn lane(op: &Op) -> Lane {
         | Command::Purge { .. } => Lane::Heads,
         Command::RemoveReplica { .. }
         | Command::Delete { .. }
+        | Command::Trash { .. }
+        | Command::Undelete { .. }
         | Command::RevokeTokens { .. }
         | Command::RevokeTeamTokens { .. }
         | Command::ConfigureTeam { .. } => Lane::Suspends,
@@ -81,6 +83,7 @@ fn lane(op: &Op) -> Lane {
         Command::Create { .. }
         | Command::Configure { .. }
         | Command::Meter { .. }
+        | Command::Audit(_)
         | Command::Reinstate { .. }
         | Command::CreateTeam { .. } => Lane::Rest,
     }

@@ -9,6 +9,7 @@ use tidewell_catalog_state::read;
 use tidewell_core::{DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::Router;
 use tidewell_wire::Call;
+use tidewell_wire::audit::ReadAudit;
 use tidewell_wire::catalog::{
     Answer, Applied, CatalogError, Command, Commands, EvictEverywhere, List, Lookup, Peek, Placement,
     ReadBorrowed, ReadPins, ReadRemains, ReadRows, Route, Spread,
@@ -19,6 +20,7 @@ use tidewell_wire::log::PollRows;
 use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
+use tidewell_wire::trash::{ListTrash, ReadTrashed};
 
 use crate::backup;
 use crate::disk::Layers;
@@ -101,6 +103,9 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(|table, ReadPins(database)| read::pins(table, database))
         .read(|table, ReadBorrowed(branch)| read::borrowed(table, branch))
         .read(|table, ReadRemains(database)| read::remains(table, database))
+        .read(|table, list: ListTrash| read::list_trash(table, &list))
+        .read(|table, ReadTrashed(database)| read::trashed(table, database))
+        .read(|table, request: ReadAudit| read::audit(table, &request))
         .read(|table, Lookup(name)| read::lookup(table, &name).map(|entry| entry.row))
         .read(|table, list: List| read::list(table, &list))
         .read(|table, ReadTeam(name)| read::team(table, &name))
@@ -132,7 +137,12 @@ async fn command(leader: Arc<Leader>, command: Command) -> Answer<Applied> {
     if let Some(row) = applied.row.as_ref().filter(|_| crashed) {
         leader.crashed(row);
     }
-    if let Some(id) = applied.row.as_ref().filter(|row| deleting && !row.deleted).map(|row| row.id) {
+    if let Some(id) = applied
+        .row
+        .as_ref()
+        .filter(|row| deleting && applied.verdict.is_ok() && !row.deleted)
+        .map(|row| row.id)
+    {
         // The deletion has begun, so `Unavailable`, which promises that nothing was done, would be untrue.
         buried(&leader, id).await.map_err(|_| CatalogError::NotLeader { leader_address: None })?;
         applied.row = leader.member.state.read(|table| read::row(table, id));

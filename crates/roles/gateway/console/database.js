@@ -64,9 +64,12 @@ export function databasePage({ signal, name }) {
   const [badge, outcome] = [h("span"), note()];
   let shown;
   const act = (method, path, body) => call(method, path, body, shown);
+  const protect = () => outcome.show(async () => void (await act("PATCH", path, { delete_protection: protection.checked })));
+  const protection = h("input", { type: "checkbox", onchange: protect });
   const facts = live(signal, async () => {
     const [database, usage] = await Promise.all([call("GET", path), call("GET", `${path}/usage`)]);
     shown = database.id;
+    protection.checked = database.delete_protection;
     fill(badge, state(database.state));
     return figures({
       Size: bytes(database.size_bytes),
@@ -82,13 +85,13 @@ export function databasePage({ signal, name }) {
     await facts.refresh();
   });
   const remove = button("button.danger", "Delete", outcome, async () => {
-    if (prompt(`This can't be undone. Type ${name} to delete it.`)?.trim() !== name) return;
+    if (prompt(`It can be undeleted for as long as its history reaches. Type ${name} to delete it.`)?.trim() !== name) return;
     await act("DELETE", path);
     location.hash = "#/databases";
   });
   const url = h("code.faint", `${location.origin}/db/${name}/`);
   return [
-    h("div.row", h("h1", name), badge, url, suspend, remove),
+    h("div.row", h("h1", name), badge, url, suspend, h("label.row", protection, "Protected"), remove),
     outcome,
     facts,
     h("div.split", editorCard(signal, name, facts.refresh), usageCard(signal, { database: name })),

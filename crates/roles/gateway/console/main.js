@@ -5,6 +5,7 @@ import { databasePage } from "./database.js";
 import { databasesPage } from "./databases.js";
 import { card, field, fill, form, h } from "./dom.js";
 import { fleetPage } from "./fleet.js";
+import { auditPage, deletedPage } from "./record.js";
 import { teamsPage } from "./teams.js";
 
 const [nav, main] = ["nav", "main"].map((tag) => document.querySelector(tag));
@@ -33,7 +34,7 @@ async function show() {
   if (account instanceof Error) return signIn(account.message);
 
   const [, section, name] = location.hash.split("/");
-  const sections = account.name ? {} : { teams: teamsPage, fleet: fleetPage };
+  const sections = { deleted: deletedPage, audit: auditPage, ...(!account.name && { teams: teamsPage, fleet: fleetPage }) };
   const current = Object.hasOwn(sections, section) ? section : "databases";
   const links = ["databases", ...Object.keys(sections)].map((to) =>
     h("a", { href: `#/${to}`, ariaCurrent: to === current }, to[0].toUpperCase() + to.slice(1)),

@@ -157,6 +157,7 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::NotFound => Self::not_found(refusal),
+            Refusal::Protected => Self::conflict("PROTECTED", refusal),
             Refusal::NameTaken => Self::conflict("NAME_TAKEN", refusal),
             Refusal::OutsideHistory { .. } => Self::outside_history(refusal),
             Refusal::Quota(_) => Self::new(StatusCode::FORBIDDEN, "QUOTA_EXCEEDED", refusal),

@@ -68,7 +68,7 @@ impl Admin {
     }
 
     pub async fn delete(&self, name: &str) -> Result<()> {
-        self.call(Method::DELETE, &format!("databases/{name}"), None).await.map(drop)
+        self.call(Method::DELETE, &format!("databases/{name}?erase=true"), None).await.map(drop)
     }
 
     pub async fn suspend(&self, name: &str, evict: bool) -> Result<()> {

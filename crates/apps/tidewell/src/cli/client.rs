@@ -159,13 +159,19 @@ impl Client {
         self.json(self.api(method, path)?.json(&without_nulls(body))).await
     }
 
-    /// Follows a list's pages, up to `limit` entries. The list has the name of the path's last segment.
-    pub async fn list(&self, name: &str, prefix: &str, after: Option<String>, limit: usize) -> Result<Value> {
+    /// Follows a list's pages, up to `limit` entries. It takes the call's path, and the list's name in the answer.
+    pub async fn list(
+        &self,
+        [path, name]: [&str; 2],
+        filter: &[(&str, Option<&str>)],
+        after: Option<String>,
+        limit: usize,
+    ) -> Result<Value> {
         let (mut entries, mut next) = (Vec::new(), after);
         loop {
             let wanted = (limit - entries.len()).min(1000).to_string();
-            let query = [("prefix", Some(prefix)), ("after", next.as_deref()), ("limit", Some(&wanted))];
-            let mut page = self.json(self.api(Method::GET, &[name])?.query(&query)).await?;
+            let query = [("after", next.as_deref()), ("limit", Some(&wanted))];
+            let mut page = self.json(self.api(Method::GET, &[path])?.query(filter).query(&query)).await?;
             entries.append(page[name].as_array_mut().context("the answer is not a list")?);
             next = page["next"].as_str().map(String::from);
             if next.is_none() || entries.len() >= limit {

@@ -93,9 +93,31 @@ pub enum Command {
     RevokeTokens { name: String },
     /// Show what a database has used so far. `tidewell usage` has it by the hour
     Usage { name: String },
-    /// Delete a database for good, with its history
+    /// List the deleted databases that can be brought back
+    Deleted,
+    /// Bring back the database that was last deleted under a name
+    Undelete {
+        name: String,
+        /// Give it another name
+        #[arg(long = "as", value_name = "NAME")]
+        new_name: Option<String>,
+        /// Another of that name, from `db deleted`
+        #[arg(long)]
+        id: Option<String>,
+    },
+    /// Erase every deleted database of a name now
+    Erase {
+        name: String,
+        /// Don't ask first. It asks only on a terminal
+        #[arg(long, short)]
+        yes: bool,
+    },
+    /// Delete a database. It can be undeleted for as long as its history window
     Delete {
         name: String,
+        /// Delete it for good at once
+        #[arg(long)]
+        erase: bool,
         /// Don't ask first. It asks only on a terminal
         #[arg(long, short)]
         yes: bool,
@@ -113,6 +135,9 @@ pub struct Settings {
     /// Take BEGIN for BEGIN CONCURRENT, so that an ORM's transactions overlap. A COMMIT can then fail on a conflict
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     concurrent_transactions: Option<bool>,
+    /// Refuse to delete it
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    delete_protection: Option<bool>,
 }
 
 #[derive(clap::Args, serde::Serialize)]
@@ -169,8 +194,14 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             files::export(client, &name, &file, force).await?
         }
         Command::List { prefix, after, limit } => {
-            let list =
-                client.list("databases", &prefix, after, limit.map_or(usize::MAX, usize::from)).await?;
+            let list = client
+                .list(
+                    ["databases"; 2],
+                    &[("prefix", Some(&prefix))],
+                    after,
+                    limit.map_or(usize::MAX, usize::from),
+                )
+                .await?;
             Report::list(list, "databases", &["name", "state", "size_bytes"])
         }
         Command::Show { name } => Report::fields(client.get(&["databases", &name]).await?),
@@ -205,18 +236,53 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             Report::new(answer, format!("Revoked the tokens of {name}"))
         }
         Command::Usage { name } => Report::fields(client.get(&["databases", &name, "usage"]).await?),
-        Command::Delete { name, yes } => {
-            if !yes && std::io::stdin().is_terminal() {
-                confirm_deletion(&name)?;
+        Command::Delete { name, erase, yes } => {
+            confirm_deletion(&name, erase, yes)?;
+            let request = client.api(Method::DELETE, &["databases", &name])?.query(&[("erase", erase)]);
+            Report::new(client.json(request).await?, format!("Deleted {name}"))
+        }
+        Command::Deleted => {
+            let list = client.list(["deleted"; 2], &[], None, usize::MAX).await?;
+            Report::list(list, "deleted", &["name", "id", "size_bytes", "deleted_at", "erased_at"])
+        }
+        Command::Undelete { name, new_name, id } => {
+            let id = id.unwrap_or(deleted_ids(client, &name).await?.remove(0));
+            let answer = client.post(&["deleted", &id, "undelete"], json!({"name": new_name})).await?;
+            located(client, new_name.as_ref().unwrap_or(&name), "Undeleted", answer)?
+        }
+        Command::Erase { name, yes } => {
+            let ids = deleted_ids(client, &name).await?;
+            confirm_deletion(&name, true, yes)?;
+            for id in &ids {
+                client.json(client.api(Method::DELETE, &["deleted", id])?).await?;
             }
-            let answer = client.json(client.api(Method::DELETE, &["databases", &name])?).await?;
-            Report::new(answer, format!("Deleted {name}"))
+            Report::new(json!({"erased": ids}), format!("Erased {name}"))
         }
     })
 }
 
-fn confirm_deletion(name: &str) -> Result<()> {
-    eprint!("Delete {name} and its history? This can't be undone. [y/N] ");
+/// The last to be deleted comes first.
+async fn deleted_ids(client: &Client, name: &str) -> Result<Vec<String>> {
+    ensure!(!name.is_empty(), "a name can't be empty");
+    let list = client.list(["deleted"; 2], &[("name", Some(name))], None, usize::MAX).await?;
+    let facts = |it: &Value| Some((it["deleted_at"].as_str()?.parse().ok()?, it["id"].as_str()?.to_owned()));
+    let mut found: Vec<(jiff::Timestamp, _)> =
+        list["deleted"].as_array().into_iter().flatten().filter_map(facts).collect();
+    ensure!(!found.is_empty(), "there is no deleted database named {name}; it may have been erased");
+    found.sort();
+    Ok(found.into_iter().rev().map(|(_, id)| id).collect())
+}
+
+fn confirm_deletion(name: &str, is_final: bool, yes: bool) -> Result<()> {
+    if yes || !std::io::stdin().is_terminal() {
+        return Ok(());
+    }
+    let way_back = if is_final {
+        "This can't be undone"
+    } else {
+        "`db undelete` works for as long as its history window"
+    };
+    eprint!("Delete {name}? {way_back}. [y/N] ");
     let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
     ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "{name} was not deleted");
     Ok(())

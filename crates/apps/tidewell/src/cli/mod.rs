@@ -1,5 +1,6 @@
 //! The commands that are clients of a cluster. They use only its outer interface, except for `check`.
 
+pub mod audit;
 pub mod check;
 mod client;
 pub mod db;

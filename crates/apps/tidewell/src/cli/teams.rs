@@ -72,7 +72,7 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         Command::List => {
             let columns =
                 ["name", "totals/databases", "totals/awake", "totals/stored_bytes", "charged_bytes"];
-            Report::list(client.list("teams", "", None, usize::MAX).await?, "teams", &columns)
+            Report::list(client.list(["teams"; 2], &[], None, usize::MAX).await?, "teams", &columns)
         }
         Command::Show { name } => Report::fields(client.get(&["teams", &name]).await?),
         Command::Quota { name, quota } => {

@@ -187,7 +187,7 @@ async fn an_idle_branch_outlives_its_parent_being_overwritten_and_deleted() {
         api.suspend("parent").await;
         tokio::time::sleep(Duration::from_millis(150)).await;
     }
-    api.delete("parent").await;
+    api.erase("parent").await;
     cluster.stop().await;
     cluster.start_again().await;
     holds_from_cold(&api, "branch", [1, 2]).await;

@@ -20,7 +20,7 @@ async fn an_upload_that_lands_after_a_deletion_goes_too() {
     api.create("shop").await.run("CREATE TABLE t (pad)").await;
     api.suspend("shop").await;
     let late = keys(&cluster).await.pop().unwrap();
-    api.delete("shop").await;
+    api.erase("shop").await;
     let server = &cluster.names("page")[0];
     eventually("the deletion is over", async || {
         keys(&cluster).await.is_empty()

@@ -149,7 +149,7 @@ async fn a_branch_that_the_backup_lacks_keeps_its_parents_packs() {
 
     api.database("shop").run("UPDATE t SET pad = randomblob(8000000)").await;
     api.suspend("shop").await;
-    api.delete("shop").await;
+    api.erase("shop").await;
     sleep(A_WHILE).await;
     holds(&api, &branch, 1).await;
 }

@@ -127,7 +127,7 @@ async fn a_deletion_fences_a_paused_writer_and_leaves_no_object() {
     stream.rows("INSERT INTO t VALUES (3)").await;
     let compute = field(&api, "gone", "/compute").await;
     cluster.pause(&compute);
-    api.delete("gone").await;
+    api.erase("gone").await;
     cluster.resume(&compute);
     assert!(stream.execute("COMMIT", &[]).await.is_err());
 

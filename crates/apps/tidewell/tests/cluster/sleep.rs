@@ -109,7 +109,7 @@ async fn an_idle_cluster_makes_no_store_requests() {
     let names: Vec<_> = (0..300).map(|n| format!("db-{n}")).collect();
     join_all(names.iter().map(|name| api.create(name))).await;
     join_all(names[..30].iter().map(async |name| api.database(name).run("CREATE TABLE t (n)").await)).await;
-    api.delete(&names[0]).await;
+    api.erase(&names[0]).await;
 
     let quiet_for = async |time| {
         let before = store.requests().await;

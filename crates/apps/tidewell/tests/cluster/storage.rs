@@ -119,10 +119,10 @@ async fn a_chain_of_branches_outlives_its_ancestors_and_leaves_nothing() {
     due_work_ends(&cluster).await;
     for link in 0..10 {
         assert_cold(&api, &format!("b{link}"), link + 1, 1000).await;
-        api.delete(&format!("b{link}")).await;
+        api.erase(&format!("b{link}")).await;
     }
     assert_cold(&api, "b10", 0, 1000).await;
-    api.delete("b10").await;
+    api.erase("b10").await;
     eventually("every object is deleted", async || stored(&cluster).await == 0).await;
 }
 
@@ -140,7 +140,7 @@ async fn deleted_ancestors_keep_only_what_their_branches_can_read() {
         api.database(&child)
             .run(&format!("UPDATE t SET pad = randomblob(1000) WHERE rowid / 300 = {link} % 7"))
             .await;
-        api.delete(&parent).await;
+        api.erase(&parent).await;
     }
     api.suspend("b20").await;
     let size = api.show("b20").await["size_bytes"].as_u64().unwrap();

@@ -30,14 +30,18 @@ impl Lab {
             sleep_ms(500).await;
             let client = &self.session.client;
             let names = client.list("", 1000).await.ok()?;
-            let paths: Vec<_> = names.iter().map(|name| format!("databases/{name}")).collect();
+            let trash = client.call("GET", "deleted?limit=1000", Value::Null).await.ok()?["deleted"].take();
+            let trash =
+                trash.as_array()?.iter().filter_map(|it| Some(format!("deleted/{}", it["id"].as_str()?)));
+            let paths: Vec<_> =
+                names.iter().map(|name| format!("databases/{name}?erase=true")).chain(trash).collect();
             join_all(paths.iter().map(|path| client.call("DELETE", path, Value::Null))).await;
             let totals = client.call("GET", "account", Value::Null).await.ok()?["totals"].take();
             let keys = self.some_database_keys().await.ok()?;
             *left.lock() =
                 format!("{} databases, the totals {totals}, and keys such as {keys:?}", names.len());
             let nothing = json!({"databases": 0, "stored_bytes": 0, "awake": 0});
-            (names.is_empty() && keys.is_empty() && totals == nothing).then_some(())
+            (paths.is_empty() && keys.is_empty() && totals == nothing).then_some(())
         });
         if gone.await.is_none() {
             let evidence =

@@ -143,11 +143,12 @@ impl Operator {
 
     pub async fn delete(&mut self, database: &Database) {
         let Session { client, record, .. } = self.session.clone();
+        // An erasure seals the log, and any other deletion suspends the database.
+        let path = format!("databases/{}?erase={}", database.name, database.life.is_multiple_of(2));
         let mut unanswered = false;
         loop {
             let start = record.now();
-            let failure =
-                client.call("DELETE", &format!("databases/{}", database.name), Value::Null).await.err();
+            let failure = client.call("DELETE", &path, Value::Null).await.err();
             let gone = failure.as_ref().is_some_and(|failure| failure.status == 404);
             if gone && !unanswered {
                 record.broken(

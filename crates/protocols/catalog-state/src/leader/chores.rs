@@ -27,7 +27,7 @@ pub enum Chore {
     Repair,
     /// Remove a dead replica's registration.
     DropReplica,
-    /// Suspend the primary or a replica on a compute that is leaving.
+    /// Suspend the primary or a replica on a compute that is leaving, or of a database that is in the trash.
     Vacate,
     ExpirePins,
 }
@@ -68,10 +68,13 @@ pub fn chores(entry: &Entry, fleet: &Liveness, now: Timestamp) -> Vec<Chore> {
         }
         Chore::Repair => !entry.deleting && short_segment(row, fleet).is_some(),
         Chore::DropReplica => any_replica(Standing::Gone),
+        Chore::Vacate if entry.is_trashed() => {
+            owner.is_some_and(|it| it != Standing::Gone) || !row.replicas.is_empty()
+        }
         Chore::Vacate => {
             (owner == Some(Standing::Leaving) || any_replica(Standing::Leaving)) && has_workers(Role::Compute)
         }
-        Chore::ExpirePins => entry.pins_expire.is_some_and(|expires| expires <= now),
+        Chore::ExpirePins => entry.expires().is_some_and(|expires| expires <= now),
     };
     Chore::ALL.into_iter().filter(needed).collect()
 }

@@ -163,6 +163,13 @@ impl Writer {
                 self.drop_next(cx);
                 self.end(End::Refused(refusal));
             }
+            // It is in the trash.
+            Ok(Applied { verdict: Err(Refusal::NotFound), row: Some(row) })
+                if waking && row.term < self.term && !row.deleted =>
+            {
+                self.drop_next(cx);
+                self.end(End::Fenced(None));
+            }
             Ok(Applied { row: Some(row), .. }) => self.see(row, cx),
             Err(error @ (CatalogError::Overloaded | CatalogError::Unavailable(_)))
                 if waking && asking.is_first_attempt() =>

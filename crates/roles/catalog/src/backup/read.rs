@@ -77,10 +77,15 @@ pub async fn restore(store: &Store, keys: &[String]) -> anyhow::Result<Restored>
     Ok(restored)
 }
 
-/// Whether an op ends somebody's access to data. Those mean the same whatever came before them.
+/// Whether an op ends somebody's access to data, or takes a deletion back. Those mean the same whatever came before them.
 fn takes_away(op: &Op) -> bool {
-    use Command::{Delete, RevokeTeamTokens, RevokeTokens};
-    matches!(op, Op::Command(Delete { .. } | RevokeTokens { .. } | RevokeTeamTokens { .. }))
+    use Command::{Delete, RevokeTeamTokens, RevokeTokens, Trash, Undelete};
+    matches!(
+        op,
+        Op::Command(
+            Delete { .. } | Trash { .. } | Undelete { .. } | RevokeTokens { .. } | RevokeTeamTokens { .. }
+        )
+    )
 }
 
 /// Reads a key that a listing gave. Nothing deletes it meanwhile, so even "not found" is the store's error.

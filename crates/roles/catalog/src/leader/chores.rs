@@ -128,7 +128,7 @@ impl Leader {
                 }
                 Ok(())
             }
-            Chore::Vacate => self.vacate(&entry.row).await,
+            Chore::Vacate => self.vacate(&entry).await,
             Chore::ExpirePins => self.propose(Op::ExpirePins { database }).await,
         }
     }
@@ -154,10 +154,12 @@ impl Leader {
         Ok(self.call(&placement.compute.clone(), CALL_TIME, Recover(placement)).await??)
     }
 
-    async fn vacate(&self, row: &Row) -> anyhow::Result<()> {
+    async fn vacate(&self, entry: &Entry) -> anyhow::Result<()> {
+        let row = &entry.row;
         let primary = row.owner.iter().map(|owner| (&owner.process, false));
         for (process, replica) in primary.chain(row.replicas.iter().map(|replica| (&replica.process, true))) {
-            if self.is(process, Standing::Leaving) {
+            if self.is(process, Standing::Leaving) || entry.is_trashed() && !self.is(process, Standing::Gone)
+            {
                 let target = Target { database: row.id, replica, placement: None };
                 self.call(&process.node, CALL_TIME, Suspend(target)).await??;
             }

@@ -36,6 +36,7 @@ pub struct NewDatabase {
     idle_timeout_ms: Option<u64>,
     history_ms: Option<u64>,
     concurrent_transactions: Option<bool>,
+    delete_protection: Option<bool>,
     /// For the admin: the team that will own it.
     team: Option<String>,
     from: Option<Source>,
@@ -62,8 +63,16 @@ pub async fn create(
     Caller(grant): Caller,
     Input(new): Input<NewDatabase>,
 ) -> Result<(StatusCode, Json<DatabaseDetail>)> {
-    let NewDatabase { name, idle_timeout_ms, history_ms, concurrent_transactions, team, from } = new;
-    let settings = SettingsChange { idle_timeout_ms, history_ms, concurrent_transactions };
+    let NewDatabase {
+        name,
+        idle_timeout_ms,
+        history_ms,
+        concurrent_transactions,
+        delete_protection,
+        team,
+        from,
+    } = new;
+    let settings = SettingsChange { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection };
     let row = gateway.new_row(&grant, name, team, settings).await?;
     let row = match from {
         None => gateway.record(&grant, row, None).await?,

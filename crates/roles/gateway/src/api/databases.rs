@@ -1,8 +1,7 @@
-//! Listing, showing, configuring and deleting databases.
+//! Listing, showing and configuring databases.
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidewell_core::HeadRef;
@@ -12,11 +11,10 @@ use tidewell_wire::row::{Row, Settings};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Caller, Database, Input, Name, Query, cut_page, page_length, rfc3339};
+use super::extract::{Caller, Database, Input, Query, cut_page, page_length, rfc3339};
 use super::state::{Activity, Present};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
-use crate::routing::Meant;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const IDLE_TIMEOUT_MS_MAX: u64 = 366 * DAY_MS;
@@ -77,6 +75,7 @@ pub struct DatabaseDetail {
     idle_timeout_ms: Option<u64>,
     history_ms: u64,
     concurrent_transactions: bool,
+    delete_protection: bool,
     /// For the admin: where its layers are listed in the store.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -93,6 +92,8 @@ pub struct SettingsChange {
     pub history_ms: Option<u64>,
     /// Whether `BEGIN`, deferred or immediate, means `BEGIN CONCURRENT`. It doesn't by default.
     pub concurrent_transactions: Option<bool>,
+    /// Whether a deletion is refused. It isn't by default.
+    pub delete_protection: Option<bool>,
 }
 
 impl SettingsChange {
@@ -108,11 +109,12 @@ impl SettingsChange {
             idle_timeout_ms: self.idle_timeout_ms.or(settings.idle_timeout_ms),
             history_ms: self.history_ms.unwrap_or(settings.history_ms),
             concurrent_transactions: self.concurrent_transactions.unwrap_or(settings.concurrent_transactions),
+            delete_protection: self.delete_protection.unwrap_or(settings.delete_protection),
         })
     }
 }
 
-fn size_bytes(row: &Row, page_count: u32) -> u64 {
+pub(super) fn size_bytes(row: &Row, page_count: u32) -> u64 {
     u64::from(page_count) * row.page_size.bytes() as u64
 }
 
@@ -135,6 +137,7 @@ impl DatabaseDetail {
             idle_timeout_ms: row.settings.idle_timeout_ms,
             history_ms: row.settings.history_ms,
             concurrent_transactions: row.settings.concurrent_transactions,
+            delete_protection: row.settings.delete_protection,
             head: row.head.filter(|_| *grant == Grant::Admin),
             name: row.name,
             team: row.team,
@@ -190,33 +193,4 @@ pub async fn configure(
     };
     gateway.announce(&row, Some(after.clone())).await;
     Ok(DatabaseDetail::new(gateway.glance(after).await?, &grant))
-}
-
-/// Delete a database. Its branches live on
-#[utoipa::path(delete, path = "/api/v1/databases/{name}", params(("name" = String, Path)),
-    responses((status = 204)))]
-pub async fn delete(
-    State(gateway): Shared,
-    meant: Meant,
-    Caller(grant): Caller,
-    Name(name): Name,
-) -> Result<StatusCode> {
-    let deletion = async {
-        let row = match gateway.lookup(&grant, &name, meant).await {
-            // A client that repeats an unanswered deletion takes this for its success, so it must be as durable.
-            Err(absent) if absent.status == StatusCode::NOT_FOUND => return Ok(Err(absent)),
-            row => row?,
-        };
-        // Its computes can report nothing afterwards.
-        let row = gateway.read_meters(row).await?;
-        let applied = gateway.propose(&Command::Delete { database: row.id }).await?;
-        if applied.row.as_ref().is_some_and(|after| !after.deleted) {
-            applied.verdict?;
-        }
-        gateway.routes.forget_database(&row.name);
-        gateway.announce(&row, applied.row).await;
-        Ok(Ok(()))
-    };
-    gateway.durably(deletion).await??;
-    Ok(StatusCode::NO_CONTENT)
 }

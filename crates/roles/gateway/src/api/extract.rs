@@ -75,12 +75,14 @@ impl<S: Sync + Send> FromRequestParts<S> for Name {
     }
 }
 
-/// It must be taken before anything that can wait.
+/// It must be taken before anything that can wait, so the audit log leaves it in the request.
 impl<S: Sync + Send> FromRequestParts<S> for Meant {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
-        let Some(given) = parts.headers.get(DATABASE_ID) else { return Ok(Self::now()) };
+        let Some(given) = parts.headers.get(DATABASE_ID) else {
+            return Ok(parts.extensions.get().copied().unwrap_or_else(Self::now));
+        };
         let id = given.to_str().ok().and_then(|text| text.parse().ok());
         id.map(Self::Exactly)
             .ok_or_else(|| Failure::bad_request(format_args!("{DATABASE_ID} must be a database's `id`")))
@@ -110,11 +112,7 @@ impl<T: DeserializeOwned> FromRequest<Arc<Gateway>> for Input<T> {
 
     async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Result<Self> {
         let token = bearer(request.headers()).to_owned();
-        let body = gateway
-            .bodies
-            .read(Payer::default(), Lingering::new(request.into_body()), BODY_BYTES_MAX)
-            .await
-            .map_err(|it| it.failure)?;
+        let body = read_body(gateway, request.into_body()).await?;
         // A body can be held back until long after its head was let in.
         gateway.authority.authenticate(&token).await?;
         let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii();
@@ -149,6 +147,10 @@ impl<'de> Deserialize<'de> for Time {
         })?;
         Ok(Self(Timestamp(time.as_millisecond().max(0) as u64)))
     }
+}
+
+pub(super) async fn read_body(gateway: &Gateway, body: axum::body::Body) -> Result<bytes::Bytes> {
+    gateway.bodies.read(Payer::default(), Lingering::new(body), BODY_BYTES_MAX).await.map_err(|it| it.failure)
 }
 
 pub fn rfc3339(time: Timestamp) -> String {

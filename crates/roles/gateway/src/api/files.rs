@@ -64,6 +64,7 @@ pub struct ImportSettings {
     idle_timeout_ms: Option<u64>,
     history_ms: Option<u64>,
     concurrent_transactions: Option<bool>,
+    delete_protection: Option<bool>,
     /// For the admin: the team that will own it.
     team: Option<String>,
 }
@@ -89,8 +90,14 @@ pub async fn import(
 ) -> Result<(StatusCode, Json<ImportedDatabase>)> {
     let body = Lingering::new(body);
     let (Caller(grant), Name(name)) = (caller?, name?);
-    let Query(ImportSettings { idle_timeout_ms, history_ms, concurrent_transactions, team }) = settings?;
-    let settings = SettingsChange { idle_timeout_ms, history_ms, concurrent_transactions };
+    let Query(ImportSettings {
+        idle_timeout_ms,
+        history_ms,
+        concurrent_transactions,
+        delete_protection,
+        team,
+    }) = settings?;
+    let settings = SettingsChange { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection };
     let row = gateway.new_row(&grant, name, team, settings).await?;
     gateway.check_name_is_free(&row.name).await?;
     let (row, notes) = gateway.to_the_end(gateway.clone().import(grant.clone(), row, body)).await?;

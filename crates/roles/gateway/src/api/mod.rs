@@ -1,7 +1,9 @@
 //! The management API. Each handler carries its own OpenAPI description, so the two can't drift apart.
 
+mod audit;
 mod create;
 mod databases;
+mod deletion;
 mod extract;
 mod files;
 mod history;
@@ -48,7 +50,11 @@ struct Description;
 pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(databases::list, create::create))
-        .routes(routes!(databases::show, databases::configure, databases::delete))
+        .routes(routes!(databases::show, databases::configure, deletion::delete))
+        .routes(routes!(deletion::list_deleted))
+        .routes(routes!(deletion::undelete))
+        .routes(routes!(deletion::erase))
+        .routes(routes!(audit::list_calls))
         .routes(routes!(files::import, files::export))
         .routes(routes!(suspend::suspend))
         .routes(routes!(set_aside::reinstate))
@@ -69,6 +75,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
     describe_common_parts(&mut description);
     let description = Bytes::from(description.to_pretty_json()?);
     Ok(router
+        .route_layer(axum::middleware::from_fn_with_state(gateway.clone(), audit::record))
         .route("/api/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], description)))
         .merge(crate::console::router())
         .route("/health", get(health))

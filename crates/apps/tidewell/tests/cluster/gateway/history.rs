@@ -71,7 +71,7 @@ async fn a_branch_or_a_copy_starts_at_any_position_or_time_and_wakes_nothing() {
     }
 
     shop.run("DELETE FROM t").await;
-    api.delete("shop").await;
+    api.erase("shop").await;
     for (database, expected) in derived {
         assert_eq!(state(&database).await, expected, "{}", database.url());
     }
@@ -107,12 +107,12 @@ async fn a_chain_of_ten_and_a_thousand_branches_outlive_their_ancestors() {
         let child = derive(&api, &format!("link-{link}"), json!({"database": parent})).await;
         child.run(&format!("INSERT INTO t VALUES ({link})")).await;
         api.database(&parent).run("DELETE FROM t; VACUUM").await;
-        api.delete(&parent).await;
+        api.erase(&parent).await;
     }
     let twigs = stream::iter(0..1000).map(|twig| format!("twig-{twig}"));
     let twigs = twigs.map(async |name| derive(&api, &name, json!({"database": "link-10"})).await);
     let twigs: Vec<_> = twigs.buffered(16).collect().await;
-    api.delete("link-10").await;
+    api.erase("link-10").await;
     let read = async |twig| assert_eq!(state(twig).await, json!(["0,1,2,3,4,5,6,7,8,9,10", 12]));
     stream::iter(&twigs).for_each_concurrent(16, read).await;
 }

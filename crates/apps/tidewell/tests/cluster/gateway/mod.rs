@@ -7,6 +7,7 @@ mod crashes;
 mod fail_over;
 mod history;
 mod lost;
+mod mistakes;
 mod operations;
 mod quotas;
 mod revocation;

@@ -1,0 +1,125 @@
+//! Deleted databases that can still be brought back.
+//!
+//! A trashed row is a whole database that can't wake, so its last commits are uploaded as ever. It keeps its name until its
+//! computes have stopped, since one could otherwise answer for a later database of that name. It is deleted for good when
+//! its history window has passed. Its bytes count against no quota, but a team's trash holds no more than that quota.
+
+use tidewell_core::{DatabaseId, Timestamp};
+use tidewell_wire::catalog::Refusal;
+use tidewell_wire::trash::{ListTrash, Trashed};
+
+use crate::entry::Grave;
+use crate::op::{Machine, Verdict, require};
+use crate::read::PAGE_MAX;
+use crate::table::collect_from;
+use crate::{Entry, Table, TableMut, keys, ledger, read};
+
+/// Bounds the work of one command. The next deletion goes on.
+const EVICTIONS_MAX: usize = 16;
+
+pub fn trashed(table: &impl Table, id: DatabaseId) -> Option<Trashed> {
+    let entry = read::entry(table, id)?;
+    let Some(Grave::Trashed { at, until, .. }) = entry.grave else { return None };
+    Some(Trashed { row: entry.row, at, until })
+}
+
+pub fn list_trash(table: &impl Table, ListTrash { team, name, after, limit }: &ListTrash) -> Vec<Trashed> {
+    let prefix = keys::trash_named(team.as_deref(), name.as_deref());
+    let from =
+        after.as_ref().map(|(name, id)| keys::with_id(&keys::trash_named(team.as_deref(), Some(name)), *id));
+    let (from, limit) = (from.map(keys::after).unwrap_or_default(), PAGE_MAX.min(*limit as usize));
+    let ids = collect_from(table, &prefix, &from, limit, |key, _| keys::last_id(key));
+    ids.into_iter().filter_map(|id| trashed(table, id)).collect()
+}
+
+/// What a team's trashed databases store.
+pub(crate) fn bytes(table: &impl Table, team: &str) -> u64 {
+    table
+        .get(&keys::trash_bytes(team))
+        .map_or(0, |bytes| u64::from_be_bytes(bytes.try_into().expect("it is a u64")))
+}
+
+pub(crate) fn account(table: &mut impl TableMut, team: &str, before: Option<&Entry>, after: Option<&Entry>) {
+    let [old, new] = [before, after]
+        .map(|entry| entry.filter(|it| it.is_trashed()).map_or(0, |it| ledger::stored_bytes(&it.row)));
+    if old != new {
+        table.put(&keys::trash_bytes(team), &(bytes(table, team) + new - old).to_be_bytes());
+    }
+}
+
+impl<T: TableMut> Machine<'_, T> {
+    pub fn trash(&mut self, id: DatabaseId, version: u64) -> Verdict {
+        self.edit(id, |machine, entry| {
+            if entry.require_live().is_err() || entry.is_trashed() {
+                return Ok(());
+            }
+            require(version >= entry.configured)?;
+            entry.require_unprotected()?;
+            let (at, until) =
+                (machine.now, Timestamp(machine.now.0.saturating_add(entry.row.settings.history_ms)));
+            entry.grave = Some(Grave::Trashed { at, until, has_name: true });
+            entry.row.version += 1;
+            Ok(())
+        })?;
+        let row = self.row.clone();
+        if let Some(team) = row.as_ref().and_then(|row| read::team(self.table, row.team.as_ref()?)) {
+            let oldest = keys::trash_by_age(&team.name, None);
+            for other in
+                collect_from(self.table, &oldest, &oldest, EVICTIONS_MAX, |key, _| keys::last_id(key))
+            {
+                if other != id
+                    && team.quota.stored_bytes.is_some_and(|quota| bytes(self.table, &team.name) > quota)
+                {
+                    self.delete(other)?;
+                }
+            }
+        }
+        self.row = row;
+        Ok(())
+    }
+
+    pub fn undelete(&mut self, id: DatabaseId, trashed_at: Timestamp, name: String) -> Verdict {
+        self.edit(id, |machine, entry| {
+            let Some(Grave::Trashed { at, .. }) = entry.grave else {
+                return entry.require_live().and(require(entry.row.name == name));
+            };
+            entry.require_live()?;
+            require(at == trashed_at)?;
+            if read::lookup(machine.table, &name).is_some_and(|other| other.row.id != id) {
+                return Err(Refusal::NameTaken);
+            }
+            (entry.grave, entry.row.name) = (None, name);
+            entry.row.version += 1;
+            // So that a late copy of the deletion is refused.
+            entry.configured = entry.row.version;
+            ledger::admit_database(machine.table, entry)
+        })
+    }
+}
+
+impl Entry {
+    pub fn is_trashed(&self) -> bool {
+        matches!(self.grave, Some(Grave::Trashed { .. }))
+    }
+
+    pub(crate) fn trashed_until(&self) -> Option<Timestamp> {
+        if let Some(Grave::Trashed { until, .. }) = self.grave {
+            Some(until).filter(|_| !self.deleting)
+        } else {
+            None
+        }
+    }
+
+    pub(crate) fn require_unprotected(&self) -> Verdict {
+        if self.row.settings.delete_protection { Err(Refusal::Protected) } else { Ok(()) }
+    }
+
+    pub(crate) fn trash_keys(&self) -> Vec<Vec<u8>> {
+        let Some(Grave::Trashed { at, .. }) = self.grave else { return Vec::new() };
+        let (team, name) = (self.row.team.as_deref(), Some(self.row.name.as_str()));
+        let by_age = team.map(|team| keys::trash_by_age(team, Some(at)));
+        let prefixes =
+            [keys::trash_named(None, name), keys::trash_named(team, name)].into_iter().chain(by_age);
+        prefixes.map(|prefix| keys::with_id(&prefix, self.row.id)).collect()
+    }
+}

@@ -1,0 +1,198 @@
+//! Deleting databases, and bringing them back.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tidewell_wire::catalog::Command;
+use tidewell_wire::row::Row;
+use tidewell_wire::trash::{ListTrash, ReadTrashed, Trashed};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Shared;
+use super::databases::{DatabaseDetail, size_bytes};
+use super::extract::{Caller, Input, Name, Query, page_length, rfc3339};
+use super::state::computes_of;
+use crate::auth::Grant;
+use crate::failure::{Failure, Result};
+use crate::gateway::Gateway;
+use crate::names::check_name;
+use crate::routing::{Backoff, Meant};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Deletion {
+    /// Delete it for good at once.
+    erase: Option<bool>,
+}
+
+/// Delete a database
+///
+/// It can be undeleted for as long as its history window. Its branches live on.
+#[utoipa::path(delete, path = "/api/v1/databases/{name}", params(("name" = String, Path), Deletion),
+    responses((status = 204)))]
+pub async fn delete(
+    State(gateway): Shared,
+    meant: Meant,
+    Caller(grant): Caller,
+    Name(name): Name,
+    Query(Deletion { erase }): Query<Deletion>,
+) -> Result<StatusCode> {
+    let deletion = async {
+        let row = match gateway.lookup(&grant, &name, meant).await {
+            // A client that repeats an unanswered deletion takes this for its success, so it must be as durable.
+            Err(absent) if absent.status == StatusCode::NOT_FOUND => return Ok(Err(absent)),
+            row => row?,
+        };
+        if erase == Some(true) || row.settings.history_ms == 0 {
+            gateway.erase(row).await?;
+        } else {
+            gateway.trash(row).await?;
+        }
+        Ok(Ok(()))
+    };
+    gateway.durably(deletion).await??;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+impl Gateway {
+    async fn erase(&self, row: Row) -> Result<()> {
+        // Its computes can report nothing afterwards.
+        let row = self.read_meters(row).await?;
+        let applied = self.propose(&Command::Delete { database: row.id }).await?;
+        if applied.row.as_ref().is_some_and(|after| !after.deleted) {
+            applied.verdict?;
+        }
+        self.routes.forget_database(&row.name);
+        self.announce(&row, applied.row).await;
+        Ok(())
+    }
+
+    async fn trash(&self, row: Row) -> Result<()> {
+        let (id, name) = (row.id, row.name);
+        let mut row = self.command(&Command::Trash { database: id, version: row.version }).await?;
+        let backoff = Backoff::new(self.hold_time());
+        // The catalog's leader has its computes stopped, and it can't wake again.
+        while row.as_ref().is_some_and(|row| computes_of(row).next().is_some()) {
+            let unknown =
+                || Failure::outcome_unknown("the database will be deleted once its compute has stopped");
+            if !backoff.pause().await {
+                return Err(unknown());
+            }
+            row = self.node.catalog.call(&ReadTrashed(id)).await.map_err(|_| unknown())?.map(|it| it.row);
+        }
+        self.routes.forget_database(&name);
+        Ok(())
+    }
+
+    async fn trashed(&self, grant: &Grant, id: &str) -> Result<Trashed> {
+        let absent = || Failure::not_found(format_args!("there is no deleted database with the id {id:?}"));
+        let found = self.node.catalog.call(&ReadTrashed(id.trim().parse().map_err(|_| absent())?)).await?;
+        found.filter(|it| grant.check(&it.row.name, &(&it.row).into()).is_ok()).ok_or_else(absent)
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeletedListing {
+    /// Only those that had this name.
+    name: Option<String>,
+    /// The `next` of the page before.
+    after: Option<String>,
+    /// 100 by default, and at most 1,000.
+    limit: Option<u32>,
+    /// For the admin: only this team's.
+    team: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct DeletedList {
+    deleted: Vec<Deleted>,
+    next: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Deleted {
+    name: String,
+    id: String,
+    team: Option<String>,
+    size_bytes: u64,
+    #[schema(format = DateTime)]
+    deleted_at: String,
+    /// Until then it can be undeleted.
+    #[schema(format = DateTime)]
+    erased_at: String,
+}
+
+/// List the deleted databases that can be brought back
+#[utoipa::path(get, path = "/api/v1/deleted", params(DeletedListing), responses((status = 200, body = DeletedList)))]
+pub async fn list_deleted(
+    State(gateway): Shared,
+    Caller(grant): Caller,
+    Query(DeletedListing { name, after, limit, team }): Query<DeletedListing>,
+) -> Result<Json<DeletedList>> {
+    let parse =
+        |after: String| after.split_once('.').and_then(|(name, id)| Some((name.into(), id.parse().ok()?)));
+    let after =
+        after.map(|it| parse(it).ok_or_else(|| Failure::bad_request("after must be a page's `next`")));
+    let length = page_length(limit)?;
+    let list =
+        ListTrash { team: grant.acting_for(team)?, name, after: after.transpose()?, limit: length + 1 };
+    let mut found = gateway.node.catalog.call(&list).await?;
+    let has_more = found.drain(found.len().min(length as usize)..).count() > 0;
+    let next = found.last().filter(|_| has_more).map(|last| format!("{}.{}", last.row.name, last.row.id));
+    let describe = |Trashed { row, at, until }| Deleted {
+        id: row.id.to_string(),
+        size_bytes: size_bytes(&row, row.page_count),
+        deleted_at: rfc3339(at),
+        erased_at: rfc3339(until),
+        name: row.name,
+        team: row.team,
+    };
+    Ok(Json(DeletedList { deleted: found.into_iter().map(describe).collect(), next }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Undeletion {
+    /// Another name, if its own has been taken.
+    name: Option<String>,
+}
+
+/// Bring a deleted database back, with its commits, history, settings and tokens
+#[utoipa::path(post, path = "/api/v1/deleted/{id}/undelete", params(("id" = String, Path)),
+    request_body = Option<Undeletion>, responses((status = 200, body = DatabaseDetail)))]
+pub async fn undelete(
+    State(gateway): Shared,
+    Caller(grant): Caller,
+    Path(id): Path<String>,
+    Input(Undeletion { name }): Input<Undeletion>,
+) -> Result<Json<DatabaseDetail>> {
+    let Trashed { row, at, .. } = gateway.trashed(&grant, &id).await?;
+    let name = name.unwrap_or_else(|| row.name.clone());
+    check_name(&name)?;
+    // A rebuild that lacked this would erase the database later, with whatever had been committed since.
+    let command = Command::Undelete { database: row.id, trashed_at: at, name };
+    let row = gateway.durably(gateway.command(&command)).await?.unwrap_or(row);
+    Ok(DatabaseDetail::new(row.into(), &grant))
+}
+
+/// Erase a deleted database now
+#[utoipa::path(delete, path = "/api/v1/deleted/{id}", params(("id" = String, Path)), responses((status = 204)))]
+pub async fn erase(
+    State(gateway): Shared,
+    Caller(grant): Caller,
+    Path(id): Path<String>,
+) -> Result<StatusCode> {
+    let erasure = async {
+        match gateway.trashed(&grant, &id).await {
+            Ok(trashed) => gateway.erase(trashed.row).await.map(Ok),
+            Err(absent) if absent.status == StatusCode::NOT_FOUND => Ok(Err(absent)),
+            Err(failure) => Err(failure),
+        }
+    };
+    gateway.durably(erasure).await??;
+    Ok(StatusCode::NO_CONTENT)
+}
