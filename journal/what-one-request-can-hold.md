@@ -21,3 +21,9 @@ a part of up to 1 MiB. Charging every part to the budget would let two greedy te
 draws on the budget. Parts under 4 KiB stay free, since losing a write's answer turns it into `OUTCOME_UNKNOWN`.
 
 **Still bounded only by the limit on connections.** One part of an answer on each HTTP connection, and on each socket about 8 MiB of requests and 6 MiB of answers.
+
+## A WebSocket's buffers
+
+tungstenite's two buffers grow to the largest message and never shrink: 500 idle sockets that had each sent 1 MB and read 4 MB held 2.2 GiB. Sending in fragments would mend only one of them.
+tokio-websockets and fastwebsockets keep their read buffers too, as far as we know, and soketto can't choose a close code; none was tried. So the library's end is made afresh on the same connection after any message over 32 KiB.
+It can't hand back what it has read of the next message, so a small reader beneath it follows the frames' headers and keeps those bytes.
