@@ -255,7 +255,7 @@ mod tests {
     fn settings_read_their_first_version_and_their_own() {
         for idle_timeout_ms in [None, Some(0), Some(30_000)] {
             let first = append_postcard(&(idle_timeout_ms, 77_u64), Vec::new());
-            let plain = Settings { idle_timeout_ms, history_ms: 77, concurrent_transactions: false };
+            let plain = Settings { idle_timeout_ms, history_ms: 77, ..Settings::default() };
             assert_eq!(postcard::from_bytes(&first), Ok(plain.clone()));
             let concurrent = Settings { concurrent_transactions: true, ..plain };
             assert_eq!(postcard::from_bytes(&append_postcard(&concurrent, Vec::new())), Ok(concurrent));

@@ -79,7 +79,7 @@ async fn parts_cost_no_round_while_there_is_slack_and_few_bytes_otherwise() {
     let (store, head) = stored().await;
     let parent = Head::open(&store.with_own_cache().background(), ID, &head).await.unwrap();
     let child = branch(&parent, Position(0), DatabaseId(2)).await.unwrap();
-    for (database, head) in [(ID, &head), (DatabaseId(2), &child)] {
+    for (database, head) in [(ID, &head), (DatabaseId(2), &child.0)] {
         let with_slack = costs(&store, database, head).await.unwrap();
         assert!(matches!(with_slack[..], [(1, _), (1, _), (2, _)]), "{with_slack:?}");
     }

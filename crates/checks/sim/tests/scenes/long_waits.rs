@@ -102,7 +102,7 @@ async fn upload_after_the_last_listing(scene: Scene, field: &str) {
     }
     lab.pause(frozen);
     lab.store_faults(json!({"put_bytes_per_s": null})).await;
-    api.delete("shop").await;
+    api.erase("shop").await;
     eventually("its objects are deleted", async || keys(lab, "db").await.is_empty()).await;
     // Until the last listing, which is over in about 11 s.
     sleep_ms(14_000).await;
