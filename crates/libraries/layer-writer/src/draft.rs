@@ -132,11 +132,15 @@ impl Draft {
         let log: Vec<_> =
             self.epoch.log.iter().filter(|(end, _)| end.position > start.position).copied().collect();
         let until = log.last().map_or(start, |&(end, _)| end);
-        let closed = std::mem::replace(&mut self.epoch, Epoch { start, snapshot: None, log });
+        let stored =
+            self.epoch.snapshot.filter(|at| at.object == self.id && Arc::ptr_eq(&snapshot, &self.snapshot));
+        let closed = std::mem::replace(&mut self.epoch, Epoch { start, snapshot: stored, log });
         self.ledger.close(closed, self.snapshot.own_packs().map(|pack| pack.id), until);
         self.closed_an_epoch = true;
         self.inline_chunks.clear();
-        self.restate(snapshot);
+        if stored.is_none() {
+            self.restate(snapshot);
+        }
     }
 
     /// A restore uses old packs again, and the ledger must have each one's whole story in one place.

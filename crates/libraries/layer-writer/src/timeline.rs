@@ -9,6 +9,8 @@
 //!
 //! A checkpoint may be made beside uploads of records, which then run past it. It waits until an upload takes it in.
 
+mod restores;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -279,6 +281,15 @@ impl Timeline {
             None => Draft::first(self.shelf.clone(), upload.generation, Point::default(), Position(0)),
         };
         let base = self.base().await?;
+        let run = {
+            let state = self.state.lock();
+            let may_fold = upload.depth != Depth::Log && state.ready.is_none();
+            restores::run(state.closed.iter().filter(|_| may_fold), epoch.end().position)
+        };
+        if !run.is_empty() {
+            self.add_restores(&mut draft, base, &run, &upload).await?;
+            return draft.finish(upload.retention).await;
+        }
 
         let (open, unuploaded_bytes) = {
             let state = self.state.lock();

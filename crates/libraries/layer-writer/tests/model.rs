@@ -359,9 +359,15 @@ impl World {
         let (newest, _) = self.databases[at].newest();
         match (self.rng.random_range(0..100), self.pinnable(at)) {
             (0..2, Some(target)) => {
-                self.databases[at].pins.push((target, Some(newest.next())));
-                let pages = self.databases[at].states[&target].1.clone();
-                self.append(at, Body::Restore { target, pin: PinId(0) }, pages).await;
+                for again in 0..self.rng.random_range(1..4) {
+                    if again > 0 && self.rng.random() {
+                        self.commit(at, false).await;
+                    }
+                    let next = self.databases[at].newest().0.next();
+                    self.databases[at].pins.push((target, Some(next)));
+                    let pages = self.databases[at].states[&target].1.clone();
+                    self.append(at, Body::Restore { target, pin: PinId(0) }, pages).await;
+                }
             }
             (2..4, Some(position)) if self.databases.len() < 4 => self.fork(at, position).await,
             (4..8, Some(position)) => self.check_all(at, position).await,

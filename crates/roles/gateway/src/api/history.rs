@@ -13,7 +13,7 @@ use tidewell_core::{DatabaseId, PinId, Position, Timestamp};
 use tidewell_layer_reader::{Head, Store};
 use tidewell_transfer as transfer;
 use tidewell_wire::Call;
-use tidewell_wire::catalog::{Command, Refusal};
+use tidewell_wire::catalog::{Command, ReadPins, Refusal};
 use tidewell_wire::compute::{OUTSIDE_HISTORY, Restore, Target, Token};
 use tidewell_wire::page::{FindTime, Flush, PageError};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
@@ -27,6 +27,9 @@ use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::{Destination, Errand, Meant};
+
+/// A branch, an export or a suspend waits for the upload of every restore before it.
+const RESTORES_WAITING_MAX: usize = 16;
 
 #[derive(Clone, Copy)]
 pub enum Point {
@@ -288,6 +291,14 @@ pub async fn restore(
         return Err(Failure::bad_request("give the position or the timestamp to restore"));
     }
     let _turn = gateway.history_turn(&grant).await?;
+    let pins = gateway.node.catalog.call(&ReadPins(row.id)).await?;
+    let mut row = row;
+    if pins.iter().filter(|pin| matches!(pin.purpose, PinPurpose::Restore { .. })).count()
+        >= RESTORES_WAITING_MAX
+    {
+        let present = gateway.confirm(row).await?;
+        row = gateway.upload(present.row, present.inspection.position).await?;
+    }
     gateway.at_point(row, point, |pinned| gateway.restore(pinned, &grant)).await.map(Json)
 }
 

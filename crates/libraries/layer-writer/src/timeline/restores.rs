@@ -1,0 +1,69 @@
+//! Uploads a run of restores in one head, so that a test suite that restores after each test can't outrun the store.
+//!
+//! The records just before a restore get no checkpoint, since nothing will be built on them, and restores to one
+//! position share a snapshot.
+
+use std::sync::Arc;
+
+use tidewell_core::Position;
+use tidewell_layer_format::Result;
+use tidewell_layer_reader::{Reader, Snapshot, Span};
+
+use super::{Timeline, Upload};
+use crate::draft::Draft;
+
+/// These bound what the head holds for history alone, which the next wake reads too.
+const RECORD_BYTES_MAX: usize = 1 << 20;
+const SNAPSHOTS_MAX: usize = 4;
+
+/// The first of `closed` that can go up together, of which the last is a restore.
+pub(super) fn run<'a>(closed: impl Iterator<Item = &'a Span>, uploaded: Position) -> Vec<Span> {
+    let (mut run, mut length, mut bytes, mut targets) = (Vec::new(), 0, 0, Vec::new());
+    for span in closed {
+        match span {
+            Span::Records(records) if run.len() == length => bytes += records.memory_bytes(),
+            Span::Restore(_, target) if target.point.position <= uploaded => {
+                targets.push(target.point.position);
+                targets.dedup();
+                if targets.len() > SNAPSHOTS_MAX || bytes > RECORD_BYTES_MAX && length > 0 {
+                    break;
+                }
+                length = run.len() + 1;
+            }
+            _ => break,
+        }
+        run.push(span.clone());
+    }
+    run.truncate(length);
+    run
+}
+
+impl Timeline {
+    pub(super) async fn add_restores(
+        &self,
+        draft: &mut Draft,
+        base: Reader,
+        run: &[Span],
+        upload: &Upload<'_>,
+    ) -> Result<()> {
+        let last = run.last().expect("a run ends with a restore").end().position;
+        let mut chunks =
+            self.state.lock().chunks(self.shelf.database, last, usize::MAX).into_iter().peekable();
+        let mut made: Option<(Position, Arc<Snapshot>)> = None;
+        draft.unbind_all().await?;
+        for span in run {
+            while let Some((end, chunk)) = chunks.next_if(|(end, _)| end.position <= span.end().position) {
+                draft.push_chunk(end, chunk.encode_with_room());
+            }
+            if let Span::Restore(point, target) = span {
+                let snapshot = match made.filter(|(position, _)| *position == target.point.position) {
+                    Some((_, snapshot)) => snapshot,
+                    None => Box::pin(self.fold(base.clone(), span, upload)).await?,
+                };
+                draft.begin_epoch(*point, snapshot.clone());
+                made = Some((target.point.position, snapshot));
+            }
+        }
+        Ok(())
+    }
+}
