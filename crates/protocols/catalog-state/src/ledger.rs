@@ -94,9 +94,6 @@ pub(crate) fn admit_database(table: &impl Table, entry: &Entry) -> Verdict {
 }
 
 pub fn admit_wake(table: &impl Table, entry: &Entry) -> Verdict {
-    if entry.is_trashed() {
-        return Err(Refusal::NotFound);
-    }
     let team = entry.row.team.as_ref().filter(|_| !entry.is_awake()).and_then(|name| read::team(table, name));
     team.map_or(Ok(()), |team| within(&team, team.quota.awake, team.totals.awake + 1, "awake databases"))
 }

@@ -92,6 +92,10 @@ impl<T: TableMut> Machine<'_, T> {
         self.edit(id, |machine, entry| {
             if entry.require_live().is_ok() {
                 entry.require_unprotected()?;
+                if entry.is_trashed() && !entry.pinned {
+                    // Or they would count against the quota again, for the few seconds that they last.
+                    entry.row.head.iter_mut().for_each(|head| head.stored_bytes = 0);
+                }
                 entry.delete();
                 machine.have_trimmed(entry);
             }
@@ -106,6 +110,7 @@ impl<T: TableMut> Machine<'_, T> {
         match change {
             Change::Wake { owner, segment, page_server } => {
                 require(entry.row.owner.is_none() && segment.first == entry.row.position.next())?;
+                entry.require_untrashed()?;
                 ledger::admit_wake(self.table, entry)?;
                 entry.row.term = term.next();
                 entry.row.owner = Some(owner);
@@ -184,6 +189,7 @@ impl<T: TableMut> Machine<'_, T> {
     ) -> Verdict {
         entry.require_live()?;
         if !entry.row.replicas.contains(&replica) {
+            entry.require_untrashed()?;
             require(version > entry.replica_left)?;
             ledger::admit_wake(self.table, entry)?;
             // A compute runs one replica of a database, so an earlier registration of its own is a leftover.
@@ -224,9 +230,7 @@ impl Entry {
 
     pub(crate) fn configure(&mut self, version: u64, settings: Settings) -> Verdict {
         self.require_live()?;
-        if self.is_trashed() {
-            return Err(Refusal::NotFound);
-        }
+        self.require_untrashed()?;
         if version < self.configured {
             return require(self.row.settings == settings);
         }

@@ -110,6 +110,10 @@ impl Entry {
         }
     }
 
+    pub(crate) fn require_untrashed(&self) -> Verdict {
+        if self.is_trashed() { Err(Refusal::NotFound) } else { Ok(()) }
+    }
+
     pub(crate) fn require_unprotected(&self) -> Verdict {
         if self.row.settings.delete_protection { Err(Refusal::Protected) } else { Ok(()) }
     }

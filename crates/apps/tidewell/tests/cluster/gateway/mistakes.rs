@@ -59,7 +59,7 @@ async fn a_deleted_database_is_erased_on_request_at_the_end_of_its_window_or_for
         team(&admin, json!({"name": "red", "quota": {"databases": 1, "stored_bytes": 5_000_000}})).await;
     let mut ids = Vec::new();
     for name in ["a", "b", "c"] {
-        red.create(name).await.run("CREATE TABLE t AS SELECT randomblob(2000000)").await;
+        red.create(name).await.run("CREATE TABLE t AS SELECT randomblob(1000000)").await;
         red.suspend(name).await;
         ids.push(delete(&red, name).await);
     }

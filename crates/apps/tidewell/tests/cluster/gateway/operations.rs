@@ -23,7 +23,8 @@ async fn every_described_call_exists_needs_a_token_and_is_in_the_manual() {
                 "AUTH_JWT_MISSING",
             );
             assert!(
-                manual.contains(&format!("`{method} {}", path.replace("{name}", "NAME"))),
+                manual
+                    .contains(&format!("`{method} {}", path.replace("{name}", "NAME").replace("{id}", "ID"))),
                 "{method} {path}"
             );
             assert!(ids.insert(operation["operationId"].to_string()));
