@@ -125,3 +125,9 @@ So those from before the first head stay until the database is written again or 
 **A branch whose pin had lapsed.** A gateway's pin lapses if it is frozen, or its clock is far behind. `Create` then checked only that the position was still in the history, which it can be under
 a newer checkpoint, after the packs that the branch names have become garbage. Pinning again would only have narrowed the gap. Now the command that announces a branch makes its pins and answers with
 the head to use, and the pins go only with the tombstone, after which `Create` is refused. A copy needs no such care, since it fails on a pack that is gone, and a restore is resolved under a pin of its own.
+
+## Restores in a row
+
+A test suite that resets its database after each test made 150 restores in seconds. Each took two heads, one for the test's own commit and one for the restore, so the next branch waited 90 s.
+Making restores wait would have passed that 90 s on to the suite. But nothing is built on the records just before a restore, so they need no checkpoint, and restores to one position can share a snapshot.
+One head now takes a whole run, and a restore waits only while 16 are unuploaded. On a busy machine and a debug build, the 150 tests took 9.4 s and the branch 0.6 s. The two changes were not measured apart.

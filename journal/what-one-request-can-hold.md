@@ -26,4 +26,4 @@ draws on the budget. Parts under 4 KiB stay free, since losing a write's answer 
 
 tungstenite's two buffers grow to the largest message and never shrink: 500 idle sockets that had each sent 1 MB and read 4 MB held 2.2 GiB. Sending in fragments would mend only one of them.
 tokio-websockets and fastwebsockets keep their read buffers too, as far as we know, and soketto can't choose a close code; none was tried. So the library's end is made afresh on the same connection after any message over 32 KiB.
-It can't hand back what it has read of the next message, so a small reader beneath it follows the frames' headers and keeps those bytes.
+It can't hand back what it has read of the next message, so a small reader beneath it follows the frames' headers and keeps those bytes. The same 500 sockets now add 60 MiB (one run, debug build).
