@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Clue, DatabaseId, HeadRef, Loans, PageNo, PageSize, Position, ReadClass, Reads, Timestamp};
+use tidewell_core::{
+    Clue, DatabaseId, HeadRef, Loans, PageNo, PageSize, Position, ReadClass, Reads, Timestamp,
+};
 
 use crate::Notice;
 use crate::row::Row;
