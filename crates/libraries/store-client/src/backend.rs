@@ -85,7 +85,7 @@ pub(crate) struct Page {
 #[derive(Default)]
 pub(crate) struct Payload {
     pub pieces: Vec<Bytes>,
-    pub hash: OnceCell<String>,
+    pub hash: OnceCell<[u8; 32]>,
 }
 
 impl Payload {

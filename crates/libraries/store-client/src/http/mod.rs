@@ -61,13 +61,18 @@ async fn patiently<T>(patience: Duration, io: impl Future<Output = std::io::Resu
 /// Sends a request, which is its head and then its body.
 pub(crate) async fn send(
     pool: &Arc<Pool>,
-    head: &str,
+    request: http::Request<()>,
     body: &[Bytes],
     patience: Duration,
 ) -> Attempt<Answer> {
+    let mut head = format!("{} {} HTTP/1.1\r\n", request.method(), request.uri());
+    for (name, value) in request.headers() {
+        head.extend([name.as_str(), ": ", value.to_str().map_err(malformed)?, "\r\n"]);
+    }
+    head.push_str("\r\n");
     let connection = pool.take(patience).await?;
     let mut exchange = Exchange { pool: pool.clone(), connection, patience, ahead: Vec::new() };
-    match exchange.write(head, body).await {
+    match exchange.write(&head, body).await {
         Ok(()) => exchange.read_head().await,
         Err(Fault::Silent) => Err(Fault::Silent),
         // A store may refuse an upload, and hang up, before it has all of it.

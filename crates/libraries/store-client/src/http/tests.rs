@@ -1,3 +1,4 @@
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
@@ -11,10 +12,12 @@ async fn listen() -> (TcpListener, Arc<Pool>) {
     (listener, pool)
 }
 
-/// The request is one byte.
 async fn answer(socket: &mut TcpStream, pieces: impl IntoIterator<Item = &[u8]>, gap: Duration) {
     socket.set_nodelay(true).unwrap();
-    socket.read_u8().await.unwrap();
+    let mut request = Vec::new();
+    while !request.ends_with(b"\r\n\r\n") {
+        request.push(socket.read_u8().await.unwrap());
+    }
     for piece in pieces {
         socket.write_all(piece).await.unwrap();
         tokio::time::sleep(gap).await;
@@ -22,7 +25,7 @@ async fn answer(socket: &mut TcpStream, pieces: impl IntoIterator<Item = &[u8]>,
 }
 
 async fn fetch(pool: &Arc<Pool>) -> Attempt<Vec<u8>> {
-    send(pool, "?", &[], PATIENCE).await?.bytes().await
+    send(pool, http::Request::default(), &[], PATIENCE).await?.bytes().await
 }
 
 #[tokio::test]
@@ -88,7 +91,7 @@ async fn a_discarded_body_leaves_its_connection_fit_for_the_next_request() {
         socket
     };
     let ask = async {
-        Box::new(send(&pool, "?", &[], PATIENCE).await.unwrap()).discard().await;
+        Box::new(send(&pool, http::Request::default(), &[], PATIENCE).await.unwrap()).discard().await;
         fetch(&pool).await.unwrap()
     };
     assert_eq!(tokio::join!(ask, serve).0, b"next");

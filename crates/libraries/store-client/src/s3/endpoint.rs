@@ -11,8 +11,8 @@ pub(super) struct Endpoint {
     pub pool: Arc<Pool>,
     /// As the `Host` header has it.
     pub host: String,
-    /// What comes before the bucket in a path.
-    pub path: String,
+    /// What comes before the bucket in a URL.
+    pub url: String,
     /// An object's own checksums find damage only after the log has let go of it. So an upload's hash is signed, and
     /// the store refuses one that arrives changed. TLS is no excuse, since it often ends at a proxy. The exception is
     /// plain HTTP within one machine.
@@ -31,10 +31,15 @@ impl Endpoint {
         let usual_port = if is_https { 443 } else { 80 };
         let (bare, port) = (name.trim_matches(['[', ']']), uri.port_u16().unwrap_or(usual_port));
         let is_loopback = bare.parse().map_or(bare == "localhost", |ip: IpAddr| ip.is_loopback());
+        let host = if port == usual_port { name.clone() } else { format!("{name}:{port}") };
         Ok(Self {
             pool: Pool::new(bare, port, is_https)?,
-            host: if port == usual_port { name.clone() } else { format!("{name}:{port}") },
-            path: uri.path().trim_end_matches('/').into(),
+            url: format!(
+                "{}://{host}{}",
+                if is_https { "https" } else { "http" },
+                uri.path().trim_end_matches('/')
+            ),
+            host,
             signs_uploads: is_https || !is_loopback,
         })
     }
@@ -62,7 +67,7 @@ mod tests {
     #[test]
     fn a_url_may_have_a_path_a_slash_and_its_usual_port() {
         let endpoint = Endpoint::new("HTTP://S3.example:80/storage/s3/").unwrap();
-        assert_eq!([endpoint.host, endpoint.path], ["s3.example", "/storage/s3"]);
+        assert_eq!([endpoint.host, endpoint.url], ["s3.example", "http://s3.example/storage/s3"]);
         assert!(Endpoint::new("s3.example:9000").is_err());
     }
 }

@@ -4,24 +4,23 @@
 //! then goes to the endpoint that its database's id picks.
 
 mod endpoint;
-mod sign;
 mod xml;
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
 use std::ops::Range;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use data_encoding::{BASE64, HEXLOWER};
+use data_encoding::BASE64;
 use futures::future::try_join_all;
 use md5::Md5;
+use object_store::aws::{AwsAuthorizer, AwsCredential};
+use object_store::client::HttpRequestBody;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode as encode};
 use sha2::{Digest, Sha256};
 use tidewell_core::{DatabaseId, checksum};
 
 use self::endpoint::Endpoint;
-use self::sign::{Signed, Signer};
 use self::xml::Document;
 use crate::Guard;
 use crate::backend::{Attempt, Backend, Body, Cursor, Fault, Page, Part, Payload};
@@ -29,9 +28,9 @@ use crate::http::{self, Answer};
 
 const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
+const COPY_SOURCE: &str = "x-amz-copy-source";
 const DATABASES: &str = "db/";
-const USER_AGENT: &str = concat!("user-agent: tidewell/", env!("CARGO_PKG_VERSION"), "\r\n");
-const HASH_OF_NOTHING: &str = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+const USER_AGENT: &str = concat!("tidewell/", env!("CARGO_PKG_VERSION"));
 /// Hashing more would hold up other tasks.
 const HASH_IN_PLACE_BYTES_MAX: u64 = 128 << 10;
 /// A store may move a gigabyte before it answers a copy or a completion.
@@ -50,7 +49,8 @@ pub struct Bucket<'a> {
 pub(crate) struct S3 {
     endpoints: Vec<Endpoint>,
     bucket: String,
-    signer: Signer,
+    credential: AwsCredential,
+    region: String,
     guard: Guard,
 }
 
@@ -61,11 +61,8 @@ struct Request<'a> {
     key: &'a str,
     /// The endpoint, for a call on the bucket.
     shard: usize,
-    /// Sorted by name.
     query: &'a [(&'a str, &'a str)],
-    copy_source: Option<&'a str>,
-    /// One that isn't signed, with its CRLF.
-    header: &'a str,
+    header: Option<(&'static str, &'a str)>,
     payload: Option<&'a Payload>,
 }
 
@@ -73,9 +70,13 @@ fn lacks(what: &str) -> Fault {
     Fault::Refused(format!("it answered with success, but without {what}"))
 }
 
-async fn hash(payload: &Payload) -> Attempt<&str> {
+fn unsendable(error: impl std::fmt::Display) -> Fault {
+    Fault::Refused(format!("the request can't be written: {error}"))
+}
+
+async fn hash(payload: &Payload) -> Attempt<&[u8]> {
     let pieces = payload.pieces.clone();
-    let hash = move || HEXLOWER.encode(&pieces.iter().fold(Sha256::new(), Digest::chain_update).finalize());
+    let hash = move || pieces.iter().fold(Sha256::new(), Digest::chain_update).finalize().into();
     let hash = async || match payload.length() {
         ..=HASH_IN_PLACE_BYTES_MAX => Ok(hash()),
         _ => tokio::task::spawn_blocking(hash).await.map_err(|error| Fault::Failed(error.to_string())),
@@ -95,7 +96,12 @@ impl S3 {
         Ok(Self {
             endpoints: bucket.urls.iter().map(|url| Endpoint::new(url)).collect::<anyhow::Result<_>>()?,
             bucket: encode(bucket.name, IN_PATH).to_string(),
-            signer: Signer::new(bucket.access_key, bucket.secret_key, bucket.region),
+            credential: AwsCredential {
+                key_id: bucket.access_key.into(),
+                secret_key: bucket.secret_key.into(),
+                token: None,
+            },
+            region: bucket.region.into(),
             guard,
         })
     }
@@ -106,33 +112,47 @@ impl S3 {
         id.map_or(0, |id| checksum(id.as_bytes()) as usize % self.endpoints.len())
     }
 
+    async fn signed(&self, endpoint: &Endpoint, request: &Request<'_>) -> Attempt<::http::Request<()>> {
+        let Request { method, key, query, header, payload, .. } = *request;
+        let slash = if key.is_empty() { "" } else { "/" };
+        let mut url = format!("{}/{}{slash}{}", endpoint.url, self.bucket, encode(key, IN_PATH));
+        for (index, (name, value)) in query.iter().enumerate() {
+            url.extend(
+                [if index == 0 { "?" } else { "&" }, name, "="].into_iter().chain(encode(value, IN_QUERY)),
+            );
+        }
+        let length = matches!(method, "PUT" | "POST").then(|| payload.map_or(0, Payload::length).to_string());
+        let headers = [("host", &*endpoint.host), ("user-agent", USER_AGENT)].into_iter().chain(header);
+        let headers = headers.chain(length.as_deref().map(|length| ("content-length", length)));
+        let blank = ::http::Request::builder().method(method).uri(url);
+        let unsigned = headers.fold(blank, |request, (name, value)| request.header(name, value));
+        let mut request = unsigned.body(HttpRequestBody::empty()).map_err(unsendable)?;
+        let hash = match payload.filter(|_| endpoint.signs_uploads) {
+            Some(payload) => Some(hash(payload).await?),
+            None => None,
+        };
+        let host = request.headers()["host"].clone();
+        AwsAuthorizer::new(&self.credential, "s3", &self.region)
+            .with_sign_payload(payload.is_none() || endpoint.signs_uploads)
+            .try_authorize(&mut request, hash)
+            .map_err(unsendable)?;
+        // Signing takes the host from the URL, and sending takes it from the header.
+        request.headers_mut().insert("host", host);
+        *request.uri_mut() = request.uri().path_and_query().cloned().map(Into::into).unwrap_or_default();
+        Ok(request.map(drop))
+    }
+
     /// Gives an answer whose status says success.
     async fn send(&self, request: Request<'_>, patience: Duration) -> Attempt<Answer> {
-        let Request { method, key, shard, query, copy_source, header, payload } = request;
+        let Request { method, key, shard, header, payload, .. } = request;
         let endpoint = &self.endpoints[if key.is_empty() { shard } else { self.shard(key) }];
         let is_read = matches!(method, "GET" | "HEAD") && !key.is_empty();
         if !is_read {
             self.guard.pass().await?;
         }
-        let payload_hash = match payload {
-            None => HASH_OF_NOTHING,
-            Some(payload) if endpoint.signs_uploads => hash(payload).await?,
-            Some(_) => "UNSIGNED-PAYLOAD",
-        };
-        let slash = if key.is_empty() { "" } else { "/" };
-        let path = &format!("{}/{}{slash}{}", endpoint.path, self.bucket, encode(key, IN_PATH));
-        let query: Vec<_> =
-            query.iter().map(|(name, value)| format!("{name}={}", encode(value, IN_QUERY))).collect();
-        let signed =
-            Signed { method, host: &endpoint.host, path, query: &query.join("&"), payload_hash, copy_source };
-        let mut head = self.signer.head(&signed, jiff::Timestamp::now());
-        if matches!(method, "PUT" | "POST") {
-            _ = write!(head, "content-length: {}\r\n", payload.map_or(0, Payload::length));
-        }
-        head.extend([USER_AGENT, header, "\r\n"]);
-
         let body = payload.map_or(&[][..], |payload| &payload.pieces);
-        let answer = http::send(&endpoint.pool, &head, body, patience).await?;
+        let answer =
+            http::send(&endpoint.pool, self.signed(endpoint, &request).await?, body, patience).await?;
         let status = answer.status;
         if status < 300 {
             return Ok(answer);
@@ -149,7 +169,9 @@ impl S3 {
         };
         match error.fault(status) {
             // A missing object means damage, and this doesn't.
-            Fault::Missing if error.code == "NoSuchBucket" && (is_read || copy_source.is_some()) => {
+            Fault::Missing
+                if error.code == "NoSuchBucket" && (is_read || matches!(header, Some((COPY_SOURCE, _)))) =>
+            {
                 Err(Fault::Refused("it has no such bucket".into()))
             }
             Fault::Missing => self.guard.pass().await.and(Err(Fault::Missing)),
@@ -174,13 +196,13 @@ impl S3 {
 
     async fn delete_in_one_place(&self, keys: Vec<&String>, patience: Duration) -> Attempt<()> {
         let xml = xml::deletion(&keys);
-        let header = &format!("content-md5: {}\r\n", BASE64.encode(&Md5::digest(&xml)));
+        let digest = BASE64.encode(&Md5::digest(&xml));
         let payload = Some(&Payload::new(vec![xml.into()]));
         let request = Request {
             method: "POST",
             shard: self.shard(keys[0]),
             query: &[("delete", "")],
-            header,
+            header: Some(("content-md5", &digest)),
             payload,
             ..Request::default()
         };
@@ -195,10 +217,9 @@ impl S3 {
 #[async_trait]
 impl Backend for S3 {
     async fn get(&self, key: &str, range: Option<Range<u64>>, patience: Duration) -> Attempt<Box<dyn Body>> {
-        let header =
-            range.as_ref().map(|range| format!("range: bytes={}-{}\r\n", range.start, range.end - 1));
-        let request =
-            Request { method: "GET", key, header: header.as_deref().unwrap_or(""), ..Request::default() };
+        let bytes = range.as_ref().map(|range| format!("bytes={}-{}", range.start, range.end - 1));
+        let header = bytes.as_deref().map(|bytes| ("range", bytes));
+        let request = Request { method: "GET", key, header, ..Request::default() };
         let answer = self.send(request, patience).await?;
         let Range { start, end } = range.unwrap_or(0..u64::MAX);
         let starts_at = if answer.status == 200 { Some(0) } else { answer.range_start };
@@ -268,7 +289,8 @@ impl Backend for S3 {
 
     async fn copy(&self, from: &str, to: &str, patience: Duration) -> Attempt<()> {
         let source = format!("{}/{}", self.bucket, encode(from, IN_PATH));
-        let request = Request { method: "PUT", key: to, copy_source: Some(&source), ..Request::default() };
+        let request =
+            Request { method: "PUT", key: to, header: Some((COPY_SOURCE, &source)), ..Request::default() };
         match self.document(request, patience.max(MOVE_TIME_MAX)).await? {
             Some(Document::Copied {}) => Ok(()),
             _ => Err(lacks("the copy's result")),
