@@ -1,10 +1,14 @@
 //! The connections to one endpoint, and its addresses.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Fuse};
+use hyper::client::conn::http1::{Builder, SendRequest};
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use rustls_platform_verifier::BuilderVerifierExt;
@@ -16,7 +20,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 
-use super::patiently;
+use super::{Outgoing, patiently};
 use crate::backend::{Attempt, Fault};
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
@@ -28,7 +32,16 @@ const TLS_BUFFER_BYTES: usize = 64 << 10;
 /// So that a write's return means that bytes are leaving, and not only that the kernel has room for megabytes.
 const UNSENT_BYTES_MAX: u32 = 512 << 10;
 
-pub(super) type Connection = Either<TcpStream, Box<TlsStream<BufReader<TcpStream>>>>;
+/// Each connection keeps a buffer of up to this size, and a storm has thousands.
+const BUFFER_BYTES_MAX: usize = 64 << 10;
+
+type Socket = Either<TcpStream, Box<TlsStream<BufReader<TcpStream>>>>;
+
+pub(super) struct Connection {
+    pub sender: SendRequest<Outgoing>,
+    /// Moves its bytes while it is polled, and ends when it closes.
+    pub driver: Fuse<BoxFuture<'static, ()>>,
+}
 
 pub(crate) struct Pool {
     host: String,
@@ -51,12 +64,9 @@ struct Addresses {
     found_at: Option<Instant>,
 }
 
-fn is_alive(connection: &Connection) -> bool {
-    let socket = match connection {
-        Either::Left(socket) => socket,
-        Either::Right(tls) => tls.get_ref().0.get_ref(),
-    };
-    socket.try_read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+fn is_alive(connection: &mut Connection) -> bool {
+    (&mut connection.driver).now_or_never();
+    connection.sender.is_ready()
 }
 
 impl Pool {
@@ -76,9 +86,9 @@ impl Pool {
     }
 
     pub(super) async fn take(self: &Arc<Self>, patience: Duration) -> Attempt<Connection> {
-        let kept = std::iter::from_fn(|| self.idle.lock().connections.pop()).find(|(it, _)| is_alive(it));
-        match kept {
-            Some((connection, _)) => Ok(connection),
+        let mut idle = std::iter::from_fn(|| self.idle.lock().connections.pop());
+        match idle.find_map(|(mut it, _)| is_alive(&mut it).then_some(it)) {
+            Some(connection) => Ok(connection),
             // Boxed, since it is rare and a handshake's state would swell every request's future.
             None => Box::pin(self.dial(patience)).await,
         }
@@ -98,7 +108,7 @@ impl Pool {
             let Some(pool) = pool.upgrade() else { return };
             let mut idle = pool.idle.lock();
             idle.connections
-                .retain(|(connection, since)| since.elapsed() < IDLE_TIME && is_alive(connection));
+                .retain_mut(|(connection, since)| since.elapsed() < IDLE_TIME && is_alive(connection));
             idle.is_watched = !idle.connections.is_empty();
             if !idle.is_watched {
                 return;
@@ -107,6 +117,12 @@ impl Pool {
     }
 
     async fn dial(self: &Arc<Self>, patience: Duration) -> Attempt<Connection> {
+        let socket = TokioIo::new(self.open(patience).await?);
+        let (sender, driver) = Builder::new().max_buf_size(BUFFER_BYTES_MAX).handshake(socket).await?;
+        Ok(Connection { sender, driver: driver.map(drop).boxed().fuse() })
+    }
+
+    async fn open(self: &Arc<Self>, patience: Duration) -> Attempt<Socket> {
         let socket = self.connect(patiently(patience, self.addresses()).await?).await?;
         socket.set_nodelay(true)?;
         // After a polite close a connection would keep its port for a minute, of the 28,000 that there are.
