@@ -16,9 +16,11 @@ use futures::future::try_join_all;
 use md5::Md5;
 use object_store::aws::{AwsAuthorizer, AwsCredential};
 use object_store::client::HttpRequestBody;
+use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode as encode};
 use sha2::{Digest, Sha256};
 use tidewell_core::{DatabaseId, checksum};
+use tokio::time::Instant;
 
 use self::endpoint::Endpoint;
 use self::xml::Document;
@@ -31,6 +33,7 @@ const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
 const COPY_SOURCE: &str = "x-amz-copy-source";
 const DATABASES: &str = "db/";
 const USER_AGENT: &str = concat!("tidewell/", env!("CARGO_PKG_VERSION"));
+const SIGNATURE_AGE_MAX: Duration = Duration::from_secs(1);
 /// Hashing more would hold up other tasks.
 const HASH_IN_PLACE_BYTES_MAX: u64 = 128 << 10;
 /// A store may move a gigabyte before it answers a copy or a completion.
@@ -51,6 +54,8 @@ pub(crate) struct S3 {
     bucket: String,
     credential: AwsCredential,
     region: String,
+    /// The last read of an object that was signed. A hedge follows at once, and signing is a fifth of a request's cost.
+    last_read: Mutex<Option<(String, Instant, ::http::Request<()>)>>,
     guard: Guard,
 }
 
@@ -102,6 +107,7 @@ impl S3 {
                 token: None,
             },
             region: bucket.region.into(),
+            last_read: Mutex::default(),
             guard,
         })
     }
@@ -142,6 +148,25 @@ impl S3 {
         Ok(request.map(drop))
     }
 
+    /// The range is left out of the signature, so one serves any read of the object.
+    async fn signed_read(&self, endpoint: &Endpoint, request: &Request<'_>) -> Attempt<::http::Request<()>> {
+        let is_fit =
+            |(key, at, _): &(String, Instant, _)| key == request.key && at.elapsed() < SIGNATURE_AGE_MAX;
+        let kept = self.last_read.lock().take_if(|last| is_fit(last));
+        let mut signed = match kept {
+            Some((.., signed)) => signed,
+            None => {
+                let signed = self.signed(endpoint, &Request { header: None, ..*request }).await?;
+                *self.last_read.lock() = Some((request.key.into(), Instant::now(), signed.clone()));
+                signed
+            }
+        };
+        if let Some((name, value)) = request.header {
+            signed.headers_mut().insert(name, value.try_into().map_err(unsendable)?);
+        }
+        Ok(signed)
+    }
+
     /// Gives an answer whose status says success.
     async fn send(&self, request: Request<'_>, patience: Duration) -> Attempt<Answer> {
         let Request { method, key, shard, header, payload, .. } = request;
@@ -151,8 +176,11 @@ impl S3 {
             self.guard.pass().await?;
         }
         let body = payload.map_or(&[][..], |payload| &payload.pieces);
-        let answer =
-            http::send(&endpoint.pool, self.signed(endpoint, &request).await?, body, patience).await?;
+        let signed = match method {
+            "GET" if is_read => self.signed_read(endpoint, &request).await?,
+            _ => self.signed(endpoint, &request).await?,
+        };
+        let answer = http::send(&endpoint.pool, signed, body, patience).await?;
         let status = answer.status;
         if status < 300 {
             return Ok(answer);
@@ -339,7 +367,7 @@ impl Backend for S3 {
 #[cfg(test)]
 mod tests {
     use tokio::io::AsyncReadExt;
-    use tokio::time::{Instant, pause};
+    use tokio::time::pause;
 
     use super::*;
 
