@@ -54,6 +54,11 @@ pub trait Snapshot: Send + Sync {
 
     /// Says which pages a statement has read or written, without the guesses that were made for it. A scan lists none.
     fn note_statement(&self, _pages: &[PageNo], _writes: bool, _ends_transaction: bool) {}
+
+    /// The pages that have come with others since this was last called, so that their use can be counted.
+    fn take_unasked(&self) -> Vec<PageNo> {
+        Vec::new()
+    }
 }
 
 /// Dropping it releases the lock.

@@ -6,6 +6,7 @@
 mod budget;
 mod cache;
 mod disk;
+mod habits;
 mod head;
 mod head_bytes;
 pub mod large;

@@ -4,55 +4,21 @@
 //! directory is asked. A leader's group is in the table, a leaf's is that of the leader just read, and an overflow
 //! page's is that of the leaf or the overflow page before it.
 
-use std::collections::VecDeque;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, PageNo, PageSize, ReadClass};
 use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Manifest, Result, Sheet, find_in};
 
+use crate::habits::Habits;
 use crate::parts::PartSource;
 use crate::pieces::{load_piece, transfer_piece};
 use crate::usage::{Predictor, Usage};
 use crate::{CacheKey, Cached, Store};
 
-/// How many groups are remembered, so that their other pages are found without the directory.
-const GROUPS_REMEMBERED: usize = 64;
-/// A snapshot's first fetches are a wake's. Keeping those on disk would make a storm compete with the log's syncs.
-const FETCHES_BEFORE_DISK: u32 = 96;
 /// How many groups of a long chain are fetched ahead of its reader. SQLite reads as many in about one round.
 const SEQUELS_AHEAD: usize = 48;
-
-/// What a snapshot's reads have been, since it was loaded.
-#[derive(Default)]
-pub struct Habits {
-    /// The newest first, each with the children of one of its interior pages, if any, in ascending order.
-    recent: Mutex<VecDeque<(GroupKey, Vec<PageNo>)>>,
-    fetches: AtomicU32,
-    /// Absent until a statement has read from it.
-    usage: Mutex<Option<Usage>>,
-}
-
-impl Habits {
-    /// A database that has a new snapshot is no more waking than it was.
-    pub fn go_on_from(&self, earlier: &Self) {
-        self.fetches.store(earlier.fetches.load(Relaxed).min(FETCHES_BEFORE_DISK), Relaxed);
-    }
-
-    fn remember(&self, group: GroupKey, children: Vec<PageNo>) {
-        let mut recent = self.recent.lock();
-        recent.retain(|(other, others)| *other != group || !others.is_empty() && *others != children);
-        recent.truncate(GROUPS_REMEMBERED - 1);
-        recent.push_front((group, children));
-    }
-
-    fn parents_group(&self, page: PageNo) -> Option<GroupKey> {
-        self.recent.lock().iter().find(|(_, children)| children.binary_search(&page).is_ok()).map(|it| it.0)
-    }
-}
 
 /// A manifest in memory.
 pub struct Snapshot {
@@ -126,10 +92,7 @@ impl Reader {
         let found = match self.snapshot.sheet_extent(Sheet::number(page)) {
             None => self.search(bucket, page).await?,
             Some(extent) => match self.store.cache().get::<Sheet>(extent.cache_key(self.database)) {
-                Some(sheet) => {
-                    self.count(|usage| usage.read(extent));
-                    self.search(sheet.home(page, self.size()), page).await?
-                }
+                Some(sheet) => self.search(sheet.home(page, self.size()), page).await?,
                 None => self.search_by_guess(extent, bucket, page).await?,
             },
         };
@@ -151,7 +114,7 @@ impl Reader {
         }
         // A page that no leader names is probably in its bucket, so that is fetched beside the directory.
         self.load_rows(bucket).await?;
-        self.extents(bucket).for_each(|extent| _ = self.predict::<Block>(Predictor::Bucket, extent));
+        self.predict(Predictor::Bucket, bucket);
         let exact = async { self.search(self.sheet(sheet).await?.home(page, self.size()), page).await };
         tokio::select! {
             biased;
@@ -163,7 +126,7 @@ impl Reader {
     /// Looks in the groups that were read lately, as far as they are in memory.
     fn search_recent(&self, page: PageNo) -> Result<Option<Entry>> {
         let cached = |extent: Extent| self.store.cache().get::<Block>(extent.cache_key(self.database));
-        let mut groups: Vec<_> = self.snapshot.habits.recent.lock().iter().map(|recent| recent.0).collect();
+        let mut groups = self.snapshot.habits.groups();
         groups.retain(|&group| self.snapshot.missing_part_for_group(group).is_none());
         let search = |group| {
             let stack: Vec<_> = self.extents(group).map(cached).collect::<Option<_>>()?;
@@ -187,42 +150,29 @@ impl Reader {
 
     async fn prefetch_group(&self, predictor: Predictor, group: GroupKey) -> Result<()> {
         self.load_rows(group).await?;
-        self.extents(group).for_each(|extent| _ = self.predict::<Block>(predictor, extent));
+        self.predict(predictor, group);
         self.stack(group).await.map(drop)
     }
 
     /// Notes a page that is being served. If it has children in its group, one of them is likely to be read next.
     pub fn remember(&self, page: PageNo, image: &[u8]) {
-        if let Some(mut children) = self.snapshot.outline.shape.and_then(|shape| shape.children(page, image))
+        if let Some(children) = self.snapshot.outline.shape.and_then(|shape| shape.children(page, image))
             && self.snapshot.outline.crown.upper.binary_search(&page).is_err()
             && let Some(group) = self.group_led_by(page).or_else(|| self.snapshot.habits.parents_group(page))
         {
-            children.sort_unstable();
-            self.prefetch_sheets(&children);
-            self.snapshot.habits.remember(group, children);
+            self.snapshot.habits.note_parent(page, group, children);
         }
     }
 
-    /// A statement that fetches more groups ahead than are remembered will need the directory to find their leaves.
-    fn prefetch_sheets(&self, children: &[PageNo]) {
-        let is_busy = self.snapshot.habits.recent.lock().len() == GROUPS_REMEMBERED;
-        let ends = [children.first(), children.last()].into_iter().flatten();
-        let ends = ends.filter(|_| is_busy && self.store.class() == ReadClass::Prefetch);
-        for extent in ends.filter_map(|&page| self.snapshot.sheet_extent(Sheet::number(page))) {
-            if self.predict::<Sheet>(Predictor::Directory, extent) {
-                let reader = self.clone();
-                tokio::spawn(async move { reader.sheet(extent).await.ok() });
-            }
-        }
-    }
-
-    /// Gives whether a piece has to be fetched, and if so counts it.
-    fn predict<T: Cached>(&self, predictor: Predictor, extent: Extent) -> bool {
-        let is_missing = !self.store.cache().has::<T>(extent.cache_key(self.database));
-        if is_missing {
+    /// Counts a group's blocks as a predictor's, if they have to be fetched.
+    fn predict(&self, predictor: Predictor, group: GroupKey) {
+        for extent in self.extents(group).filter(|&extent| !self.is_cached(extent)) {
             self.count(|usage| usage.ask(predictor, extent));
         }
-        is_missing
+    }
+
+    fn is_cached(&self, block: Extent) -> bool {
+        self.store.cache().has::<Block>(block.cache_key(self.database))
     }
 
     pub(crate) fn count(&self, note: impl FnOnce(&mut Usage)) {
@@ -247,7 +197,7 @@ impl Reader {
     async fn block(&self, extent: Extent) -> Result<Arc<Block>> {
         let begin = |transfer| {
             self.note_miss(extent);
-            let is_awake = self.snapshot.habits.fetches.fetch_add(1, Relaxed) >= FETCHES_BEFORE_DISK;
+            let is_awake = self.snapshot.habits.note_fetch();
             transfer_piece(
                 extent,
                 transfer,
@@ -274,7 +224,7 @@ impl Reader {
         let sequels = std::iter::successors(first, |&leader| crown.sequel(leader)).take(SEQUELS_AHEAD);
         let is_missing = |&group: &GroupKey| {
             self.snapshot.missing_part_for_group(group).is_some()
-                || self.extents(group).any(|it| !self.store.cache().has::<Block>(it.cache_key(self.database)))
+                || self.extents(group).any(|extent| !self.is_cached(extent))
         };
         for group in sequels.filter_map(GroupKey::led_by).filter(is_missing) {
             let reader = Self { store: self.store.in_class(ReadClass::Prefetch), ..self.clone() };
@@ -284,13 +234,10 @@ impl Reader {
 
     async fn search(&self, group: GroupKey, page: PageNo) -> Result<Option<Entry>> {
         let found = self.find_in(&self.stack(group).await?, page)?;
-        let habits = &self.snapshot.habits;
         if found.is_some() {
             self.note_found(page, group);
             self.count(|usage| self.extents(group).for_each(|extent| usage.read(extent)));
-        }
-        if found.is_some() && habits.recent.lock().iter().all(|recent| recent.0 != group) {
-            habits.remember(group, Vec::new());
+            self.snapshot.habits.note_group(group);
         }
         Ok(found)
     }

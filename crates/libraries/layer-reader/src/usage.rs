@@ -14,19 +14,17 @@ pub enum Predictor {
     Signposts,
     Sequels,
     Bucket,
-    Directory,
     HotPages,
     HotGroups,
 }
 
 impl Predictor {
-    pub const ALL: [(Self, &str); 8] = [
+    pub const ALL: [(Self, &str); 7] = [
         (Self::WakeSet, "wake_set"),
         (Self::HeadParts, "head_parts"),
         (Self::Signposts, "signposts"),
         (Self::Sequels, "sequels"),
         (Self::Bucket, "bucket"),
-        (Self::Directory, "directory"),
         (Self::HotPages, "hot_pages"),
         (Self::HotGroups, "hot_groups"),
     ];

@@ -1,12 +1,12 @@
-//! Serves one page with those that its reader will need next, which saves a call for each: the rest of a descent, or of
-//! a chain of overflow pages.
+//! Serves one page with those that its reader will need next, which saves a call for each: the rest of a descent, of a
+//! chain of overflow pages, or of a small database.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use tidewell_core::{PageNo, Position};
+use tidewell_core::{HeadRef, PageNo, Position};
 use tidewell_layer_reader::View;
 use tidewell_net::Replies;
 use tidewell_wire::page::{PageError, Pages, ReadPages};
@@ -37,10 +37,15 @@ pub async fn serve(
     let (image, view) =
         within(request.patience, server, with_view(server, database, positions, read)).await?;
 
+    let is_small = view.page_count() as usize * image.len() <= HeadRef::WHOLE_BYTES_MAX;
+    let is_whole = is_small && page == PageNo(1) && !route.is_empty();
     let mut after = |page, image: &Bytes| {
         (server.guide)(&mut route, page, image).into_iter().chain(view.next_in_chain(page, image))
     };
-    let mut next: VecDeque<_> = after(page, &image).collect();
+    let mut next: VecDeque<_> = match is_whole {
+        true => (2..=view.page_count()).map(PageNo).collect(),
+        false => after(page, &image).collect(),
+    };
     let (mut onward, mut unfinished) = (Vec::new(), None);
     while let Some(page) = next.pop_front()
         && onward.len() < ONWARD_PAGES_MAX.min(ONWARD_BYTES_MAX / image.len())
@@ -52,7 +57,9 @@ pub async fn serve(
         };
         // If the reader does need this page, it will hear of the failure when it asks.
         let Ok(image) = image else { break };
-        next.extend(after(page, &image));
+        if !is_whole {
+            next.extend(after(page, &image));
+        }
         onward.push((page, view.point().position, image));
     }
     server.metrics.pages.inc_by(onward.len() as u64);

@@ -24,7 +24,7 @@ use crate::budget::Budget;
 use crate::ffi::fiber::{self, Cancelled};
 use crate::ffi::sys;
 use crate::pool::Source;
-use crate::prefetch::{Lookout, Nearby, Prefetcher, ReadAhead, Routes};
+use crate::prefetch::{Lookout, Nearby, Predictor, Prefetcher, ReadAhead, Routes};
 use crate::{Access, Report, Snapshot, Storage, WriteLock};
 
 /// A connection counts as cold for this many statements after a miss.
@@ -292,13 +292,14 @@ impl DatabaseFile {
                 if let Some(lookout) = &self.lookout {
                     let was_read_ahead = self.read_ahead.expects(page);
                     lookout.note_miss(page, was_read_ahead);
-                    if (self.keeps_writers_waiting() || self.reads_everything) && !was_read_ahead {
+                    let is_urgent = self.keeps_writers_waiting() || self.reads_everything;
+                    if (is_urgent || self.holds_write_lock()) && !was_read_ahead {
                         let prefetcher = Prefetcher {
                             snapshot,
                             usage: &lookout.usage,
                             page_bytes: self.page_size.bytes(),
                         };
-                        self.nearby.note_miss(prefetcher, page);
+                        self.nearby.note_miss(prefetcher, page, is_urgent);
                     }
                 }
                 let line = self.holds_write_lock().then_some(&self.budget.writer_is_stuck);
@@ -325,6 +326,9 @@ impl DatabaseFile {
         assert_eq!(image.len(), self.page_size.bytes(), "the host gave a page of the wrong size");
         self.source = self.source.take().and_then(|source| source.with(page, &image));
         if let Some(Lookout { usage, .. }) = self.lookout.as_deref() {
+            if was_missed {
+                usage.note_asked(Predictor::Route, snapshot.take_unasked());
+            }
             usage.note_read(page);
             self.read_ahead.note(
                 Prefetcher { snapshot, usage, page_bytes: image.len() },

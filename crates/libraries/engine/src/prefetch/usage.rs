@@ -16,6 +16,7 @@ const UNREAD_MAX: usize = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Predictor {
+    Route,
     Scout,
     ScoutInLine,
     SmallTree,
@@ -26,7 +27,8 @@ pub enum Predictor {
 }
 
 impl Predictor {
-    pub const ALL: [(Self, &str); 7] = [
+    pub const ALL: [(Self, &str); 8] = [
+        (Self::Route, "route"),
         (Self::Scout, "scout"),
         (Self::ScoutInLine, "scout_in_line"),
         (Self::SmallTree, "small_tree"),
@@ -66,6 +68,10 @@ impl Usage {
         let pages = pages.filter_map(|page| existing(snapshot, page));
         let missing: Vec<_> = pages.filter(|page| snapshot.cached(*page).is_none()).collect();
         snapshot.prefetch(&missing);
+        self.note_asked(predictor, missing);
+    }
+
+    pub fn note_asked(&self, predictor: Predictor, missing: Vec<PageNo>) {
         if missing.is_empty() {
             return;
         }
@@ -80,6 +86,10 @@ impl Usage {
                 predictor
             });
         }
+    }
+
+    pub fn is_asked(&self, page: u32) -> bool {
+        self.pages.lock().unread.contains_key(&PageNo(page))
     }
 
     pub fn note_miss(&self, page: u32) {

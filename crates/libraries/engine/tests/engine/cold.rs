@@ -42,6 +42,7 @@ pub async fn cold(shop: &TestDb, scouts: bool, request: &StreamRequest) -> (u32,
         roots.split(';').map(|root| (PageNo(root.parse().unwrap()), started)).collect();
     db.conditions.lock().latency = Some(TRIP);
     db.conditions.lock().failing_prefetches = shop.conditions.lock().failing_prefetches;
+    db.conditions.lock().sends_chains = shop.conditions.lock().sends_chains;
     let results = match db.stream().request(request.clone()).await.unwrap() {
         StreamResponse::Execute { result } => vec![result],
         StreamResponse::Batch { result } => result.step_results.into_iter().flatten().collect(),
@@ -264,10 +265,12 @@ async fn a_writer_whose_misses_lie_close_together_fetches_whole_regions() {
     };
     let replace =
         |rows| format!("{} REPLACE INTO t SELECT i * 37 % 400 + 1, zeroblob(12001) FROM n", numbers(rows));
+    let scouted = cold(&small, true, &execute(&replace(256))).await.0;
     let (alone, awaited) =
-        (cold(&small, true, &execute(&replace(256))).await.0, cost(&small, true, &replace(256)).await);
-    println!("{alone:?} {awaited:?}");
-    assert!(alone <= 20 && awaited.0 <= 40, "{alone:?} alone with the scout, {awaited:?} awaited");
+        (cost(&small, false, &replace(256)).await, cost(&small, true, &replace(256)).await);
+    println!("{scouted} {alone:?} {awaited:?}");
+    assert!(scouted <= 20, "{scouted} trips with the scout");
+    assert!(alone.0 <= 60 && awaited.0 <= 40, "{alone:?} alone, {awaited:?} awaited");
     let (_, pages) = cost(&small, false, &replace(2)).await;
     assert!(pages <= 40, "{pages} pages for a short write that holds up nobody");
     let scattered = "UPDATE orders SET note = 'seen' WHERE id IN (7000, 21000, 35000, 49000, 63000, 77000)";
@@ -285,6 +288,8 @@ async fn scans_read_ahead() {
         ("SELECT sum(length(note)) FROM deep", 80, 10_000),
         ("SELECT length(hex(content)) FROM files", 80, 2000),
     ] {
+        // Only its own pages say where a lone chain goes.
+        shop.conditions.lock().sends_chains = sql.contains("files");
         let (trips, pages, _) = cold(&shop, false, &execute(sql)).await;
         println!("{trips} trips for {pages} pages");
         assert!(

@@ -25,6 +25,27 @@ pub struct Conditions {
     /// While set, a page arrives this long after it is first asked for.
     pub latency: Option<Duration>,
     pub arrivals: HashMap<PageNo, Instant>,
+    /// The next megabyte of a chain comes with a page that a statement waits for. A page server sends it as a rule, but
+    /// not from an old layout, nor to a compute whose cache is full.
+    pub sends_chains: bool,
+    /// While set, pages arrive only by calls that follow their routes, and are counted.
+    pub routes: Option<Tally>,
+}
+
+#[derive(Clone, Default)]
+pub struct Tally {
+    /// Every read of a page that had arrived.
+    pub used: Vec<PageNo>,
+    pub calls: usize,
+    /// A scout makes one for each statement of each pass.
+    pub prefetches: usize,
+    pub prefetched: Vec<PageNo>,
+}
+
+impl Conditions {
+    fn note_use(&mut self, page: PageNo) {
+        self.routes.iter_mut().for_each(|tally| tally.used.push(page));
+    }
 }
 
 /// Wraps each of a host's parts.
@@ -70,9 +91,10 @@ impl Snapshot for Conditioned<Arc<dyn Snapshot>> {
     }
 
     fn cached(&self, page: PageNo) -> Option<Bytes> {
-        let conditions = self.1.lock();
+        let mut conditions = self.1.lock();
         let has_arrived = conditions.arrivals.get(&page).is_some_and(|at| *at <= Instant::now());
-        self.0.cached(page).filter(|_| has_arrived || conditions.latency.is_none())
+        (has_arrived || conditions.latency.is_none()).then(|| conditions.note_use(page))?;
+        self.0.cached(page)
     }
 
     fn read(&self, page: PageNo, class: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>> {
@@ -82,12 +104,14 @@ impl Snapshot for Conditioned<Arc<dyn Snapshot>> {
                 self.1.lock().failing_prefetches -= 1;
                 injected(true)?;
             }
-            // As from a page server, the next megabyte of a chain comes with a page that a statement waits for.
+            let has_sequel = class.blocks_a_statement() && self.1.lock().sends_chains;
             let next = |page: &PageNo| {
                 let next = TREE_SHAPE.next_in_chain(*page, &self.0.cached(*page)?)?;
-                (class.blocks_a_statement() && (1..=self.page_count()).contains(&next.0)).then_some(next)
+                (has_sequel && (1..=self.page_count()).contains(&next.0)).then_some(next)
             };
-            self.prefetch(&std::iter::successors(Some(page), next).take(257).collect::<Vec<_>>());
+            self.fetch_along(page, class, Bytes::new());
+            self.send(std::iter::successors(Some(page), next).take(257));
+            self.1.lock().note_use(page);
             let arrival = self.1.lock().arrivals.get(&page).copied();
             tokio::time::sleep_until(arrival.unwrap_or_else(Instant::now)).await;
             self.0.read(page, class).await
@@ -96,11 +120,33 @@ impl Snapshot for Conditioned<Arc<dyn Snapshot>> {
     }
 
     fn prefetch(&self, pages: &[PageNo]) {
+        if let Some(tally) = &mut self.1.lock().routes {
+            tally.prefetches += 1;
+            return tally.prefetched.extend(pages);
+        }
+        self.send(pages.iter().copied());
+    }
+
+    fn fetch_along(&self, page: PageNo, _: ReadClass, mut route: Bytes) {
+        let mut conditions = self.1.lock();
+        let Conditions { routes: Some(tally), arrivals, .. } = &mut *conditions else { return };
+        tally.calls += usize::from(!arrivals.contains_key(&page));
+        drop(conditions);
+        let mut next = vec![page];
+        while let Some(page) = next.pop() {
+            self.send([page]);
+            next.extend(follow_route(&mut route, page, &self.0.cached(page).unwrap()));
+        }
+    }
+}
+
+impl Conditioned<Arc<dyn Snapshot>> {
+    fn send(&self, pages: impl IntoIterator<Item = PageNo>) {
         let mut conditions = self.1.lock();
         let arrival = Instant::now() + conditions.latency.unwrap_or_default();
         for page in pages {
             assert!((1..=self.page_count()).contains(&page.0), "page {page} does not exist");
-            conditions.arrivals.entry(*page).or_insert(arrival);
+            conditions.arrivals.entry(page).or_insert(arrival);
         }
     }
 }

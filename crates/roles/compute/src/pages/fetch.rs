@@ -25,6 +25,8 @@ use super::{Pages, server};
 /// A prefetch that brings nothing for this long is given up.
 const PREFETCH_PATIENCE: Duration = Duration::from_secs(10);
 
+const UNASKED_MAX: usize = 4096;
+
 /// A page, and the committed position to read it at.
 pub type Version = (PageNo, Position);
 
@@ -148,6 +150,10 @@ impl Pages {
             return Err(PageError::Unavailable("the page server answered with the wrong pages".to_owned()));
         }
         self.claim.context.metrics.fetched_pages.inc_by((reply.pages.len() + reply.onward.len()) as u64);
+        let mut unasked = self.unasked.lock();
+        let room = UNASKED_MAX.saturating_sub(unasked.len());
+        unasked.extend(reply.onward.iter().map(|&(page, ..)| page).take(room));
+        drop(unasked);
         let (mut fetching, mut versions) = (self.fetching.lock(), self.versions());
         for (page, at, image) in
             reply.onward.iter().filter(|(.., image)| image.len() == self.page_size.bytes())

@@ -1,6 +1,6 @@
 //! Snapshots as the engine reads them.
 
-use std::sync::{Arc, Once};
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -26,6 +26,8 @@ pub struct Pages {
     /// Locked before `versions`.
     pub(super) fetching: Mutex<Fetching>,
     pub(super) trail: Trail,
+    /// Pages that came with others, until the engine has counted them.
+    pub(super) unasked: Mutex<Vec<PageNo>>,
 }
 
 impl Pages {
@@ -37,6 +39,7 @@ impl Pages {
             versions,
             fetching: Mutex::default(),
             trail: Trail::default(),
+            unasked: Mutex::default(),
         })
     }
 
@@ -57,7 +60,6 @@ impl Pages {
             pages: self.clone(),
             at: versions.open(),
             epoch: versions.start(),
-            first_miss: Once::new(),
             ahead: Mutex::default(),
         })
     }
@@ -75,20 +77,13 @@ struct View {
     pages: Arc<Pages>,
     at: Snapshot,
     epoch: Position,
-    first_miss: Once,
     /// Locked last.
     ahead: Mutex<Ahead>,
 }
 
 impl View {
-    fn pages_in(&self, bytes: usize) -> u32 {
-        (bytes / self.pages.page_size.bytes()) as u32
-    }
-
-    /// Its first miss brings the start of its file, which the page server got with the head. One call for all of that
-    /// costs less than one for each page that a statement needs.
     fn is_small(&self) -> bool {
-        self.at.page_count <= self.pages_in(HeadRef::SMALL_BYTES_MAX)
+        self.at.page_count as usize * self.pages.page_size.bytes() <= HeadRef::SMALL_BYTES_MAX
     }
 
     fn missing(&self, pages: impl Iterator<Item = PageNo>) -> impl Iterator<Item = Version> {
@@ -125,15 +120,10 @@ impl tidewell_engine::Snapshot for View {
     fn read(&self, page: PageNo, class: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>> {
         let mut fetching = self.pages.fetching.lock();
         let found = self.find(page).map_err(|version| {
-            let mut versions = vec![version];
-            if self.is_small() {
-                let start =
-                    (1..=self.pages_in(HeadRef::FILE_START_BYTES)).map(PageNo).filter(|&other| other != page);
-                self.first_miss.call_once(|| versions.extend(self.missing(start)));
-            } else {
+            if !self.is_small() {
                 self.pages.note_miss(page);
             }
-            self.pages.fetch(&mut fetching, self.at, &versions, class, usize::MAX, None);
+            self.pages.fetch(&mut fetching, self.at, &[version], class, 1, None);
             fetching[&version].clone()
         });
         Box::pin(async move {
@@ -146,7 +136,7 @@ impl tidewell_engine::Snapshot for View {
 
     fn fetch_along(&self, page: PageNo, class: ReadClass, route: Bytes) {
         let mut fetching = self.pages.fetching.lock();
-        if let Some(version) = self.missing([page].into_iter()).next().filter(|_| !self.is_small()) {
+        if let Some(version) = self.missing([page].into_iter()).next() {
             self.pages.fetch(&mut fetching, self.at, &[version], class, 1, Some(route));
         }
     }
@@ -155,6 +145,10 @@ impl tidewell_engine::Snapshot for View {
         if !self.is_small() {
             self.pages.note_statement(pages, writes, ends_transaction);
         }
+    }
+
+    fn take_unasked(&self) -> Vec<PageNo> {
+        std::mem::take(&mut self.pages.unasked.lock())
     }
 
     fn prefetch(&self, pages: &[PageNo]) {

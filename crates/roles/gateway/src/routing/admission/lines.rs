@@ -4,9 +4,10 @@
 //! team's line, and the lines take turns. A team with less than an even share of the turns never waits for another's to
 //! end, since those may be long queries.
 //!
-//! A wake is refused as it arrives if it would wait too long, going by how fast the lines have lately moved. A line's
-//! first second is exempt: no client retries by itself, and only time tells a burst from overload. Once a team
-//! is being refused, a long line would gain it nothing and outlast the overload, so its line is kept short.
+//! A wake is refused as it arrives if it would wait too long, going by how fast the lines have lately moved. What comes
+//! at once is exempt, since no client retries by itself. For the rest of a line's first second its pace is unknown, and
+//! is taken to be a small cluster's. Once a team is being refused,
+//! a long line would gain it nothing and outlast the overload, so its line is kept short.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Bound;
@@ -14,6 +15,9 @@ use std::time::{Duration, Instant};
 
 /// This many wakes need no room. They keep a slow link busy, and wakes going while page servers don't answer.
 pub const RUNNING_MIN: usize = 32;
+const AT_ONCE: Duration = Duration::from_millis(250);
+/// What a small cluster finishes in `EXPECTED_WAIT_MAX`.
+const EARLY_WAITING_MAX: usize = 2400;
 const BURST_TIME: Duration = Duration::from_secs(1);
 const EXPECTED_WAIT_MAX: Duration = Duration::from_secs(3);
 /// For a team that has been refused in the last `BURST_TIME`.
@@ -217,14 +221,14 @@ impl<W> Lines<W> {
     fn would_wait_too_long(&mut self, team: &Team, now: Instant) -> bool {
         let stood = now - self.waiting_since;
         if stood < BURST_TIME {
-            return false;
+            let own = self.lines.get(team).map_or(0, |line| line.waiters.len());
+            return stood > AT_ONCE && self.ahead_of(own) > EARLY_WAITING_MAX;
         }
         self.forget_calls(now);
         let calls_per_s = self.calls.len() as f64 / stood.min(EXPECTED_WAIT_MAX).as_secs_f64();
         let is_overloading = self.refused.contains_key(team);
         let own = self.lines.get(team).filter(|line| is_overloading || now - line.since >= BURST_TIME);
-        let rounds = own.map_or(0, |line| line.waiters.len()) + 1;
-        let ahead: usize = self.lines.values().map(|line| line.waiters.len().min(rounds)).sum();
+        let ahead = self.ahead_of(own.map_or(0, |line| line.waiters.len()));
         let called_in = |time: Duration| (calls_per_s * time.as_secs_f64()) as usize;
         // However long nothing has moved, as many are called as are running once those end.
         ahead
@@ -233,6 +237,11 @@ impl<W> Lines<W> {
             } else {
                 called_in(EXPECTED_WAIT_MAX).max(self.running)
             }
+    }
+
+    /// How many would be called before a wake that had this many before it in its own line.
+    fn ahead_of(&self, own: usize) -> usize {
+        self.lines.values().map(|line| line.waiters.len().min(own + 1)).sum()
     }
 
     fn forget_calls(&mut self, now: Instant) {

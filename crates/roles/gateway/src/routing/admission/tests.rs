@@ -161,3 +161,13 @@ fn overload_is_refused_on_arrival_and_over_within_seconds() {
         assert!(among(19_000..30_000).all(|&(_, wait)| wait == Some(0)));
     }
 }
+
+#[test]
+fn a_flood_is_refused_within_its_first_second_and_leaves_no_long_wait() {
+    for teams in [1, 50] {
+        let waits = waits(teams, |ms| if ms < 5000 { 9 } else { 0 });
+        let first_refusal = waits.iter().filter(|(_, wait)| wait.is_none()).map(|&(at, _)| at).min();
+        assert!(first_refusal.is_some_and(|at| at < 400), "{teams}: {first_refusal:?}");
+        assert!(waits.iter().filter_map(|&(_, wait)| wait).all(|wait| wait < 3000), "{teams}");
+    }
+}
