@@ -9,7 +9,7 @@ use tidewell_node::Credentials;
 pub struct Options {
     /// The file to create. Only its owner can read it
     file: PathBuf,
-    /// Take the store's keys from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY [default: random, for the stand-in]
+    /// Take the store's keys from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and any AWS_SESSION_TOKEN [default: random, for the stand-in]
     #[arg(long)]
     store_keys_from_env: bool,
 }
@@ -23,6 +23,7 @@ pub fn run(Options { file, store_keys_from_env }: Options) -> Result<()> {
         };
         (credentials.store_access_key, credentials.store_secret_key) =
             (key("AWS_ACCESS_KEY_ID")?, key("AWS_SECRET_ACCESS_KEY")?);
+        credentials.store_session_token = key("AWS_SESSION_TOKEN").ok();
     }
     credentials.save(&file)?;
     println!("Wrote {}. Copy it to every machine; its admin_token is for TIDEWELL_TOKEN.", file.display());

@@ -14,8 +14,7 @@ impl StoreArgs {
             urls: &self.store_url,
             name: &self.store_bucket,
             region: &self.store_region,
-            access_key: &credentials.store_access_key,
-            secret_key: &credentials.store_secret_key,
+            keys: credentials.store_keys(),
         }
     }
 }

@@ -23,4 +23,4 @@ pub use client::{Client, Fetched, Urgency};
 pub use error::{Error, Result};
 pub use guard::Guard;
 pub use pace::Counters;
-pub use s3::Bucket;
+pub use s3::{Bucket, KeyProvider, Keys, fixed_keys};

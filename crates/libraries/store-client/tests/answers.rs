@@ -32,7 +32,8 @@ async fn store(answers: impl IntoIterator<Item = Answer>) -> (Client, Arc<Mutex<
             socket.write_all(answer.as_bytes()).await.unwrap();
         }
     });
-    let bucket = Bucket { urls, name: "b", region: "r", access_key: "id", secret_key: "secret" };
+    let bucket =
+        Bucket { urls, name: "b", region: "r", keys: tidewell_store_client::fixed_keys("id", "secret") };
     (Client::connect(&bucket).unwrap(), asked)
 }
 

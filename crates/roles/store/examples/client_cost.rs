@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nix::time::{ClockId, clock_gettime};
 use serde_json::Value;
-use tidewell_store_client::{Bucket, Client, Urgency};
+use tidewell_store_client::{Bucket, Client, Urgency, fixed_keys};
 
 const WAKES: u32 = 2000;
 const EVERY: Duration = Duration::from_millis(5);
@@ -32,7 +32,12 @@ async fn main() -> anyhow::Result<()> {
     let [url, access_key, secret_key] =
         [&cluster["store_url"], &keys["store_access_key"], &keys["store_secret_key"]]
             .map(|field| field.as_str().unwrap_or_default());
-    let bucket = Bucket { urls: &[url.into()], name: "bench", region: "us-east-1", access_key, secret_key };
+    let bucket = Bucket {
+        urls: &[url.into()],
+        name: "bench",
+        region: "us-east-1",
+        keys: fixed_keys(access_key, secret_key),
+    };
     let client = Client::connect(&bucket)?;
     client.put("cost", vec![vec![7; 1 << 20].into()]).await?;
 

@@ -22,7 +22,8 @@ impl Fixture {
         let store: Arc<Store> = Store::open(dir.path(), keys, faults, None).unwrap();
         tokio::spawn(store.serve(listener));
         let urls = std::slice::from_ref(&url);
-        let bucket = Bucket { urls, name: "b", region: "r", access_key: "id", secret_key: "secret" };
+        let bucket =
+            Bucket { urls, name: "b", region: "r", keys: tidewell_store_client::fixed_keys("id", "secret") };
         Self { client: Client::connect(&bucket).unwrap(), url, _dir: dir }
     }
 

@@ -8,13 +8,15 @@ mod xml;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use data_encoding::BASE64;
 use futures::future::try_join_all;
 use md5::Md5;
-use object_store::aws::{AwsAuthorizer, AwsCredential};
+use object_store::aws::AwsAuthorizer;
+pub use object_store::aws::AwsCredential as Keys;
 use object_store::client::HttpRequestBody;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode as encode};
@@ -45,14 +47,21 @@ pub struct Bucket<'a> {
     pub urls: &'a [String],
     pub name: &'a str,
     pub region: &'a str,
-    pub access_key: &'a str,
-    pub secret_key: &'a str,
+    pub keys: KeyProvider,
+}
+
+/// Asked for each signature, so temporary keys can be replaced at any time. It must be quick.
+pub type KeyProvider = Arc<dyn Fn() -> Arc<Keys> + Send + Sync>;
+
+pub fn fixed_keys(access_key: &str, secret_key: &str) -> KeyProvider {
+    let keys = Arc::new(Keys { key_id: access_key.into(), secret_key: secret_key.into(), token: None });
+    Arc::new(move || keys.clone())
 }
 
 pub(crate) struct S3 {
     endpoints: Vec<Endpoint>,
     bucket: String,
-    credential: AwsCredential,
+    keys: KeyProvider,
     region: String,
     /// The last read of an object that was signed. A hedge follows at once, and signing is a fifth of a request's cost.
     last_read: Mutex<Option<(String, Instant, ::http::Request<()>)>>,
@@ -94,18 +103,14 @@ impl S3 {
         anyhow::ensure!(!bucket.urls.is_empty(), "--store-url is needed");
         let in_header = |text: &str| text.bytes().all(|byte| byte.is_ascii_graphic());
         anyhow::ensure!(
-            in_header(bucket.access_key),
+            in_header(&(bucket.keys)().key_id),
             "the store's access key has a space or an unusual character"
         );
         anyhow::ensure!(in_header(bucket.region), "--store-region has a space or an unusual character");
         Ok(Self {
             endpoints: bucket.urls.iter().map(|url| Endpoint::new(url)).collect::<anyhow::Result<_>>()?,
             bucket: encode(bucket.name, IN_PATH).to_string(),
-            credential: AwsCredential {
-                key_id: bucket.access_key.into(),
-                secret_key: bucket.secret_key.into(),
-                token: None,
-            },
+            keys: bucket.keys.clone(),
             region: bucket.region.into(),
             last_read: Mutex::default(),
             guard,
@@ -138,7 +143,7 @@ impl S3 {
             None => None,
         };
         let host = request.headers()["host"].clone();
-        AwsAuthorizer::new(&self.credential, "s3", &self.region)
+        AwsAuthorizer::new(&(self.keys)(), "s3", &self.region)
             .with_sign_payload(payload.is_none() || endpoint.signs_uploads)
             .try_authorize(&mut request, hash)
             .map_err(unsendable)?;
@@ -371,11 +376,34 @@ mod tests {
 
     use super::*;
 
+    #[tokio::test(start_paused = true)]
+    async fn a_hedge_shares_its_signature_and_new_keys_are_signed_with_their_token() {
+        let keys = |id: &str, token| Arc::new(Keys { key_id: id.into(), secret_key: "s".into(), token });
+        let present = Arc::new(Mutex::new(keys("old", None)));
+        let (urls, read) = (&["https://s3.example".into()], present.clone());
+        let bucket = Bucket { urls, name: "b", region: "r", keys: Arc::new(move || read.lock().clone()) };
+        let s3 = S3::new(&bucket, Guard::lifted()).unwrap();
+        let sign = async |key, range| {
+            let request =
+                Request { method: "GET", key, header: Some(("range", range)), ..Request::default() };
+            let signed = s3.signed_read(&s3.endpoints[0], &request).await.unwrap();
+            assert!(signed.headers()["range"] == range && signed.uri().path().ends_with(key));
+            signed.headers()["authorization"].to_str().unwrap().to_owned()
+        };
+        let first = sign("k", "bytes=0-1").await;
+        *present.lock() = keys("new", Some("session".into()));
+        assert_eq!(sign("k", "bytes=2-3").await, first);
+        for key in ["k", "other"] {
+            let next = sign(key, "bytes=0-1").await;
+            assert!(next.contains("=new/") && next.contains("x-amz-security-token"), "{next}");
+        }
+    }
+
     #[tokio::test]
     async fn a_silent_copy_is_given_minutes() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let urls = &[format!("http://{}", listener.local_addr().unwrap())];
-        let bucket = Bucket { urls, name: "b", region: "r", access_key: "a", secret_key: "s" };
+        let bucket = Bucket { urls, name: "b", region: "r", keys: fixed_keys("a", "s") };
         let (s3, began) = (S3::new(&bucket, Guard::lifted()).unwrap(), Instant::now());
         let listen = async {
             let mut socket = listener.accept().await.unwrap().0;
