@@ -37,13 +37,16 @@ pub async fn serve(
     let (image, view) =
         within(request.patience, server, with_view(server, database, positions, read)).await?;
 
-    let is_small = view.page_count() as usize * image.len() <= HeadRef::WHOLE_BYTES_MAX;
-    let is_whole = is_small && page == PageNo(1) && !route.is_empty();
+    // The start of the file came with the head, and one call for all of it costs less than one for each page.
+    let is_small = view.page_count() as usize * image.len() <= HeadRef::SMALL_BYTES_MAX;
+    let sends_start = is_small && page == PageNo(1) && !route.is_empty();
     let mut after = |page, image: &Bytes| {
         (server.guide)(&mut route, page, image).into_iter().chain(view.next_in_chain(page, image))
     };
-    let mut next: VecDeque<_> = match is_whole {
-        true => (2..=view.page_count()).map(PageNo).collect(),
+    let mut next: VecDeque<_> = match sends_start {
+        true => (2..=view.page_count().min((HeadRef::FILE_START_BYTES / image.len()) as u32))
+            .map(PageNo)
+            .collect(),
         false => after(page, &image).collect(),
     };
     let (mut onward, mut unfinished) = (Vec::new(), None);
@@ -57,7 +60,7 @@ pub async fn serve(
         };
         // If the reader does need this page, it will hear of the failure when it asks.
         let Ok(image) = image else { break };
-        if !is_whole {
+        if !sends_start {
             next.extend(after(page, &image));
         }
         onward.push((page, view.point().position, image));
