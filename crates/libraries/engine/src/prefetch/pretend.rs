@@ -268,7 +268,7 @@ impl Pretence {
         };
         let image =
             self.build(TABLE_INTERIOR, (0..CELLS - 1).map(cell), Some(first_child + CELLS as u32 - 1));
-        notes.trail.add(page.0, Interior::new(page.0, &image)?, Some(slot), (Some(above), Some(last)));
+        notes.trail.make_up(page.0, Interior::new(page.0, &image)?, slot, (Some(above), Some(last)));
         Some(image)
     }
 

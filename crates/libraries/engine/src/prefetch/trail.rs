@@ -29,6 +29,8 @@ struct Node {
 pub struct Trail {
     nodes: Vec<Node>,
     node_of: FxHashMap<u32, usize>,
+    /// The first child of each made-up node, in rising order, with that node.
+    made_up: Vec<(u32, usize)>,
     /// For each tree, how many descents have ended in it.
     lookups: Vec<usize>,
     decoded: Decoded,
@@ -59,19 +61,25 @@ impl Trail {
 
     /// Notes that a real interior page was read, perhaps not for the first time.
     pub fn pass(&mut self, page: u32, parent: Interior) {
-        if !self.has_passed(page) {
-            let slot = self.slot_of(page);
-            self.add(page, parent, slot, slot.map_or((None, None), |slot| self.bounds(slot)));
+        if self.has_passed(page) {
+            return;
         }
-    }
-
-    /// Notes an interior page, real or made up, which is the child at `slot`.
-    pub fn add(&mut self, page: u32, parent: Interior, slot: Option<Slot>, bounds: Bounds) {
+        let slot = self.slot_of(page);
         if self.decoded.pages.insert(page, parent.clone()).is_none_or(|known| !known.is_same_image(&parent)) {
             self.decoded
                 .parents
                 .extend(parent.children().zip(0..).map(|(child, index)| (child, (page, index))));
         }
+        self.add(page, parent, slot, slot.map_or((None, None), |slot| self.bounds(slot)));
+    }
+
+    /// Notes a made-up one. Its children have consecutive numbers, above those of any before it.
+    pub fn make_up(&mut self, page: u32, parent: Interior, slot: Slot, bounds: Bounds) {
+        self.made_up.extend(parent.child(0).map(|first| (first, self.nodes.len())));
+        self.add(page, parent, Some(slot), bounds);
+    }
+
+    fn add(&mut self, page: u32, parent: Interior, slot: Option<Slot>, bounds: Bounds) {
         self.node_of.insert(page, self.nodes.len());
         let tree = slot.map_or(self.lookups.len(), |slot| self.nodes[slot.node].tree);
         self.lookups.extend(slot.is_none().then_some(0));
@@ -84,8 +92,13 @@ impl Trail {
     }
 
     pub fn slot_of(&self, page: u32) -> Option<Slot> {
-        let (parent, index) = *self.decoded.parents.get(&page)?;
-        let slot = Slot { node: *self.node_of.get(&parent)?, index: index as usize };
+        let slot = match self.made_up[..self.made_up.partition_point(|(first, _)| *first <= page)].last() {
+            Some(&(first, node)) => Slot { node, index: (page - first) as usize },
+            None => {
+                let (parent, index) = *self.decoded.parents.get(&page)?;
+                Slot { node: *self.node_of.get(&parent)?, index: index as usize }
+            }
+        };
         (self.parent(slot).child(slot.index) == Some(page)).then_some(slot)
     }
 
