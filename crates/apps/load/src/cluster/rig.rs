@@ -1,6 +1,6 @@
 //! A local cluster whose every link passes through a relay, so that any of them can be cut or slowed.
 //!
-//! `tidewell up` plans the nodes. They are then started from here, with the relays' addresses, and a killed one stays dead.
+//! `tidewell up` plans the nodes. They are then started from here, each behind its relay, and a killed one stays dead.
 
 use std::{
     fs::File,
@@ -40,19 +40,19 @@ impl Rig {
         let store = nodes.iter().position(|node| node.role == "store");
         let store = store.context("cutting links needs the cluster's own stand-in store")?;
         let (network, store_address) = (Network::pipelined(), nodes[store].address);
-        // Each keeps its node's port, on an address where no other connection can take that while the node is dead.
-        let relay = |node: &Node| SocketAddr::from(([127, 0, 0, 2], node.address.port()));
-        let members = nodes.iter().filter(|node| node.role == "catalog");
-        let members = members.map(|node| relay(node).to_string()).collect::<Vec<_>>().join(",");
         let (mut slots, mut _store_relays) = (Vec::new(), Vec::new());
         for (id, mut node) in nodes.into_iter().enumerate() {
             let listener = listen(([127, 0, 0, 2], 0).into())?;
             node.set_option("--store-url", format!("http://{}", listener.local_addr()?));
-            node.set_option("--catalog", members.clone());
             let relaying = network.clone().proxy(listener, Some(id), store, store_address);
             _store_relays.push(AbortOnDropHandle::new(tokio::spawn(relaying)));
-            let relay = (!["store", "gateway"].contains(&node.role.as_str())).then(|| relay(&node));
-            node.command.extend(relay.map(|relay| format!("--advertise={relay}")));
+            let relay = (!["store", "gateway"].contains(&node.role.as_str())).then_some(node.address);
+            if let Some(relay) = relay {
+                // The relay takes the address that the cluster remembers.
+                node.address.set_ip([127, 0, 0, 2].into());
+                node.set_option("--listen", node.address.to_string());
+                node.command.push(format!("--advertise={relay}"));
+            }
             slots.push(Mutex::new(Slot { node, relay, running: None }));
         }
         let rig = Self { network, slots, logs, cores, _store_relays };
