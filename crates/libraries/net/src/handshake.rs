@@ -15,7 +15,7 @@ use tidewell_core::Format;
 use tidewell_executor::Executor;
 use tidewell_wire::PROTOCOL_VERSION;
 use tidewell_wire::row::Process;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -82,9 +82,27 @@ impl Handshaker {
     }
 
     pub async fn dial(&self, socket: TcpStream) -> io::Result<(Process, Reader, Writer)> {
-        let mut socket = self.executor.adopt(tune(socket)?)?;
-        let encrypt = self.needs_tls(&socket)?;
+        let socket = self.executor.adopt(tune(socket)?)?;
+        self.open(self.needs_tls(&socket)?, socket, split_plain).await
+    }
+
+    /// The same on a connection that a go-between passes on, perhaps to another machine.
+    pub async fn dial_through(
+        &self,
+        reader: Reader,
+        writer: Writer,
+    ) -> io::Result<(Process, Reader, Writer)> {
+        self.open(!self.identity.plaintext, tokio::io::join(reader, writer), Join::into_inner).await
+    }
+
+    async fn open<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
+        &self,
+        encrypt: bool,
+        mut socket: S,
+        split_plain: fn(S) -> (Reader, Writer),
+    ) -> io::Result<(Process, Reader, Writer)> {
         socket.write_u8(encrypt.into()).await?;
+        socket.flush().await?;
         let halves = if encrypt {
             let name = ServerName::try_from(TLS_NAME).map_err(io::Error::other)?;
             split_tls(self.connector.connect(name, socket).await?.into())
@@ -150,7 +168,7 @@ fn tls(secret: &[u8]) -> Result<(TlsConnector, TlsAcceptor), Box<dyn std::error:
     Ok((Arc::new(client).into(), Arc::new(server).into()))
 }
 
-fn tune(socket: TcpStream) -> io::Result<TcpStream> {
+pub fn tune(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     let options = socket2::SockRef::from(&socket);
     let keepalive = socket2::TcpKeepalive::new().with_time(SILENCE_MAX * 3).with_interval(SILENCE_MAX / 5);
@@ -165,7 +183,7 @@ fn split_plain(socket: TcpStream) -> (Reader, Writer) {
     (Box::new(reader), Box::new(writer))
 }
 
-fn split_tls(stream: TlsStream<TcpStream>) -> (Reader, Writer) {
+fn split_tls(stream: TlsStream<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>) -> (Reader, Writer) {
     let (reader, writer) = tokio::io::split(stream);
     (Box::new(reader), Box::new(writer))
 }

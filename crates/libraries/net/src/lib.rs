@@ -6,16 +6,19 @@
 //! Sending never waits. A message is queued, and one task writes out every link that has something queued, so
 //! messages for many databases share a system call. A large message goes in pieces, which small ones overtake.
 //!
-//! Nothing here retries or times out a call: only the caller knows whether that is safe.
+//! Nothing here retries or times out a call: only the caller knows whether that is safe. But a link whose connection
+//! falls silent goes round the cut, through a third node that its [`Atlas`] names.
 
 mod frame;
 mod handshake;
 mod link;
 mod network;
 mod outbox;
+mod path;
 mod router;
 
 pub use handshake::Identity;
 pub use link::{CallError, Link, Traffic};
 pub use network::Network;
+pub use path::Atlas;
 pub use router::{Replies, Router};

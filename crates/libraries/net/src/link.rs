@@ -1,4 +1,4 @@
-//! One connection, from its dial to its end. A broken link stays broken, and the network dials a new one.
+//! The traffic between two processes, from a dial to its end. A broken link stays broken, and the network dials a new one.
 
 use std::cell::Cell;
 use std::collections::hash_map::Entry;
@@ -88,6 +88,7 @@ struct State {
     calls: FxHashMap<u64, Caller>,
     last_call: u64,
     sent: u64,
+    detour: Option<String>,
     /// When it broke, and what a call now gets.
     closed: Option<(Instant, CallError)>,
 }
@@ -139,6 +140,20 @@ impl Link {
     /// Who is at the other end. Always known inside a handler.
     pub fn peer(&self) -> Option<&Process> {
         self.0.peer.get()
+    }
+
+    /// The address of the node that it passes through, if this end dialed and can't reach its peer directly.
+    pub fn detour(&self) -> Option<String> {
+        self.0.state.lock().detour.clone()
+    }
+
+    pub(crate) fn set_detour(&self, go_between: Option<String>) {
+        self.0.state.lock().detour = go_between;
+    }
+
+    /// Streams don't count, since they may rightly be quiet for ever.
+    pub(crate) fn awaits_a_reply(&self) -> bool {
+        self.0.state.lock().calls.values().any(|caller| matches!(caller, Caller::Once(_)))
     }
 
     pub fn executor(&self) -> &Executor {

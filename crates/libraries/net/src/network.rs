@@ -2,19 +2,18 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewell_executor::Executor;
-use tidewell_wire::row::Process;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 
-use crate::handshake::{Handshaker, Identity, Reader, Writer};
-use crate::{Link, Router};
+use crate::handshake::{Handshaker, Identity};
+use crate::path::{Connector, Opened};
+use crate::{Atlas, Link, Router};
 
 /// Until this long after a failed dial, messages to its address fail at once.
 const REDIAL_AFTER: Duration = Duration::from_millis(20);
@@ -26,7 +25,7 @@ const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(30);
 pub struct Network(Arc<Shared>);
 
 struct Shared {
-    handshaker: Handshaker,
+    connector: Arc<Connector>,
     router: SetOnce<Router>,
     dialed: RwLock<HashMap<String, Link>>,
     flusher: Arc<Flusher>,
@@ -66,6 +65,20 @@ impl Network {
 
     /// Reads, handles and writes messages on `executor`.
     pub fn on(executor: Executor, identity: Identity) -> Self {
+        Self::start(executor, identity, Arc::default())
+    }
+
+    /// Another network of the same process, with links of its own.
+    pub fn sibling(&self, executor: Executor) -> Self {
+        Self::start(executor, self.identity().clone(), self.0.connector.atlas.clone())
+    }
+
+    /// Lets this network and its siblings take detours, and be go-betweens for others.
+    pub fn steer_by(&self, atlas: impl Atlas + 'static) {
+        assert!(self.0.connector.atlas.set(Box::new(atlas)).is_ok(), "a network has one atlas");
+    }
+
+    fn start(executor: Executor, identity: Identity, atlas: Arc<OnceLock<Box<dyn Atlas>>>) -> Self {
         let flusher = Arc::new(Flusher { executor, due: Mutex::default(), wake: Notify::new() });
         let task = flusher.clone();
         flusher.executor.spawn_patient(async move {
@@ -75,7 +88,7 @@ impl Network {
             }
         });
         Self(Arc::new(Shared {
-            handshaker: Handshaker::new(identity, flusher.executor.clone()),
+            connector: Connector::new(Handshaker::new(identity, flusher.executor.clone()), atlas),
             router: SetOnce::new(),
             dialed: RwLock::default(),
             flusher,
@@ -87,7 +100,7 @@ impl Network {
     }
 
     pub fn identity(&self) -> &Identity {
-        &self.0.handshaker.identity
+        &self.0.connector.handshaker.identity
     }
 
     /// Sets the handlers for everything that arrives, once.
@@ -102,11 +115,12 @@ impl Network {
             loop {
                 match listener.accept().await {
                     Ok((socket, _)) => {
-                        let (network, link) = (network.clone(), Link::new(None, network.0.flusher.clone()));
+                        let network = network.clone();
                         network.executor().clone().spawn(async move {
-                            let opened =
-                                within(HANDSHAKE_TIME_MAX, network.0.handshaker.accept(socket)).await;
-                            network.run(link, opened).await
+                            let accept = Box::pin(network.0.connector.accept(socket, &network));
+                            if let Some(opened) = within(HANDSHAKE_TIME_MAX, accept).await.transpose() {
+                                network.run(Link::new(None, network.0.flusher.clone()), opened).await;
+                            }
                         });
                     }
                     Err(error) => {
@@ -162,12 +176,14 @@ impl Network {
     /// A peer that has taken the connection and is slow to greet is busy, and dialing again would only add to its work.
     /// So the messages that have waited fail with their link, and a new link takes over the same handshake.
     async fn dial(&self, mut link: Link, address: String) {
-        let socket = within(OPENING_WAIT_MAX, TcpStream::connect(&address)).await;
-        let greet = async { self.0.handshaker.dial(socket?).await };
-        let mut handshake = pin!(within(HANDSHAKE_TIME_MAX, greet));
+        let socket = within(OPENING_WAIT_MAX, TcpStream::connect(&address));
+        let mut handshake = Box::pin(within(HANDSHAKE_TIME_MAX, self.0.connector.dial(&address, socket)));
         loop {
             match timeout(OPENING_WAIT_MAX, &mut handshake).await {
-                Ok(opened) => return self.run(link, opened).await,
+                Ok(opened) => {
+                    drop(handshake);
+                    return self.run(link, opened).await;
+                }
                 Err(late) => {
                     let next = Link::new(Some(address.clone()), self.0.flusher.clone());
                     self.0.dialed.write().insert(address.clone(), next.clone());
@@ -177,10 +193,15 @@ impl Network {
         }
     }
 
-    async fn run(&self, link: Link, opened: io::Result<(Process, Reader, Writer)>) {
+    async fn run(&self, link: Link, opened: io::Result<Opened>) {
         let router = self.0.router.wait().await;
         match opened {
-            Ok(connection) => link.run(connection, router).await,
+            Ok(Opened { ends, watch }) => {
+                if let Some(watch) = watch {
+                    tokio::spawn(watch.keep(link.clone()));
+                }
+                link.run(ends, router).await;
+            }
             Err(error) => {
                 if error.kind() == io::ErrorKind::Other {
                     tracing::warn!(address = link.dialed(), %error, "a handshake failed");

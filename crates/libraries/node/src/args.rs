@@ -37,6 +37,11 @@ pub struct NodeArgs {
     /// Skip encryption between machines, on a network that you trust. Nodes still authenticate each other
     #[arg(long)]
     pub plaintext: bool,
+    /// Neither go round a cut link through a third node, nor pass others' links on
+    // Off by default, since a cut then costs seconds, and moves work. It is for tests of what happens behind a cut, and
+    // for networks whose rules forbid it. See journal/detours.md.
+    #[arg(long)]
+    pub no_detours: bool,
     /// Worker threads [default: one for each core]
     #[arg(long)]
     pub threads: Option<std::num::NonZeroUsize>,

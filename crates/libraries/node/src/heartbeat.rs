@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use tidewell_executor::Executor;
 use tidewell_net::{Network, Router};
 use tidewell_wire::fleet::{
     Attend, HEARTBEAT_INTERVAL, Heartbeat, Role, Summons, Vitals, busy_heartbeat_interval,
@@ -28,7 +29,7 @@ pub fn start(node: Arc<Node>) -> std::io::Result<()> {
 }
 
 async fn run(node: Arc<Node>) {
-    let network = Network::new(node.network.identity().clone());
+    let network = node.network.sibling(Executor::tokio());
     network.route(Router::new());
     let catalog = node.catalog.on(network.clone(), 2 * HEARTBEAT_INTERVAL);
     tokio::spawn(crate::clock::keep(network.clone(), node.clone()));

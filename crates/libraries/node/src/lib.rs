@@ -4,6 +4,7 @@
 //! ready through [`Node::report`] once it has recovered.
 
 mod args;
+mod atlas;
 mod catalog;
 mod clock;
 mod credentials;

@@ -21,6 +21,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, watch};
 use tracing_subscriber::EnvFilter;
 
+use crate::atlas::FleetAtlas;
 use crate::identity::Allegiance;
 use crate::links::Links;
 use crate::metrics::Metrics;
@@ -97,6 +98,14 @@ impl Node {
                 plaintext: args.plaintext,
             },
         );
+        let fleet = watch::Sender::default();
+        if !args.no_detours {
+            network.steer_by(FleetAtlas {
+                own: info.clone(),
+                members: args.catalog.clone(),
+                fleet: fleet.subscribe(),
+            });
+        }
         let metrics = Metrics::default();
         if let Some(address) = args.metrics_listen {
             metrics.serve(bind(address)?);
@@ -114,7 +123,7 @@ impl Node {
             credentials,
             network,
             metrics,
-            fleet: watch::Sender::default(),
+            fleet,
             stamp: Stamp::new(),
             beat_now: Notify::new(),
             vitals: OnceLock::new(),

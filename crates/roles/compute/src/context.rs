@@ -56,7 +56,7 @@ impl Context {
             ..Config::new(spill_dir)
         };
         let wakes = Executor::start_giving_way(node.args.thread_count()?.get())?;
-        let wakes = Network::on(wakes, node.network.identity().clone());
+        let wakes = node.network.sibling(wakes);
         wakes.route(Router::new());
         node.watch_network(wakes.clone());
         Ok(Arc::new(Self {

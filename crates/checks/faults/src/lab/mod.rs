@@ -275,6 +275,9 @@ impl Lab {
             "page=--grace-ms=500".into(),
             "compute=--cache-mb=8".into(),
             "gateway=--abandon-ms=15000".into(),
+            // So that a partial cut meets both nodes that go round it and nodes that are left behind it.
+            "gateway-2=--no-detours".into(),
+            "compute-3=--no-detours".into(),
             "gateway-2=--wakes-max=16".into(),
             "gateway-2=--wake-queue-max=48".into(),
         ];

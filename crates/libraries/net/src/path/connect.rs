@@ -1,0 +1,210 @@
+//! Opens connections, directly or through a go-between, and serves those that others open.
+//!
+//! After its handshake, a connection's dialer says what it is for. A go-between only copies bytes: the two ends shake
+//! hands through it as they would without it.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use futures::future::select_ok;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewell_wire::Ping;
+use tidewell_wire::row::Process;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::stream::Stream;
+use super::watch::Watch;
+use crate::handshake::{Handshaker, Reader, Writer, tune};
+use crate::{Link, Network};
+
+/// A first connection that takes longer than this has competition.
+const DIRECT_HEAD_START: Duration = Duration::from_millis(200);
+/// Go-betweens are asked this far apart, since the first nearly always serves.
+const STAGGER: Duration = Duration::from_millis(25);
+const SEARCH_TIME: Duration = Duration::from_secs(3);
+const SPLICE_BYTES: usize = 64 << 10;
+
+/// What a network knows of the other nodes.
+pub trait Atlas: Send + Sync {
+    /// A few nodes that may reach `address`, best first. Everybody should get much the same ones, since each of them
+    /// dials it too.
+    fn go_betweens(&self, address: &str) -> Vec<String>;
+
+    /// Whether a node listens there. A go-between connects to nothing else.
+    fn has_node_at(&self, address: &str) -> bool;
+}
+
+#[derive(Serialize, Deserialize)]
+enum Purpose {
+    Open {
+        link: u128,
+    },
+    Move {
+        link: u128,
+        moves: u64,
+    },
+    /// Answered with one byte, after which the connection leads to that address.
+    PassOn {
+        to: String,
+    },
+}
+
+pub struct Connection {
+    pub peer: Process,
+    pub go_between: Option<String>,
+    reader: Reader,
+    writer: Writer,
+}
+
+impl Connection {
+    fn new((peer, reader, writer): (Process, Reader, Writer), go_between: Option<String>) -> Self {
+        Self { peer, go_between, reader, writer }
+    }
+
+    async fn declare(&mut self, purpose: &Purpose) -> io::Result<()> {
+        let purpose = tidewell_core::format::append_postcard(purpose, Vec::new());
+        self.writer.write_all(&[&(purpose.len() as u16).to_be_bytes()[..], &purpose].concat()).await?;
+        self.writer.flush().await
+    }
+
+    async fn purpose(&mut self) -> io::Result<Purpose> {
+        let mut purpose = vec![0; self.reader.read_u16().await?.into()];
+        self.reader.read_exact(&mut purpose).await?;
+        postcard::from_bytes(&purpose).map_err(io::Error::other)
+    }
+
+    pub async fn take_over(mut self, stream: &Stream, link: u128, moves: u64) -> io::Result<()> {
+        self.declare(&Purpose::Move { link, moves }).await?;
+        stream.move_to(moves, self.reader, self.writer);
+        Ok(())
+    }
+}
+
+/// A new link's bytes, and on its dialer the watch over their way.
+pub struct Opened {
+    pub ends: (Process, Reader, Writer),
+    pub watch: Option<Watch>,
+}
+
+pub struct Connector {
+    pub handshaker: Handshaker,
+    pub atlas: Arc<OnceLock<Box<dyn Atlas>>>,
+    /// Watches count their ticks from here, so that they share a wake-up.
+    pub origin: Instant,
+    accepted: Mutex<HashMap<u128, Weak<Stream>>>,
+}
+
+impl Connector {
+    pub fn new(handshaker: Handshaker, atlas: Arc<OnceLock<Box<dyn Atlas>>>) -> Arc<Self> {
+        Arc::new(Self { handshaker, atlas, origin: Instant::now(), accepted: Mutex::default() })
+    }
+
+    /// Opens a link. If `socket` is slow to come or to greet, a go-between may get there first.
+    pub async fn dial(
+        self: &Arc<Self>,
+        address: &str,
+        socket: impl Future<Output = io::Result<TcpStream>>,
+    ) -> io::Result<Opened> {
+        let direct = async { self.handshaker.dial(socket.await?).await };
+        let detour = async {
+            sleep(DIRECT_HEAD_START).await;
+            Box::pin(self.detour(address)).await
+        };
+        let mut connection = tokio::select! {
+            biased;
+            ends = direct => Connection::new(ends?, None),
+            connection = detour => connection,
+        };
+        let link = rand::random();
+        connection.declare(&Purpose::Open { link }).await?;
+        let Connection { peer, go_between, reader, writer } = connection;
+        let (stream, reader, writer) = Stream::open(reader, writer);
+        Ok(Opened {
+            ends: (peer, reader, writer),
+            watch: Some(Watch::new(self.clone(), stream, link, go_between)),
+        })
+    }
+
+    pub async fn direct(&self, address: &str) -> io::Result<Connection> {
+        Ok(Connection::new(self.handshaker.dial(TcpStream::connect(address).await?).await?, None))
+    }
+
+    /// Asks the go-betweens, again and again, until one gets through.
+    pub async fn detour(&self, address: &str) -> Connection {
+        loop {
+            let began = Instant::now();
+            let go_betweens = self.atlas.get().map(|atlas| atlas.go_betweens(address)).unwrap_or_default();
+            let ask = |(turn, go_between): (u32, String)| {
+                Box::pin(async move {
+                    sleep(STAGGER * turn).await;
+                    self.through(go_between, address).await
+                })
+            };
+            if !go_betweens.is_empty()
+                && let Ok(Ok((found, _))) =
+                    timeout(SEARCH_TIME, select_ok((0..).zip(go_betweens).map(ask))).await
+            {
+                return found;
+            }
+            sleep((SEARCH_TIME / 3).saturating_sub(began.elapsed())).await;
+        }
+    }
+
+    async fn through(&self, go_between: String, address: &str) -> io::Result<Connection> {
+        let mut first = self.direct(&go_between).await?;
+        first.declare(&Purpose::PassOn { to: address.to_owned() }).await?;
+        first.reader.read_u8().await?;
+        Ok(Connection::new(self.handshaker.dial_through(first.reader, first.writer).await?, Some(go_between)))
+    }
+
+    /// Gives `None` for a connection that isn't a new link.
+    pub async fn accept(&self, socket: TcpStream, network: &Network) -> io::Result<Option<Opened>> {
+        let mut connection = Connection::new(self.handshaker.accept(socket).await?, None);
+        let purpose = connection.purpose().await?;
+        let Connection { peer, reader, writer, .. } = connection;
+        match purpose {
+            Purpose::Open { link } => {
+                let ((stream, reader, writer), mut accepted) =
+                    (Stream::open(reader, writer), self.accepted.lock());
+                if accepted.len() == accepted.capacity() {
+                    accepted.retain(|_, stream| stream.strong_count() > 0);
+                }
+                accepted.insert(link, Arc::downgrade(&stream));
+                return Ok(Some(Opened { ends: (peer, reader, writer), watch: None }));
+            }
+            // If that link has ended, so does this connection, which tells its dialer.
+            Purpose::Move { link, moves } => {
+                let stream = self.accepted.lock().get(&link).and_then(Weak::upgrade);
+                stream.inspect(|stream| stream.move_to(moves, reader, writer));
+            }
+            Purpose::PassOn { to } if self.atlas.get().is_some_and(|atlas| atlas.has_node_at(&to)) => {
+                tokio::spawn(pass_on(reader, writer, network.link(&to), to));
+            }
+            Purpose::PassOn { .. } => {}
+        }
+        Ok(None)
+    }
+}
+
+async fn pass_on(mut reader: Reader, mut writer: Writer, own: Link, to: String) -> io::Result<()> {
+    // A node that is merely paused or overloaded gets no more connections: by the time that it answers, it has answered
+    // the asker too, which has hung up.
+    let reach = async {
+        own.call(&Ping).await.map_err(io::Error::other)?;
+        tune(TcpStream::connect(&to).await?)
+    };
+    let mut far = tokio::select! {
+        biased;
+        _ = reader.read_u8() => return Ok(()),
+        far = reach => far?,
+    };
+    writer.write_u8(0).await?;
+    writer.flush().await?;
+    let mut near = tokio::io::join(reader, writer);
+    tokio::io::copy_bidirectional_with_sizes(&mut near, &mut far, SPLICE_BYTES, SPLICE_BYTES).await.map(drop)
+}

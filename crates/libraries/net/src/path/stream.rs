@@ -1,0 +1,381 @@
+//! A pair of byte streams that outlive their connection.
+//!
+//! ```text
+//! a connection: | offset: u64 | the stream, from that offset on
+//! a stream:     | length: u32, whose top bit asks for an answer | received: u64 | that many of the link's bytes | ...
+//! ```
+//!
+//! Each end keeps what it has written until the other says that it has `received` it. A new connection starts with all
+//! that is kept, and the reader skips what it already has. So the ends need agree on nothing in order to move.
+
+use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::{Context, Poll, ready};
+
+use bytes::Buf;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::Notify;
+
+use crate::handshake::{Reader, Writer};
+
+const OFFSET_BYTES: usize = 8;
+const HEADER_BYTES: usize = 12;
+const PROBE: u32 = 1 << 31;
+const CHUNK_BYTES_MAX: usize = 1 << 20;
+/// A reader that has nothing to say acknowledges this often, which bounds what its peer keeps.
+const ACK_EVERY_BYTES: u64 = 64 << 10;
+/// A burst's buffer is given back once it is this much larger than what is kept.
+const SPARE_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct Stream {
+    input: Mutex<Input>,
+    output: Mutex<Output>,
+    reading: AtomicWaker,
+    writing: AtomicWaker,
+    received: AtomicU64,
+    acked: AtomicU64,
+    /// Where the last chunk that needs an acknowledgement ends.
+    sent: AtomicU64,
+    owes_ack: AtomicBool,
+    owes_probe: AtomicBool,
+    is_awaited: AtomicBool,
+    wrote: Notify,
+}
+
+#[derive(Default)]
+struct Input {
+    reader: Option<Reader>,
+    /// How many times it has moved.
+    moves: u64,
+    /// Earlier connections stay open until the peer has left them, since it takes an end for the link's.
+    retired: Vec<(Reader, Writer)>,
+    offset: Partial<OFFSET_BYTES>,
+    to_skip: u64,
+    header: Partial<HEADER_BYTES>,
+    chunk_left: usize,
+}
+
+#[derive(Default)]
+struct Output {
+    writer: Option<Writer>,
+    /// What is left to write of the connection's offset.
+    offset: VecDeque<u8>,
+    kept: VecDeque<u8>,
+    kept_from: u64,
+    /// How much of `kept` this connection has been given.
+    written: usize,
+}
+
+/// A field that may arrive in several reads.
+struct Partial<const N: usize>([u8; N], usize);
+
+impl<const N: usize> Default for Partial<N> {
+    fn default() -> Self {
+        Self([0; N], 0)
+    }
+}
+
+impl<const N: usize> Partial<N> {
+    fn fill(&mut self, bytes: &[u8]) -> usize {
+        let taken = bytes.len().min(N - self.1);
+        self.0[self.1..][..taken].copy_from_slice(&bytes[..taken]);
+        self.1 += taken;
+        taken
+    }
+
+    fn whole(&self) -> Option<[u8; N]> {
+        (self.1 == N).then_some(self.0)
+    }
+}
+
+impl Stream {
+    pub fn open(reader: Reader, writer: Writer) -> (Arc<Self>, Reader, Writer) {
+        let stream = Arc::new(Self::default());
+        stream.move_to(0, reader, writer);
+        (stream.clone(), Box::new(Half(stream.clone())), Box::new(Half(stream)))
+    }
+
+    /// Carries on over another connection, unless a later move has come first.
+    pub fn move_to(&self, moves: u64, reader: Reader, writer: Writer) {
+        let (mut input, mut output) = (self.input.lock(), self.output.lock());
+        if moves < input.moves {
+            return;
+        }
+        let old = input.reader.replace(reader).zip(output.writer.replace(writer));
+        input.retired.extend(old);
+        (input.moves, input.offset, input.to_skip) = (moves, Partial::default(), 0);
+        (output.offset, output.written) = (output.kept_from.to_le_bytes().into(), 0);
+        drop((input, output));
+        self.reading.wake();
+        self.writing.wake();
+    }
+
+    /// Has the peer acknowledge, even if it has nothing to say.
+    pub fn probe(&self) {
+        self.owes_probe.store(true, SeqCst);
+        self.writing.wake();
+    }
+
+    pub fn is_owed_an_ack(&self) -> bool {
+        self.sent.load(SeqCst) > self.acked.load(SeqCst)
+    }
+
+    /// Changes whenever the peer acknowledges, and while it sends so much that an acknowledgement may be queued behind that.
+    pub fn progress(&self) -> (u64, u64) {
+        (self.acked.load(SeqCst), self.received.load(SeqCst) / ACK_EVERY_BYTES)
+    }
+
+    /// Returns at the next write, or sooner.
+    pub async fn written(&self) {
+        let sent = self.sent.load(SeqCst);
+        self.is_awaited.store(true, SeqCst);
+        if !self.is_owed_an_ack() && sent == self.sent.load(SeqCst) {
+            self.wrote.notified().await;
+        }
+    }
+
+    /// Takes the stream's own fields out of what has been read, and gives how many of the link's bytes are left at its start.
+    fn unwrap(&self, input: &mut Input, bytes: &mut [u8]) -> io::Result<usize> {
+        let before = self.received.load(SeqCst);
+        let mut at = 0;
+        if input.offset.whole().is_none() {
+            at = input.offset.fill(bytes);
+            let Some(offset) = input.offset.whole() else { return Ok(0) };
+            let gap =
+                || io::Error::new(io::ErrorKind::InvalidData, "a link has moved, and left bytes behind");
+            input.to_skip = before.checked_sub(u64::from_le_bytes(offset)).ok_or_else(gap)?;
+            input.retired.clear();
+        }
+        let skipped = input.to_skip.min((bytes.len() - at) as u64);
+        input.to_skip -= skipped;
+        at += skipped as usize;
+        let received = before + (bytes.len() - at) as u64;
+
+        let (mut length, mut is_probed) = (0, false);
+        while at < bytes.len() {
+            if input.chunk_left == 0 {
+                at += input.header.fill(&bytes[at..]);
+                let Some(header) = input.header.whole() else { break };
+                let mut header = &header[..];
+                let word = header.get_u32_le();
+                self.acked.fetch_max(header.get_u64_le(), SeqCst);
+                is_probed |= word & PROBE != 0;
+                (input.header, input.chunk_left) = (Partial::default(), (word & !PROBE) as usize);
+            }
+            let taken = input.chunk_left.min(bytes.len() - at);
+            bytes.copy_within(at..at + taken, length);
+            (at, length, input.chunk_left) = (at + taken, length + taken, input.chunk_left - taken);
+        }
+        self.received.store(received, SeqCst);
+        if is_probed || received / ACK_EVERY_BYTES > before / ACK_EVERY_BYTES {
+            self.owes_ack.store(true, SeqCst);
+            self.writing.wake();
+        }
+        Ok(length)
+    }
+
+    fn append(&self, output: &mut Output, bytes: &[u8]) {
+        let needless = self.acked.load(SeqCst).saturating_sub(output.kept_from).min(output.written as u64);
+        output.kept.drain(..needless as usize);
+        output.kept_from += needless;
+        output.written -= needless as usize;
+        if output.kept.capacity() > 4 * (output.kept.len() + bytes.len()) + SPARE_BYTES_MAX {
+            output.kept.shrink_to(SPARE_BYTES_MAX);
+        }
+
+        self.owes_ack.store(false, SeqCst);
+        let probes = self.owes_probe.swap(false, SeqCst);
+        output.kept.extend(&(bytes.len() as u32 | if probes { PROBE } else { 0 }).to_le_bytes());
+        output.kept.extend(&self.received.load(SeqCst).to_le_bytes());
+        output.kept.extend(bytes);
+        if probes || !bytes.is_empty() {
+            self.sent.store(output.kept_from + output.kept.len() as u64, SeqCst);
+            if self.is_awaited.swap(false, SeqCst) {
+                self.wrote.notify_one();
+            }
+        }
+    }
+}
+
+impl Output {
+    /// Gives the connection all that it hasn't had.
+    fn pump(&mut self, task: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut writer = Pin::new(self.writer.as_mut().expect("a stream has a connection"));
+        while !self.offset.is_empty() || self.written < self.kept.len() {
+            let (front, back) = self.kept.as_slices();
+            let bytes = match self.written.checked_sub(front.len()) {
+                _ if !self.offset.is_empty() => self.offset.as_slices().0,
+                None => &front[self.written..],
+                Some(at) => &back[at..],
+            };
+            match ready!(writer.as_mut().poll_write(task, bytes))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                taken if self.offset.is_empty() => self.written += taken,
+                taken => self.offset.advance(taken),
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+struct Half(Arc<Stream>);
+
+impl AsyncRead for Half {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        task: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let (stream, start) = (&self.0, buffer.filled().len());
+        stream.reading.register(task.waker());
+        let input = &mut *stream.input.lock();
+        loop {
+            ready!(
+                Pin::new(input.reader.as_mut().expect("a stream has a connection")).poll_read(task, buffer)
+            )?;
+            let read = &mut buffer.filled_mut()[start..];
+            let (has_ended, length) = (read.is_empty(), stream.unwrap(input, read)?);
+            buffer.set_filled(start + length);
+            if has_ended || length > 0 {
+                return Poll::Ready(Ok(()));
+            }
+        }
+    }
+}
+
+/// Its owner flushes whenever it is woken, which is how acknowledgements, probes and a new connection's bytes go out.
+impl AsyncWrite for Half {
+    fn poll_write(self: Pin<&mut Self>, task: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.0.writing.register(task.waker());
+        let output = &mut *self.0.output.lock();
+        ready!(output.pump(task))?;
+        let bytes = &bytes[..bytes.len().min(CHUNK_BYTES_MAX)];
+        self.0.append(output, bytes);
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let stream = &self.0;
+        stream.writing.register(task.waker());
+        let output = &mut *stream.output.lock();
+        if stream.owes_ack.load(SeqCst) || stream.owes_probe.load(SeqCst) {
+            stream.append(output, &[]);
+        }
+        ready!(output.pump(task))?;
+        Pin::new(output.writer.as_mut().expect("a stream has a connection")).poll_flush(task)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_flush(task)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use proptest::prelude::*;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    fn connection(capacity: usize) -> [Option<(Reader, Writer)>; 2] {
+        <[_; 2]>::from(tokio::io::duplex(capacity)).map(|end| {
+            let (reader, writer) = tokio::io::split(end);
+            Some((Box::new(reader) as Reader, Box::new(writer) as Writer))
+        })
+    }
+
+    struct End {
+        stream: Arc<Stream>,
+        reader: Reader,
+        writer: Writer,
+        wrote: Vec<u8>,
+        read: Vec<u8>,
+    }
+
+    impl End {
+        fn read(&mut self, bytes: usize) {
+            let mut buffer = vec![0; bytes];
+            if let Some(length) = self.reader.read(&mut buffer).now_or_never() {
+                assert_ne!(length.as_ref().unwrap(), &0, "a move looked like the end");
+                self.read.extend(&buffer[..length.unwrap()]);
+            }
+        }
+
+        fn flush(&mut self) {
+            self.writer.flush().now_or_never().transpose().unwrap();
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 2000, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+        /// The dialer moves at any byte, and the acceptor follows later, in any order.
+        #[test]
+        fn every_byte_arrives_once_and_in_order(steps in prop::collection::vec((0..12u8, 0..2usize, 1..60usize), 0..200)) {
+            let mut ends = connection(20).map(|connection| {
+                let (reader, writer) = connection.unwrap();
+                let (stream, reader, writer) = Stream::open(reader, writer);
+                End { stream, reader, writer, wrote: Vec::new(), read: Vec::new() }
+            });
+            let (mut moves, mut to_follow) = (0, Vec::new());
+            for (step, side, size) in steps {
+                let end = &mut ends[side];
+                match step {
+                    0..3 => {
+                        let bytes: Vec<_> = (end.wrote.len()..).take(size).map(|n| (n % 251) as u8).collect();
+                        let taken = end.writer.write(&bytes).now_or_never().transpose().unwrap();
+                        end.wrote.extend(&bytes[..taken.unwrap_or(0)]);
+                    }
+                    3..5 => end.flush(),
+                    5..9 => end.read(size),
+                    9 => end.stream.probe(),
+                    10 => {
+                        let [(reader, writer), far] = connection(size).map(Option::unwrap);
+                        moves += 1;
+                        ends[0].stream.move_to(moves, reader, writer);
+                        to_follow.push((moves, far));
+                    }
+                    _ if to_follow.is_empty() => {}
+                    _ => {
+                        let (moves, (reader, writer)) = to_follow.swap_remove(size % to_follow.len());
+                        ends[1].stream.move_to(moves, reader, writer);
+                    }
+                }
+            }
+            for (moves, (reader, writer)) in to_follow {
+                ends[1].stream.move_to(moves, reader, writer);
+            }
+            ends[0].stream.probe();
+            for turn in 0..10_000 {
+                ends[turn % 2].flush();
+                ends[turn % 2].read(100);
+            }
+            prop_assert_eq!(&ends[0].wrote, &ends[1].read);
+            prop_assert_eq!(&ends[1].wrote, &ends[0].read);
+            prop_assert!(!ends[0].stream.is_owed_an_ack());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_peer_that_only_listens_still_frees_what_is_kept() {
+        let [(near, _, mut writer), (_, mut reader, mut acks)] =
+            connection(4096).map(Option::unwrap).map(|(reader, writer)| Stream::open(reader, writer));
+        let mut hears = Half(near.clone());
+        for _ in 0..2000 {
+            writer.write_all(&[7; 1000]).await.unwrap();
+            writer.flush().await.unwrap();
+            reader.read_exact(&mut [0; 1000]).await.unwrap();
+            acks.flush().await.unwrap();
+            assert!(hears.read_u8().now_or_never().is_none());
+            assert!(near.output.lock().kept.len() < 2 * ACK_EVERY_BYTES as usize);
+        }
+    }
+}
