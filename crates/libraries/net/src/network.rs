@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -12,7 +12,7 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 
 use crate::handshake::{Handshaker, Identity};
-use crate::path::{Connector, Opened};
+use crate::path::{Bearings, Connector, Opened};
 use crate::{Atlas, Link, Router};
 
 /// Until this long after a failed dial, messages to its address fail at once.
@@ -70,15 +70,15 @@ impl Network {
 
     /// Another network of the same process, with links of its own.
     pub fn sibling(&self, executor: Executor) -> Self {
-        Self::start(executor, self.identity().clone(), self.0.connector.atlas.clone())
+        Self::start(executor, self.identity().clone(), self.0.connector.bearings.clone())
     }
 
     /// Lets this network and its siblings take detours, and be go-betweens for others.
     pub fn steer_by(&self, atlas: impl Atlas + 'static) {
-        assert!(self.0.connector.atlas.set(Box::new(atlas)).is_ok(), "a network has one atlas");
+        assert!(self.0.connector.bearings.atlas.set(Box::new(atlas)).is_ok(), "a network has one atlas");
     }
 
-    fn start(executor: Executor, identity: Identity, atlas: Arc<OnceLock<Box<dyn Atlas>>>) -> Self {
+    fn start(executor: Executor, identity: Identity, bearings: Arc<Bearings>) -> Self {
         let flusher = Arc::new(Flusher { executor, due: Mutex::default(), wake: Notify::new() });
         let task = flusher.clone();
         flusher.executor.spawn_patient(async move {
@@ -88,7 +88,7 @@ impl Network {
             }
         });
         Self(Arc::new(Shared {
-            connector: Connector::new(Handshaker::new(identity, flusher.executor.clone()), atlas),
+            connector: Connector::new(Handshaker::new(identity, flusher.executor.clone()), bearings),
             router: SetOnce::new(),
             dialed: RwLock::default(),
             flusher,

@@ -1,6 +1,7 @@
 //! Passes a TCP connection on, holding its bytes back as its caller says: a slow or cut network that needs no privileges.
 
 mod network;
+mod owner;
 
 use std::io;
 use std::net::SocketAddr;

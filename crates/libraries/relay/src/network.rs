@@ -1,11 +1,9 @@
 //! Links that can be slowed or cut, one way or both, without privileges.
 //!
-//! Nodes advertise the address of a proxy, which finds out from `/proc` which node is calling. A cut holds bytes
+//! Nodes advertise the address of a proxy, which finds out which node is calling. A cut holds bytes
 //! back and delivers them when it heals, as TCP would, so old requests and answers turn up late.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +13,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::owner::owner;
 use crate::{Way, carry};
 
 const PACKET_BYTES: usize = 1500;
@@ -185,21 +184,4 @@ impl Network {
             _ = rules.wait_for(|rules| !rules.lines.contains_key(&way.0)) => drop(self.busy_until.lock().remove(&way)),
         }
     }
-}
-
-/// The node that holds the socket from `caller` to `proxy`, unless it has closed it already.
-fn owner(caller: SocketAddr, proxy: SocketAddr, pids: &HashMap<NodeId, u32>) -> Option<NodeId> {
-    let hex = |address| match address {
-        SocketAddr::V4(v4) => format!("{:08X}:{:04X}", u32::from_ne_bytes(v4.ip().octets()), v4.port()),
-        SocketAddr::V6(_) => unreachable!("proxies listen on IPv4"),
-    };
-    let ends = format!(": {} {} ", hex(caller), hex(proxy));
-    let mut table = BufReader::new(File::open("/proc/net/tcp").ok()?).lines().map_while(Result::ok);
-    let line = table.find(|line| line.contains(&ends))?;
-    let socket = format!("socket:[{}]", line.split_whitespace().nth(9)?);
-    let holds = |pid: u32| {
-        let mut files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-        files.any(|file| fs::read_link(file.path()).is_ok_and(|link| link.as_os_str() == &*socket))
-    };
-    pids.iter().find(|(_, pid)| holds(**pid)).map(|(node, _)| *node)
 }

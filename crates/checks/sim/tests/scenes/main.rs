@@ -28,7 +28,10 @@ fn play(script: impl AsyncFnOnce(Scene) + Send + 'static) {
 /// Each option is as in `page=--grace-ms=100`.
 fn play_with(node_options: &'static [&str], script: impl AsyncFnOnce(Scene) + Send + 'static) {
     tidewell_sim::scene(0..2, async move |dir| {
-        let node_option = node_options.iter().map(|option| option.to_string()).collect();
+        // A scene needs each of its cuts to hold, which one that leaves a way round would not.
+        let direct =
+            ["gateway", "compute", "log", "page", "catalog"].map(|role| format!("{role}=--no-detours"));
+        let node_option = node_options.iter().map(|option| option.to_string()).chain(direct).collect();
         let options = lab::Options { power_loss: true, node_option, ..defaults() };
         script(Scene::new(start_lab(dir, &options, false).await.unwrap())).await
     })

@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::budget::Budget;
 use super::stream::Stream;
 use super::watch::Watch;
 use crate::handshake::{Handshaker, Reader, Writer, tune};
@@ -26,7 +28,8 @@ use crate::{Link, Network};
 const DIRECT_HEAD_START: Duration = Duration::from_millis(200);
 /// Go-betweens are asked this far apart, since the first nearly always serves.
 const STAGGER: Duration = Duration::from_millis(25);
-const SEARCH_TIME: Duration = Duration::from_secs(3);
+const SEARCH_TIME: Duration = Duration::from_secs(10);
+const SEARCH_GAP_MIN: Duration = Duration::from_secs(1);
 const SPLICE_BYTES: usize = 64 << 10;
 
 /// What a network knows of the other nodes.
@@ -91,17 +94,24 @@ pub struct Opened {
     pub watch: Option<Watch>,
 }
 
+/// What a process's networks share.
+#[derive(Default)]
+pub struct Bearings {
+    pub atlas: OnceLock<Box<dyn Atlas>>,
+    budget: Budget,
+}
+
 pub struct Connector {
     pub handshaker: Handshaker,
-    pub atlas: Arc<OnceLock<Box<dyn Atlas>>>,
+    pub bearings: Arc<Bearings>,
     /// Watches count their ticks from here, so that they share a wake-up.
     pub origin: Instant,
     accepted: Mutex<HashMap<u128, Weak<Stream>>>,
 }
 
 impl Connector {
-    pub fn new(handshaker: Handshaker, atlas: Arc<OnceLock<Box<dyn Atlas>>>) -> Arc<Self> {
-        Arc::new(Self { handshaker, atlas, origin: Instant::now(), accepted: Mutex::default() })
+    pub fn new(handshaker: Handshaker, bearings: Arc<Bearings>) -> Arc<Self> {
+        Arc::new(Self { handshaker, bearings, origin: Instant::now(), accepted: Mutex::default() })
     }
 
     /// Opens a link. If `socket` is slow to come or to greet, a go-between may get there first.
@@ -137,11 +147,14 @@ impl Connector {
     /// Asks the go-betweens, again and again, until one gets through.
     pub async fn detour(&self, address: &str) -> Connection {
         loop {
-            let began = Instant::now();
-            let go_betweens = self.atlas.get().map(|atlas| atlas.go_betweens(address)).unwrap_or_default();
+            let (began, asked, Bearings { atlas, budget }) =
+                (Instant::now(), &AtomicU32::new(0), &*self.bearings);
+            let go_betweens = atlas.get().map(|atlas| atlas.go_betweens(address)).unwrap_or_default();
             let ask = |(turn, go_between): (u32, String)| {
                 Box::pin(async move {
                     sleep(STAGGER * turn).await;
+                    budget.take().await;
+                    asked.fetch_add(1, Relaxed);
                     self.through(go_between, address).await
                 })
             };
@@ -149,9 +162,10 @@ impl Connector {
                 && let Ok(Ok((found, _))) =
                     timeout(SEARCH_TIME, select_ok((0..).zip(go_betweens).map(ask))).await
             {
+                budget.refund(asked.load(Relaxed));
                 return found;
             }
-            sleep((SEARCH_TIME / 3).saturating_sub(began.elapsed())).await;
+            sleep(SEARCH_GAP_MIN.saturating_sub(began.elapsed())).await;
         }
     }
 
@@ -182,7 +196,9 @@ impl Connector {
                 let stream = self.accepted.lock().get(&link).and_then(Weak::upgrade);
                 stream.inspect(|stream| stream.move_to(moves, reader, writer));
             }
-            Purpose::PassOn { to } if self.atlas.get().is_some_and(|atlas| atlas.has_node_at(&to)) => {
+            Purpose::PassOn { to }
+                if self.bearings.atlas.get().is_some_and(|atlas| atlas.has_node_at(&to)) =>
+            {
                 tokio::spawn(pass_on(reader, writer, network.link(&to), to));
             }
             Purpose::PassOn { .. } => {}
