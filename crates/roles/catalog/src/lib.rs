@@ -30,6 +30,7 @@ use crate::disk::{LogStore, State};
 use crate::member::Member;
 use crate::raft::elections;
 use crate::raft::gate::Gate;
+use crate::raft::succession::Succession;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -66,7 +67,8 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
 
     let (slot, callers) = (member::Slot::default(), identity::Callers::default());
     let router = service::routes(raft::peers::routes(Router::new(), &gate), &slot);
-    let router = slot.attendants.routes(router);
+    let succession = Succession::new(gate.clone());
+    let router = succession.routes(slot.attendants.routes(router));
     node.serve(identity::check_store(callers.routes(router, &gate), &gate))?;
 
     let raft = gate.start_raft(identity::may_found(&gate, &options)).await?;
@@ -86,7 +88,12 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
                 elections::succeed_the_dead(raft, &node.network, &gate.directory)
             )
         };
-        tokio::try_join!(elections, raft::absence::watch(&gate, *raft.node_id()), watched.watch_raft())
+        tokio::try_join!(
+            elections,
+            succession.watch(raft),
+            raft::absence::watch(&gate, *raft.node_id()),
+            watched.watch_raft()
+        )
     });
     tokio::try_join!(async { watch.await? }, disk::keep(&member), leader::take_turns(&member))?;
     Ok(())

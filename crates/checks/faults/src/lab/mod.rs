@@ -276,6 +276,8 @@ impl Lab {
             "compute=--cache-mb=8".into(),
             "gateway=--abandon-ms=15000".into(),
             // So that a partial cut meets both nodes that go round it and nodes that are left behind it.
+            // A zombie keeps its page servers, and must not reach the rest through them.
+            "page=--no-detours".into(),
             "gateway-2=--no-detours".into(),
             "compute-3=--no-detours".into(),
             "gateway-2=--wakes-max=16".into(),

@@ -9,6 +9,7 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::path::Path;
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -19,6 +20,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::OrIo;
 use super::log_file::{LogFile, Write};
+use crate::raft::succession::{Recent, Span};
 use crate::raft::{Entry, LogId, Types, Vote};
 
 type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
@@ -59,6 +61,13 @@ pub struct LogStore {
     /// Raft's own limits on entries in flight bound this queue.
     writes: mpsc::Sender<(Vec<Write>, Done)>,
     grown: Arc<Notify>,
+    syncs: Arc<Mutex<Syncs>>,
+}
+
+#[derive(Default)]
+struct Syncs {
+    took: Recent,
+    under_way_since: Option<Instant>,
 }
 
 impl LogStore {
@@ -68,10 +77,17 @@ impl LogStore {
         // What was read may not have been synced, and a torn frame must not outlast its place being written again.
         let file = LogFile::create(&path, log.as_writes())?;
         let ((writes, queue), synced) = (mpsc::channel(), log.clone());
+        let syncs = Arc::<Mutex<Syncs>>::default();
+        let timed = syncs.clone();
         std::thread::Builder::new()
             .name("catalog-log".into())
-            .spawn(move || write_all(file, synced, &queue))?;
-        Ok(Self { log: Arc::new(Mutex::new(log)), writes, grown: Arc::default() })
+            .spawn(move || write_all(file, synced, &queue, &timed))?;
+        Ok(Self { log: Arc::new(Mutex::new(log)), writes, grown: Arc::default(), syncs })
+    }
+
+    pub fn sync_time(&self) -> Span {
+        let syncs = self.syncs.lock();
+        syncs.took.span(syncs.under_way_since.map(|since| since.elapsed()).unwrap_or_default())
     }
 
     /// What the log held at the start, and all that has been added since.
@@ -104,13 +120,24 @@ impl LogStore {
 }
 
 /// Stops at the first failure, since what the file then holds is unknown.
-fn write_all(mut file: LogFile, mut synced: Log, queue: &mpsc::Receiver<(Vec<Write>, Done)>) {
+fn write_all(
+    mut file: LogFile,
+    mut synced: Log,
+    queue: &mpsc::Receiver<(Vec<Write>, Done)>,
+    syncs: &Mutex<Syncs>,
+) {
     while let Ok(first) = queue.recv() {
         let (writes, done): (Vec<_>, Vec<_>) = [first].into_iter().chain(queue.try_iter()).unzip();
         let writes: Vec<_> = writes.into_iter().flatten().collect();
         writes.iter().for_each(|write| synced.apply(write));
         let purges = writes.iter().any(|write| matches!(write, Write::Purge(_)));
+        let began = *syncs.lock().under_way_since.insert(Instant::now());
         let result = if purges { file.replace(synced.as_writes()) } else { file.append(writes) };
+        {
+            let syncs = &mut *syncs.lock();
+            syncs.took.note(began.elapsed());
+            syncs.under_way_since = None;
+        }
         let result = result.map_err(|error| error.to_string());
         done.into_iter().for_each(|done| done(result.clone().map_err(io::Error::other)));
         if result.is_err() {

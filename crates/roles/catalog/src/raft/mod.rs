@@ -12,6 +12,7 @@ pub mod peers;
 mod pledges;
 mod round;
 mod stall;
+pub mod succession;
 
 use std::fmt;
 

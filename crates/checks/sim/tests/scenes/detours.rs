@@ -1,0 +1,144 @@
+//! Faults that are ridden out before any verdict: cuts that leave a way round, and a leader that is silent or slow.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use tidewell_faults::lab::{self, Lab, NodeId};
+use tidewell_faults::sleep_ms;
+use tidewell_sim::{defaults, start_lab};
+use tidewell_testkit::Api;
+
+use crate::api;
+
+const WRITERS: usize = 9;
+const SLEEPERS: usize = 30;
+const STEP_MS: u64 = 100;
+
+fn play(script: impl AsyncFnOnce(&Lab, Api) + Send + 'static) {
+    tidewell_sim::scene(0..2, async move |dir| {
+        let lab = start_lab(dir, &lab::Options { power_loss: true, ..defaults() }, false).await.unwrap();
+        let api = api(&lab, 0);
+        for name in names("writer", WRITERS).chain(names("sleeper", SLEEPERS)) {
+            api.create(&name).await.run("CREATE TABLE t (n)").await;
+        }
+        script(&lab, api).await;
+        lab.stop();
+    })
+}
+
+fn names(kind: &str, count: usize) -> impl Iterator<Item = String> {
+    (0..count).map(move |number| format!("{kind}-{number}"))
+}
+
+async fn leader(lab: &Lab) -> NodeId {
+    lab.leader_among(&lab.role("catalog")).await.expect("a member leads")
+}
+
+/// Commits and wakes for a few seconds, from just before `harm`, and gives the longest wait. No request may fail, no
+/// commit may happen twice, and no writer may be taken over.
+async fn longest_wait(api: &Api, harm: impl FnOnce()) -> Duration {
+    for name in names("sleeper", SLEEPERS) {
+        api.evict(&name).await;
+    }
+    let timed = async |name: &str, sql: &str| {
+        let began = Instant::now();
+        api.database(name).run(sql).await;
+        began.elapsed()
+    };
+    let writers = names("writer", WRITERS).map(async |name| {
+        api.database(&name).run("DELETE FROM t").await;
+        let (term, mut longest) = (api.show(&name).await["term"].clone(), Duration::ZERO);
+        for _ in 0..SLEEPERS {
+            longest = longest.max(timed(&name, "INSERT INTO t VALUES (1)").await);
+            sleep_ms(STEP_MS).await;
+        }
+        assert_eq!(api.database(&name).value("SELECT count(*) FROM t").await, SLEEPERS);
+        assert_eq!(api.show(&name).await["term"], term, "{name} was taken over");
+        longest
+    });
+    let wakes = (0..).zip(names("sleeper", SLEEPERS)).map(async |(turn, name)| {
+        sleep_ms(turn * STEP_MS).await;
+        timed(&name, "INSERT INTO t VALUES (1)").await
+    });
+    let harm = async {
+        sleep_ms(3 * STEP_MS).await;
+        harm();
+    };
+    let (commits, wakes, ()) = tokio::join!(join_all(writers), join_all(wakes), harm);
+    commits.into_iter().chain(wakes).max().unwrap()
+}
+
+/// The scene's gateway and compute are among those that the lab lets take detours.
+fn rides_out_cut(sides: fn(&Lab, NodeId) -> [Vec<NodeId>; 2]) {
+    play(async move |lab, api| {
+        for ways in [&[(0, 1), (1, 0)][..], &[(0, 1)], &[(1, 0)]] {
+            let sides = sides(lab, leader(lab).await);
+            let cut =
+                || ways.iter().for_each(|(from, to)| lab.network.cut_one_way(&sides[*from], &sides[*to]));
+            let wait = longest_wait(&api, cut).await;
+            assert!(wait < Duration::from_millis(800), "a request waited {wait:?} at the cut {ways:?}");
+            lab.heal().await;
+            sleep_ms(10_000).await;
+        }
+    })
+}
+
+fn first(lab: &Lab, count: usize, role: &str) -> Vec<NodeId> {
+    lab.role(role)[..count].to_vec()
+}
+
+#[test]
+fn a_gateway_goes_round_a_cut_from_a_compute() {
+    rides_out_cut(|lab, _| [first(lab, 1, "gateway"), first(lab, 1, "compute")]);
+}
+
+#[test]
+fn a_gateway_goes_round_a_cut_from_the_leader() {
+    rides_out_cut(|lab, leader| [first(lab, 1, "gateway"), vec![leader]]);
+}
+
+#[test]
+fn a_compute_goes_round_a_cut_from_a_page_server() {
+    rides_out_cut(|lab, _| [first(lab, 1, "compute"), first(lab, 1, "page")]);
+}
+
+#[test]
+fn a_compute_goes_round_a_cut_from_two_log_nodes() {
+    rides_out_cut(|lab, _| [first(lab, 1, "compute"), first(lab, 2, "log")]);
+}
+
+#[test]
+fn a_compute_goes_round_a_cut_from_the_whole_catalog() {
+    rides_out_cut(|lab, _| [first(lab, 1, "compute"), lab.role("catalog")]);
+}
+
+fn replaces_leader(harm: fn(&Lab, NodeId), wait_max_ms: u64) {
+    play(async move |lab, api| {
+        sleep_ms(3000).await;
+        let old = leader(lab).await;
+        let wait = longest_wait(&api, || harm(lab, old)).await;
+        assert!(wait < Duration::from_millis(wait_max_ms), "a request waited {wait:?}");
+        let mut others = lab.role("catalog");
+        others.retain(|member| *member != old);
+        let heir = lab.leader_among(&others).await.expect("another member leads");
+        for _ in 0..100 {
+            sleep_ms(STEP_MS).await;
+            assert_eq!(lab.leader_among(&[heir]).await, Some(heir), "the leadership flaps");
+        }
+    })
+}
+
+#[test]
+fn a_paused_leader_is_replaced_before_rafts_timeout() {
+    replaces_leader(Lab::pause, 700);
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_hands_over() {
+    replaces_leader(|lab, leader| lab.slow_disk(leader, Duration::from_millis(450)), 700);
+}
+
+#[test]
+fn a_leader_with_slow_links_hands_over() {
+    replaces_leader(|lab, leader| lab.network.slow_links(&[leader], &lab.all(), 200, None), 1500);
+}
