@@ -369,7 +369,16 @@ pub struct Remains {
     pub lent: Option<Lent>,
 }
 
+/// From a compute whose reads are late: give the database another page server, if it still has that of `generation`.
+/// Answered with the row, which may be stale.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeavePageServer {
+    pub database: DatabaseId,
+    pub generation: Generation,
+}
+
 crate::calls! {
+    0x0128: LeavePageServer => Answer<Option<Row>>;
     0x010e: ReadBorrowed => Answer<Borrowed>;
     0x010f: ReadRemains => Answer<Option<Remains>>;
     0x0100: Command => Answer<Applied>;

@@ -13,7 +13,7 @@ pub struct Target {
     pub database: DatabaseId,
     pub replica: bool,
     /// Fresh from the catalog: wake it or take it over if need be. Without one, a compute that doesn't hold the
-    /// database answers `NotHere`.
+    /// database answers `NotHere`. So does a primary, if the row has no owner and it isn't the writer of the next term.
     pub placement: Option<Box<Placement>>,
 }
 

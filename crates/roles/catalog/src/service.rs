@@ -92,6 +92,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .call(|leader, AwaitBackup { era }| async move {
             backup::catch_up(&leader.member).await.map(|()| era == leader.era)
         })
+        .call(|leader, request| async move { leader.leave_page_server(request).await })
         .call(poll_rows)
         .call(|leader, ListNodes| async move { Ok(leader.list_nodes().await) })
         .call(|leader, join: Join| async move {

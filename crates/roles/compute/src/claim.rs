@@ -1,6 +1,7 @@
 //! This compute's right to serve one database, as its primary or as a replica, and the row that grants it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use tidewell_core::DatabaseId;
 use tidewell_wire::row::Row;
@@ -17,6 +18,8 @@ pub struct Claim {
     pub id: u64,
     row: watch::Sender<Arc<Row>>,
     pub ownership: Arc<Ownership>,
+    /// It has asked for another page server, which it may do once.
+    pub has_left_page_server: AtomicBool,
 }
 
 impl Claim {
@@ -28,7 +31,14 @@ impl Claim {
         row: Row,
     ) -> Arc<Self> {
         let key = Key { database: row.id, replica };
-        Arc::new(Self { context, key, id, row: watch::Sender::new(Arc::new(row)), ownership })
+        Arc::new(Self {
+            context,
+            key,
+            id,
+            row: watch::Sender::new(Arc::new(row)),
+            ownership,
+            has_left_page_server: false.into(),
+        })
     }
 
     pub fn database(&self) -> DatabaseId {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use anyhow::Context as _;
+use parking_lot::Mutex;
 use tidewell_core::NodeName;
 use tidewell_engine::{Config, Spares};
 use tidewell_executor::Executor;
@@ -17,7 +18,7 @@ use tokio::sync::Semaphore;
 
 use crate::Options;
 use crate::batches::Batches;
-use crate::pages::{Cache, Meter};
+use crate::pages::{Cache, Lateness, Meter};
 use crate::requests::Parts;
 use crate::streams::Gateways;
 
@@ -32,6 +33,7 @@ pub struct Context {
     pub store: Store,
     pub surveys: Semaphore,
     pub cache: Cache,
+    pub lateness: Mutex<Lateness>,
     /// The threads for requests that may wake their database, and their own links to page servers.
     pub wakes: Network,
     pub spares: Arc<Spares>,
@@ -65,6 +67,7 @@ impl Context {
             store: Store::new(node.store()?, StoreOptions::default()),
             surveys: Semaphore::new(SURVEYS_AT_ONCE),
             wakes,
+            lateness: Mutex::default(),
             cache: Cache::new(options.cache_mb << 20),
             spares: Spares::new(engine.with_threads(node.args.thread_count()?).into()),
             batons: BatonKey::new(node.credentials.secret.as_bytes()),
@@ -110,6 +113,7 @@ pub struct Metrics {
     pub replays: Counter,
     pub conflicts: Counter,
     pub opened_connections: Counter,
+    pub page_servers_left: Counter,
     pub fetched_pages: Counter,
     pub fetch_seconds: Histogram,
 }
@@ -136,6 +140,10 @@ impl Metrics {
             ),
             conflicts: counter("conflicts", "Replays that failed, since an answer had changed"),
             opened_connections: counter("opened_connections", "SQLite connections that parsed a schema"),
+            page_servers_left: counter(
+                "page_servers_left",
+                "Databases that asked for another page server, since theirs lagged",
+            ),
             fetched_pages: counter("fetched_pages", "Pages read from page servers"),
             fetch_seconds: registry.seconds("compute_fetch_seconds", "Reads from page servers"),
         }

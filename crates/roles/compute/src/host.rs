@@ -113,6 +113,14 @@ impl Host {
             let slot = self.slots.read().get(&key).cloned();
             match slot.ok_or(ComputeError::NotHere)? {
                 Slot::Awake(database) => {
+                    // Its gateway may have sent a copy to whoever else won that term.
+                    let woken = placement.map(|it| &it.row).filter(|row| row.owner.is_none());
+                    if woken
+                        .zip(database.primary())
+                        .is_some_and(|(row, it)| it.writer.term() != row.term.next())
+                    {
+                        return Err(ComputeError::NotHere);
+                    }
                     let is_confirmed = confirming == Some(database.claim().id);
                     return Ok((database, is_confirmed));
                 }

@@ -112,6 +112,25 @@ fn a_compute_goes_round_a_cut_from_the_whole_catalog() {
     rides_out_cut(|lab, _| [first(lab, 1, "compute"), lab.role("catalog")]);
 }
 
+/// Without a second try, the outcome of each such write would be unknown.
+#[test]
+fn a_wake_that_meets_a_paused_compute_runs_once_elsewhere() {
+    play(async |lab, api| {
+        for name in names("sleeper", SLEEPERS) {
+            api.evict(&name).await;
+        }
+        let victim = lab.role("compute")[0];
+        lab.pause(victim);
+        let write = async |name: String| api.database(&name).run("INSERT INTO t VALUES (1)").await;
+        join_all(names("sleeper", SLEEPERS).map(write)).await;
+        lab.resume(victim);
+        sleep_ms(3000).await;
+        for name in names("sleeper", SLEEPERS) {
+            assert_eq!(api.database(&name).value("SELECT count(*) FROM t").await, 1);
+        }
+    })
+}
+
 fn replaces_leader(harm: fn(&Lab, NodeId), wait_max_ms: u64) {
     play(async move |lab, api| {
         sleep_ms(3000).await;

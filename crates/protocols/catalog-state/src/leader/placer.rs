@@ -190,6 +190,16 @@ impl Placer {
 
     /// The page server for a row that has none, or whose own must be replaced.
     pub fn page_server(&mut self, fleet: &Liveness, entry: &Entry) -> Option<NodeName> {
+        self.page_server_besides(fleet, entry, None)
+    }
+
+    /// The same, though `late` only if there is no other.
+    pub fn page_server_besides(
+        &mut self,
+        fleet: &Liveness,
+        entry: &Entry,
+        late: Option<&NodeName>,
+    ) -> Option<NodeName> {
         let row = &entry.row;
         let flight = |slot| self.flights.get(&(row.id, slot)).map(|flight| &flight.0);
         let owner = row.owner.as_ref().map(|owner| &owner.process.node);
@@ -199,6 +209,7 @@ impl Placer {
         let near = computes.into_iter().find_map(|compute| stretch(fleet, Role::Compute, compute));
         let [mut cut, ill_linked] = badly_linked(fleet, computes.into_iter().flatten().next(), Role::Page);
         cut.extend(unusable_page_servers(row, fleet));
+        cut.extend(late.cloned());
         let home = entry.last_page_server.as_ref();
         let wish = Wish { role: Role::Page, home, near, avoid: &[], cut: &cut, ill_linked: &ill_linked };
         self.place(fleet, (row.id, Slot::Pages), wish)

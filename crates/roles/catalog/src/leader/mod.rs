@@ -9,6 +9,7 @@ mod bury;
 mod chores;
 mod evict;
 mod fleet;
+mod late_reads;
 mod notify;
 mod set_aside;
 

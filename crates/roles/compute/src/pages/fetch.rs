@@ -91,7 +91,7 @@ impl Pages {
             let ended_elsewhere = join_all(wanted.iter().map(|(_, fetch)| fetch.image.wait()));
             tokio::select! {
                 biased;
-                outcome = server::persist(claim, call) => outcome,
+                outcome = server::persist(claim, Some(unchanged_until), call) => outcome,
                 _ = ended_elsewhere => Ok(()),
             }
         } else if let Some(server) = &claim.row().page_server {

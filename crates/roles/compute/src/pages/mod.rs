@@ -3,6 +3,7 @@
 mod ahead;
 mod cache;
 mod fetch;
+mod lateness;
 mod meter;
 mod reader;
 mod resident;
@@ -11,6 +12,7 @@ mod trail;
 mod versions;
 
 pub use cache::Cache;
+pub use lateness::Lateness;
 pub use meter::Meter;
 pub use reader::Pages;
 pub use versions::Snapshot;

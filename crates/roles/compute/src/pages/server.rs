@@ -1,15 +1,22 @@
-//! Calls to whichever page server a database's row names, repeated until one answers.
+//! Calls to whichever page server a database's row names, repeated until one answers. A database whose server
+//! lags asks the catalog for another.
 
+use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewell_core::{NodeName, Position};
 use tidewell_net::{CallError, Link};
 use tidewell_wire::Call;
+use tidewell_wire::catalog::LeavePageServer;
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::page::{Describe, Description, PageError};
+use tidewell_wire::row::Row;
 use tokio::time::{Instant, sleep};
 
+use super::lateness::Read;
 use crate::claim::Claim;
+use crate::context::Context;
 use crate::failure;
 
 /// How long a read may go without an answer.
@@ -17,17 +24,23 @@ const PATIENCE: Duration = Duration::from_secs(25);
 const REASON_TIME: Duration = Duration::from_secs(1);
 /// Longer than the store should take. The call stays open meanwhile.
 const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
 pub async fn ask<T, C>(claim: &Claim, request: &C) -> Result<T, PageError>
 where
     C: Call<Reply = Result<T, PageError>>,
 {
-    persist(claim, |link, _| link.call(request)).await
+    persist(claim, None, |link, _| link.call(request)).await
 }
 
-/// `call` is told how long the server has, so that it answers with its reason before this gives up.
-pub async fn persist<T, F>(claim: &Claim, call: impl Fn(Link, Duration) -> F) -> Result<T, PageError>
+/// `call` is told how long the server has, so that it answers with its reason before this gives up. `position` is
+/// the latest that a read of pages needs.
+pub async fn persist<T, F>(
+    claim: &Claim,
+    position: Option<Position>,
+    call: impl Fn(Link, Duration) -> F,
+) -> Result<T, PageError>
 where
     F: Future<Output = Result<Result<T, PageError>, CallError>>,
 {
@@ -39,7 +52,14 @@ where
             let attempt = async {
                 match &row.page_server {
                     Some(server) => {
-                        match wait_for(claim, server, call(claim.context.page_link(server), patience)).await {
+                        match wait_for(
+                            claim,
+                            server,
+                            position,
+                            call(claim.context.page_link(server), patience),
+                        )
+                        .await
+                        {
                             Err(PageError::Unavailable(why)) => reason = why,
                             Err(PageError::NotHere) => {}
                             answer => return Some(answer),
@@ -71,23 +91,69 @@ where
 async fn wait_for<T>(
     claim: &Claim,
     server: &NodeName,
+    position: Option<Position>,
     reply: impl Future<Output = Result<Result<T, PageError>, CallError>>,
 ) -> Result<T, PageError> {
-    let node = &claim.context.node;
-    let worry = async {
-        loop {
-            sleep(SUSPECT_AFTER).await;
+    let mut timed = Timed::begin(claim, server);
+    let reply = tokio::select! {
+        biased;
+        reply = reply => reply,
+        never = worry(claim, server, position) => match never {},
+    };
+    timed.is_answered = matches!(reply, Ok(Ok(_)));
+    reply.unwrap_or_else(|_| {
+        claim.context.node.suspect(server);
+        Err(PageError::NotHere)
+    })
+}
+
+/// Looks for a better server while a read waits. If the row then names one, the read starts again there.
+async fn worry(claim: &Claim, server: &NodeName, position: Option<Position>) -> Infallible {
+    let (Context { node, lateness, .. }, mut suspect_at) = (&*claim.context, Instant::now() + SUSPECT_AFTER);
+    loop {
+        sleep(LOOK_EVERY).await;
+        let row = claim.row();
+        let is_dead = node.view().fleet.nodes.get(server).is_some_and(|server| !server.alive);
+        // Another server would first have to read whatever hasn't been uploaded, which may be why this one is late.
+        let is_cheap = position.is_some_and(|position| position <= row.uploaded());
+        if (is_dead || is_cheap && lateness.lock().lags(server, Instant::now().into_std()))
+            && !claim.has_left_page_server.swap(true, Relaxed)
+        {
+            Box::pin(leave(claim, &row)).await;
+        } else if Instant::now() >= suspect_at {
             node.suspect(server);
             claim.refresh().await;
+            suspect_at = Instant::now() + SUSPECT_AFTER;
         }
-    };
-    tokio::select! {
-        biased;
-        reply = reply => reply.unwrap_or_else(|_| {
-            node.suspect(server);
-            Err(PageError::NotHere)
-        }),
-        never = worry => never,
+    }
+}
+
+async fn leave(claim: &Claim, row: &Row) {
+    claim.context.metrics.page_servers_left.inc();
+    let request = LeavePageServer { database: row.id, generation: row.generation };
+    if let Ok(Some(row)) = claim.context.node.catalog.call_within(SUSPECT_AFTER, &request).await {
+        claim.observe(&row);
+    }
+}
+
+/// A read that counts towards its server's lateness.
+struct Timed<'a> {
+    context: &'a Context,
+    server: &'a NodeName,
+    read: Read,
+    is_answered: bool,
+}
+
+impl<'a> Timed<'a> {
+    fn begin(claim: &'a Claim, server: &'a NodeName) -> Self {
+        let read = claim.context.lateness.lock().begin(server, claim.database(), Instant::now().into_std());
+        Self { context: &claim.context, server, read, is_answered: false }
+    }
+}
+
+impl Drop for Timed<'_> {
+    fn drop(&mut self) {
+        self.context.lateness.lock().end(self.server, self.read, self.is_answered, Instant::now().into_std());
     }
 }
 

@@ -17,7 +17,7 @@ use tidewell_core::NodeName;
 use tidewell_hrana::code;
 use tidewell_net::CallError;
 use tidewell_wire::baton::Baton;
-use tidewell_wire::catalog::{Placement, Spread};
+use tidewell_wire::catalog::Spread;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::{Call, Message};
 use tokio::time::{timeout, timeout_at};
@@ -58,7 +58,7 @@ pub trait Errand: Sync {
 }
 
 /// Why an attempt has no answer.
-enum Miss {
+pub(super) enum Miss {
     /// The route was out of date. Nothing ran.
     Moved,
     /// Nothing ran.
@@ -68,7 +68,7 @@ enum Miss {
     Unanswered,
 }
 
-type Attempt<T> = Result<(T, NodeName), Miss>;
+pub(super) type Attempt<T> = Result<(T, NodeName), Miss>;
 
 impl Gateway {
     /// Gives the answer, and the compute that it came from.
@@ -94,7 +94,8 @@ impl Gateway {
         errand: &E,
         first: Option<Miss>,
     ) -> Result<(E::Answer, NodeName)> {
-        let backoff = Backoff::new(self.hold_time().min(errand.hold_time_max()));
+        let mut backoff = Backoff::new(self.hold_time().min(errand.hold_time_max()));
+        let mut fleet = self.node.watch_fleet();
         let in_transaction = || errand.baton().is_some_and(Baton::in_transaction);
         let (mut unanswered, mut in_doubt) = (0, false);
         let mut miss = first.filter(|miss| !matches!(miss, Miss::Moved));
@@ -116,7 +117,7 @@ impl Gateway {
                         (Failure::unavailable("the database's compute stopped answering"), again)
                     }
                 };
-                if !(again && failure.is_transient() && backoff.pause().await) {
+                if !(again && failure.is_transient() && backoff.pause_for_news(&mut fleet).await) {
                     break failure;
                 }
                 self.metrics.retries.inc();
@@ -174,20 +175,15 @@ impl Gateway {
         resent: bool,
     ) -> Attempt<E::Answer> {
         let (placement, route) = flight.found();
-        let target = |placement: Option<&Placement>| Target {
-            database: route.tenancy.database,
-            replica: to.replica,
-            placement: placement.cloned().map(Box::new),
-        };
         if let Some(holder) = self.holder(to, errand).filter(|holder| **holder != placement.compute) {
-            match self.attempt(holder, errand, errand.call(target(None), resent)).await {
+            let target = Target { database: route.tenancy.database, replica: to.replica, placement: None };
+            match self.attempt(holder, errand, errand.call(target, resent)).await {
                 Err(Miss::Moved | Miss::Unsent(_)) => {}
                 attempt => return attempt,
             }
         }
-        let call = errand.call(target(Some(placement)), resent);
-        let mut attempt = std::pin::pin!(self.attempt(&placement.compute, errand, call));
-        let attempt = match timeout(TURN_TIME_MAX, &mut attempt).await {
+        let mut attempt = std::pin::pin!(self.try_placement(to, errand, placement, resent));
+        let (attempt, other_route) = match timeout(TURN_TIME_MAX, &mut attempt).await {
             Ok(attempt) => attempt,
             Err(_) => {
                 flight.land(true);
@@ -195,7 +191,7 @@ impl Gateway {
             }
         };
         if attempt.is_ok() {
-            self.routes.remember(to, route.clone());
+            self.routes.remember(to, other_route.unwrap_or_else(|| route.clone()));
         }
         flight.land(attempt.is_ok());
         if self.is_superseded(to, errand, route, &attempt).await { Err(Miss::Moved) } else { attempt }
@@ -221,7 +217,12 @@ impl Gateway {
         Some(&baton.held_by.as_ref()?.node).filter(|node| self.peers.is_alive(node))
     }
 
-    async fn attempt<E: Errand>(&self, compute: &NodeName, errand: &E, call: E::Call) -> Attempt<E::Answer> {
+    pub(super) async fn attempt<E: Errand>(
+        &self,
+        compute: &NodeName,
+        errand: &E,
+        call: E::Call,
+    ) -> Attempt<E::Answer> {
         match self
             .peers
             .call_or_bequeath(compute, &call, |reply| errand.abandoned(compute, &call, reply))

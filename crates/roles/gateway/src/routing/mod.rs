@@ -3,7 +3,7 @@
 //! `routes` remembers where databases are and merges lookups. `admission` queues or refuses wakes,
 //! and `peeks` finds out which requests are wakes.
 //! `peers` makes calls and notices a compute that has stopped answering. `deliver` joins them, and holds
-//! the rules for trying again.
+//! the rules for trying again. `second_try` sends a late wake to another compute.
 
 mod admission;
 mod backoff;
@@ -12,6 +12,7 @@ mod destination;
 mod peeks;
 mod peers;
 mod routes;
+mod second_try;
 
 pub use backoff::Backoff;
 pub use deliver::Errand;

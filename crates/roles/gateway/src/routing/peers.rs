@@ -22,7 +22,9 @@ use crate::metrics::{Counted, Metrics};
 
 const OVERDUE_AFTER: Duration = Duration::from_millis(150);
 const PING_INTERVAL: Duration = Duration::from_millis(100);
-const SILENT_AFTER: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_millis(25);
+/// How long a ping may go unanswered. Holding requests back costs little, and each that is sent may end in doubt.
+const SILENT_AFTER: Duration = Duration::from_millis(100);
 /// For a peer that the catalog still hears, though this gateway doesn't.
 const LOST_AFTER: Duration = Duration::from_secs(10);
 /// How long a peer that the catalog can't hear, though this gateway does, gets to finish its calls.
@@ -52,6 +54,11 @@ impl Peers {
         self.node.view().fleet.nodes.get(peer).is_some_and(|node| node.alive)
     }
 
+    /// Known only while a call to it is overdue.
+    pub fn is_silent(&self, peer: &NodeName) -> bool {
+        self.watched.read().get(peer).is_some_and(|it| *it.borrow() != Health::Answering)
+    }
+
     /// Gives `NotSent` rather than send to a peer that is thought to be dead.
     pub async fn call<C: Call>(
         self: &Arc<Self>,
@@ -68,8 +75,7 @@ impl Peers {
         request: &C,
         heir: impl FnOnce(Pending<C>),
     ) -> Result<C::Reply, CallError> {
-        let doubted = self.watched.read().get(peer).is_some_and(|it| *it.borrow() != Health::Answering);
-        if doubted && self.until(peer, |health| health != Health::Silent).await == Health::Lost {
+        if self.is_silent(peer) && self.until(peer, |health| health != Health::Silent).await == Health::Lost {
             return Err(CallError::NotSent);
         }
         if !self.is_alive(peer) {
@@ -107,7 +113,8 @@ impl Peers {
     }
 
     async fn watch(self: Arc<Self>, peer: NodeName, health: watch::Sender<Health>) {
-        let (mut answered, mut alive) = (Instant::now(), Instant::now());
+        // A ping has been owed an answer since `asked`, which may be still to come.
+        let (mut asked, mut alive, mut reported) = (Instant::now(), Instant::now(), Instant::now());
         let mut fleet = self.node.watch_fleet();
         // A ping stays open through a silence, so a long pause doesn't pile them up.
         let ping_after = |pause| {
@@ -122,24 +129,27 @@ impl Peers {
             tokio::select! {
                 biased;
                 pong = &mut ping => {
-                    answered = if pong.is_ok() { Instant::now() } else { answered };
+                    asked = if pong.is_ok() { Instant::now() + PING_INTERVAL } else { asked };
                     ping = ping_after(PING_INTERVAL);
                 }
                 _ = fleet.changed() => {}
-                () = sleep(PING_INTERVAL) => {}
+                () = sleep(LOOK_EVERY) => {}
             }
-            let silent = answered.elapsed() > PING_INTERVAL + SILENT_AFTER;
+            let silent = asked.elapsed() > SILENT_AFTER;
             let dead = !self.is_alive(&peer);
             alive = if dead { alive } else { Instant::now() };
             let now = match (silent, dead) {
                 (true, true) => Health::Lost,
-                _ if answered.elapsed() > LOST_AFTER || alive.elapsed() > DEAD_GRACE => Health::Lost,
+                _ if asked.elapsed() > LOST_AFTER || alive.elapsed() > DEAD_GRACE => Health::Lost,
                 (true, false) => Health::Silent,
                 (false, _) => Health::Answering,
             };
             health.send_if_modified(|health| std::mem::replace(health, now) != now);
             if silent && !dead {
-                self.node.suspect(&peer);
+                if reported.elapsed() > PING_INTERVAL {
+                    self.node.suspect(&peer);
+                    reported = Instant::now();
+                }
                 continue;
             }
             let mut watched = self.watched.write();

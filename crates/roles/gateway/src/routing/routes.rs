@@ -147,10 +147,7 @@ impl Routes {
                 turn = Some(self.queue.enter(row.team).await?);
             }
         }
-        self.metrics.lookups.inc();
-        let gateway = Some(self.node.info.name.clone());
-        let route = catalog::Route { name: to.name.to_owned(), replica: to.replica, gateway };
-        let placement = self.node.catalog.call(&route).await?.ok_or_else(|| Failure::no_database(to.name))?;
+        let placement = self.ask(to).await?;
         if to.check(&(&placement.row).into()).is_err() {
             // A leader that has just been replaced may have answered, so only a confirmed read refuses.
             self.row(to).await?;
@@ -160,6 +157,14 @@ impl Routes {
             turn.filter(|_| is_idle(&placement.row)).map(|turn| turn.assigned_to(&placement.row.team));
         let route = self.route(&placement, to.replica);
         Ok((placement, route))
+    }
+
+    /// Where the catalog would have it run. The grant isn't checked.
+    pub(super) async fn ask(&self, to: Destination<'_>) -> Result<Placement> {
+        self.metrics.lookups.inc();
+        let gateway = Some(self.node.info.name.clone());
+        let route = catalog::Route { name: to.name.to_owned(), replica: to.replica, gateway };
+        self.node.catalog.call(&route).await?.ok_or_else(|| Failure::no_database(to.name))
     }
 
     /// Reads the row, if the grant opens it.

@@ -1,0 +1,140 @@
+//! Which page server keeps this compute waiting longer than the others do. No I/O.
+//!
+//! A read is late only by comparison, so nothing is when every server is slow, as in an overload or an outage of the store.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use tidewell_core::{DatabaseId, NodeName};
+
+const LATE_MIN: Duration = Duration::from_millis(300);
+/// A read is late once it has waited this many times as long as the slowest on a typical other server.
+const MARGIN: f64 = 1.15;
+/// A server lags once reads of this many databases are late on it together, and for a while after that.
+const LATE_DATABASES: usize = 2;
+const LAGS_FOR: Duration = Duration::from_secs(1);
+/// A server's slowest read is remembered for one to two of these.
+const PERIOD: Duration = Duration::from_secs(2);
+/// Fewer say nothing of how slow a sound server can be.
+const READS_MIN: u32 = 16;
+
+/// A read that waits: since when, for which database, and a number that tells it from others.
+pub type Read = (Instant, DatabaseId, u64);
+
+#[derive(Default)]
+pub struct Lateness {
+    servers: BTreeMap<NodeName, Server>,
+    reads: u64,
+}
+
+struct Server {
+    waiting: BTreeSet<Read>,
+    /// How many reads it has answered, and the slowest, in this period and the last.
+    answered: [(u32, Duration); 2],
+    period_began: Instant,
+    lags_until: Instant,
+}
+
+impl Server {
+    fn age(&mut self, now: Instant) {
+        let age = now - self.period_began;
+        if age >= PERIOD {
+            let last = if age < 2 * PERIOD { self.answered[0] } else { Default::default() };
+            (self.answered, self.period_began) = ([Default::default(), last], now);
+        }
+    }
+
+    fn slowest(&mut self, now: Instant) -> Option<Duration> {
+        self.age(now);
+        let [(count, slowest), (earlier_count, earlier)] = self.answered;
+        let unanswered = self.waiting.first().map_or(Duration::ZERO, |(since, ..)| now - *since);
+        (count + earlier_count >= READS_MIN).then_some(slowest.max(earlier).max(unanswered))
+    }
+}
+
+impl Lateness {
+    pub fn begin(&mut self, server: &NodeName, database: DatabaseId, now: Instant) -> Read {
+        self.reads += 1;
+        let new = || Server {
+            waiting: BTreeSet::new(),
+            answered: Default::default(),
+            period_began: now,
+            lags_until: now,
+        };
+        let read = (now, database, self.reads);
+        self.servers.entry(server.clone()).or_insert_with(new).waiting.insert(read);
+        read
+    }
+
+    pub fn end(&mut self, server: &NodeName, read: Read, is_answered: bool, now: Instant) {
+        let server = self.servers.get_mut(server).expect("the read has begun");
+        server.waiting.remove(&read);
+        server.age(now);
+        if let (true, (count, slowest)) = (is_answered, &mut server.answered[0]) {
+            (*count, *slowest) = (*count + 1, (now - read.0).max(*slowest));
+        }
+    }
+
+    pub fn lags(&mut self, name: &NodeName, now: Instant) -> bool {
+        let others = self.servers.iter_mut().filter(|(other, _)| *other != name);
+        let mut others: Vec<_> = others.filter_map(|(_, other)| other.slowest(now)).collect();
+        others.sort();
+        let Some(server) = self.servers.get_mut(name) else { return false };
+        if let Some(typical) = others.get(others.len() / 2) {
+            let late_after = LATE_MIN.max(typical.mul_f64(MARGIN));
+            let mut late = BTreeSet::new();
+            let mut reads = server.waiting.iter().take_while(|(since, ..)| now - *since > late_after);
+            if reads.any(|(_, database, _)| late.insert(database) && late.len() >= LATE_DATABASES) {
+                server.lags_until = now + LAGS_FOR;
+            }
+        }
+        now < server.lags_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Starts a read on each of three servers every 20 ms, and gives the first moment at which the first lags. `took`
+    /// gives a read's time from its server and its start, all in milliseconds.
+    fn first_lag_ms(took: impl Fn(usize, u64) -> u64) -> Option<u64> {
+        let (mut lateness, origin, mut ends) = (Lateness::default(), Instant::now(), Vec::new());
+        let names = ["a", "b", "c"].map(NodeName::from);
+        (0..10_000).step_by(20).find(|&ms| {
+            let now = origin + Duration::from_millis(ms);
+            for (server, name) in names.iter().enumerate() {
+                ends.push((ms + took(server, ms), name, lateness.begin(name, DatabaseId(ms.into()), now)));
+            }
+            for (_, name, read) in ends.extract_if(.., |(end, ..)| *end <= ms) {
+                lateness.end(name, read, true, now);
+            }
+            lateness.lags(&names[0], now)
+        })
+    }
+
+    fn usual(ms: u64) -> u64 {
+        50 + ms * 37 % 450
+    }
+
+    #[test]
+    fn a_server_that_stops_lags_as_soon_as_its_reads_outlast_the_others() {
+        let found = first_lag_ms(|server, ms| if server == 0 && ms >= 5000 { 60_000 } else { usual(ms) });
+        assert!((5500..5700).contains(&found.unwrap()), "{found:?}");
+    }
+
+    #[test]
+    fn none_lags_when_all_are_quick_or_all_are_slow() {
+        assert_eq!(first_lag_ms(|_, ms| usual(ms)), None);
+        assert_eq!(first_lag_ms(|_, ms| usual(ms) + ms.saturating_sub(3000)), None);
+        assert_eq!(first_lag_ms(|_, ms| if ms >= 5000 { 60_000 } else { usual(ms) }), None);
+    }
+
+    #[test]
+    fn one_slow_database_is_not_its_servers_fault() {
+        assert_eq!(
+            first_lag_ms(|server, ms| if (server, ms) == (0, 5000) { 60_000 } else { usual(ms) }),
+            None
+        );
+    }
+}
