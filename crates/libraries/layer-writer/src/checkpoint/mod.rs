@@ -5,6 +5,7 @@
 //! 3. Store the directory sheets that changed, and gather the wake set.
 
 mod changes;
+mod order;
 mod placement;
 mod rewrite;
 
@@ -62,7 +63,7 @@ impl Checkpoint {
         if let Some(roots) = &this.roots {
             crown.roots = roots.iter().copied().collect::<BTreeSet<_>>().into_iter().collect();
         }
-        let contents = rewrite::rewrite(&this, traffic, directory).await?;
+        let contents = rewrite::rewrite(&this, traffic, directory, &crown).await?;
 
         let old: BTreeMap<_, _> =
             this.base.snapshot.outline.packs.iter().map(|pack| (pack.id, pack.length)).collect();

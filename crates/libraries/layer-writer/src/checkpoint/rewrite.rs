@@ -7,7 +7,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::PageNo;
 use tidewell_layer_format::{
-    Block, Directory, Entry, Error, Extent, GroupKey, Layer, Result, SLOT_BYTES, Sheet, flatten, prefix,
+    Block, Crown, Directory, Entry, Error, Extent, GroupKey, Layer, Result, SLOT_BYTES, Sheet, flatten,
+    prefix,
 };
 use tidewell_layer_reader::{CacheKey, Reader, blocking, fetch_many, joined};
 
@@ -185,6 +186,7 @@ pub(super) async fn rewrite(
     checkpoint: &Arc<Checkpoint>,
     traffic: BTreeMap<GroupKey, Traffic>,
     mut directory: Directory,
+    crown: &Crown,
 ) -> Result<Contents> {
     let (store, database) = (&checkpoint.base.store, checkpoint.base.database);
     let planner = checkpoint.clone();
@@ -207,7 +209,12 @@ pub(super) async fn rewrite(
     let (mut images, mut deltas) = (packer(bulk), packer(false));
 
     let (mut batches, mut room) = (Vec::<Vec<Job>>::new(), 0);
-    for job in jobs.into_values() {
+    let mut jobs: Vec<_> = jobs.into_values().collect();
+    if !small {
+        let order = checkpoint.tree_order(crown).await?;
+        jobs.sort_by_key(|job| order.get(&job.group).copied().unwrap_or(usize::MAX));
+    }
+    for job in jobs {
         if room == 0 {
             batches.push(Vec::new());
             room = BATCH_BYTES;
