@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseId, Generation, PageNo, Position};
+use crate::{Clue, DatabaseId, Generation, PageNo, Position};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HotSet {
@@ -58,6 +58,8 @@ pub enum Habit {
 pub struct Reads {
     pub pages: Vec<PageNo>,
     pub writes: bool,
+    /// What its request sought.
+    pub clue: Option<Clue>,
 }
 
 impl Habit {

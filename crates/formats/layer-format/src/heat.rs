@@ -43,7 +43,7 @@ impl Tree {
 
     /// The share of waits in a band, if nothing else is known.
     fn prior(&self, band: usize) -> f32 {
-        let within = |share: f32| if self.grows_right { share.powf(0.4) } else { share };
+        let within = |share: f32| if self.grows_right { share.powf(0.35) } else { share };
         within(BAND_ENDS[band]) - band.checked_sub(1).map_or(0.0, |before| within(BAND_ENDS[before]))
     }
 }

@@ -1,4 +1,4 @@
-//! The object of a hot set: copies of the pages that sessions have read, and the heat of each tree.
+//! The object of a hot set: copies of the pages that sessions have read, their steps, and the heat of each tree.
 //!
 //! ```text
 //! each part, of 1 MiB but for the last: | part (TWho) | zeros | seal |
@@ -9,11 +9,13 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, FormatError, HotObject, PageNo};
+use tidewell_core::{Clue, Format, FormatError, HotObject, PageNo};
 
 use crate::{Entry, Extent, Heat, ObjectId};
 
 const PART_BYTES: u32 = 1 << 20;
+/// About 500 sessions.
+const VISITS_BYTES_MAX: usize = 640 << 10;
 /// More than an envelope and a seal take, and than a page takes beside its image.
 const OVERHEAD_BYTES: usize = 64;
 
@@ -76,10 +78,41 @@ impl HotPage {
     }
 }
 
+/// One statement of an earlier session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Step {
+    /// Half of the clue for what it sought.
+    clue: Option<u32>,
+    /// While the hot set has this page, it probably has the others.
+    pub last_page: PageNo,
+    pub groups: Vec<u32>,
+}
+
+impl Step {
+    pub fn new(clue: Option<Clue>, last_page: PageNo, groups: Vec<u32>) -> Self {
+        Self { clue: clue.map(Self::half), last_page, groups }
+    }
+
+    fn half(clue: Clue) -> u32 {
+        (clue.0 >> 32) as u32
+    }
+
+    pub fn sought(&self, clue: Clue) -> bool {
+        self.clue == Some(Self::half(clue))
+    }
+
+    /// No less than it takes, even alone in its visit.
+    pub fn stored_bytes(&self) -> usize {
+        16 + 5 * self.groups.len()
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HotPart {
-    /// Only the first part has any.
+    /// Only the first part has this, or any visits.
     pub heat: Heat,
+    /// The steps of each earlier session, the latest first.
+    pub visits: Vec<Vec<Step>>,
     /// The best first.
     pub pages: Vec<HotPage>,
 }
@@ -95,11 +128,22 @@ impl HotPart {
         Ok(Self::decode_first(&bytes)?.0)
     }
 
+    /// Adds a session's steps, and forgets the oldest that don't fit.
+    pub fn add_visit(&mut self, steps: Vec<Step>) {
+        let mut room = VISITS_BYTES_MAX;
+        self.visits.splice(..0, steps.iter().any(|step| step.clue.is_some()).then_some(steps));
+        let fits = |visit: &&Vec<Step>| {
+            room.checked_sub(visit.iter().map(Step::stored_bytes).sum()).map(|left| room = left).is_some()
+        };
+        self.visits.truncate(self.visits.iter().take_while(fits).count());
+    }
+
     /// Cuts it into the sealed parts of one object.
     pub fn into_object(mut self, id: ObjectId) -> (HotObject, Bytes) {
         let (mut object, padded) = (Vec::new(), (PART_BYTES - Extent::sealed_length(&[])) as usize);
         loop {
-            let mut room = padded - OVERHEAD_BYTES - self.heat.stored_bytes();
+            let visits_bytes: usize = self.visits.iter().flatten().map(Step::stored_bytes).sum();
+            let mut room = padded - OVERHEAD_BYTES - self.heat.stored_bytes() - visits_bytes;
             let fits =
                 |page: &&HotPage| room.checked_sub(page.stored_bytes()).map(|left| room = left).is_some();
             let rest = self.pages.split_off(self.pages.iter().take_while(fits).count());
@@ -116,7 +160,7 @@ impl HotPart {
                     object.into(),
                 );
             }
-            self = Self { heat: Heat::default(), pages: rest };
+            self = Self { pages: rest, ..Self::default() };
         }
     }
 

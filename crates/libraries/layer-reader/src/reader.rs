@@ -148,7 +148,7 @@ impl Reader {
         }
     }
 
-    async fn prefetch_group(&self, predictor: Predictor, group: GroupKey) -> Result<()> {
+    pub(crate) async fn prefetch_group(&self, predictor: Predictor, group: GroupKey) -> Result<()> {
         self.load_rows(group).await?;
         self.predict(predictor, group);
         self.stack(group).await.map(drop)

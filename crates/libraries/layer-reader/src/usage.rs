@@ -16,10 +16,11 @@ pub enum Predictor {
     Bucket,
     HotPages,
     HotGroups,
+    Visits,
 }
 
 impl Predictor {
-    pub const ALL: [(Self, &str); 7] = [
+    pub const ALL: [(Self, &str); 8] = [
         (Self::WakeSet, "wake_set"),
         (Self::HeadParts, "head_parts"),
         (Self::Signposts, "signposts"),
@@ -27,6 +28,7 @@ impl Predictor {
         (Self::Bucket, "bucket"),
         (Self::HotPages, "hot_pages"),
         (Self::HotGroups, "hot_groups"),
+        (Self::Visits, "visits"),
     ];
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_core::{Generation, Habit, HeadRef, HotSet, PageNo, Position, Reads};
 use tidewell_layer_format::{
-    Block, BlockId, Clipping, Extent, GroupKey, Heat, HotPage, HotPart, ObjectId, Result, Sheet,
+    Block, BlockId, Clipping, Extent, GroupKey, Heat, HotPage, HotPart, ObjectId, Result, Sheet, Step,
 };
 use tidewell_layer_reader::{CacheKey, Cached, Forest, Reader, blocking, fetch_many};
 
@@ -15,8 +15,10 @@ use tidewell_layer_reader::{CacheKey, Cached, Forest, Reader, blocking, fetch_ma
 const SESSION_STATEMENTS: usize = 5;
 /// The statements of a first page count in full, and later ones, whose user has something to look at, for less.
 const FIRST_STATEMENTS: usize = 16;
-const LATER_WEIGHT: f32 = 0.35;
-const WRITE_WEIGHT: f32 = 0.2;
+const LATER_WEIGHT: f32 = 0.25;
+const WRITE_WEIGHT: f32 = 0.1;
+/// The slowest of several requests takes about twice as long as one.
+const SEVERAL_GROUPS_WEIGHT: f32 = 2.0;
 /// A write of more pages is taken for a bulk job, which will land on others next time.
 const WRITE_PAGES_MAX: usize = 32;
 /// What a page gains from a statement of full weight. An eighth of a score goes with each session.
@@ -32,6 +34,7 @@ pub struct Lesson {
     /// The weight of each statement, and the groups that it was the first to need.
     statements: Vec<(f32, Vec<GroupKey>)>,
     groups: BTreeSet<GroupKey>,
+    steps: Vec<Step>,
     pages: Vec<HotPage>,
     /// How many of them came from the hot set, and how many from groups.
     known: usize,
@@ -43,19 +46,22 @@ pub struct Lesson {
 
 impl Lesson {
     /// Takes in a statement that has just ended, while its blocks are still cached.
-    pub fn note(&mut self, reader: &Reader, Reads { pages, writes }: &Reads, may_copy: bool) {
+    pub fn note(&mut self, reader: &Reader, Reads { pages, writes, clue }: &Reads, may_copy: bool) {
         let weight = match (writes, self.statements.len()) {
             (true, _) => WRITE_WEIGHT,
             (false, ..FIRST_STATEMENTS) => 1.0,
             (false, _) => LATER_WEIGHT,
         };
         let (mut groups, mut is_beyond_head) = (Vec::new(), false);
+        let (mut all_groups, mut last_page) = (BTreeSet::new(), clue.and(pages.last().copied()));
         for &page in pages {
             let is_in_snapshot = page.0 <= reader.snapshot.outline.page_count;
             let needs_group = is_in_snapshot && !reader.snapshot.carries(page);
             let recalled = needs_group.then(|| reader.recall(page)).flatten();
             if let Some(recalled) = &recalled {
                 groups.extend(self.groups.insert(recalled.group).then_some(recalled.group));
+                all_groups.insert(recalled.group.0);
+                last_page = Some(page);
                 *if recalled.was_hot { &mut self.known } else { &mut self.unknown } += 1;
             }
             if !writes || pages.len() <= WRITE_PAGES_MAX {
@@ -66,6 +72,10 @@ impl Lesson {
             }
             is_beyond_head |= needs_group;
         }
+        let step = last_page
+            .filter(|_| !writes)
+            .map(|page| Step::new(*clue, page, all_groups.into_iter().collect()));
+        self.steps.extend(step);
         self.statements.extend(is_beyond_head.then_some((weight, groups)));
     }
 
@@ -88,8 +98,10 @@ impl Lesson {
         heat.add_session(self.statements.iter().flat_map(|&(weight, ref groups)| {
             let mut farthest = BTreeMap::new();
             for &(tree, band) in groups.iter().filter_map(|group| places.get(group)) {
-                let reach = farthest.entry(tree.root).or_insert((tree, band, weight));
-                reach.1 = band.max(reach.1);
+                let reach_to = |reach: &mut (_, usize, _)| {
+                    *reach = (tree, band.max(reach.1), weight * SEVERAL_GROUPS_WEIGHT)
+                };
+                farthest.entry(tree.root).and_modify(reach_to).or_insert((tree, band, weight));
             }
             farthest.into_values()
         }));
@@ -126,7 +138,8 @@ pub(crate) async fn relearn(
         Some(object) => reader.store.hot_parts(reader.database, object).await,
         None => Vec::new(),
     };
-    let mut heat = parts.first().map(|part| part.heat.clone()).unwrap_or_default();
+    let (heat, visits) =
+        parts.first().map(|part| (part.heat.clone(), part.visits.clone())).unwrap_or_default();
     let is_read_whole = habit.is_eager()
         && outline.packs.iter().map(|pack| pack.length).sum::<u64>() <= PAGES_BYTES_MAX as u64;
     let mut pages = if is_read_whole { Vec::new() } else { merged(&parts, lesson.as_deref()) };
@@ -136,14 +149,17 @@ pub(crate) async fn relearn(
     blocking(move || {
         let (forest, mut hot_set) =
             (Forest::of(&reader.snapshot), HotSet { habit, position, ..HotSet::default() });
-        session.inspect(|session| session.warm(&mut heat, &forest));
-        forest.plan(&heat, reader.store.warm_bytes(), false, |_| true).write_into(&mut hot_set);
         keep_best(&mut pages);
         let has_copies = pages.iter().any(|hot| hot.clipping.is_some());
+        let is_worth_storing = has_copies || habit.is_eager() && !pages.is_empty();
+        let mut whole = HotPart { heat, visits, pages };
+        if let Some(session) = session {
+            session.warm(&mut whole.heat, &forest);
+            whole.add_visit(session.steps.clone());
+        }
+        forest.plan(&whole.heat, reader.store.warm_bytes(), false, |_| true).write_into(&mut hot_set);
         let id = ObjectId::new(generation);
-        let (object, bytes) = (has_copies || habit.is_eager() && !pages.is_empty())
-            .then(|| HotPart { heat, pages }.into_object(id))
-            .unzip();
+        let (object, bytes) = is_worth_storing.then(|| whole.into_object(id)).unzip();
         Ok((Some(HotSet { pages: object, ..hot_set }), bytes.map(|bytes| (id, bytes))))
     })
     .await

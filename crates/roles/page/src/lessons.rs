@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, Habit, HeadRef, PageSize, Reads, Timestamp};
-use tidewell_layer_reader::Head;
+use tidewell_layer_reader::{Head, Reader};
 use tidewell_layer_writer::Lesson;
 use tidewell_wire::page::{EndWake, Trail};
 use tidewell_wire::row::Row;
@@ -111,16 +111,16 @@ pub fn prepare(server: &Server, row: &Row, head: &HeadRef) {
     }
 }
 
-pub async fn follow_trail(server: Arc<Server>, Trail { database, statements }: Trail) -> Option<()> {
+pub async fn follow_trail(server: Arc<Server>, Trail { database, statements, clue }: Trail) -> Option<()> {
     let database = server.attached(database)?;
-    let (is_session, row) = (note(&database, &statements).await?, database.row());
+    let ((is_session, reader), row) = (note(&database, &statements).await?, database.row());
     let head = row.head.as_ref().filter(|head| is_session || head.habit() != Habit::Light)?;
     warm_up(&server, (row.id, row.page_size), row.team.as_deref(), head);
-    Some(())
+    reader.retrace(clue?).await
 }
 
-/// Adds statements to the lesson, and gives whether that is a session's.
-async fn note(database: &Database, statements: &[Reads]) -> Option<bool> {
+/// Adds statements to the lesson, and gives whether that is a session's, with the snapshot that they read.
+async fn note(database: &Database, statements: &[Reads]) -> Option<(bool, Reader)> {
     let timeline = database.progress.borrow().loaded.clone()?.timeline;
     let applied = timeline.applied().position;
     let reader = timeline.view(applied..=applied).await.ok()?.reader;
@@ -140,7 +140,7 @@ async fn note(database: &Database, statements: &[Reads]) -> Option<bool> {
         database.amend(|demands| is_first = demands.learn_at.replace(learn_at).is_none());
         is_first.then(|| database.keeper_has_news.notify_one());
     }
-    Some(is_session)
+    Some((is_session, reader))
 }
 
 /// Answers once the wake's lesson is recorded, or will be with the head that settles its writes.

@@ -27,7 +27,7 @@ fn application() -> Vec<u8> {
 async fn first_page(database: &Database, user: u64) -> Vec<Value> {
     let (mut id, mut notes) = (json!(user), Vec::new());
     for table in 0..TABLES {
-        let rows = database.rows(&format!("SELECT next, note FROM t{table} WHERE id IN ({id})")).await;
+        let rows = database.rows(&format!("SELECT next, note FROM t{table} WHERE id = {id}")).await;
         id = rows[0][0].clone();
         notes.push(rows[0][1].clone());
     }
@@ -164,4 +164,39 @@ async fn a_preamble_fetches_a_small_database_whole_until_that_has_been_in_vain()
         metric(&cluster, "tidewell_page_warm_up_bytes").await == 0
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_user_whose_pages_are_forgotten_gets_every_group_at_the_first_statement() {
+    let cluster = start(&ONLY_PAGES).await;
+    let (api, database) = (cluster.api(), cluster.api().import("app", application()).await.unwrap());
+    database
+        .run(
+            "CREATE TABLE other (id INTEGER PRIMARY KEY, pad);
+             WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 2400)
+             INSERT INTO other SELECT i, randomblob(4000) FROM n",
+        )
+        .await;
+    api.evict("app").await;
+    database.rows("SELECT count(*) FROM sqlite_schema").await;
+    first_page(&database, 100).await;
+    api.evict("app").await;
+    for from in (0..2400).step_by(200) {
+        database
+            .rows(&format!("SELECT max(pad) > 0 FROM other WHERE id BETWEEN {from} AND {from} + 200"))
+            .await;
+    }
+    api.evict("app").await;
+
+    const FETCHED: &str = "tidewell_page_store_read_bytes_total";
+    const ASKED: &str = r#"tidewell_page_prefetch_asked_bytes_total{predictor="visits"}"#;
+    wake(&cluster, "app").await;
+    let (fetched, asked) = (metric(&cluster, FETCHED).await, metric(&cluster, ASKED).await);
+    database.rows("SELECT next FROM t0 WHERE id = 100").await;
+    let has_all = async || metric(&cluster, FETCHED).await > fetched + 10_000_000;
+    eventually("every table's group comes", has_all).await;
+    assert!(metric(&cluster, ASKED).await > asked + 8_000_000);
+    let before = cluster.store().total("get").await;
+    assert_eq!(first_page(&database, 100).await, vec![json!("new"); TABLES]);
+    assert_eq!(cluster.store().total("get").await, before);
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tidewell_core::{HotObject, PageNo, ReadClass};
-use tidewell_layer_format::{Block, Clipping, Entry, Extent, GroupKey, Heat, HotPart, Result, Sheet};
+use tidewell_layer_format::{Block, Clipping, Entry, Extent, GroupKey, HotPart, Result, Sheet};
 use tokio::sync::watch;
 
 use super::WarmUp;
@@ -26,11 +26,13 @@ pub(super) struct Clippings {
     found: Mutex<HashMap<PageNo, GroupKey>>,
 }
 
+/// Filled once its part has come, or has failed to.
+type Slot = Option<Option<Arc<HotPart>>>;
+
 #[derive(Default)]
 struct Landed {
     object: Option<HotObject>,
-    /// Each part that has come, or has failed to.
-    parts: Vec<Option<Option<Arc<HotPart>>>>,
+    parts: Vec<Slot>,
     places: HashMap<PageNo, (u16, u16)>,
     bytes: u64,
 }
@@ -60,12 +62,28 @@ impl Clippings {
         *self.found.lock() = HashMap::new();
     }
 
-    pub async fn heat(&self) -> Heat {
-        let mut landed = self.landed.subscribe();
-        let landed = landed.wait_for(|landed| landed.parts.first().is_none_or(Option::is_some)).await.ok();
-        landed
-            .and_then(|landed| Some(landed.parts.first()?.as_ref()?.as_ref()?.heat.clone()))
-            .unwrap_or_default()
+    pub async fn first_part(&self) -> Option<Arc<HotPart>> {
+        self.first_part_once(|parts| parts.first().is_none_or(Option::is_some)).await
+    }
+
+    /// Gives the first part, once it is known which pages the others have.
+    pub async fn all_landed(&self) -> Option<Arc<HotPart>> {
+        self.first_part_once(|parts| parts.iter().all(Option::is_some)).await
+    }
+
+    async fn first_part_once(&self, is_ready: impl Fn(&[Slot]) -> bool) -> Option<Arc<HotPart>> {
+        self.landed
+            .subscribe()
+            .wait_for(|landed| is_ready(&landed.parts))
+            .await
+            .ok()?
+            .parts
+            .first()?
+            .clone()?
+    }
+
+    pub fn has(&self, page: PageNo) -> bool {
+        self.landed.borrow().get(page).is_some()
     }
 
     /// Waits until a part has the page, or none is left to come.
@@ -174,7 +192,8 @@ impl Reader {
             });
         }
         let found = warm_up.and_then(|it| it.clippings.found.lock().get(&page).copied());
-        let group = found.or_else(|| self.group_led_by(page))?;
+        let group =
+            found.or_else(|| self.snapshot.habits.parents_group(page)).or_else(|| self.group_led_by(page))?;
         self.snapshot.missing_part_for_group(group).is_none().then_some(())?;
         let cached = |extent: Extent| self.store.cache().get(extent.cache_key(self.database));
         Some(Recalled { group, clipping: self.clip(page, group, cached), was_hot: false })

@@ -2,6 +2,7 @@
 //!
 //! - [`clippings`] are copies of the pages that earlier sessions read. They serve a returning user.
 //! - [`runs`] are ranges of the packs themselves, which hold the groups that a [`plan`] ranks best. They serve a new one.
+//! - [`visits`] lead from a value that a session seeks to the groups that an earlier one read next.
 //!
 //! Most of those bytes are never read, so they wait here, unchecked, and a block enters the cache only when a read needs it.
 //! They have the memory that nothing else wants. Nothing here can fail a read: whatever isn't found is fetched as ever.
@@ -9,6 +10,7 @@
 mod clippings;
 mod plan;
 mod runs;
+mod visits;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -45,6 +47,8 @@ struct WarmUp {
     /// It has sent for groups, and not just for the pages.
     is_speculating: AtomicBool,
     misses: AtomicU32,
+    /// How many groups have been fetched because an earlier session read them.
+    retraced: AtomicU32,
     /// The size of the largest plan that has been sent for.
     planned_bytes: AtomicU64,
 }
@@ -61,10 +65,18 @@ impl WarmUps {
     /// Begins it, with the hot set's pages, unless it has begun.
     fn begin(&self, store: &Store, database: DatabaseId, head: &HeadRef) -> Arc<WarmUp> {
         let new = || {
-            let (clippings, runs, is_speculating, misses, planned_bytes) = Default::default();
+            let (clippings, runs, is_speculating, misses, retraced, planned_bytes) = Default::default();
             let began = Instant::now();
-            let new =
-                Arc::new(WarmUp { database, began, clippings, runs, is_speculating, misses, planned_bytes });
+            let new = Arc::new(WarmUp {
+                database,
+                began,
+                clippings,
+                runs,
+                is_speculating,
+                misses,
+                retraced,
+                planned_bytes,
+            });
             head.hot_pages().inspect(|&object| new.fetch_clippings(store, object));
             new
         };
@@ -178,7 +190,8 @@ impl Reader {
         if warm_up.planned_bytes.fetch_max(bytes, Relaxed) >= bytes || self.load_parts().await.is_err() {
             return;
         }
-        let (heat, reader) = (warm_up.clippings.heat().await, self.clone());
+        let (first, reader) = (warm_up.clippings.first_part().await, self.clone());
+        let heat = first.map(|part| part.heat.clone()).unwrap_or_default();
         let plan = blocking(move || {
             let is_wanted = |extent| !reader.has_cached(extent);
             Ok(Forest::of(&reader.snapshot).plan(&heat, bytes, bytes > reader.store.warm_bytes(), is_wanted))

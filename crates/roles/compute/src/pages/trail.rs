@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tidewell_core::{Habit, HeadRef, PageNo, Reads};
+use tidewell_core::{Clue, Habit, HeadRef, PageNo, Reads};
+use tidewell_hrana::Stmt;
 use tidewell_wire::page::{self, EndWake};
 use tokio::time::timeout;
 
@@ -16,6 +17,7 @@ use super::Pages;
 
 /// About ten sessions' worth.
 const PAGES_MAX: usize = 4096;
+const STATEMENTS_MAX: usize = 1024;
 /// A first transaction of more statements than this is reported before it ends.
 const UNSENT_MAX: usize = 5;
 /// One in this many of the wakes that are no sessions is reported too, in case they keep reading the same few pages.
@@ -33,6 +35,9 @@ pub struct Trail {
 struct State {
     seen: FxHashSet<PageNo>,
     unsent: Vec<Reads>,
+    statements: usize,
+    /// What the running request seeks, and whether the page server has been told.
+    clue: Option<(Clue, bool)>,
     has_ended_a_transaction: bool,
     /// It has missed a page other than the first.
     has_missed: bool,
@@ -40,6 +45,18 @@ struct State {
 }
 
 impl Pages {
+    fn habit(&self) -> Habit {
+        self.claim.row().head.as_ref().map(HeadRef::habit).unwrap_or_default()
+    }
+
+    pub fn note_request<'a>(&self, statements: impl Iterator<Item = &'a Stmt>) {
+        let may_be_session = || self.trail.state.lock().has_ended_a_transaction || self.habit().is_eager();
+        if !self.trail.is_full.load(Relaxed) && may_be_session() {
+            let clue = tidewell_engine::clues(statements.take(1)).first().map(|&clue| (clue, false));
+            self.trail.state.lock().clue = clue;
+        }
+    }
+
     pub(super) fn note_statement(&self, pages: &[PageNo], writes: bool, ends_transaction: bool) {
         if self.trail.is_full.load(Relaxed) {
             return;
@@ -48,12 +65,13 @@ impl Pages {
         state.has_ended_a_transaction |= ends_transaction;
         let pages: Vec<_> = pages.iter().copied().filter(|&page| state.seen.insert(page)).collect();
         if !pages.is_empty() {
-            state.unsent.push(Reads { pages, writes });
+            state.unsent.push(Reads { pages, writes, clue: state.clue.take().map(|(clue, _)| clue) });
             if state.is_reporting || state.unsent.len() > UNSENT_MAX {
-                self.report(state);
+                self.report(state, None);
             }
         }
-        if state.seen.len() >= PAGES_MAX {
+        state.statements += 1;
+        if state.seen.len() >= PAGES_MAX || state.statements >= STATEMENTS_MAX {
             self.trail.is_full.store(true, Relaxed);
             state.seen = FxHashSet::default();
         }
@@ -63,15 +81,22 @@ impl Pages {
     pub(super) fn note_miss(&self, page: PageNo) {
         let state = &mut *self.trail.state.lock();
         state.has_missed |= page != PageNo(1);
-        if state.has_ended_a_transaction && !state.is_reporting {
-            self.report(state);
+        let untold = state
+            .clue
+            .as_mut()
+            .and_then(|(clue, is_told)| (!std::mem::replace(is_told, true)).then_some(*clue));
+        if untold.is_some() || state.has_ended_a_transaction && !state.is_reporting {
+            self.report(state, untold);
         }
     }
 
-    fn report(&self, state: &mut State) {
+    fn report(&self, state: &mut State, clue: Option<Clue>) {
         state.is_reporting = true;
-        let trail =
-            page::Trail { database: self.claim.database(), statements: std::mem::take(&mut state.unsent) };
+        let trail = page::Trail {
+            database: self.claim.database(),
+            statements: std::mem::take(&mut state.unsent),
+            clue,
+        };
         if let Some(server) = &self.claim.row().page_server {
             self.claim.context.page_link(server).notify(&trail);
         }
@@ -79,8 +104,7 @@ impl Pages {
 
     /// Lets the page server store what it has learned, before the database is taken from it.
     pub async fn end_trail(&self) {
-        let row = self.claim.row();
-        let habit = row.head.as_ref().map(HeadRef::habit).unwrap_or_default();
+        let (row, habit) = (self.claim.row(), self.habit());
         let statements = {
             let state = &mut *self.trail.state.lock();
             let was_only_a_preamble = state.has_ended_a_transaction && !state.has_missed;
@@ -90,7 +114,7 @@ impl Pages {
             (is_sample || may_have_speculated).then(|| std::mem::take(&mut state.unsent))
         };
         if let Some((server, statements)) = row.page_server.as_ref().zip(statements) {
-            let trail = page::Trail { database: row.id, statements };
+            let trail = page::Trail { database: row.id, statements, clue: None };
             let end = EndWake { trail, position: self.versions().tip().position };
             timeout(LESSON_TIME_MAX, self.claim.context.page_link(server).call(&end)).await.ok();
         }

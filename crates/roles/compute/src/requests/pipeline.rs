@@ -38,6 +38,7 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
     let likely_to_commit = |open| guess::likely_to_commit(open, guess::statements(&request.requests));
     let (exchange, mut session) =
         Exchange::begin(host, &sql, gateway, request.baton.as_deref(), likely_to_commit).await?;
+    exchange.visit.pages.note_request(guess::statements(&request.requests));
     let may_stop = request.baton.is_none() && guess::leaves_nothing(&request.requests);
     let outcome = tokio::select! {
         biased;
