@@ -141,7 +141,8 @@ pub(crate) async fn relearn(
     let (heat, visits) =
         parts.first().map(|part| (part.heat.clone(), part.visits.clone())).unwrap_or_default();
     let is_read_whole = habit.is_eager()
-        && outline.packs.iter().map(|pack| pack.length).sum::<u64>() <= PAGES_BYTES_MAX as u64;
+        && outline.packs.iter().map(|pack| pack.length).sum::<u64>()
+            <= reader.store.warm_bytes().min(PAGES_BYTES_MAX as u64);
     let mut pages = if is_read_whole { Vec::new() } else { merged(&parts, lesson.as_deref()) };
     refresh(reader, &mut pages).await;
 

@@ -436,6 +436,7 @@ fn every_kept_position_reads_right_and_nothing_leaks() {
             cache_bytes: [256 << 10, 64 << 20][seed as usize % 2],
             volume_entries: [1, 4, 128][seed as usize % 3],
             manifest_bytes_max: [512 << 10, 512 << 10, 4096, 64, 512][seed as usize % 5],
+            warm_bytes: [0, 100_000, 100_000, 1 << 20, 100 << 20][seed as usize % 5],
             ..StoreOptions::default()
         };
         let folder = tempfile::tempdir().unwrap();
