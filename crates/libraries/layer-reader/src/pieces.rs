@@ -68,9 +68,9 @@ pub async fn transfer_piece<T>(
     {
         return decode(piece).map_err(in_object(&key));
     }
-    let sealed = match Box::pin(transfer.store.warmed(database, extent)).await {
-        Some(sealed) => sealed,
-        None => transfer.get_range(&key, extent.range()).await?,
+    let (sealed, keep) = match Box::pin(transfer.store.warmed(database, extent)).await {
+        Some(sealed) => (sealed, false),
+        None => (transfer.get_range(&key, extent.range()).await?, keep),
     };
     let decoded = extent.unseal(sealed.clone()).and_then(decode).map_err(in_object(&key))?;
     if let Some(disk) = disk.filter(|disk| keep || disk.is_repeat(place)) {
