@@ -28,14 +28,18 @@ async fn prepare_parents(scene: &mut Scene) -> Vec<Point> {
 
 /// Some pins come before the page server reads them, some while it uploads, and some too late.
 #[test]
-fn a_branch_that_races_with_the_end_of_its_history_is_whole_or_refused() {
+fn a_branch_or_restore_that_races_with_the_end_of_its_history_is_whole_or_refused() {
     play_with(UNHURRIED, async |mut scene| {
         let checkpoints = prepare_parents(&mut scene).await;
         scene.lab.store_faults(json!({"latency_ms": [200, 200]})).await;
         let races = (0..).zip(&scene.databases).zip(checkpoints).map(async |((number, parent), point)| {
             let branch = async {
-                sleep_ms(150 * number).await;
+                sleep_ms(75 * number).await;
                 let mut operator = Operator::new(scene.near.clone(), 600_000, 0);
+                if number % 2 == 1 {
+                    _ = operator.restore(parent, point).await;
+                    return None;
+                }
                 operator.create(&format!("branch-{number}"), Origin::Branch(parent, point)).await
             };
             tokio::join!(branch, scene.far.suspend(parent, false)).0
