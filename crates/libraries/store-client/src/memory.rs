@@ -1,4 +1,4 @@
-//! Any store of the `object_store` crate as a backend, so that tests and the simulator need no server.
+//! Any store of the `object_store` crate as a backend, so that tests need no server.
 
 use std::ops::Range;
 use std::sync::Arc;

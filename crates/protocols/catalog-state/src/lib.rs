@@ -1,6 +1,6 @@
 //! The catalog's state machine, and the decisions of its leader. Neither does I/O or reads a clock.
 //!
-//! The state is one ordered [`Table`] of bytes: redb in the catalog role, a `BTreeMap` in the simulator. [`apply`]
+//! The state is one ordered [`Table`] of bytes: redb in the catalog role, a `BTreeMap` in tests. [`apply`]
 //! runs one [`Op`] on it, [`read`] answers questions about it, and [`leader`] decides who is dead, where work goes
 //! and what each row needs. An op names what it replaces, so a repeated or late copy of it changes nothing.
 

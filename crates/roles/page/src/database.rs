@@ -20,7 +20,7 @@ use crate::lessons::Pupil;
 use crate::memory::Share;
 use crate::schedule::Demands;
 use crate::server::Server;
-use crate::station::Assignment;
+use crate::station::Station;
 use crate::{ingest, keeper::RETRY_PAUSE};
 
 /// A read of an old position holds it for at least this long, and at most twice as long.
@@ -101,7 +101,7 @@ impl Database {
     }
 
     async fn run(self: Arc<Self>, server: Arc<Server>) {
-        let station = Assignment {
+        let station = Station {
             server: server.clone(),
             database: self.clone(),
             surveying: Default::default(),

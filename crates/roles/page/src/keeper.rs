@@ -3,11 +3,7 @@
 //!
 //! A failure delays only this database, unless the store itself is down. Nothing is trimmed or deleted on the word of a head that the catalog
 //! hasn't recorded.
-//!
-//! The keeper reaches the clock, the catalog and the rest of the server only through a [`Station`], so the
-//! simulator runs this same code.
 
-use std::ops::RangeInclusive;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,62 +11,23 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures::future::{Either, select};
-use tidewell_core::{Generation, HeadRef, NodeName, Position, Signposts, Timestamp, TreeShape};
+use tidewell_core::{Generation, HeadRef, NodeName, Signposts, Timestamp, TreeShape};
 use tidewell_layer_format::Retention;
 use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{
     Backlog, Depth, Lesson, Listing, Timeline, Upload, delete_database, wants_survey, with_signposts,
 };
-use tidewell_wire::catalog::{Answer, Applied, Command, Premises};
+use tidewell_wire::catalog::{Applied, Command, Premises};
 use tidewell_wire::page::PageError;
 use tidewell_wire::row::{Pin, Row};
 
-use crate::schedule::{self, Chore, Demands, Standing};
+use crate::schedule::{self, Chore, Standing};
+use crate::station::Station;
 
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const RETRY_PAUSES_MAX: u32 = 6;
 /// A deleted database's objects are listed again after this long, in case an upload was under way.
 const PURGE_PAUSE: Duration = Duration::from_secs(2);
-
-/// What surrounds one database's keeper.
-#[expect(async_fn_in_trait, reason = "the server's futures are `Send`, and the simulator's are not")]
-pub trait Station {
-    fn terms(&self) -> Terms<'_>;
-    fn now(&self) -> Timestamp;
-    /// The newest copy of the row that the server has seen.
-    fn row(&self) -> Arc<Row>;
-    fn demands(&self) -> Demands;
-    fn amend(&self, change: impl FnOnce(&mut Demands));
-    /// The oldest position that an open snapshot reads.
-    fn held(&self) -> Option<Position>;
-    /// Takes what this wake has read, if that is worth an upload.
-    fn lesson(&self) -> Option<Lesson> {
-        None
-    }
-    fn report(&self, event: Event);
-    /// Passes on a row from the catalog, or word that it is gone. This may end the keeper.
-    fn learn(&self, row: Option<Row>);
-
-    /// Waits until something changes, or at most until that time.
-    async fn news(&self, until: Option<Timestamp>);
-    /// Waits for `length` times a number drawn from `spread`, so that databases that fail together don't retry together.
-    async fn pause(&self, length: Duration, spread: RangeInclusive<f64>);
-    /// Waits for a turn at the store, which lasts until the result is dropped.
-    async fn turn(&self) -> impl Sized;
-    /// Runs work in the store that the keeper doesn't stop for.
-    async fn beside<T>(&self, work: impl Future<Output = T>) -> T {
-        work.await
-    }
-    async fn pins(&self) -> Answer<Vec<Pin>>;
-    async fn apply(&self, command: &Command) -> Answer<Applied>;
-    /// Tries once to read the row, and learns from it.
-    async fn reread(&self);
-    /// Whether the catalog's backup has the database's deletion. Until then a rebuild would bring it back.
-    async fn deletion_is_backed_up(&self) -> Answer<bool>;
-    /// Has a compute make signposts. Gives them with the surveyed head's [`Head::images_written`], or `None` if that
-    /// failed. If the future is dropped the survey goes on, and the next call joins it.
-    async fn survey(&self, head: &Head) -> Option<(Option<Signposts>, u64)>;
-}
 
 /// What is the same for all of a server's databases.
 #[derive(Clone, Copy)]
@@ -89,40 +46,25 @@ pub struct Terms<'a> {
 
 pub enum Event {
     /// A chore has ended, and failed for this reason if any. `failures` counts those in a row.
-    ChoreEnded {
-        failure: Option<PageError>,
-        failures: u32,
-    },
+    ChoreEnded { failure: Option<PageError>, failures: u32 },
     /// The catalog has recorded an upload that began at this time.
-    Uploaded {
-        began: Timestamp,
-        backlog: Backlog,
-    },
+    Uploaded { began: Timestamp, backlog: Backlog },
     /// A lesson that was due has been recorded, or given up.
     Learned,
-    Deleted(Deletion, usize),
+    /// So many objects.
+    Deleted(usize),
     /// History has expired, or is being tidied, so a branch may use less of its ancestors.
     Expired,
 }
 
-#[derive(Clone, Copy)]
-pub enum Deletion {
-    /// Objects that a recorded head lists as no longer needed.
-    Garbage,
-    /// Objects that no head names.
-    Strays,
-    /// A deleted database's objects.
-    Purge,
-}
-
-pub struct Keeper<'a, S> {
-    station: &'a S,
+pub struct Keeper<'a> {
+    station: &'a Station,
     timeline: &'a Timeline,
     generation: Generation,
 }
 
-impl<'a, S: Station> Keeper<'a, S> {
-    pub fn new(station: &'a S, timeline: &'a Timeline) -> Self {
+impl<'a> Keeper<'a> {
+    pub fn new(station: &'a Station, timeline: &'a Timeline) -> Self {
         Self { station, timeline, generation: station.row().generation }
     }
 
@@ -143,7 +85,7 @@ impl<'a, S: Station> Keeper<'a, S> {
                 Standing::Lost => return std::future::pending().await,
             }
             let outcome =
-                match schedule::next_chore(&row, &timeline.backlog(), &station.demands(), station.now()) {
+                match schedule::next_chore(&row, &timeline.backlog(), &station.demands(), Timestamp::now()) {
                     Chore::Upload(depth) => {
                         let lesson = (depth == Depth::Settle).then(|| station.lesson()).flatten();
                         Box::pin(self.upload(&row, depth, lesson)).await
@@ -185,7 +127,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         let (awake, terms) = (row.owner.is_some() || !row.replicas.is_empty(), self.station.terms());
         let holds_all = pins.iter().any(|pin| pin.id == Pin::ALL_HISTORY);
         let retention = Retention {
-            now: self.station.now(),
+            now: Timestamp::now(),
             history_ms: premises.history_ms.max(if awake { terms.awake_history_ms } else { 0 }),
             grace_ms: terms.grace_ms,
             hold: if holds_all { Some(row.floor()) } else { self.station.held().filter(|_| awake) },
@@ -205,14 +147,14 @@ impl<'a, S: Station> Keeper<'a, S> {
         let Self { station, timeline, .. } = *self;
         let (turn, retention) = (station.turn().await, &self.retention(&[]).0);
         timeline.close_span();
-        let mut making = pin!(station.beside(async move {
+        let mut making = pin!(async move {
             let _turn = turn;
             timeline.checkpoint(self.plan(Depth::Checkpoint, retention, None)).await
-        }));
+        });
         // After a failed upload the checkpoint is still worth finishing.
         let mut uploaded = Ok(());
         let made = loop {
-            let (row, demands, now) = (station.row(), station.demands(), station.now());
+            let (row, demands, now) = (station.row(), station.demands(), Timestamp::now());
             let due = self.standing(&row) == Standing::Holds
                 && schedule::log_is_due(&timeline.backlog(), &demands, now);
             if due && uploaded.is_ok() {
@@ -237,7 +179,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         let Self { station, timeline, .. } = *self;
         let upload_age_ms = station.terms().upload_age_ms;
         let turn = station.turn().await;
-        let (began, pins) = (station.now(), self.pins().await?);
+        let (began, pins) = (Timestamp::now(), self.pins().await?);
         let (retention, premises) = self.retention(&pins);
         let upload = self.plan(depth, &retention, lesson);
         // The recorded head's garbage goes meanwhile. If that fails, it stays listed.
@@ -245,7 +187,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         drop(turn);
         let mut head = head?;
 
-        let now = station.now().0;
+        let now = Timestamp::now().0;
         let sweep_soon = schedule::covers_an_upload(&pins, head.reference().position);
         let sweep_at =
             station.demands().sweep_at.or(sweep_soon.then_some(Timestamp(now + retention.grace_ms)));
@@ -300,8 +242,8 @@ impl<'a, S: Station> Keeper<'a, S> {
     }
 
     async fn delete_garbage(&self) -> anyhow::Result<()> {
-        let count = self.timeline.delete_garbage(self.station.now()).await?;
-        self.station.report(Event::Deleted(Deletion::Garbage, count));
+        let count = self.timeline.delete_garbage(Timestamp::now()).await?;
+        self.station.report(Event::Deleted(count));
         Ok(())
     }
 
@@ -349,7 +291,7 @@ impl<'a, S: Station> Keeper<'a, S> {
         let (listing, (), pins) = (listing?, deleted?, self.pins().await?);
         let strays =
             listing.sweep(timeline.head().as_ref(), row.generation, &schedule::pin_ids(&pins)).await?;
-        station.report(Event::Deleted(Deletion::Strays, strays));
+        station.report(Event::Deleted(strays));
         station.amend(|demands| demands.sweep_at = None);
         drop(turn);
         if !timeline.backlog().settled || row.head.is_none() {
@@ -375,7 +317,7 @@ fn chore_error(error: anyhow::Error) -> PageError {
     }
 }
 
-async fn until_answered(station: &impl Station, command: &Command) -> Applied {
+async fn until_answered(station: &Station, command: &Command) -> Applied {
     loop {
         match station.apply(command).await {
             Ok(applied) => return applied,
@@ -386,7 +328,7 @@ async fn until_answered(station: &impl Station, command: &Command) -> Applied {
 
 /// Deletes the objects of a tombstone, once nothing pins it. The catalog
 /// assigns it once more, much later, in case an upload lands after this, and then drops its row.
-pub async fn purge(station: &impl Station) {
+pub async fn purge(station: &Station) {
     while !matches!(station.deletion_is_backed_up().await, Ok(true)) {
         station.pause(RETRY_PAUSE, 0.5..=1.5).await;
     }
@@ -405,7 +347,7 @@ pub async fn purge(station: &impl Station) {
                 }
             }
             Ok(count) => {
-                station.report(Event::Deleted(Deletion::Purge, count));
+                station.report(Event::Deleted(count));
                 rounds += 1;
             }
             Err(error) => tracing::warn!(database = %row.id, %error, "can't delete its objects"),

@@ -11,9 +11,9 @@ use tidewell_wire::catalog::{Command, ReadBorrowed, ReadRemains, Remains};
 use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::keeper::{Deletion, Event, RETRY_PAUSE, Station};
+use crate::keeper::{Event, RETRY_PAUSE};
 use crate::server::Server;
-use crate::station::Assignment;
+use crate::station::Station;
 
 /// How often a busy branch is looked at.
 pub const GIVE_BACK_EVERY: Duration = Duration::from_secs(300);
@@ -50,7 +50,7 @@ pub async fn give_back(server: Arc<Server>, branch: DatabaseId) -> anyhow::Resul
 }
 
 /// Deletes what no branch uses of a tombstone, until the catalog takes it away. Returns once nothing pins it.
-pub async fn trim(station: &Assignment) {
+pub async fn trim(station: &Station) {
     let (catalog, id) = (&station.server.node.catalog, station.row().id);
     loop {
         let trimmed = match catalog.call(&ReadRemains(id)).await {
@@ -65,13 +65,13 @@ pub async fn trim(station: &Assignment) {
     }
 }
 
-async fn trim_to(station: &Assignment, Remains { changes, lent }: Remains) -> anyhow::Result<()> {
+async fn trim_to(station: &Station, Remains { changes, lent }: Remains) -> anyhow::Result<()> {
     let row = station.row();
     if let Some(lent) = &lent {
         ensure!(station.deletion_is_backed_up().await?, "the catalog has been rebuilt");
         let _turn = station.turn().await;
         let count = delete_all_but(&station.server.store, row.id, lent).await?;
-        station.report(Event::Deleted(Deletion::Purge, count));
+        station.report(Event::Deleted(count));
     }
     let stored_bytes = lent.map(|lent| lent.values().sum());
     let command = Command::Trimmed { database: row.id, generation: row.generation, changes, stored_bytes };

@@ -1,4 +1,4 @@
-//! The real surroundings of a database's keeper: this server, the catalog and the clock.
+//! What a database's keeper asks of the rest of its server, and of the catalog.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use tidewell_wire::row::{Pin, Row};
 use tokio::time::{sleep, timeout};
 
 use crate::database::Database;
-use crate::keeper::{Event, Station, Terms};
+use crate::keeper::{Event, Terms};
 use crate::lessons;
 use crate::loans;
 use crate::schedule::Demands;
@@ -25,7 +25,7 @@ const AWAKE_HISTORY_MS: u64 = 75_000;
 /// Half an hour by default. S3 refuses a request 15 minutes after it was signed.
 const LAST_LOOK_GRACES: u64 = 60;
 
-pub struct Assignment {
+pub struct Station {
     pub server: Arc<Server>,
     pub database: Arc<Database>,
     pub surveying: tokio::sync::Mutex<Option<Surveying>>,
@@ -33,9 +33,9 @@ pub struct Assignment {
     pub loans_due: Arc<parking_lot::Mutex<Timestamp>>,
 }
 
-impl Assignment {
+impl Station {
     fn give_back(&self) {
-        let (now, mut due) = (self.now(), self.loans_due.lock());
+        let (now, mut due) = (Timestamp::now(), self.loans_due.lock());
         // The last upload before it sleeps always counts.
         if *due == Timestamp(u64::MAX) || (now < *due && self.row().owner.is_some()) {
             return;
@@ -52,10 +52,8 @@ impl Assignment {
             }
         });
     }
-}
 
-impl Station for Assignment {
-    fn terms(&self) -> Terms<'_> {
+    pub fn terms(&self) -> Terms<'_> {
         let Server { node, store, shape, options, .. } = &*self.server;
         Terms {
             node: &node.info.name,
@@ -69,31 +67,30 @@ impl Station for Assignment {
         }
     }
 
-    fn now(&self) -> Timestamp {
-        Timestamp::now()
-    }
-
-    fn row(&self) -> Arc<Row> {
+    /// The newest copy of the row that the server has seen.
+    pub fn row(&self) -> Arc<Row> {
         self.database.row()
     }
 
-    fn demands(&self) -> Demands {
+    pub fn demands(&self) -> Demands {
         self.database.demands()
     }
 
-    fn amend(&self, change: impl FnOnce(&mut Demands)) {
+    pub fn amend(&self, change: impl FnOnce(&mut Demands)) {
         self.database.amend(change);
     }
 
-    fn held(&self) -> Option<Position> {
+    /// The oldest position that an open snapshot reads.
+    pub fn held(&self) -> Option<Position> {
         self.database.held()
     }
 
-    fn lesson(&self) -> Option<Lesson> {
+    /// Takes what this wake has read, if that is worth an upload.
+    pub fn lesson(&self) -> Option<Lesson> {
         lessons::take(&self.server, &self.database)
     }
 
-    fn report(&self, event: Event) {
+    pub fn report(&self, event: Event) {
         let (database, metrics) = (&self.database, &self.server.metrics);
         match event {
             Event::ChoreEnded { failure, failures } => {
@@ -109,31 +106,36 @@ impl Station for Assignment {
             Event::Uploaded { began, backlog } => {
                 database.share.set(&backlog);
                 database.hurry_ingest();
-                metrics.upload_seconds.observe(self.now().0.saturating_sub(began.0) as f64 / 1e3);
+                metrics.upload_seconds.observe(Timestamp::now().0.saturating_sub(began.0) as f64 / 1e3);
             }
             Event::Learned => database.pupil.taught.send_replace(()),
             Event::Expired => self.give_back(),
-            Event::Deleted(_, count) => drop(metrics.objects_deleted.inc_by(count as u64)),
+            Event::Deleted(count) => drop(metrics.objects_deleted.inc_by(count as u64)),
         }
     }
 
-    fn learn(&self, row: Option<Row>) {
+    /// Passes on a row from the catalog, or word that it is gone. This may end the keeper.
+    pub fn learn(&self, row: Option<Row>) {
         match row {
             Some(row) => self.server.learn(row),
             None => self.server.forget(self.database.id),
         }
     }
 
-    async fn news(&self, until: Option<Timestamp>) {
-        let left = |until: Timestamp| Duration::from_millis(until.0.saturating_sub(self.now().0));
+    /// Waits until something changes, or at most until that time.
+    pub async fn news(&self, until: Option<Timestamp>) {
+        let left = |until: Timestamp| Duration::from_millis(until.0.saturating_sub(Timestamp::now().0));
         timeout(until.map_or(Duration::MAX, left), self.database.keeper_has_news.notified()).await.ok();
     }
 
-    async fn pause(&self, length: Duration, spread: RangeInclusive<f64>) {
+    /// Waits for `length` times a number drawn from `spread`, so that databases that fail together don't retry together.
+    pub async fn pause(&self, length: Duration, spread: RangeInclusive<f64>) {
         sleep(length.mul_f64(rand::random_range(spread))).await;
     }
 
-    async fn survey(&self, head: &Head) -> Option<(Option<Signposts>, u64)> {
+    /// Has a compute make signposts. Gives them with the surveyed head's [`Head::images_written`], or `None` if that
+    /// failed. If the future is dropped the survey goes on, and the next call joins it.
+    pub async fn survey(&self, head: &Head) -> Option<(Option<Signposts>, u64)> {
         let mut surveying = self.surveying.lock().await;
         let outcome = surveying.get_or_insert_with(|| survey::begin(&self.server, &self.row(), head)).await;
         *surveying = None;
@@ -141,7 +143,8 @@ impl Station for Assignment {
         outcome.ok()?.inspect_err(warn).ok()
     }
 
-    async fn turn(&self) -> impl Sized {
+    /// Waits for a turn at the store, which lasts until the result is dropped.
+    pub async fn turn(&self) -> impl Sized {
         let mut turn = self.server.turns.join(self.database.weight());
         loop {
             // The keeper looks at everything again after its chore, so it doesn't miss the news taken here.
@@ -153,15 +156,16 @@ impl Station for Assignment {
         }
     }
 
-    async fn pins(&self) -> Answer<Vec<Pin>> {
+    pub async fn pins(&self) -> Answer<Vec<Pin>> {
         self.server.node.catalog.call(&ReadPins(self.database.id)).await
     }
 
-    async fn apply(&self, command: &Command) -> Answer<Applied> {
+    pub async fn apply(&self, command: &Command) -> Answer<Applied> {
         self.server.node.catalog.call(command).await
     }
 
-    async fn deletion_is_backed_up(&self) -> Answer<bool> {
+    /// Whether the catalog's backup has the database's deletion. Until then a rebuild would bring it back.
+    pub async fn deletion_is_backed_up(&self) -> Answer<bool> {
         let catalog = &self.server.node.catalog;
         let era = catalog.call(&ReadEra).await?;
         if let Some(row) = catalog.row(self.database.id).await?.filter(|row| !row.deleted) {
@@ -171,7 +175,8 @@ impl Station for Assignment {
         catalog.call(&AwaitBackup { era }).await
     }
 
-    async fn reread(&self) {
+    /// Tries once to read the row, and learns from it.
+    pub async fn reread(&self) {
         self.server.reread(self.database.id).await.ok();
     }
 }
