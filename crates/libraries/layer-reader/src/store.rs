@@ -221,6 +221,10 @@ impl Store {
     pub fn evict(&self, database: DatabaseId) {
         self.transfers().disown(database);
         self.end_warm_up(database);
+        self.empty_caches(database);
+    }
+
+    pub(crate) fn empty_caches(&self, database: DatabaseId) {
         self.cache().evict(database);
         self.disk().inspect(|disk| disk.evict(database));
     }

@@ -101,7 +101,8 @@ impl Store {
         }
         let is_disowned = !unlist(&mut self.transfers().0.lock(), place.of::<T>(), &shared);
         if is_disowned && outcome.is_ok() {
-            self.evict(place.database);
+            // Not an eviction: that would disown the transfers begun since, and each of those the next.
+            self.empty_caches(place.database);
         }
         shared.outcome.send_replace(Some(outcome.map(|value| value as _)));
     }
@@ -124,5 +125,38 @@ impl Transfer {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidewell_core::Generation;
+    use tidewell_layer_format::{Ledger, ObjectId};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_eviction_disowns_only_the_transfers_that_it_meets() {
+        let store = Store::new(Arc::new(object_store::memory::InMemory::new()), Default::default());
+        let (database, object) = (DatabaseId(1), ObjectId::new(Generation(1)));
+        let key = |offset| Key { database, object, offset };
+        // Each is under way when the one before it lands.
+        let load = async |number: u32| {
+            sleep(Duration::from_secs(2) * number).await;
+            let read = async {
+                sleep(Duration::from_secs(3)).await;
+                Ok(Ledger::default())
+            };
+            store.load(key(number), |_| read).await.unwrap();
+        };
+        let evict = async {
+            sleep(Duration::from_secs(1)).await;
+            store.evict(database)
+        };
+        tokio::join!(load(0), load(1), load(2), evict);
+        assert_eq!([0, 1, 2].map(|number| store.cache().has::<Ledger>(key(number))), [false, true, true]);
     }
 }
