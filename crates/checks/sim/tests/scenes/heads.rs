@@ -1,12 +1,14 @@
 //! Objects are deleted while somebody who has been held up still means to use them.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
 use serde_json::json;
 use tidewell_faults::record::Target;
 use tidewell_faults::sleep_ms;
-use tidewell_faults::workload::{Operator, Origin, Point};
+use tidewell_faults::workload::{Database, Operator, Origin, Point};
 
-use crate::{Scene, fill, play_with};
+use crate::{Scene, commit, fill, play_with};
 
 /// Uploads only when asked, and garbage that lasts long enough to be used.
 const UNHURRIED: &[&str] =
@@ -24,6 +26,15 @@ async fn prepare_parents(scene: &mut Scene) -> Vec<Point> {
         fill(&scene.far, &parent).await;
     }
     checkpoints
+}
+
+/// So little garbage goes only when its database is next written.
+async fn conclude_after_garbage(mut scene: Scene, branches: Vec<Arc<Database>>) {
+    sleep_ms(5000).await;
+    join_all(scene.databases.iter().map(|parent| commit(&scene.far, parent, 1))).await;
+    assert!(scene.far.evict_all(&scene.databases).await);
+    scene.databases.extend(branches);
+    scene.conclude().await;
 }
 
 /// Some pins come before the page server reads them, some while it uploads, and some too late.
@@ -46,9 +57,7 @@ fn a_branch_or_restore_that_races_with_the_end_of_its_history_is_whole_or_refuse
         });
         let branches: Vec<_> = join_all(races).await.into_iter().flatten().collect();
         assert!(!branches.is_empty());
-        sleep_ms(15_000).await;
-        scene.databases.extend(branches);
-        scene.conclude().await;
+        conclude_after_garbage(scene, branches).await;
     });
 }
 
@@ -75,10 +84,8 @@ fn a_branch_whose_gateway_was_frozen_past_its_pin_is_whole() {
             sleep_ms(2500).await;
             join_all(scene.databases.iter().map(|parent| scene.far.suspend(parent, false))).await;
             lab.heal().await;
-            sleep_ms(15_000).await;
         };
         let (branches, ()) = tokio::join!(join_all(branches), freeze);
-        scene.databases.extend(branches);
-        scene.conclude().await;
+        conclude_after_garbage(scene, branches).await;
     });
 }
