@@ -85,6 +85,14 @@ fn name_taken(name: &str) -> Failure {
     Failure::conflict("NAME_TAKEN", format_args!("there is already a database named `{name}`"))
 }
 
+/// A new id is superseded only once the catalog has given it up, and another call would draw another.
+fn refusal_of_new(refusal: Refusal) -> Failure {
+    match refusal {
+        Refusal::Superseded => Failure::unavailable("the call was held up for too long"),
+        other => other.into(),
+    }
+}
+
 pub fn with_head(row: Row, head: HeadRef) -> Row {
     Row { position: head.position, page_count: head.page_count, head: Some(head), ..row }
 }
@@ -173,7 +181,7 @@ impl Gateway {
             position,
         });
         let applied = catalog.call(first.as_ref().unwrap_or(&command)).await?;
-        applied.verdict?;
+        applied.verdict.map_err(refusal_of_new)?;
         let renewals = tokio::spawn(async move {
             loop {
                 tokio::time::sleep(Duration::from_millis(lasts_ms / 10)).await;
@@ -204,8 +212,7 @@ impl Gateway {
             Ok(applied) => match (applied.row.filter(|row| row.id == id), applied.verdict) {
                 (Some(row), _) => return Ok(row),
                 (None, Err(Refusal::NameTaken)) => name_taken(&name),
-                (None, Err(Refusal::Superseded)) => Failure::unavailable("the call was held up for too long"),
-                (None, verdict) => verdict.err().unwrap_or(Refusal::Superseded).into(),
+                (None, verdict) => refusal_of_new(verdict.err().unwrap_or(Refusal::Superseded)),
             },
             Err(failure) => failure,
         };
