@@ -24,6 +24,9 @@ struct Options {
     /// Stop once this many have failed
     #[arg(long, default_value_t = 1)]
     failures_max: u64,
+    /// Run each seed twice, and fail it if the runs differ
+    #[arg(long)]
+    twice: bool,
     /// Run this one seed, print its faults and outcomes, and keep its record and its nodes' logs
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from", "jobs", "failures_max"])]
     replay: Option<u64>,
@@ -62,11 +65,14 @@ fn sweep(options: &Options) -> Result<bool> {
         let draw = || Some(next.fetch_add(1, Relaxed)).filter(|turn| *turn < options.seeds);
         for turn in std::iter::from_fn(draw).take_while(|_| failed.load(Relaxed) < options.failures_max) {
             let seed = options.from + turn;
-            let run = Run::make(seed, std::env::args_os().skip(1))?;
-            if run.passed { &passed } else { &failed }.fetch_add(1, Relaxed);
-            if !run.passed {
-                println!("seed {seed} failed: {}", run.cause());
-            }
+            let make = || Run::make(seed, std::env::args_os().skip(1));
+            let run = make()?;
+            let differs = run.passed && options.twice && make()?.output != run.output;
+            let cause = (!run.passed).then(|| run.cause()).or(differs.then(|| "it doesn't repeat".into()));
+            cause
+                .inspect(|cause| println!("seed {seed} failed: {cause}"))
+                .map_or(&passed, |_| &failed)
+                .fetch_add(1, Relaxed);
         }
         anyhow::Ok(())
     };

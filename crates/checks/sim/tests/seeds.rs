@@ -11,11 +11,12 @@ fn simulate(arguments: &[&str]) -> String {
 
 #[test]
 fn fixed_seeds_keep_the_promises() {
-    assert!(simulate(&["--seeds=16"]).starts_with("16 seeds kept every promise"));
+    assert!(simulate(&["--seeds=24", "--jobs=4"]).starts_with("24 seeds kept every promise"));
 }
 
 #[test]
 fn a_seed_repeats_exactly() {
+    simulate(&["--from=24", "--seeds=4", "--jobs=2", "--twice", "--episodes=gray,mixed"]);
     let replay = |seed| {
         let output = simulate(&["--replay", seed]);
         let (printed, dir) = output.trim().rsplit_once("the record and the logs are in ").unwrap();

@@ -18,6 +18,8 @@ use crate::sleep_ms;
 /// A crowd ends at whichever comes first. The count bounds the record.
 const CROWD_TIME: Duration = Duration::from_secs(3);
 const CROWD_REQUESTS: u64 = 2048;
+/// Longer than any that the faults ask for, unless it is shrunk.
+const FLOOD_TIME_MAX: Duration = Duration::from_secs(56);
 /// Of [`PAD_BYTES_MAX`] each: more than a compute keeps in memory, or any record holds.
 const GIANT_ROWS: u64 = 4500;
 
@@ -160,7 +162,7 @@ impl Workload {
                 self.spawn(flood(
                     self.session.clone(),
                     database.clone(),
-                    Instant::now() + duration,
+                    Instant::now() + duration.min(FLOOD_TIME_MAX / self.shrink as u32),
                     self.shrink,
                     rng,
                 ));
@@ -238,7 +240,7 @@ async fn flood(session: Session, database: Arc<Database>, end: Instant, shrink: 
         while Instant::now() < end {
             let changes = vec![bulk(&mut rng, cells.div_ceil(shrink))];
             let _ = session.write(&database, changes, Style::Single, Pipeline).await;
-            sleep_ms(cells * shrink.isqrt()).await;
+            sleep_ms(cells * shrink.div_ceil(2)).await;
         }
     };
     join_all((0..3).map(|_| writer(rng.fork()))).await;
