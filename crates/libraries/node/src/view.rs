@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use tidewell_core::NodeName;
 use tidewell_net::Link;
-use tidewell_wire::fleet::{Fleet, FleetUpdate};
+use tidewell_wire::fleet::{Fleet, FleetUpdate, NodeState};
 use tidewell_wire::links::{Condition, Far};
 
 use crate::Node;
@@ -50,6 +50,10 @@ impl Node {
             let mut fleet = self.leaders_fleet.lock();
             if update.version <= fleet.version {
                 return;
+            }
+            let is_about_this = |node: &&NodeState| node.info == self.info;
+            if update.changed.iter().find(is_about_this).is_some_and(|node| !node.alive) {
+                self.refresh_fleet();
             }
             let fleet = Arc::make_mut(&mut fleet);
             fleet.version = update.version;

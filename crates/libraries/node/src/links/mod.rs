@@ -31,8 +31,6 @@ use self::watch::{Action, Activity, Pong, Testimony, Watch, Way};
 use crate::metrics::{Family, Gauge, Metrics};
 use crate::{Catalog, Node, probe_key};
 
-const TICK: Duration = Duration::from_millis(50);
-const TICK_AT_REST: Duration = Duration::from_millis(100);
 /// How many others of a doubted node's role are tried. It is more than the leader needs to blame this node.
 const COMPARED: usize = 8;
 const BACKED_UP_BYTES: usize = 64 << 10;
@@ -125,7 +123,7 @@ pub(crate) async fn keep(node: Arc<Node>, aside: Network, catalog: Catalog) {
     let mut watcher = Watcher { node, aside, catalog, watch, fleet, names, traffic, store_traffic, pending };
     let mut last = Instant::now();
     loop {
-        let next = last + if watcher.watch.is_at_rest() { TICK_AT_REST } else { TICK };
+        let next = last + watcher.watch.tick_time();
         tokio::select! {
             biased;
             Some(outcome) = watcher.pending.next() => match outcome {

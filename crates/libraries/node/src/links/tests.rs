@@ -197,7 +197,7 @@ fn pings_are_few_however_many_links_are_busy_and_end_with_their_use() {
     world.run(3000);
     world.actions.clear();
     world.run(60_000);
-    assert!(world.actions.is_empty() && world.watch.is_at_rest());
+    assert!(world.actions.is_empty() && world.watch.tick_time() >= Duration::from_millis(200));
 }
 
 #[test]

@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use tidewell_wire::links::{BadLinks, Condition, Far};
 
-const TICK_MAX: Duration = Duration::from_millis(100);
+const TICK: Duration = Duration::from_millis(50);
+const TICK_AT_REST: Duration = Duration::from_millis(200);
 /// A link counts as in use for this long after its last message.
 const USE_LASTS: Duration = Duration::from_secs(2);
 const TIME_EVERY: Duration = Duration::from_millis(90);
@@ -248,7 +249,7 @@ impl Watch {
     }
 
     pub fn tick(&mut self, elapsed: Duration) -> Vec<Action> {
-        let elapsed = elapsed.min(TICK_MAX);
+        let elapsed = elapsed.min(self.tick_time() + TICK);
         self.now += elapsed;
         self.noise.fade(elapsed);
         let (now, cut_after) = (self.now, self.noise.cut_after());
@@ -261,9 +262,11 @@ impl Watch {
         actions
     }
 
-    /// Whether nothing but the wards is being watched, so that ticks can be rarer.
-    pub fn is_at_rest(&self) -> bool {
-        self.paths.values().all(|path| path.used_until <= self.now && path.silence.is_none())
+    /// How long after the last tick the next is wanted.
+    pub fn tick_time(&self) -> Duration {
+        let is_calm =
+            |path: &Path| path.used_until <= self.now && path.quiet_since.is_none() && !path.is_slow;
+        if self.paths.values().all(is_calm) { TICK_AT_REST } else { TICK }
     }
 
     pub fn bad_links(&self) -> BadLinks {
@@ -320,7 +323,7 @@ impl Path {
             actions.push(Action::Compare(far.clone()));
         }
         if self.is_cut() || self.is_slow {
-            let goes_on = self.bad_at.is_some_and(|at| now - at <= TICK_MAX);
+            let goes_on = self.bad_at.is_some_and(|at| now - at <= 2 * TICK);
             (self.bad_at, self.spells) = (Some(now), self.spells + usize::from(!goes_on));
         } else if self.bad_at.take_if(|at| *at + RELAPSES_FORGOTTEN_AFTER <= now).is_some() {
             self.spells = 0;

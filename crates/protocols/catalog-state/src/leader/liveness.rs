@@ -11,6 +11,8 @@
 //! The leader acts on its verdicts at once, but other nodes hear of one only after it is recorded. What they know
 //! is then good under any leader, and a new one needn't send every node the whole fleet.
 
+mod links;
+
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,14 +21,15 @@ use tidewell_core::{Incarnation, NodeName};
 use tidewell_wire::fleet::{
     FleetUpdate, FleetVersion, HEARTBEAT_INTERVAL, NodeInfo, NodeState, Role, Vitals, heartbeat_interval,
 };
-use tidewell_wire::links::{BadLinks, Condition, Far, Measure};
+use tidewell_wire::links::{BadLinks, Measure};
 use tidewell_wire::ring::Ring;
 
-use super::blame::{Census, measures};
 use crate::{NodeRecord, Op};
 
 /// Once a heartbeat is this late the leader dials the node, and gives it no new work if there is a choice.
 const DOUBT_AFTER: Duration = Duration::from_millis(350);
+/// Seldom, since every node seems late to a leader that is overloaded.
+const PROBE_EVERY: Duration = Duration::from_millis(500);
 const DEAD_AFTER: Duration = Duration::from_millis(1500);
 /// For a node that a peer has found silent, from then. It is also at least this many times the worst recent lateness.
 const MISSED_DEAD_AFTER: Duration = Duration::from_millis(350);
@@ -49,11 +52,12 @@ pub struct Peer {
     /// As it reports them.
     pub links: BadLinks,
     pub measure: Option<Measure>,
-    silence: Duration,
-    /// The silence after which it owes a heartbeat.
+    /// When it owes a heartbeat, in the leader's time.
     due: Duration,
-    /// The silence at which a peer first found it silent.
+    /// When a peer found it silent, if it hasn't been heard since.
     missed: Option<Duration>,
+    /// It isn't dialed again before then.
+    next_probe: Duration,
     stall: Duration,
     /// The process before this one, whose last heartbeats may still be on their way.
     previous: Option<Incarnation>,
@@ -62,10 +66,6 @@ pub struct Peer {
 }
 
 impl Peer {
-    fn late(&self) -> Duration {
-        self.silence.saturating_sub(self.due)
-    }
-
     pub fn takes_work(&self) -> bool {
         self.state.takes_work() && self.measure < Some(Measure::Drained)
     }
@@ -102,6 +102,8 @@ pub struct Liveness {
     /// The nodes' records in order of their last change, so that a heartbeat's answer costs only what it holds.
     published: BTreeMap<u64, NodeState>,
     age: Duration,
+    /// No node is in doubt before then, so a tick needn't look at any.
+    next_look: Duration,
     /// The latest that a live node's heartbeat has been, fading with time.
     lateness: Duration,
     to_review: BTreeSet<NodeName>,
@@ -113,8 +115,9 @@ pub struct Liveness {
 
 impl Liveness {
     pub fn new(era: u64, records: impl IntoIterator<Item = NodeRecord>) -> Self {
-        let (peers, published, age, lateness, to_review, must_blame, rings) = Default::default();
-        let mut liveness = Self { peers, era, published, age, lateness, to_review, must_blame, rings };
+        let (peers, published, age, next_look, lateness, to_review, must_blame, rings) = Default::default();
+        let mut liveness =
+            Self { peers, era, published, age, next_look, lateness, to_review, must_blame, rings };
         for record in records {
             liveness.recorded(&record);
         }
@@ -122,15 +125,17 @@ impl Liveness {
     }
 
     fn add(&mut self, state: NodeState) -> &mut Peer {
-        let (name, (vitals, links, silence)) = (state.info.name.clone(), Default::default());
+        let (name, (vitals, links)) = (state.info.name.clone(), Default::default());
+        let due = self.age + HEARTBEAT_INTERVAL;
+        self.next_look = self.age;
         self.peers.entry(name).or_insert(Peer {
             state,
             vitals,
             judged: false,
             links,
             measure: None,
-            silence,
-            due: HEARTBEAT_INTERVAL,
+            due,
+            next_probe: Duration::ZERO,
             missed: None,
             stall: Duration::ZERO,
             previous: None,
@@ -155,7 +160,7 @@ impl Liveness {
     }
 
     pub fn doubts(&self, peer: &Peer) -> bool {
-        peer.late() >= DOUBT_AFTER || peer.missed.is_some()
+        peer.due + DOUBT_AFTER <= self.age || peer.missed.is_some()
     }
 
     /// The nodes of a role that take work.
@@ -184,22 +189,23 @@ impl Liveness {
         {
             return false;
         }
-        let due = self.heartbeat_interval(info.role);
+        let due = self.age + self.heartbeat_interval(info.role);
+        self.next_look = self.next_look.min(due + DOUBT_AFTER);
         let peer = self.peers.get_mut(&name).expect("it was just added");
         let restarted = peer.state.info.incarnation != info.incarnation;
         let changed = restarted || peer.state.alive != vitals.ready;
         if !restarted && peer.judged {
             // A long absence was a fault, and says nothing of how late a sound node can be.
-            let late = Some(peer.late()).filter(|late| *late < DEAD_AFTER);
+            let late = Some(self.age.saturating_sub(peer.due)).filter(|late| *late < DEAD_AFTER);
             self.lateness = self.lateness.max(late.unwrap_or_default());
         }
-        (peer.due, peer.missed) = (due, None);
+        (peer.due, peer.missed, peer.next_probe) = (due, None, Duration::ZERO);
         if restarted {
             peer.previous = Some(peer.state.info.incarnation);
             peer.state.draining = false;
             peer.state.info = info;
         }
-        (peer.state.alive, peer.vitals, peer.silence) = (vitals.ready, vitals, Duration::ZERO);
+        (peer.state.alive, peer.vitals) = (vitals.ready, vitals);
         let first = !std::mem::replace(&mut peer.judged, true);
         if changed {
             self.states_changed();
@@ -211,15 +217,6 @@ impl Liveness {
         (self.rings, self.must_blame) = (Default::default(), true);
     }
 
-    /// Takes in the links that came with a heartbeat. They are judged at the next tick.
-    pub fn reported(&mut self, name: &NodeName, links: BadLinks) {
-        let Some(peer) = self.peers.get_mut(name).filter(|peer| peer.links != links) else { return };
-        if links.iter().any(|(far, it)| *it == Condition::Cut && peer.links.get(far) != Some(it)) {
-            self.to_review.insert(name.clone());
-        }
-        (peer.links, self.must_blame) = (links, true);
-    }
-
     /// Takes in how long a node has lately had to wait for a core.
     pub fn stalls(&mut self, name: &NodeName, stall: Duration) {
         if let Some(peer) = self.peers.get_mut(name) {
@@ -227,60 +224,17 @@ impl Liveness {
         }
     }
 
-    /// The nodes of a role to which `from` reports a link that is at least this bad.
-    pub fn out_of_reach(&self, from: &NodeName, role: Role, least: Condition) -> Vec<NodeName> {
-        let links = self.peer(from).into_iter().flat_map(|peer| &peer.links);
-        let bad = links.filter(|(_, condition)| **condition >= least).filter_map(|(far, _)| match far {
-            Far::Node(name) => self.peer(name).map(|peer| &peer.state.info).filter(|info| info.role == role),
-            Far::Store => None,
-        });
-        bad.map(|info| info.name.clone()).collect()
-    }
-
-    /// Each node's bad links, with those that only the other end has reported.
-    pub fn links_at_both_ends(&self) -> BTreeMap<NodeName, BadLinks> {
-        let mut all = BTreeMap::<_, BadLinks>::new();
-        let mut add = |name: &NodeName, far: Far, condition: Condition| {
-            let known = all.entry(name.clone()).or_default().entry(far).or_insert(condition);
-            *known = condition.max(*known);
-        };
-        for (name, peer) in &self.peers {
-            for (far, condition) in &peer.links {
-                add(name, far.clone(), *condition);
-                if let Far::Node(other) = far {
-                    add(other, Far::Node(name.clone()), *condition);
-                }
-            }
-        }
-        all
-    }
-
     /// Makes a node owe a heartbeat now. Gives whether it has to be told so.
     pub fn summon(&mut self, name: &NodeName, is_silent: bool) -> bool {
         let Some(peer) = self.peers.get_mut(name).filter(|peer| peer.state.alive) else { return false };
         let is_missed = is_silent && peer.missed.is_none() && peer.judged;
         if is_missed {
-            peer.missed = Some(peer.silence);
+            peer.missed = Some(self.age);
         }
         let was_due = peer.due;
-        peer.due = was_due.min(peer.silence);
+        peer.due = was_due.min(self.age);
+        self.next_look = self.age;
         is_missed || peer.due < was_due
-    }
-
-    fn blame(&mut self) {
-        let working = self.peers().filter(|peer| peer.state.takes_work());
-        let others = self.peers().filter(|peer| !peer.state.takes_work() && !peer.state.is_removed());
-        let mut measures = measures(&Census {
-            nodes: working.map(|peer| (&peer.state.info.name, (peer.state.info.role, &peer.links))).collect(),
-            other_log_nodes: others.filter(|peer| peer.state.info.role == Role::Log).count(),
-        });
-        for (name, peer) in &mut self.peers {
-            let measure = measures.remove(name);
-            if std::mem::replace(&mut peer.measure, measure) != measure {
-                self.to_review.insert(name.clone());
-                self.rings = Default::default();
-            }
-        }
     }
 
     /// Takes in a node's new record. Gives true if it brings an operator's drain or retirement.
@@ -307,7 +261,7 @@ impl Liveness {
             Probe::Refused => self.give_up(name),
             Probe::Answered(other) if other != expected && peer.judged => self.give_up(name),
             Probe::Answered(_) if !peer.judged && self.age < FINDING_TIME_MAX => {
-                peer.silence = Duration::ZERO;
+                peer.due = self.age + HEARTBEAT_INTERVAL;
                 false
             }
             Probe::Answered(_) => {
@@ -336,25 +290,36 @@ impl Liveness {
         let elapsed = elapsed.min(TICK_MAX);
         self.age += elapsed;
         self.lateness = self.lateness.mul_f64(0.5f64.powf(elapsed.div_duration_f64(LATENESS_HALF_LIFE)));
-        let (mut tick, missed_dead_after) =
-            (Tick::default(), MISSED_DEAD_AFTER.max(LATENESS_MARGIN * self.lateness));
-        for (name, peer) in &mut self.peers {
-            peer.silence += elapsed;
-            if (peer.state.alive || !peer.judged) && (peer.late() >= DOUBT_AFTER || peer.missed.is_some()) {
-                let patience = missed_dead_after.max(STALL_MARGIN * peer.stall);
-                let is_dead =
-                    peer.late() >= DEAD_AFTER || peer.missed.is_some_and(|at| at + patience <= peer.silence);
-                let list = if is_dead { &mut tick.dead } else { &mut tick.to_probe };
-                list.push(name.clone());
-            }
-        }
+        let mut tick = if self.next_look <= self.age { self.look() } else { Tick::default() };
         for name in &tick.dead {
             self.give_up(name);
         }
         if std::mem::take(&mut self.must_blame) {
             self.blame();
         }
-        Tick { to_review: std::mem::take(&mut self.to_review), ..tick }
+        tick.to_review = std::mem::take(&mut self.to_review);
+        tick
+    }
+
+    fn look(&mut self) -> Tick {
+        let (mut tick, now) = (Tick::default(), self.age);
+        self.next_look = Duration::MAX;
+        for (name, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.state.alive || !peer.judged) {
+            let doubted_from = peer.missed.unwrap_or(Duration::MAX).min(peer.due + DOUBT_AFTER);
+            self.next_look = self.next_look.min(doubted_from);
+            if now < doubted_from {
+                continue;
+            }
+            let patience =
+                MISSED_DEAD_AFTER.max(LATENESS_MARGIN * self.lateness).max(STALL_MARGIN * peer.stall);
+            if peer.due + DEAD_AFTER <= now || peer.missed.is_some_and(|at| at + patience <= now) {
+                tick.dead.push(name.clone());
+            } else if peer.next_probe <= now {
+                peer.next_probe = now + PROBE_EVERY;
+                tick.to_probe.push(name.clone());
+            }
+        }
+        tick
     }
 
     pub fn version(&self) -> FleetVersion {

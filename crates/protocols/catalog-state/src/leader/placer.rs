@@ -24,6 +24,7 @@ const FLIGHT_TIME: Duration = Duration::from_secs(2);
 const HEAT_HALF_LIFE: Duration = Duration::from_millis(500);
 /// A node that gives no news is forgiven by degrees.
 const LAG_HALF_LIFE: Duration = Duration::from_secs(2);
+const COLD_AFTER: Duration = Duration::from_secs(30);
 const LAG_WEIGHED_OVER: Duration = Duration::from_millis(200);
 const LAG_WEIGHT_MIN: f64 = 1.0 / 32.0;
 
@@ -49,6 +50,8 @@ pub struct Placer {
     flights: BTreeMap<(DatabaseId, Slot), (NodeName, Duration)>,
     lapses: VecDeque<(Duration, (DatabaseId, Slot))>,
     now: Duration,
+    /// From then on no node has any heat or lag left to lose.
+    cold_at: Duration,
     /// Taken at most once a tick, so that a placement needn't look at every node.
     surveys: BTreeMap<Role, Survey>,
     placed: BTreeMap<(Role, Reason), u64>,
@@ -75,9 +78,11 @@ impl Placer {
         self.surveys.clear();
         let [cooling, forgiving] =
             [HEAT_HALF_LIFE, LAG_HALF_LIFE].map(|half| 0.5f64.powf(elapsed.div_duration_f64(half)));
-        for load in self.loads.values_mut() {
-            load.recent *= cooling;
-            load.lag_s *= forgiving;
+        if self.now < self.cold_at {
+            for load in self.loads.values_mut() {
+                load.recent *= cooling;
+                load.lag_s *= forgiving;
+            }
         }
         while let Some((lapses, key)) = self.lapses.pop_front_if(|(lapses, _)| *lapses <= self.now) {
             if self.flights.get(&key).is_some_and(|flight| flight.1 == lapses) {
@@ -105,6 +110,7 @@ impl Placer {
     /// A long wait counts for more, since more wakes would have met it. A node that stalls and then runs for a moment
     /// answers many calls in that moment.
     pub fn answered(&mut self, node: &NodeName, took: Duration) {
+        self.cold_at = self.now + COLD_AFTER;
         let weight = took.div_duration_f64(took + LAG_WEIGHED_OVER).max(LAG_WEIGHT_MIN);
         self.loads
             .entry(node.clone())
@@ -242,6 +248,7 @@ impl Placer {
         let load = self.loads.entry(node.clone()).or_default();
         load.in_flight += 1;
         load.recent += 1.0;
+        self.cold_at = self.now + COLD_AFTER;
         self.flights.insert(key, (node.clone(), self.now + FLIGHT_TIME));
         self.lapses.push_back((self.now + FLIGHT_TIME, key));
         Some(node)

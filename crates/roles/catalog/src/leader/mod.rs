@@ -2,13 +2,14 @@
 //! when the member stops leading.
 //!
 //! A row is *reviewed* when it changes, when a node that it names changes, and when its time comes. A review starts
-//! a task for each chore that the row needs (`chores`). `fleet` watches the nodes, and `notify` tells them of
+//! a task for each chore that the row needs (`chores`). `health` watches the nodes, and `notify` tells them of
 //! changed rows.
 
 mod bury;
 mod chores;
 mod evict;
 mod fleet;
+mod health;
 mod late_reads;
 mod notify;
 mod set_aside;

@@ -1,0 +1,65 @@
+//! The nodes' reports of their own links, and the measures that follow from them.
+
+use std::collections::BTreeMap;
+
+use tidewell_core::NodeName;
+use tidewell_wire::fleet::Role;
+use tidewell_wire::links::{BadLinks, Condition, Far};
+
+use super::Liveness;
+use crate::leader::blame::{Census, measures};
+
+impl Liveness {
+    /// Takes in the links that came with a heartbeat. They are judged at the next tick.
+    pub fn reported(&mut self, name: &NodeName, links: BadLinks) {
+        let Some(peer) = self.peers.get_mut(name).filter(|peer| peer.links != links) else { return };
+        if links.iter().any(|(far, it)| *it == Condition::Cut && peer.links.get(far) != Some(it)) {
+            self.to_review.insert(name.clone());
+        }
+        (peer.links, self.must_blame) = (links, true);
+    }
+
+    /// The nodes of a role to which `from` reports a link that is at least this bad.
+    pub fn out_of_reach(&self, from: &NodeName, role: Role, least: Condition) -> Vec<NodeName> {
+        let links = self.peer(from).into_iter().flat_map(|peer| &peer.links);
+        let bad = links.filter(|(_, condition)| **condition >= least).filter_map(|(far, _)| match far {
+            Far::Node(name) => self.peer(name).map(|peer| &peer.state.info).filter(|info| info.role == role),
+            Far::Store => None,
+        });
+        bad.map(|info| info.name.clone()).collect()
+    }
+
+    /// Each node's bad links, with those that only the other end has reported.
+    pub fn links_at_both_ends(&self) -> BTreeMap<NodeName, BadLinks> {
+        let mut all = BTreeMap::<_, BadLinks>::new();
+        let mut add = |name: &NodeName, far: Far, condition: Condition| {
+            let known = all.entry(name.clone()).or_default().entry(far).or_insert(condition);
+            *known = condition.max(*known);
+        };
+        for (name, peer) in &self.peers {
+            for (far, condition) in &peer.links {
+                add(name, far.clone(), *condition);
+                if let Far::Node(other) = far {
+                    add(other, Far::Node(name.clone()), *condition);
+                }
+            }
+        }
+        all
+    }
+
+    pub(super) fn blame(&mut self) {
+        let working = self.peers().filter(|peer| peer.state.takes_work());
+        let others = self.peers().filter(|peer| !peer.state.takes_work() && !peer.state.is_removed());
+        let mut measures = measures(&Census {
+            nodes: working.map(|peer| (&peer.state.info.name, (peer.state.info.role, &peer.links))).collect(),
+            other_log_nodes: others.filter(|peer| peer.state.info.role == Role::Log).count(),
+        });
+        for (name, peer) in &mut self.peers {
+            let measure = measures.remove(name);
+            if std::mem::replace(&mut peer.measure, measure) != measure {
+                self.to_review.insert(name.clone());
+                self.rings = Default::default();
+            }
+        }
+    }
+}

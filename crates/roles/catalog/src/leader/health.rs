@@ -1,0 +1,197 @@
+//! The leader's watch over the nodes: heartbeats, summonses, probes, and the list of their health.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use tidewell_catalog_state::leader::Probe;
+use tidewell_core::NodeName;
+use tidewell_wire::fleet::{
+    FleetVersion, Heartbeat, HeartbeatReply, NodeInfo, NodeReport, Progress, Role, Summon, Summons, Suspect,
+};
+use tidewell_wire::links::Measure;
+use tidewell_wire::row::Process;
+use tokio::time::timeout;
+
+use super::{Desk, Leader};
+use crate::member::Member;
+use crate::probe::dial;
+use crate::raft::members;
+
+/// How long a report of a silent node waits for that node's answer.
+const SUSPECT_WAIT: Duration = Duration::from_millis(200);
+/// News goes to every node, so it is gathered for this long for each of them.
+const NEWS_GAP_FOR_EACH_NODE: Duration = Duration::from_micros(250);
+
+/// Gateways and stores speak HTTP at their addresses, so only their heartbeats tell of them.
+fn can_be_dialed(info: &NodeInfo) -> bool {
+    !matches!(info.role, Role::Gateway | Role::Store)
+}
+
+/// How much of the fleet's news has gone out.
+pub(super) struct Told {
+    pub version: FleetVersion,
+    pub next_at: Instant,
+}
+
+impl Leader {
+    /// Makes a new leader known, and finds at once whatever died along with the last.
+    pub(super) fn summon_all(self: &Arc<Self>) {
+        let desk = &mut *self.desk.lock();
+        let names: Vec<_> = desk.fleet.peers().map(|peer| peer.state.info.name.clone()).collect();
+        names.iter().for_each(|name| self.start_probe(desk, name));
+        self.member.attendants.tell_all(&Summons::Beat { from_leader: true });
+    }
+
+    pub(super) fn judge(self: &Arc<Self>, desk: &mut Desk, elapsed: Duration) {
+        let tick = desk.fleet.tick(elapsed);
+        tick.dead.iter().for_each(|name| self.died(desk, name));
+        if !tick.to_probe.is_empty() {
+            self.pursue(desk, &tick.to_probe);
+        }
+        for name in &tick.to_review {
+            let measure = desk.fleet.peer(name).and_then(|peer| peer.measure).map(Measure::as_str);
+            tracing::warn!(node = %name, measure, "a node's links have been judged");
+            self.review_node(desk, name);
+        }
+    }
+
+    pub(super) fn spread_news(&self, desk: &Desk, told: &mut Told) {
+        if desk.fleet.version() > told.version && told.next_at <= Instant::now() {
+            let (since, update) = (told.version, desk.fleet.update_since(told.version));
+            let gap = NEWS_GAP_FOR_EACH_NODE * desk.fleet.peers().count() as u32;
+            *told = Told { version: update.version, next_at: Instant::now() + gap };
+            self.member.attendants.tell_all(&Summons::News { since, update });
+        }
+    }
+
+    fn died(&self, desk: &mut Desk, name: &NodeName) {
+        self.member.metrics.deaths.inc();
+        self.node_changed(desk, name);
+    }
+
+    pub fn heartbeat(self: &Arc<Self>, heartbeat: Heartbeat) -> HeartbeatReply {
+        let Heartbeat { info, vitals, links, stall, known } = heartbeat;
+        let progress = Progress { era: self.era, index: self.member.state.applied_index() };
+        let desk = &mut *self.desk.lock();
+        let (name, role) = (info.name.clone(), info.role);
+        let process = |desk: &Desk| desk.fleet.peer(&name).map(|peer| peer.state.info.incarnation);
+        let before = process(desk);
+        if desk.fleet.heard(info, vitals) {
+            if before.is_some() && before != process(desk) {
+                self.fence_restarted(desk, &name);
+            }
+            self.node_changed(desk, &name);
+        }
+        desk.fleet.reported(&name, links);
+        desk.fleet.stalls(&name, stall);
+        let update = desk.fleet.update_since(known);
+        let has_all = update.version >= desk.fleet.version();
+        let interval = if has_all { desk.fleet.heartbeat_interval(role) } else { Duration::ZERO };
+        HeartbeatReply { update, progress, interval }
+    }
+
+    async fn probe(&self, info: &NodeInfo) -> Probe {
+        let probe = dial(&self.member.node.network, &info.address).await;
+        let desk = &mut *self.desk.lock();
+        if desk.fleet.probed(&info.name, info.incarnation, probe) {
+            self.died(desk, &info.name);
+        }
+        probe
+    }
+
+    fn start_probe(self: &Arc<Self>, desk: &mut Desk, name: &NodeName) {
+        let Some(peer) = desk.fleet.peer(name).filter(|peer| peer.state.alive || !peer.judged) else {
+            return;
+        };
+        let (leader, info) = (self.clone(), peer.state.info.clone());
+        if can_be_dialed(&info) && desk.probing.insert(name.clone()) {
+            tokio::spawn(async move {
+                leader.probe(&info).await;
+                leader.desk.lock().probing.remove(&info.name);
+            });
+        }
+    }
+
+    fn summon(&self, name: &NodeName, is_silent: bool) {
+        if self.desk.lock().fleet.summon(name, is_silent) {
+            self.member.attendants.tell(name, &Summons::Beat { from_leader: true });
+        }
+    }
+
+    /// Gives whether the node answered.
+    pub async fn suspect(&self, Suspect { node, is_silent }: Suspect) -> bool {
+        self.summon(&node, is_silent);
+        let info = {
+            let fleet = &self.desk.lock().fleet;
+            let peer = fleet.peer(&node).filter(|peer| peer.state.alive || !peer.judged);
+            peer.map(|peer| peer.state.info.clone()).filter(can_be_dialed)
+        };
+        let Some(info) = info else { return false };
+        timeout(SUSPECT_WAIT, self.probe(&info)).await == Ok(Probe::Answered(info.incarnation))
+    }
+
+    /// Tries every way to some nodes that owe a heartbeat, since the fault may be in this member's own links.
+    fn pursue(self: &Arc<Self>, desk: &mut Desk, late: &[NodeName]) {
+        let Member { node, attendants, .. } = &*self.member;
+        let members = desk.fleet.ring(Role::Catalog).nodes().iter().filter(|name| **name != node.info.name);
+        let members: Vec<_> = members.map(|name| node.link(name)).collect();
+        for name in late {
+            attendants.tell(name, &Summons::Beat { from_leader: true });
+            members.iter().for_each(|member| _ = member.notify(&Summon(name.clone())));
+            self.start_probe(desk, name);
+        }
+    }
+
+    pub fn link_closed(self: &Arc<Self>, process: &Process) {
+        let desk = &mut *self.desk.lock();
+        let dialed = desk.fleet.peer(&process.node).is_some_and(|peer| can_be_dialed(&peer.state.info));
+        if dialed {
+            self.start_probe(desk, &process.node);
+        } else if desk.fleet.probed(&process.node, process.incarnation, Probe::Refused) {
+            self.died(desk, &process.node);
+        }
+    }
+
+    /// Dials each node too: its last heartbeat may be from a process that has just been killed.
+    pub async fn list_nodes(&self) -> Vec<NodeReport> {
+        let alive: Vec<_> = {
+            let desk = self.desk.lock();
+            desk.fleet.peers().filter(|peer| peer.state.alive).map(|peer| peer.state.info.clone()).collect()
+        };
+        let answers = alive.into_iter().map(async |info| {
+            // In a large fleet, nothing else would soon show that a gateway has stopped.
+            if !can_be_dialed(&info) {
+                self.summon(&info.name, false);
+            }
+            let answered =
+                !can_be_dialed(&info) || self.probe(&info).await == Probe::Answered(info.incarnation);
+            answered.then_some((info.name, info.incarnation))
+        });
+        let answering: HashMap<_, _> = join_all(answers).await.into_iter().flatten().collect();
+        let desk = self.desk.lock();
+        let mut unrepaired: HashSet<_> = desk.short.values().flatten().collect();
+        let is_log =
+            |name: &&NodeName| desk.fleet.peer(name).is_some_and(|peer| peer.state.info.role == Role::Log);
+        unrepaired.extend(desk.to_scan.iter().chain(&desk.scanning).filter(is_log));
+        let mut links = desk.fleet.links_at_both_ends();
+        let reports = desk.fleet.peers().map(|peer| {
+            let NodeInfo { name, incarnation, role, .. } = &peer.state.info;
+            let seated =
+                *role != Role::Catalog || members::voter_id(&self.member.raft, name.as_str()).is_some();
+            let present =
+                peer.judged && peer.state.alive && seated && answering.get(name) == Some(incarnation);
+            let is_hampered = peer.measure > Some(Measure::PassedOver);
+            NodeReport {
+                state: peer.state.clone(),
+                vitals: peer.vitals.clone(),
+                changed: peer.changed,
+                healthy: present && !unrepaired.contains(name) && !is_hampered,
+                links: links.remove(name).unwrap_or_default(),
+                measure: peer.measure,
+            }
+        });
+        reports.collect()
+    }
+}
