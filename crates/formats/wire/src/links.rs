@@ -24,6 +24,8 @@ impl std::fmt::Display for Far {
 pub enum Condition {
     /// It works, but was slow or cut too recently to be relied on.
     Recovering,
+    /// It works only through a third node.
+    Detoured,
     Slow,
     /// Nothing comes over it, and it isn't known whether the link or the other end is at fault. That is
     /// reported only beside a cut, to show how far the trouble may reach.
@@ -36,6 +38,7 @@ impl Condition {
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Recovering => "recovering",
+            Self::Detoured => "detoured",
             Self::Slow => "slow",
             Self::Silent => "silent",
             Self::Cut => "cut",

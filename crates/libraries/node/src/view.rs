@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use tidewell_core::NodeName;
 use tidewell_net::Link;
 use tidewell_wire::fleet::{Fleet, FleetUpdate, NodeState};
-use tidewell_wire::links::{Condition, Far};
+use tidewell_wire::links::{BadLinks, Condition, Far};
 
 use crate::Node;
 
@@ -37,7 +37,14 @@ impl Stamp {
 pub struct View {
     stamp: u64,
     pub fleet: Arc<Fleet>,
+    bad_links: BadLinks,
     links: RefCell<HashMap<NodeName, Link>>,
+}
+
+impl View {
+    pub fn has_slow_link_to(&self, peer: &NodeName) -> bool {
+        !self.bad_links.is_empty() && self.bad_links.get(&Far::Node(peer.clone())) == Some(&Condition::Slow)
+    }
 }
 
 impl Node {
@@ -89,7 +96,8 @@ impl Node {
         let stamp = self.stamp.0.load(Acquire);
         VIEW.with_borrow_mut(|view| {
             if view.stamp != stamp {
-                *view = Rc::new(View { stamp, fleet: self.fleet(), links: RefCell::default() });
+                let bad_links = self.links.bad.lock().clone();
+                *view = Rc::new(View { stamp, fleet: self.fleet(), bad_links, links: RefCell::default() });
             }
             view.clone()
         })

@@ -8,6 +8,7 @@ use tidewell_faults::lab::NodeId;
 use tidewell_faults::scene::Scene;
 use tidewell_faults::sleep_ms;
 use tidewell_faults::workload::Database;
+use tidewell_sim::{defaults, start_lab};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -149,6 +150,22 @@ fn a_gateway_that_is_cut_from_every_compute_costs_them_nothing() {
         assert!(term.is_u64() && api(&lab, 1).get(&path).await["term"] == term);
         scene.heal().await;
         stuck.await.unwrap();
+        scene.conclude().await;
+    });
+}
+
+#[test]
+fn a_link_that_takes_a_detour_is_listed_and_moves_nothing() {
+    tidewell_sim::scene(0..2, async |dir| {
+        let mut scene = Scene::new(start_lab(dir, &defaults(), false).await.unwrap());
+        let (database, compute) = busy(&mut scene, "compute").await;
+        scene.lab.network.cut(&[compute], &[scene.near_gateway()]);
+        disturbed_for_ms(&scene, &database).await;
+        assert_eq!(scene.serving(&database, "compute").await, [compute]);
+        assert_listed(&scene, compute, json!("passed over"), "gateway-1", "detoured").await;
+        scene.heal().await;
+        sleep_ms(5000).await;
+        assert_eq!(listed(&scene, compute).await.unwrap()["bad_links"], json!([]));
         scene.conclude().await;
     });
 }

@@ -60,11 +60,6 @@ impl Links {
 }
 
 impl Node {
-    /// What is wrong with this node's link to another, if anything.
-    pub fn condition(&self, peer: &NodeName) -> Option<Condition> {
-        self.links.bad.lock().get(&Far::Node(peer.clone())).copied()
-    }
-
     /// Has the links of a further network watched too.
     pub fn watch_network(&self, network: Network) {
         self.links.networks.lock().push(network);
@@ -93,6 +88,7 @@ impl Node {
                 tracing::warn!(to = %far, condition = condition.as_str(), "a link's condition");
             }
         }
+        self.stamp.renew();
         self.show_fleet();
         self.refresh_fleet();
     }
@@ -114,20 +110,28 @@ struct Watcher {
     /// At the last tick, by network and address.
     traffic: HashMap<(usize, String), (Link, Traffic)>,
     store_traffic: [u64; 2],
+    detoured: Vec<Far>,
     pending: FuturesUnordered<BoxFuture<'static, Outcome>>,
 }
 
 /// Runs on the heartbeat's thread, whose network and client of the catalog these are.
 pub(crate) async fn keep(node: Arc<Node>, aside: Network, catalog: Catalog) {
-    let (watch, fleet, names, traffic, store_traffic, pending) = Default::default();
-    let mut watcher = Watcher { node, aside, catalog, watch, fleet, names, traffic, store_traffic, pending };
+    let (watch, fleet, names, traffic, store_traffic, detoured, pending) = Default::default();
+    let mut watcher =
+        Watcher { node, aside, catalog, watch, fleet, names, traffic, store_traffic, detoured, pending };
     let mut last = Instant::now();
     loop {
         let next = last + watcher.watch.tick_time();
         tokio::select! {
             biased;
             Some(outcome) = watcher.pending.next() => match outcome {
-                Outcome::Pinged(far, way, pong) => watcher.watch.pinged(&far, way, pong),
+                Outcome::Pinged(far, way, pong) => {
+                    watcher.watch.pinged(&far, way, pong);
+                    if pong != Pong::Failed && let Some(ping) = watcher.watch.follow_up(&far) {
+                        watcher.carry_out(ping);
+                    }
+                    watcher.publish();
+                }
                 Outcome::Witnessed(far, testimony) => watcher.watch.witnessed(&far, testimony),
             },
             () = sleep_until(next) => {
@@ -143,6 +147,7 @@ impl Watcher {
         self.follow_fleet();
         // What was heard counts before the tick, and what was sent is owed an answer from this tick on.
         let activity = self.activity();
+        self.detoured = self.find_detours();
         for (far, activity) in &activity {
             self.watch.saw(far, Activity { heard: activity.heard, ..Activity::default() });
         }
@@ -151,7 +156,15 @@ impl Watcher {
         }
         activity.iter().for_each(|(far, activity)| self.watch.saw(far, *activity));
         *self.node.links.stall.lock() = self.watch.stall();
-        let bad = self.watch.bad_links();
+        self.publish();
+    }
+
+    fn publish(&self) {
+        let mut bad = self.watch.bad_links();
+        for far in &self.detoured {
+            let condition = bad.entry(far.clone()).or_insert(Condition::Detoured);
+            *condition = Condition::Detoured.max(*condition);
+        }
         if *self.node.links.bad.lock() != bad {
             self.node.publish_links(bad);
         }
@@ -183,10 +196,21 @@ impl Watcher {
         self.fleet = fleet;
     }
 
+    fn working_networks(&self) -> Vec<Network> {
+        [&self.node.network].into_iter().chain(&*self.node.links.networks.lock()).cloned().collect()
+    }
+
+    /// To catalog members too.
+    fn find_detours(&self) -> Vec<Far> {
+        let networks = self.working_networks();
+        let links = networks.iter().chain([&self.aside]).flat_map(Network::dialed_links);
+        let peers = links.filter(|link| !link.is_closed() && link.detour().is_some());
+        peers.filter_map(|link| Some(Far::Node(link.peer()?.node.clone()))).collect()
+    }
+
     fn activity(&mut self) -> BTreeMap<Far, Activity> {
         let mut all = BTreeMap::<_, Activity>::new();
-        let others = self.node.links.networks.lock().clone();
-        for (index, network) in [&self.node.network].into_iter().chain(&others).enumerate() {
+        for (index, network) in self.working_networks().iter().enumerate() {
             for link in network.dialed_links() {
                 let Some((address, far)) = link.dialed().and_then(|it| self.names.get_key_value(it)) else {
                     continue;

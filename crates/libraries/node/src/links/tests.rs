@@ -140,17 +140,21 @@ fn silences_that_end_by_themselves_make_the_next_harder_to_believe() {
 fn a_steady_delay_is_slow_but_stray_ones_and_a_node_s_own_backlog_are_not() {
     let mut world = World::using("log");
     world.set("log", 100);
-    assert!(world.until("log", Some(Slow)).unwrap() <= 700);
+    let plain_ms = world.until("log", Some(Slow)).unwrap();
+    assert!(plain_ms <= 500);
     assert!(world.actions.contains(&Action::Compare(far("log"))));
 
     let mut world = World::using("log");
-    for (round_trip_ms, lasts_ms) in [(100, 300), (0, 400)].repeat(50) {
+    for (round_trip_ms, lasts_ms) in [(100, 200), (0, 400)].repeat(50) {
         world.set("log", round_trip_ms);
         world.run(lasts_ms);
         assert_eq!(world.condition("log"), None);
     }
     world.set("log", 100);
-    assert!(world.until("log", Some(Slow)).unwrap() >= 500, "the stray ones made it no harder to believe");
+    assert!(
+        world.until("log", Some(Slow)).unwrap() > plain_ms,
+        "the stray ones made it no harder to believe"
+    );
     let mut world = World::using("log");
     world.set("log", 100);
     world.load.insert(far("log"), Activity { sent: true, is_backed_up: true, ..Activity::default() });

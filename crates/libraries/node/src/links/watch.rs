@@ -23,12 +23,13 @@ const TIME_EVERY: Duration = Duration::from_millis(90);
 const TIMED_MAX: usize = 16;
 const WARD_EVERY: Duration = Duration::from_millis(390);
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
-const SLOWNESS_MIN: u32 = 4;
+const SLOWNESS_MIN: u32 = 3;
 const ASK_WITNESS_EVERY: Duration = Duration::from_millis(200);
 /// How long a silence must outlast the witness's answer.
 const CUT_AFTER: Duration = Duration::from_millis(250);
 /// Trouble must last this many times as long as the [`Noise`], which is taken to be no more than these.
 const NOISE_MARGIN: f64 = 3.0;
+const SLOWNESS_MARGIN: f64 = 2.0;
 const NOISE_MAX: Noise = Noise { wait_s: 0.8, slowness: 8.0, stall_s: 0.1 };
 /// Where this thread has waited for a core, others may well wait this many times as long.
 const STALL_MARGIN: f64 = 4.0;
@@ -158,7 +159,7 @@ impl Noise {
     }
 
     fn slowness_min(self) -> u32 {
-        SLOWNESS_MIN.max((NOISE_MARGIN * self.slowness).ceil() as u32)
+        SLOWNESS_MIN.max((SLOWNESS_MARGIN * self.slowness).ceil() as u32)
     }
 }
 
@@ -215,6 +216,13 @@ impl Watch {
             self.noise.add(round_trip, passed_slowness);
         }
         self.heard(far);
+    }
+
+    /// After a late answer the next ping needn't wait for a tick.
+    pub fn follow_up(&mut self, far: &Far) -> Option<Action> {
+        let path = self.paths.get_mut(far).filter(|path| path.slowness > 0 && !path.is_slow)?;
+        let was_pinging = std::mem::replace(&mut path.is_pinging[Way::Aside as usize], true);
+        (!was_pinging).then(|| Action::Ping(far.clone(), Way::Aside))
     }
 
     pub fn witnessed(&mut self, far: &Far, testimony: Testimony) {
@@ -318,7 +326,7 @@ impl Path {
                 actions.push(Action::AskWitness(far.clone()));
             }
         }
-        let is_doubted = self.silence.is_some() || self.slowness >= SLOWNESS_MIN / 2;
+        let is_doubted = self.silence.is_some() || self.slowness >= SLOWNESS_MIN - 1;
         if !std::mem::replace(&mut self.is_compared, is_doubted) && is_doubted {
             actions.push(Action::Compare(far.clone()));
         }

@@ -40,7 +40,7 @@ impl Plight {
 impl From<Condition> for Plight {
     fn from(condition: Condition) -> Self {
         match condition {
-            Condition::Recovering => Self::Unsteady,
+            Condition::Recovering | Condition::Detoured => Self::Unsteady,
             Condition::Slow => Self::Slow,
             Condition::Silent => Self::Hampered,
             Condition::Cut => Self::CutOff,
@@ -107,8 +107,10 @@ impl<'a> Judge<'a> {
             }
         };
         let logs = self.count(Role::Log);
-        // Log nodes are seldom short of CPU, so only a whole segment's worth of slow links to them shows a slow line.
-        let with_segment = with(logs.min(SEGMENT_MEMBERS), Role::Log);
+        // Log nodes are seldom short of CPU, so they are the best witnesses to a slow line.
+        let slow_links = links.values().filter(|it| **it == Condition::Slow).count();
+        let is_line_slow = slow_links >= 3 && with(2, Role::Log) >= Plight::Slow;
+        let line = if is_line_slow { Plight::Slow } else { Plight::Sound };
         match role {
             Role::Gateway => with(self.count(Role::Compute) / 2 + 1, Role::Compute).unless_busy(),
             Role::Compute => {
@@ -121,10 +123,12 @@ impl<'a> Judge<'a> {
                     with(no_majority, Role::Log).min(worst),
                     with(self.count(Role::Page), Role::Page),
                 ];
-                let line = if with_segment == Plight::Slow { Plight::Slow } else { Plight::Sound };
                 needs.map(Plight::unless_busy).into_iter().fold(line, Plight::max)
             }
-            Role::Page => with_segment.max(links.get(&Far::Store).map_or(Plight::Sound, |it| (*it).into())),
+            Role::Page => {
+                let store = links.get(&Far::Store).map_or(Plight::Sound, |it| (*it).into());
+                with(logs.min(SEGMENT_MEMBERS), Role::Log).max(store)
+            }
             Role::Log | Role::Catalog | Role::Store => Plight::Sound,
         }
     }

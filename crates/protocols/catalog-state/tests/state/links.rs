@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewell_catalog_state::leader::{Chore, Liveness, Placer, Probe, Want};
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::Role;
-use tidewell_wire::links::Condition::{self, Cut, Recovering, Silent, Slow};
+use tidewell_wire::links::Condition::{self, Cut, Detoured, Recovering, Silent, Slow};
 use tidewell_wire::links::Far;
 use tidewell_wire::links::Measure::{self, Drained, PassedOver, Replaced};
 
@@ -60,6 +60,9 @@ fn a_node_that_reaches_too_little_is_blamed_and_those_it_complains_of_are_not() 
     judged(4, &[("page-2", Cut, "log-1 log-2 log-3")], &replaced("page-2"));
     judged(300, &[("compute-1", Cut, "log-1 log-2 log-3 log-4 log-5")], &replaced("compute-1"));
     judged(4, &[("compute-1", Slow, "log-1 log-2 log-3")], &[("compute-1", Drained)]);
+    judged(4, &[("compute-1", Slow, "log-1 log-2 page-1")], &[("compute-1", Drained)]);
+    judged(4, &[("compute-1", Slow, "log-1 page-1 page-2 page-3")], &[("compute-1", PassedOver)]);
+    judged(4, &[("compute-1", Detoured, "log-1 log-2 log-3 log-4")], &[("compute-1", PassedOver)]);
 }
 
 #[test]

@@ -48,7 +48,7 @@ pub struct Node {
 pub struct BadLink {
     /// A node's name, or `the store`.
     peer: String,
-    /// `cut`, `silent`, `slow` or `recovering`.
+    /// `cut`, `silent`, `slow`, `detoured` or `recovering`.
     condition: &'static str,
 }
 

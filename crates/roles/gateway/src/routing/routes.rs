@@ -30,6 +30,8 @@ const PRIMARIES_CACHED_MAX: usize = 100_000;
 const REPLICAS_CACHED_MAX: usize = 20_000;
 /// A replica with this many requests in hand is busy, and the next one is tried.
 const BUSY_REQUESTS: u32 = 8;
+/// A compute with a slow link is likely being drained, and the catalog says so sooner than it can.
+const SLOW_ROUTE_LASTS: Duration = Duration::from_millis(250);
 const SPREAD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Whether it is a replica, and the database's name.
@@ -49,6 +51,7 @@ pub struct Route {
     pub tenancy: Tenancy,
     /// The primary, or each replica, with the number of requests that it has in hand.
     computes: Vec<(NodeName, AtomicU32)>,
+    found: Instant,
     spread: Mutex<Instant>,
 }
 
@@ -85,7 +88,9 @@ impl Routes {
 
     /// A route that refuses the grant may be an earlier database's, so only the catalog's word refuses a request.
     pub fn cached(&self, to: Destination) -> Option<Arc<Route>> {
-        self.cache(to.replica).get(to.name).filter(|route| to.check(&route.tenancy).is_ok())
+        let route = self.cache(to.replica).get(to.name).filter(|route| to.check(&route.tenancy).is_ok())?;
+        let is_slow = self.node.view().has_slow_link_to(&route.computes[0].0);
+        (!is_slow || route.found.elapsed() < SLOW_ROUTE_LASTS).then_some(route)
     }
 
     pub fn remember(&self, to: Destination, route: Arc<Route>) {
@@ -182,7 +187,12 @@ impl Routes {
         });
         let computes = others.chain([&placement.compute]).map(|node| (node.clone(), AtomicU32::new(0)));
         let tenancy = (&placement.row).into();
-        Arc::new(Route { tenancy, computes: computes.collect(), spread: Mutex::new(Instant::now()) })
+        Arc::new(Route {
+            tenancy,
+            computes: computes.collect(),
+            found: Instant::now(),
+            spread: Mutex::new(Instant::now()),
+        })
     }
 }
 
