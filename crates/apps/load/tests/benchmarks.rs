@@ -46,6 +46,22 @@ async fn a_storm_answers_every_request_reuses_its_set_up_and_restores_the_store(
 }
 
 #[tokio::test]
+async fn a_storm_of_faults_keeps_to_its_timetable_or_says_that_it_cannot() {
+    let mock = Mock::start(Flaw::Flaky).await;
+    let faults = "faults --population 24 --sizes-mb 1 --amendments 10 --wakes 24 --writers 5 --sessions 0 --seconds 0.3";
+    let complaint = load(&mock, faults).await.unwrap_err();
+    assert!(complaint.contains("--peak-at to make them yourself"), "{complaint}");
+    let complaint = load(&mock, &format!("{faults} --peak-at 1")).await.unwrap_err();
+    assert!(complaint.contains("too late for none"), "{complaint}");
+
+    let now = || std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let peak = now() + 15;
+    let figures = load(&mock, &format!("{faults} --cases page-store --peak-at {peak}")).await.unwrap();
+    assert!(now() + 1 >= peak && figures.contains("page-store, wake: n 24 "), "{figures}");
+    assert!(figures.contains("take-overs 0"), "{figures}");
+}
+
+#[tokio::test]
 async fn a_wrong_row_fails_the_storm() {
     let complaints = load(&*Mock::start(Flaw::WrongText).await, STORM).await.unwrap_err();
     assert!(complaints.contains("wrong answer"), "{complaints}");

@@ -60,6 +60,7 @@ pub async fn run(
     ensure!(needed <= visits.len(), "this overload needs a population of {needed}, or a smaller cluster");
     writers.steady(bench, 1.0, length / 2, report.waits("before the overload, commit")).await?;
 
+    let terms = writers.terms(bench).await?;
     bench.say("overload");
     let (start, answered) = (Instant::now(), Arc::new(Mutex::new(Vec::new())));
     let refusals = Refusals { waits: report.waits("overload, refusal"), retry_until: start + length };
@@ -100,6 +101,7 @@ pub async fn run(
     report.figure("overload", "until its last answer", 100.0 * by_then / drained.as_secs_f64() / capacity);
     report.figure("overload", "seconds until normal", seconds_until_normal(&answered, length) as f64);
     report.figure("overload", "seconds watched", options.recovery.as_secs_f64());
+    report.figure("overload", "take-overs", writers.terms(bench).await? - terms);
     bench.report_peak_memory()?;
     evict(bench, &visits[..needed]).await
 }

@@ -172,7 +172,7 @@ async fn list(mock: Shared, query: Query<HashMap<String, String>>) -> Json<Value
 
 async fn sizes(mock: Shared, Path(name): Path<String>) -> Json<Value> {
     let bytes = mock.path(&name).metadata().unwrap().len();
-    Json(json!({"size_bytes": bytes, "stored_bytes": bytes, "bytes_written": bytes}))
+    Json(json!({"size_bytes": bytes, "stored_bytes": bytes, "bytes_written": bytes, "term": 1}))
 }
 
 async fn set_faults(mock: Shared, Json(changes): Json<HashMap<String, Value>>) {
