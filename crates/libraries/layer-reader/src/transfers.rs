@@ -25,6 +25,7 @@ type Listed = HashMap<TypedKey, Arc<Shared>>;
 struct Shared {
     class: Mutex<ReadClass>,
     promoted: Notify,
+    stopped: Notify,
     /// Each waiter holds a receiver.
     outcome: watch::Sender<Option<Result<Arc<dyn Cached>>>>,
 }
@@ -40,6 +41,14 @@ impl Transfers {
     /// Has the database's transfers that are under way leave nothing in the cache.
     pub fn disown(&self, database: DatabaseId) {
         self.0.lock().retain(|(place, _), _| place.database != database);
+    }
+
+    /// Ends the database's transfers, even those that have been sent.
+    pub fn stop(&self, database: DatabaseId) {
+        let mut listed = self.0.lock();
+        listed
+            .extract_if(|(place, _), _| place.database == database)
+            .for_each(|(_, it)| it.stopped.notify_one());
     }
 
     /// Gives false if somebody has joined it meanwhile.
@@ -80,8 +89,12 @@ impl Store {
                 return Ok(just_landed);
             } else {
                 let (outcome, waiter) = watch::channel(None);
-                let shared =
-                    Arc::new(Shared { class: self.class().into(), promoted: Notify::new(), outcome });
+                let shared = Arc::new(Shared {
+                    class: self.class().into(),
+                    promoted: Notify::new(),
+                    stopped: Notify::new(),
+                    outcome,
+                });
                 listed.insert(place.of::<T>(), shared.clone());
                 (waiter, Some(shared))
             }
@@ -95,7 +108,11 @@ impl Store {
     }
 
     async fn land<T: Cached>(self, place: Key, shared: Arc<Shared>, read: impl Future<Output = Result<T>>) {
-        let outcome = read.await.map(Arc::new);
+        let outcome = tokio::select! {
+            biased;
+            outcome = read => outcome.map(Arc::new),
+            () = shared.stopped.notified() => Err(Error::Unavailable("another server has the database".into())),
+        };
         if let Ok(value) = &outcome {
             self.cache().insert(place, value.clone());
         }

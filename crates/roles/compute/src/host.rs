@@ -127,9 +127,13 @@ impl Host {
                 Slot::Starting(start) => {
                     let writer = start.writer.as_ref();
                     confirming = writer.filter(|writer| writer.start_will_confirm()).map(Writer::claim);
-                    timeout(WAIT_MAX, start.ownership.started())
-                        .await
-                        .map_err(|_| wake::held_up(writer))??;
+                    let is_wake = writer.is_some() && placement.is_some_and(|it| it.row.owner.is_none());
+                    tokio::select! {
+                        biased;
+                        started = start.ownership.started() => started?,
+                        () = wake::hopeless(&self.context), if is_wake => return Err(wake::held_up(writer)),
+                        () = sleep(WAIT_MAX) => return Err(wake::held_up(writer)),
+                    }
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! Brings a database to this compute: a wake, a take-over or a new replica.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use tidewell_core::Timestamp;
@@ -8,9 +9,10 @@ use tidewell_hrana::Stmt;
 use tidewell_log_client::{End, Writer};
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
+use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::page::{Clues, Description, Prepare};
 use tidewell_wire::row::{Row, Usage};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::claim::Claim;
 use crate::context::Context;
@@ -20,6 +22,8 @@ use crate::pages::{Pages, Snapshot, server};
 use crate::primary::Primary;
 use crate::replica::Replica;
 use crate::{Key, failure};
+
+const HOPE_LASTS: Duration = Duration::from_millis(250);
 
 /// Teams take turns on the threads for wakes, where one's first requests may be hundreds of long queries.
 pub fn group(team: Option<&str>) -> u32 {
@@ -125,6 +129,17 @@ async fn replica(
         Replica::unregister(context, claim.database(), claim.id, Usage::default()).await;
     }
     replica
+}
+
+/// Returns if this compute has too few log nodes for a segment. They may be cut only from this one.
+pub async fn hopeless(context: &Context) {
+    let is_usable = |node: &&NodeState| node.info.role == Role::Log && node.takes_work();
+    loop {
+        sleep(HOPE_LASTS).await;
+        if context.node.fleet().nodes.values().filter(is_usable).count() < 3 {
+            return;
+        }
+    }
 }
 
 /// The refusal for a request that has waited long enough for a start.

@@ -169,6 +169,10 @@ impl Server {
             database.detach();
             databases.remove(&row.id);
             self.store.end_warm_up(row.id);
+            if !ours && row.page_server.is_some() {
+                // The other server now asks the store for the same bytes, and only two copies may be in flight.
+                self.store.transfers().stop(row.id);
+            }
             // It was taken away, perhaps in mid-upload, and perhaps long ago.
             if !known.deleted && (row.deleted || row.generation != known.generation) {
                 self.node.catalog.uploads_ended(row.id);

@@ -15,8 +15,15 @@ const SLEEPERS: usize = 30;
 const STEP_MS: u64 = 100;
 
 fn play(script: impl AsyncFnOnce(&Lab, Api) + Send + 'static) {
+    play_with(&[], script)
+}
+
+fn play_with(node_options: &'static [&str], script: impl AsyncFnOnce(&Lab, Api) + Send + 'static) {
     tidewell_sim::scene(0..2, async move |dir| {
-        let lab = start_lab(dir, &lab::Options { power_loss: true, ..defaults() }, false).await.unwrap();
+        let node_option = node_options.iter().map(|option| option.to_string()).collect();
+        let lab = start_lab(dir, &lab::Options { power_loss: true, node_option, ..defaults() }, false)
+            .await
+            .unwrap();
         let api = api(&lab, 0);
         for name in names("writer", WRITERS).chain(names("sleeper", SLEEPERS)) {
             api.create(&name).await.run("CREATE TABLE t (n)").await;
@@ -112,22 +119,52 @@ fn a_compute_goes_round_a_cut_from_the_whole_catalog() {
     rides_out_cut(|lab, _| [first(lab, 1, "compute"), lab.role("catalog")]);
 }
 
+/// Sends a write to each evicted database just after `harm`. Each must be answered in time, and happen once.
+async fn wakes_go_elsewhere(lab: &Lab, api: &Api, harm: impl FnOnce()) {
+    for name in names("sleeper", SLEEPERS) {
+        api.evict(&name).await;
+    }
+    harm();
+    let (began, write) =
+        (Instant::now(), async |name: String| api.database(&name).run("INSERT INTO t VALUES (1)").await);
+    join_all(names("sleeper", SLEEPERS).map(write)).await;
+    assert!(began.elapsed() < Duration::from_secs(2), "the wakes took {:?}", began.elapsed());
+    lab.heal().await;
+    sleep_ms(3000).await;
+    for name in names("sleeper", SLEEPERS) {
+        assert_eq!(api.database(&name).value("SELECT count(*) FROM t").await, 1);
+    }
+}
+
 /// Without a second try, the outcome of each such write would be unknown.
 #[test]
 fn a_wake_that_meets_a_paused_compute_runs_once_elsewhere() {
+    play(async |lab, api| wakes_go_elsewhere(lab, &api, || lab.pause(lab.role("compute")[0])).await)
+}
+
+#[test]
+fn a_wake_leaves_a_compute_that_has_no_way_to_the_log() {
+    play_with(&["compute=--no-detours"], async |lab, api| {
+        wakes_go_elsewhere(lab, &api, || lab.network.cut(&first(lab, 1, "compute"), &first(lab, 2, "log")))
+            .await
+    })
+}
+
+/// The server answers every ping, and the store answers it, so no verdict would come.
+#[test]
+fn late_reads_leave_a_page_server_whose_way_to_the_store_is_slow() {
     play(async |lab, api| {
-        for name in names("sleeper", SLEEPERS) {
-            api.evict(&name).await;
+        for _ in 0..2 {
+            longest_wait(&api, || ()).await;
         }
-        let victim = lab.role("compute")[0];
-        lab.pause(victim);
-        let write = async |name: String| api.database(&name).run("INSERT INTO t VALUES (1)").await;
-        join_all(names("sleeper", SLEEPERS).map(write)).await;
-        lab.resume(victim);
-        sleep_ms(3000).await;
-        for name in names("sleeper", SLEEPERS) {
-            assert_eq!(api.database(&name).value("SELECT count(*) FROM t").await, 1);
+        let slow = || lab.network.slow_links(&lab.role("store"), &first(lab, 1, "page"), 0, Some(200));
+        let wait = longest_wait(&api, slow).await;
+        assert!(wait < Duration::from_millis(1500), "a request waited {wait:?}");
+        let mut left = 0.0;
+        for compute in lab.role("compute") {
+            left += lab.metric(compute, "tidewell_compute_page_servers_left_total").await.unwrap();
         }
+        assert!(left > 0.0);
     })
 }
 

@@ -16,7 +16,7 @@ const LAGS_FOR: Duration = Duration::from_secs(1);
 /// A server's slowest read is remembered for one to two of these.
 const PERIOD: Duration = Duration::from_secs(2);
 /// Fewer say nothing of how slow a sound server can be.
-const READS_MIN: u32 = 16;
+const READS_MIN: u32 = 4;
 
 /// A read that waits: since when, for which database, and a number that tells it from others.
 pub type Read = (Instant, DatabaseId, u64);

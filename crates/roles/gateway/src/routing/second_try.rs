@@ -57,7 +57,7 @@ impl Gateway {
         sleep(FIRST_LOOK_AFTER).await;
         let mut gap = LOOK_EVERY;
         loop {
-            if self.peers.is_silent(&first.compute) {
+            if self.peers.is_silent(&first.compute) || !self.peers.is_alive(&first.compute) {
                 match Box::pin(self.routes.ask(to)).await {
                     Ok(other) if (other.row.id, other.row.term) != (first.row.id, first.row.term) => {
                         // It has woken, and only a take-over can move it.
