@@ -16,7 +16,7 @@ use serde::Deserialize;
 
 pub use self::stream::Stream;
 use super::{
-    Answer, Outcome, Session, Statement, Value,
+    Answer, Opening, Outcome, Session, Statement, Value,
     http::{Broken, Pool},
 };
 use crate::report::Waits;
@@ -45,8 +45,7 @@ pub struct Database {
     pool: Arc<Pool>,
     patience: Duration,
     refusals: Option<Refusals>,
-    /// For transactions that are sent a statement at a time.
-    begin: &'static str,
+    opening: Opening,
 }
 
 enum Failure {
@@ -64,7 +63,7 @@ impl Database {
             pool: pool.clone(),
             patience: PATIENCE,
             refusals: None,
-            begin: "BEGIN IMMEDIATE",
+            opening: Opening { sql: "BEGIN IMMEDIATE", is_joined: false },
         }
     }
 
@@ -76,8 +75,8 @@ impl Database {
         Self { refusals: Some(refusals), ..self.clone() }
     }
 
-    pub fn beginning_with(self, begin: &'static str) -> Self {
-        Self { begin, ..self }
+    pub fn with_opening(self, opening: Opening) -> Self {
+        Self { opening, ..self }
     }
 
     pub fn replica(&self) -> Self {
@@ -108,20 +107,25 @@ impl Database {
 
     async fn attempt_stepwise(
         &self,
-        baton: Option<String>,
+        mut baton: Option<String>,
         statements: &[Statement],
     ) -> Result<Answer, Failure> {
-        let [begin, commit] = [self.begin, "COMMIT"].map(|sql| Statement::new(sql, []));
-        let (mut baton, _) =
-            self.send(&pipeline(baton.as_deref(), false, |out| write_execute(out, &begin))).await?;
         let mut outcomes = Vec::new();
-        for statement in statements {
-            let body = pipeline(baton.as_deref(), false, |out| write_execute(out, statement));
+        for trip in self.opening.round_trips(statements) {
+            let body = pipeline(baton.as_deref(), false, |out| {
+                for statement in &*trip {
+                    write_execute(out, statement);
+                    out.push(b',');
+                }
+                out.pop();
+            });
             let (next, answer) = self.send(&body).await?;
-            expect_count(&answer, 1)?;
+            expect_count(&answer, trip.len())?;
             outcomes.extend(answer.outcomes);
             baton = next;
         }
+        outcomes.remove(0);
+        let commit = Statement::new("COMMIT", []);
         let (_, end) =
             self.send(&pipeline(baton.as_deref(), true, |out| write_execute(out, &commit))).await?;
         Ok(Answer { outcomes, ..end })

@@ -89,6 +89,23 @@ impl Answer {
     }
 }
 
+/// How a transaction that is sent a statement at a time begins.
+#[derive(Clone, Copy)]
+pub struct Opening {
+    pub sql: &'static str,
+    /// It shares the first statement's round trip.
+    pub is_joined: bool,
+}
+
+impl Opening {
+    /// The statements of each round trip before the `COMMIT`.
+    fn round_trips<'a>(self, statements: &'a [Statement]) -> impl Iterator<Item = Cow<'a, [Statement]>> {
+        let (joined, rest) = statements.split_at(self.is_joined.into());
+        let first = [&[Statement::new(self.sql, [])], joined].concat();
+        [first.into()].into_iter().chain(rest.chunks(1).map(Cow::from))
+    }
+}
+
 /// One client's way to one database.
 pub trait Session: Send + 'static {
     /// Runs the statements as one transaction, in one round trip.

@@ -15,7 +15,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use super::{Answer, Outcome, Session, Statement, Value};
+use super::{Answer, Opening, Outcome, Session, Statement, Value};
 
 const BYTEA: u32 = 17;
 const INT8: u32 = 20;
@@ -29,8 +29,7 @@ struct Conflict;
 
 pub struct Postgres {
     pub database: String,
-    /// For transactions that are sent a statement at a time.
-    pub begin: &'static str,
+    pub opening: Opening,
     socket: TcpStream,
     to_send: BytesMut,
     received: BytesMut,
@@ -46,7 +45,7 @@ impl Postgres {
         let (to_send, received, prepared, column_types) = Default::default();
         let mut client = Self {
             database: database.into(),
-            begin: "BEGIN",
+            opening: Opening { sql: "BEGIN", is_joined: false },
             socket,
             to_send,
             received,
@@ -66,10 +65,10 @@ impl Postgres {
 
     async fn attempt_stepwise(&mut self, statements: &[Statement]) -> Result<Vec<Outcome>> {
         let mut outcomes = Vec::new();
-        self.command(self.begin).await?;
-        for statement in statements {
-            outcomes.extend(self.run(std::slice::from_ref(statement)).await?.outcomes);
+        for trip in self.opening.round_trips(statements) {
+            outcomes.extend(self.run(&trip).await?.outcomes);
         }
+        outcomes.remove(0);
         self.command("COMMIT").await.map(|()| outcomes)
     }
 

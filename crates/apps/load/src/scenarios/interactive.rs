@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Report,
-    client::{hrana::Database, postgres::Postgres},
+    client::{Opening, hrana::Database, postgres::Postgres},
     cluster::{Target, delay::Relays, postgres::Peer},
     data::ledger::Work,
     report::Waits,
@@ -33,6 +33,9 @@ pub struct Options {
     /// How long each message between a client and its server is held, in each direction
     #[arg(long, value_delimiter = ',', default_value = "0,1000", value_name = "MICROSECONDS")]
     client_delay_us: Vec<u64>,
+    /// Send BEGIN along with the first statement, as @libsql/client does for the ORMs that use it
+    #[arg(long)]
+    join_begin: bool,
     /// All on one database
     #[arg(long, default_value_t = 16, value_parser = positive())]
     clients: u64,
@@ -86,7 +89,7 @@ trait Distant: System {
     async fn again(
         &self,
         near: &Clients<Self::Session>,
-        begin: &'static str,
+        opening: Opening,
         relays: &mut Relays,
     ) -> Result<Clients<Self::Session>>;
 }
@@ -95,12 +98,12 @@ impl Distant for Bench {
     async fn again(
         &self,
         near: &Clients<Database>,
-        begin: &'static str,
+        opening: Opening,
         relays: &mut Relays,
     ) -> Result<Clients<Database>> {
         let pool = Arc::new(self.cluster.pool.through(|gateway| relays.before(gateway))?);
         let (database, ledger) = &near[0];
-        Ok(vec![(Database::primary(&pool, &database.name).beginning_with(begin), ledger.clone()); near.len()])
+        Ok(vec![(Database::primary(&pool, &database.name).with_opening(opening), ledger.clone()); near.len()])
     }
 }
 
@@ -108,13 +111,13 @@ impl Distant for Peer {
     async fn again(
         &self,
         near: &Clients<Postgres>,
-        begin: &'static str,
+        opening: Opening,
         relays: &mut Relays,
     ) -> Result<Clients<Postgres>> {
         let (port, mut far) = (relays.before(([127, 0, 0, 1], self.port).into())?.port(), Vec::new());
         for (session, ledger) in near {
             let mut session = Postgres::connect(port, &session.database).await?;
-            session.begin = begin;
+            session.opening = opening;
             far.push((session, ledger.clone()));
         }
         Ok(far)
@@ -160,7 +163,8 @@ async fn measure(system: &impl Distant, case: Case, options: &Options, report: &
     eprintln!("running {line}");
     let mut near = system.open(options.clients as usize, options.rows, case.work).await?;
     let mut relays = Relays::new(Duration::from_micros(case.delay_us));
-    let mut far = system.again(&near, case.begin.sql(), &mut relays).await?;
+    let opening = Opening { sql: case.begin.sql(), is_joined: options.join_begin };
+    let mut far = system.again(&near, opening, &mut relays).await?;
     closed_loop(&mut far, Duration::ZERO, options.seconds / 5, &Waits::default()).await?;
 
     let (waits, ledger) = (Waits::default(), near[0].1.clone());
