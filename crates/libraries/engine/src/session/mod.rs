@@ -57,6 +57,8 @@ pub struct Report {
     /// How often a transaction was run again on a newer snapshot, and how often an answer then differed.
     pub replays: u32,
     pub conflicts: u32,
+    /// It began a concurrent transaction.
+    pub began_concurrent: bool,
     pub cpu: Duration,
 }
 
@@ -234,6 +236,11 @@ impl Session {
     /// Whether the open transaction is bound to a snapshot.
     pub fn holds_snapshot(&self) -> bool {
         self.stream.connection.as_ref().is_some_and(|connection| !connection.file().is_unlocked())
+    }
+
+    /// Whether the open transaction is concurrent, and has yet to take the write lock.
+    pub fn is_concurrent(&self) -> bool {
+        self.stream.transcript.as_ref().is_some_and(|transcript| transcript.is_concurrent)
     }
 
     /// Whether the last pipeline ended with `close`.

@@ -125,6 +125,7 @@ impl Stream {
             let is_concurrent = kind == Kind::BeginConcurrent;
             self.transcript =
                 Some(Transcript::new(is_concurrent, &self.state, self.database.budget().clone()));
+            connection.file().report.began_concurrent |= is_concurrent;
             self.lease = is_concurrent.then(|| self.database.rowids().lease());
         }
         Ok(())

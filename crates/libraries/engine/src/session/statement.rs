@@ -64,7 +64,7 @@ impl Request<'_> {
         if let Some(lock) = lock {
             connection.file().lend_write_lock(lock);
         }
-        let commits_before = connection.file().report.commits;
+        let before = connection.file().report;
         let was_in_transaction = !connection.handle().is_autocommit();
         connection.file().access = access;
 
@@ -85,7 +85,12 @@ impl Request<'_> {
         let is_autocommit = connection.handle().is_autocommit();
         let host_failed = connection.file().failure.is_some();
         let Report { commits, seen, .. } = connection.file().report;
-        if commits > commits_before {
+        if kind == Kind::BeginConcurrent && access != Access::ReadOnly {
+            // It shows nothing, so its answer needn't wait for the commits that are under way.
+            let report = &mut connection.file().report;
+            (report.seen, report.position) = (before.seen, before.position);
+        }
+        if commits > before.commits {
             self.stream.commit_marks.push(CommitMark {
                 request: self.index,
                 step: self.step,

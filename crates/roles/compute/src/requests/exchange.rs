@@ -25,7 +25,7 @@ enum Confirmation {
     NotAsked,
     Asked(BoxFuture<'static, Result<(), End>>),
     Given,
-    /// The request began in a transaction whose snapshot was confirmed for an earlier answer.
+    /// The request began in a transaction that was confirmed for an earlier answer.
     Inherited,
 }
 
@@ -87,7 +87,10 @@ impl Exchange {
         let transaction_at = baton.filter(|_| was_in_transaction).map(|baton| baton.position);
         let confirmation = match visit.primary() {
             Some(_) if visit.is_confirmed => Confirmation::Given,
-            Some(_) if session.holds_snapshot() && visit.streams.may_inherit_confirmation(ticket.stream) => {
+            Some(_)
+                if (session.holds_snapshot() || session.is_concurrent())
+                    && visit.streams.may_inherit_confirmation(ticket.stream) =>
+            {
                 Confirmation::Inherited
             }
             Some(primary) if !likely_to_commit(was_in_transaction) => {
@@ -143,8 +146,10 @@ impl Exchange {
         if self.listed && report.commits > 0 {
             self.visit.streams.note_commit(self.ticket.stream, report.seen);
         }
-        if matches!(self.confirmation, Confirmation::Inherited) && report.position.is_none() {
-            // It took no other snapshot, so it shows nothing that the log nodes haven't vouched for.
+        // A concurrent transaction needs only the commits that were acknowledged before its BEGIN. Any other must
+        // have taken no new snapshot, so that it shows nothing that the log nodes haven't vouched for.
+        let is_covered = report.position.is_none() || session.is_concurrent() && !report.began_concurrent;
+        if matches!(self.confirmation, Confirmation::Inherited) && is_covered {
             self.confirmation = Confirmation::Given;
         }
         let mut released = self.release(report.seen, report.commits > 0).await;
