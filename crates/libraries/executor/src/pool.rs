@@ -377,11 +377,7 @@ impl Pool {
         let running = state.awake.saturating_sub(state.blocked.max(state.stuck)).max(1) as u32;
         // A short line soon runs out, and a helper that then leads would take it to another core.
         let has_only_a_short_line = state.queue.is_empty() && (1..MANY_TASKS).contains(&behind);
-        static TRIAL: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-            std::env::var("TRIAL_BACKLOG")
-                .map_or(BACKLOG_MAX, |it| Duration::from_micros(it.parse().unwrap()))
-        });
-        let wants_help = is_overdue && !has_only_a_short_line || backlog / running > *TRIAL;
+        let wants_help = is_overdue && !has_only_a_short_line || backlog / running > BACKLOG_MAX;
         if state.is_led || wants_help && self.has_room(&state) {
             drop(held);
             self.get_help(state);

@@ -87,11 +87,6 @@ impl Request<'_> {
                     continue;
                 }
             }
-            static TRIAL: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var("TRIAL_PIN").is_ok());
-            if kind == Kind::BeginConcurrent && result.is_ok() && *TRIAL {
-                stream.held().run_own("PRAGMA schema_version", &[]).map_err(Setback::Refused)?;
-            }
             stream.note((text, kind, stmt), time, rowids, answer, &result);
             return Ok(result);
         }

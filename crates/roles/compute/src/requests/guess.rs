@@ -4,7 +4,7 @@ use tidewell_hrana::{Batch, Stmt, StreamRequest};
 
 const READS: [&str; 4] = ["select", "with", "pragma", "rollback"];
 
-pub fn starts_with_any(stmt: &Stmt, words: &[&str]) -> bool {
+fn starts_with_any(stmt: &Stmt, words: &[&str]) -> bool {
     let sql = stmt.sql.as_deref().unwrap_or_default().trim_start();
     let word = sql.split(|c: char| !c.is_ascii_alphabetic()).next().unwrap_or_default();
     words.iter().any(|expected| word.eq_ignore_ascii_case(expected))

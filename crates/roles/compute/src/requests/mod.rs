@@ -41,11 +41,6 @@ const INLINE_BYTES_MAX: usize = 1 << 20;
 /// One database's writers run one at a time anyway. In a line they run back to back on one core, each from its JSON
 /// to its record, and never meet at the lock. Other requests leave the line as soon as they are known for what they are.
 pub fn line(sql: &Sql) -> Option<u64> {
-    static TRIAL: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL_FREE").is_ok());
-    if *TRIAL && sql.body.starts_with(br#"{"baton":""#) {
-        return None;
-    }
     (!sql.read_only && !sql.target.replica).then_some(sql.target.database.0 as u64)
 }
 

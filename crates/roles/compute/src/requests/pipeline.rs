@@ -31,18 +31,7 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
     let request: PipelineRequest = parse(sql.body.clone()).await?;
     request.validate().map_err(failure::for_request)?;
     crate::wake::send_clues(&host.context, &sql.target, guess::statements(&request.requests));
-    static TRIAL: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL_LINE").unwrap_or_default());
-    let writes = guess::likely_to_write(guess::statements(&request.requests));
-    let starts =
-        |words: &[&str]| guess::statements(&request.requests).any(|it| guess::starts_with_any(it, words));
-    let stays = match TRIAL.as_str() {
-        "commit" => writes || starts(&["commit", "end"]),
-        "all" => writes || request.baton.is_some() || starts(&["begin"]),
-        "only" => writes && request.baton.is_none() || starts(&["commit", "end"]),
-        _ => writes,
-    };
-    if !stays {
+    if !guess::likely_to_write(guess::statements(&request.requests)) {
         // Leaves its line, so that one database's readers can use many threads.
         tokio::task::yield_now().await;
     }
