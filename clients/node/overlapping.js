@@ -44,4 +44,16 @@ const application = async (id) => {
   assert.deepEqual(await db.select().from(authors).where(eq(authors.id, id)), [{ id, name: `${id}${"+".repeat(ROUNDS)}` }]);
 };
 await Promise.all([1, 2, 3, 4, 5, 6, 7, 8].map(application));
+
+// One that does share a row must fail, and say why.
+if (process.argv[2] === "prisma") {
+  const prisma = new PrismaClient({ adapter: new PrismaLibSql({ url, authToken }) });
+  const overtaken = async (transaction) => {
+    const { name } = await transaction.author.findUnique({ where: { id: 1 } });
+    await db.update(authors).set({ name: "changed" }).where(eq(authors.id, 1));
+    await transaction.author.update({ where: { id: 1 }, data: { name: `${name}+` } });
+  };
+  await assert.rejects(prisma.$transaction(overtaken, { timeout: 120_000 }), /SQLITE_BUSY.*conflicts/);
+  assert.equal((await prisma.author.findUnique({ where: { id: 1 } })).name, "changed");
+}
 process.exit(0);
