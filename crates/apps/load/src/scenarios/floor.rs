@@ -42,7 +42,7 @@ fn sync() -> Result<Waits> {
     time(|sample| file.write_all_at(&block, sample * block.len() as u64).and_then(|()| file.sync_data()))
 }
 
-fn round_trip(route: impl FnOnce(SocketAddr) -> Result<SocketAddr>) -> Result<Waits> {
+pub fn round_trip(route: impl FnOnce(SocketAddr) -> Result<SocketAddr>) -> Result<Waits> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let mut near = TcpStream::connect(route(listener.local_addr()?)?)?;
     let (mut far, _) = listener.accept()?;

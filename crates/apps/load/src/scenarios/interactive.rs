@@ -12,7 +12,7 @@ use clap::ValueEnum;
 use super::{
     Bench,
     crowd::closed_loop,
-    positive, seconds,
+    floor, positive, seconds,
     versus::{Clients, System},
 };
 use crate::{
@@ -31,7 +31,7 @@ pub struct Options {
     #[arg(long, value_enum, value_delimiter = ',', default_value = "stepwise,checkout")]
     work: Vec<Work>,
     /// How long each message between a client and its server is held, in each direction
-    #[arg(long, value_delimiter = ',', default_value = "0,1000", value_name = "MICROSECONDS")]
+    #[arg(long, value_delimiter = ',', default_value = "0,500", value_name = "MICROSECONDS")]
     client_delay_us: Vec<u64>,
     /// Send BEGIN along with the first statement, as @libsql/client does for the ORMs that use it
     #[arg(long)]
@@ -150,6 +150,11 @@ pub async fn run(
                 }
             }
         }
+    }
+    for &delay_us in &options.client_delay_us {
+        let mut relays = Relays::new(Duration::from_micros(delay_us));
+        let trips = tokio::task::block_in_place(|| floor::round_trip(|address| relays.before(address)))?;
+        report.figure("a bare round trip, p50 ms", &format!("{delay_us}us"), trips.quantile_ms(0.5));
     }
     Ok(())
 }
