@@ -113,8 +113,9 @@ pub(crate) struct Reserved {
 }
 
 impl Reserved {
-    pub fn bytes(&self) -> usize {
-        size_of_val(self.rowids.as_slice())
+    /// The most that the statement in `text` can need. Each row begins with a parenthesis, and the list doubles.
+    pub fn bytes_max(text: &str) -> usize {
+        2 * size_of::<(i64, i64)>() * memchr::memchr_iter(b'(', text.as_bytes()).count()
     }
 }
 

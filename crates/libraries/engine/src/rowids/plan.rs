@@ -11,8 +11,8 @@ use crate::sql::{self, Columns, Insert, Kind, Write, quoted};
 
 /// SQLite holds all of a longer statement's rows at once if they call a function.
 const REWRITTEN_BYTES_MAX: usize = 1 << 20;
-const KEPT_PLANS_MAX: usize = 64;
-const KEPT_SQL_BYTES_MAX: usize = 4096;
+/// For each connection.
+const KEPT_BYTES_MAX: usize = 64 << 10;
 const ROWID_NAMES: [&str; 3] = ["rowid", "_rowid_", "oid"];
 
 pub(crate) struct Plan {
@@ -57,6 +57,7 @@ enum Target {
 #[derive(Default)]
 pub(crate) struct Plans {
     by_text: BTreeMap<Box<str>, Arc<Plan>>,
+    kept_bytes: usize,
     targets: BTreeMap<String, Target>,
     /// A rollback would take the schema back.
     schema_is_uncommitted: bool,
@@ -65,8 +66,21 @@ pub(crate) struct Plans {
 impl Plans {
     /// Due when the schema or a setting has changed.
     pub fn clear(&mut self) {
-        self.by_text.clear();
-        self.targets.clear();
+        (self.by_text, self.kept_bytes, self.targets) = Default::default();
+    }
+
+    fn keep(&mut self, text: &str, plan: &Arc<Plan>) {
+        let rewritten =
+            if let Numbering::Reserved { sql, .. } = &plan.numbering { sql.capacity() } else { 0 };
+        let names: usize = plan.strays.iter().map(|name| size_of_val(name) + name.len()).sum();
+        let bytes = size_of::<Plan>() + text.len() + rewritten + names;
+        if bytes <= KEPT_BYTES_MAX / 8 {
+            if self.kept_bytes + bytes > KEPT_BYTES_MAX {
+                (self.by_text, self.kept_bytes) = Default::default();
+            }
+            self.kept_bytes += bytes;
+            self.by_text.insert(text.into(), plan.clone());
+        }
     }
 
     /// Due before each statement.
@@ -94,13 +108,7 @@ impl Plan {
         writes.retain(|write| write.action == sys::SQLITE_INSERT && write.table.0 == "main");
         let strays = writes.into_iter().map(|write| write.table.1.into()).collect();
         let plan = Arc::new(Self { numbering, strays });
-        if text.len() <= KEPT_SQL_BYTES_MAX {
-            let kept = &mut connection.plans.by_text;
-            if kept.len() == KEPT_PLANS_MAX {
-                kept.clear();
-            }
-            kept.insert(text.into(), plan.clone());
-        }
+        connection.plans.keep(text, &plan);
         Ok(plan)
     }
 }

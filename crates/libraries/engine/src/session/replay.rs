@@ -151,7 +151,7 @@ impl Stream {
             answer.cut_at = Some(answer.rows);
         }
         let Stmt { args, named_args, want_rows, .. } = stmt;
-        transcript.push(Entry {
+        transcript.entries.push(Entry {
             text: text.into(),
             kind,
             stmt: Stmt {

@@ -58,12 +58,8 @@ impl Transcript {
         // The list of entries doubles as it grows.
         self.bytes +=
             2 * size_of::<Entry>() + text.len() + args.iter().map(bytes_of).chain(named).sum::<usize>();
+        self.bytes += Reserved::bytes_max(text);
         self.bytes <= BYTES_MAX && self.reservation.resize(self.bytes)
-    }
-
-    pub fn push(&mut self, entry: Entry) {
-        self.bytes += entry.rowids.bytes();
-        self.entries.push(entry);
     }
 }
 
