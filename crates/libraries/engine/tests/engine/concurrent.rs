@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use tidewell_engine::{Access, Session};
 use tidewell_hrana::{Stmt, Value, code};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use crate::host::{Client, TestDb, batch, numbers};
+use crate::host::{Client, TestDb, batch, numbers, side_by_side};
 
 const BANK: &str = "
     CREATE TABLE account (id INTEGER PRIMARY KEY, n INTEGER);
@@ -318,7 +317,7 @@ async fn a_transaction_that_is_sent_whole_never_conflicts() {
             .script(&format!("{begin}; UPDATE account SET n = n + 1 WHERE id = 1 RETURNING n; COMMIT"))
             .await;
     };
-    join_all(["BEGIN IMMEDIATE", "BEGIN", "BEGIN CONCURRENT"].repeat(3).into_iter().map(add)).await;
+    side_by_side(["BEGIN IMMEDIATE", "BEGIN", "BEGIN CONCURRENT"].repeat(3).into_iter().map(add)).await;
     assert_eq!(db.stream().ok("SELECT n FROM account WHERE id = 1").await, "9");
 }
 
@@ -339,7 +338,7 @@ async fn cold_transactions_wait_for_their_pages_side_by_side() {
                 .map(|at| format!("UPDATE entry SET v = randomblob(900) WHERE id = {}", client * 60 + at));
             begun(&db, &[begin, &first, &second, "COMMIT"]).await;
         };
-        join_all((1..=16).map(change)).await;
+        side_by_side((1..=16).map(change)).await;
         waits.push(began.elapsed());
     }
     assert!(waits[0] > 30 * TRIP && waits[1] < 6 * TRIP, "{waits:?}");

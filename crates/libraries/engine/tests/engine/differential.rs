@@ -52,7 +52,8 @@ fn contents(plain: &Connection) -> Vec<Answer> {
     rows.iter().map(String::as_str).chain(rest).map(|sql| plain_answer(plain, sql)).collect()
 }
 
-async fn run_seed(seed: u64) {
+/// With `is_overtaken`, other commits force replays, none of which may conflict.
+async fn run_seed(seed: u64, is_overtaken: bool) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let page_size = *[512, 1024, 4096, 4096, 65_536].choose(rng).unwrap();
     let encoding = ["UTF-8", "UTF-8", "UTF-16le", "UTF-16be"].choose(rng).unwrap();
@@ -67,13 +68,17 @@ async fn run_seed(seed: u64) {
         .unwrap();
     let plain = Connection::open(&file).unwrap();
     plain.execute_batch("PRAGMA synchronous = OFF").unwrap();
+    if is_overtaken {
+        plain.execute_batch("CREATE TABLE unread AS SELECT 0 AS n").unwrap();
+    }
     let storage = MemoryStorage::new(page_size.try_into().unwrap());
     storage.load(&std::fs::read(&file).unwrap().into());
     let spill_from_bytes = *[0, 20_000, 16 << 20].choose(rng).unwrap();
     // Two pools on one storage, so that each connection keeps finding others' commits.
     let hosts =
         [(); 2].map(|()| TestDb::on(storage.clone(), |config| config.spill_from_bytes = spill_from_bytes));
-    let (mut host, mut stream) = (&hosts[0], hosts[0].stream());
+    let (mut host, mut stream, mut replays) = (&hosts[0], hosts[0].stream(), 0);
+    host.conditions.lock().has_concurrent_transactions = is_overtaken;
 
     for index in 0..STATEMENTS {
         let sql = random_sql::statement(rng);
@@ -101,10 +106,14 @@ async fn run_seed(seed: u64) {
             );
             host.conditions.lock().fails_commits = false;
         }
+        if is_overtaken && !stream.holds_write_lock() {
+            host.stream().ok("UPDATE unread SET n = n + 1").await;
+        }
 
         let answer =
             stream.run(Stmt::new(&sql)).await.map(|result| result.rows).map_err(|error| error.message);
         assert_eq!(answer, plain_answer(&plain, &sql), "{context}");
+        replays += stream.report().replays;
         assert_eq!(stream.state().in_transaction(), !plain.is_autocommit(), "{context}");
         if plain.is_autocommit() && rng.random_bool(0.03) {
             assert!(contents(&host.plain().0) == contents(&plain), "the stored pages differ after {context}");
@@ -117,12 +126,22 @@ async fn run_seed(seed: u64) {
         "the stored pages differ at the end of seed {seed}"
     );
     assert!(host.position() > 20, "seed {seed} hardly committed");
+    assert_eq!(replays > 0, is_overtaken, "seed {seed}");
 }
 
 #[test]
 fn random_sql_agrees_with_plain_sqlite() {
+    run_seeds("0..24", false);
+}
+
+#[test]
+fn replayed_random_sql_agrees_with_plain_sqlite() {
+    run_seeds("0..12", true);
+}
+
+fn run_seeds(usual: &str, is_overtaken: bool) {
     const THREADS: u64 = 4;
-    let seeds = std::env::var("DIFFERENTIAL_SEEDS").unwrap_or("0..24".to_owned());
+    let seeds = std::env::var("DIFFERENTIAL_SEEDS").unwrap_or(usual.to_owned());
     let (first, end) = seeds.split_once("..").unwrap();
     let [first, end]: [u64; 2] = [first, end].map(|seed| seed.parse().unwrap());
     std::thread::scope(|scope| {
@@ -135,7 +154,7 @@ fn random_sql_agrees_with_plain_sqlite() {
                     .unwrap();
                 (first + thread..end)
                     .step_by(THREADS as usize)
-                    .for_each(|seed| runtime.block_on(run_seed(seed)));
+                    .for_each(|seed| runtime.block_on(run_seed(seed, is_overtaken)));
             });
         }
     });

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_engine::*;
@@ -264,4 +265,10 @@ pub fn batch(statements: &[&str]) -> Batch {
 /// The start of a statement that has a table `n` of the numbers `i` from 1 to `count`.
 pub fn numbers(count: u64) -> String {
     format!("WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {count})")
+}
+
+/// Gives each its own waker, as requests have. With one for all, fibers that wait would wake each other over their
+/// seats without end, and paused time would never move.
+pub async fn side_by_side<F: Future>(clients: impl IntoIterator<Item = F>) -> Vec<F::Output> {
+    clients.into_iter().collect::<FuturesUnordered<_>>().collect().await
 }

@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -14,7 +13,7 @@ use rusqlite::Connection;
 use tidewell_hrana::{Error, Stmt, StmtResult, Value, code};
 
 use crate::differential::plain_answer;
-use crate::host::{Client, TestDb};
+use crate::host::{Client, TestDb, side_by_side};
 
 const CLIENTS: u64 = 5;
 const TRANSACTIONS: usize = 50;
@@ -213,7 +212,7 @@ async fn run_seed(seed: u64) {
         (transactions, tally)
     };
     let (transactions, tallies): (Vec<_>, Vec<_>) =
-        join_all((0..CLIENTS).map(client)).await.into_iter().unzip();
+        side_by_side((0..CLIENTS).map(client)).await.into_iter().unzip();
     let mut transactions: Vec<_> = transactions.into_iter().flatten().collect();
     transactions.sort_by_key(|transaction| (transaction.base, transaction.has_committed));
     let mut jobs = BTreeSet::new();
