@@ -42,3 +42,47 @@ Three traps:
   The first version took that position from the request's report, which is zero after a transaction's first request. The test against a serial run of plain SQLite found it at its sixth seed.
 
 SQLite evaluates a row's rowid twice if there is a `BEFORE` trigger, which is why the function takes the row's number.
+
+## Figures
+
+From `tidewell-load interactive --seconds 1.5`, with 16 clients, on an idle 32-core AMD EPYC (Zen 3) virtual machine, built without link-time optimization. Each is the median of three runs at
+"Try other lines for a transaction's statements, and a snapshot at BEGIN", with the worst in brackets, and a34308e ran in turn with it. The relay added about 1.6 ms to a round trip when asked for
+0.5 ms each way, and 2.5 ms when asked for 1.
+
+| commits a second, and the share of tries that failed | loopback | 0.5 ms each way | 1 ms each way |
+| --- | --- | --- | --- |
+| a34308e, `BEGIN IMMEDIATE` | 783 (755) | | 62 |
+| a34308e, `BEGIN DEFERRED` | 345 (321), 94% | | 44, 93% |
+| `BEGIN IMMEDIATE` | 644 (593) | | |
+| `BEGIN DEFERRED` | 708 (656), none | 132, none | 85, none |
+| `BEGIN CONCURRENT` | 2,112 (2,085), none | 974 (951), none | 696 (688), none |
+| PostgreSQL, READ COMMITTED | 4,834 (4,653) | 1,094 (1,092) | 769 (762) |
+| PostgreSQL, SERIALIZABLE | 3,725 (3,665), 27% | 875 (860), 20% | 626 (599), 16% |
+| `BEGIN CONCURRENT` sent with the first statement | 2,604 (2,558), none | | 807 (803), none |
+| the same on PostgreSQL, READ COMMITTED | 5,185 (5,135) | | 886 (862) |
+| the same, SERIALIZABLE | 4,106 (4,093), 24% | | 678 (663), 23% |
+
+The checkout, whose rows are seldom shared, gave 2,122 on loopback, against 5,273 and 4,904 for PostgreSQL's two levels.
+
+With distant clients the round trips are nearly all of the time, and seven of 2 ms allow 16 clients 1,143 a second at most. On loopback the goal was PostgreSQL's rate, and this is 44% of it.
+
+**Wrong guess.** We expected the replay to be the cost, and 5,000 a second. A profile on a busy machine put the replay with its rollback at 17% of the compute's time, the first run at 22% and the commit at 6%.
+The rest is seven requests, each with its JSON, baton and system calls, and no part of it is large. The compute does nearly all of this on one thread, since the executor calls for help only after 0.7 ms, and
+16 requests take about that. PostgreSQL has a process for each client, and no gateway.
+
+| each by itself, on loopback | commits a second, three runs | |
+| --- | --- | --- |
+| as built, where only writes stay in the database's [line](lines.md) | 2,284, 2,090, 2,015 | kept |
+| `COMMIT` stays in line too | 2,079, 1,978, 2,120 | no gain |
+| every statement stays | 2,113, 1,879, 2,168 | no gain |
+| only `COMMIT` stays | 2,211, 1,863, 1,742 | no gain |
+| the snapshot is taken at `BEGIN` | 2,555, 2,212, 2,321 | 11% |
+
+The last saves one round of confirmation by the log nodes, but lets a commit between `BEGIN` and the first read conflict. So instead the first read inherits the confirmation of the `BEGIN`, which is all that strict
+serializability needs, and the `BEGIN` waits for no commit under way. That form was not timed on an idle machine.
+
+**Not settled.** "Try more threads for a transaction's statements" keeps requests with a baton out of the line, and calls for help at a backlog of 150 µs. It gave 1,126 and 1,134 against 963 and 946, but on an overloaded machine,
+where more threads simply get more of it. It would also take the line from clients that keep their streams, and it changes the executor for every load, so it was removed untimed. It is the next thing to try, for concurrent transactions alone.
+Even with no queueing, a statement took 0.25 ms on that machine, which with two waits for the log allows 16 clients about 5,700 a second.
+
+**Rejected unbuilt.** A snapshot at the last durable commit would spare the first read its wait for the log. But a client that reads to learn the fate of an `OUTCOME_UNKNOWN` commit could then miss it.
