@@ -190,13 +190,10 @@ impl Manifest {
 
     /// The blocks that a later snapshot no longer has.
     pub fn superseded_by(&self, later: &Self) -> impl Iterator<Item = Extent> {
-        let kept: Vec<_> = later.table.rows().collect();
-        let is_kept = move |row: &Row| {
-            let from_group = &kept[kept.partition_point(|other| other.group < row.group)..];
-            let mut stack = from_group.iter().take_while(|other| other.group == row.group);
-            stack.any(|&other| later.layer(other).extent == self.layer(*row).extent)
-        };
-        self.table.rows().filter(move |row| !is_kept(row)).map(|row| self.layer(row).extent)
+        let mut kept: Vec<_> = later.table.rows().map(|row| later.layer(row).extent).collect();
+        kept.sort_unstable();
+        let extents = self.table.rows().map(|row| self.layer(row).extent);
+        extents.filter(move |extent| kept.binary_search(extent).is_err())
     }
 
     pub fn sheet_extents(&self) -> BTreeMap<u32, Extent> {

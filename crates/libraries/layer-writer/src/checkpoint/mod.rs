@@ -52,8 +52,11 @@ impl Checkpoint {
         let this = Arc::new(self);
         let layout = this.clone().place().await?;
         let planner = this.clone();
-        let (traffic, layout) = blocking(move || {
-            Ok((layout.traffic(|page| planner.changes.is_image(page), planner.changes.borrowers()), layout))
+        let (heirs, traffic, layout) = blocking(move || {
+            let Self { base, changes, .. } = &*planner;
+            let heirs = layout.heirs(|group| base.snapshot.table.members(group));
+            let traffic = layout.traffic(&heirs, |page| changes.is_image(page), changes.borrowers());
+            Ok((heirs, traffic, layout))
         })
         .await?;
         let Layout { before, after: mut directory, mut crown, .. } = layout;
@@ -63,7 +66,7 @@ impl Checkpoint {
         if let Some(roots) = &this.roots {
             crown.roots = roots.iter().copied().collect::<BTreeSet<_>>().into_iter().collect();
         }
-        let contents = rewrite::rewrite(&this, traffic, directory, &crown).await?;
+        let contents = rewrite::rewrite(&this, heirs, traffic, directory, &crown).await?;
 
         let old: BTreeMap<_, _> =
             this.base.snapshot.outline.packs.iter().map(|pack| (pack.id, pack.length)).collect();

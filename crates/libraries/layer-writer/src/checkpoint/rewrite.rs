@@ -13,7 +13,7 @@ use tidewell_layer_format::{
 use tidewell_layer_reader::{CacheKey, Reader, blocking, fetch_many, joined};
 
 use super::{Changes, Checkpoint, Contents};
-use crate::layout::Traffic;
+use crate::layout::{Heirs, Traffic};
 use crate::merge;
 use crate::pack::Packer;
 
@@ -184,6 +184,7 @@ fn plan(
 /// `directory` holds the sheets that have changed.
 pub(super) async fn rewrite(
     checkpoint: &Arc<Checkpoint>,
+    heirs: Heirs,
     traffic: BTreeMap<GroupKey, Traffic>,
     mut directory: Directory,
     crown: &Crown,
@@ -192,8 +193,9 @@ pub(super) async fn rewrite(
     let planner = checkpoint.clone();
     let (mut contents, (jobs, moving_sheets)) = blocking(move || {
         let base = &planner.base.snapshot;
+        let groups = base.groups().into_iter().filter_map(|(group, stack)| Some((heirs.of(group)?, stack)));
         let mut contents =
-            Contents { groups: base.groups(), sheets: base.sheet_extents(), written: BTreeMap::new() };
+            Contents { groups: groups.collect(), sheets: base.sheet_extents(), written: BTreeMap::new() };
         let plan = plan(&planner, traffic, &mut contents);
         Ok((contents, plan))
     })

@@ -5,30 +5,21 @@
 
 pub mod chains;
 mod links;
+mod traffic;
 pub mod trees;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tidewell_core::PageNo;
 use tidewell_layer_format::{Crown, Directory, GroupKey};
 
 pub(crate) use self::links::Links;
+pub(crate) use self::traffic::{Heirs, Traffic};
 
 /// Pages that only look like interior pages can form a cycle.
 pub(crate) const DEPTH_MAX: usize = 20;
 /// Freed pages stay in their group until they are used again. A group this full takes no more.
 const MEMBERS_MAX: usize = 16_384;
-
-/// What happens to one group's pages.
-#[derive(Default)]
-pub(crate) struct Traffic {
-    pub changed: Vec<PageNo>,
-    /// New, or from another group.
-    pub arrived: Vec<PageNo>,
-    /// Those of the two whose contents lie, at least in part, in other groups. Their images have to be made.
-    pub strangers: Vec<PageNo>,
-    pub left: Vec<PageNo>,
-}
 
 pub(crate) struct Layout {
     pub before: Directory,
@@ -51,29 +42,6 @@ impl Layout {
             let from = (page.0 <= self.old_count).then(|| self.before.home(page));
             (page, from, (page.0 <= self.page_count).then(|| self.after.home(page)))
         })
-    }
-
-    /// `borrowers` has the sources of the pages that copy from others. `before` must have their sheets.
-    pub fn traffic(
-        &self,
-        is_image: impl Fn(PageNo) -> bool,
-        borrowers: &BTreeMap<PageNo, Vec<PageNo>>,
-    ) -> BTreeMap<GroupKey, Traffic> {
-        let mut traffic = BTreeMap::<_, Traffic>::new();
-        for (page, from, to) in self.moves() {
-            if from != to {
-                from.inspect(|&group| traffic.entry(group).or_default().left.push(page));
-                to.inspect(|&group| traffic.entry(group).or_default().arrived.push(page));
-            } else if self.touched.contains(page) {
-                to.inspect(|&group| traffic.entry(group).or_default().changed.push(page));
-            }
-            let is_stranger = |&group: &GroupKey| match borrowers.get(&page) {
-                Some(sources) => sources.iter().any(|&source| self.before.home(source) != group),
-                None => from != to && !is_image(page),
-            };
-            to.filter(is_stranger).inspect(|&group| traffic.entry(group).or_default().strangers.push(page));
-        }
-        traffic
     }
 }
 
