@@ -126,6 +126,11 @@ impl TreeShape {
         if page == PageNo(1) { self.first_page_header_offset.into() } else { 0 }
     }
 
+    pub fn is_leaf(&self, kind: u8) -> bool {
+        let has_cells = |shape: OverflowShape| shape.cells.iter().any(|cell| cell.kind == kind);
+        !self.interior_kinds.contains(&kind) && self.overflow.is_none_or(has_cells)
+    }
+
     /// Where each cell starts.
     fn cells(&self, page: PageNo, bytes: &[u8], pointers_offset: u16) -> impl Iterator<Item = Option<usize>> {
         let header = self.kind_offset(page);

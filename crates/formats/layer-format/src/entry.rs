@@ -32,6 +32,13 @@ pub struct Entry {
     pub bytes: Bytes,
 }
 
+/// One byte of the page that a difference makes.
+pub enum Byte {
+    Known(u8),
+    /// From this offset of a page beneath.
+    Copied(PageNo, usize),
+}
+
 impl From<PageChange> for Entry {
     fn from(change: PageChange) -> Self {
         let (kind, bytes) = match change.content {
@@ -144,6 +151,17 @@ impl Entry {
             image.page(size).map(|_| image)
         };
         apply().map_err(Error::in_page(page))
+    }
+
+    pub fn byte_at(&self, page: PageNo, offset: usize, size: PageSize) -> Result<Byte, FormatError> {
+        let steps = self.plain(size)?;
+        let mut pieces = Pieces::new(&steps, page, size.bytes());
+        let piece =
+            pieces.find(|it| it.as_ref().map_or(true, |piece| offset < piece.end)).ok_or(MALFORMED)??;
+        Ok(match piece.origin {
+            Origin::Literal(bytes) => Byte::Known(bytes[offset - piece.start]),
+            Origin::Copy(source, from) => Byte::Copied(source, from + offset - piece.start),
+        })
     }
 
     /// Whether `page`'s difference may change any of these bytes.

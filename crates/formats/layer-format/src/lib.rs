@@ -34,7 +34,7 @@ mod table;
 
 pub use block::{Block, SLOT_BYTES, word};
 pub use directory::{Directory, Role, Sheet};
-pub use entry::{Entry, Kind};
+pub use entry::{Byte, Entry, Kind};
 pub use error::{Error, ObjectName, Result};
 pub use fold::{find_in, flatten, fold};
 pub use head::{Epoch, Point, Root};

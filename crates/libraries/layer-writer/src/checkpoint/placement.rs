@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewell_core::PageNo;
 use tidewell_core::diff::{Origin, Piece, Pieces};
-use tidewell_layer_format::{Directory, Entry, Error, Kind, Result, Role, Sheet};
+use tidewell_layer_format::{Byte, Directory, Entry, Error, Kind, Result, Role, Sheet};
 use tidewell_layer_reader::blocking;
 
 use super::{Changes, Checkpoint, READS_IN_FLIGHT};
@@ -149,19 +149,29 @@ impl Checkpoint {
         entries.filter(|(page, entry)| entry.kind != Kind::Image && page.0 <= self.page_count)
     }
 
-    /// The differences of interior pages, those that borrow, and those that change a page's kind or its place in a chain.
+    /// The differences that may give a page other links. Most are of leaves that have none, before or after.
     fn relinked(&self, directory: &Directory) -> Result<BTreeSet<PageNo>> {
         let mut pages = BTreeSet::new();
         let Some(shape) = self.shape else { return Ok(pages) };
+        let is_interior = |page| trees::is_interior(&self.base.snapshot.outline.crown, directory, page);
+        let is_bare = |&page: &PageNo| !is_interior(page) && directory.role(page) == Role::Plain;
         for (page, entry) in self.differences() {
-            let kind = shape.kind_offset(page);
-            let header = kind..kind + if directory.role(page) == Role::Overflow { NUMBER_BYTES } else { 1 };
-            if trees::is_interior(&self.base.snapshot.outline.crown, directory, page)
-                || self.changes.borrowers().contains_key(&page)
-                || entry.touches(page, header, self.base.size()).map_err(Error::in_page(page))?
-            {
-                pages.insert(page);
-            }
+            let (kind, size) = (shape.kind_offset(page), self.base.size());
+            let is_relinked = match self.changes.borrowers().get(&page) {
+                Some(sources) => {
+                    let is_leaf = match entry.byte_at(page, kind, size).map_err(Error::in_page(page))? {
+                        Byte::Known(kind) => shape.is_leaf(kind),
+                        Byte::Copied(source, offset) => offset == shape.kind_offset(source),
+                    };
+                    !(is_leaf && sources.iter().chain([&page]).all(is_bare))
+                }
+                None => {
+                    let length = if directory.role(page) == Role::Overflow { NUMBER_BYTES } else { 1 };
+                    is_interior(page)
+                        || entry.touches(page, kind..kind + length, size).map_err(Error::in_page(page))?
+                }
+            };
+            pages.extend(is_relinked.then_some(page));
         }
         Ok(pages)
     }
