@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{Body, DatabaseId, Format, FormatError, PageChange, PageNo, PageSize, Position, Record};
 
-use crate::{Entry, Point, Result, fold};
+use crate::{Entry, Kind, Point, Result, fold};
 
 /// What an entry costs in memory beyond its bytes.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
@@ -48,15 +48,19 @@ struct Index {
     points: Vec<Point>,
     pages: FxHashMap<PageNo, Vec<(Position, Entry)>>,
     bytes: usize,
+    amended_pages: usize,
 }
 
 impl Records {
     pub fn memory_bytes(&self) -> usize {
         self.index.read().bytes
     }
-}
 
-impl Records {
+    /// How many of its pages begin with a difference. A checkpoint may have to rewrite each.
+    pub fn amended_pages(&self) -> usize {
+        self.index.read().amended_pages
+    }
+
     pub fn new(after: Point) -> Self {
         Self { after, index: RwLock::default() }
     }
@@ -74,7 +78,10 @@ impl Records {
         for change in changes {
             let (page, entry) = (change.page, Entry::from(change));
             index.bytes += entry.bytes.len() + ENTRY_OVERHEAD_BYTES;
-            index.pages.entry(page).or_insert_with(|| Vec::with_capacity(1)).push((point.position, entry));
+            let versions = index.pages.entry(page).or_insert_with(|| Vec::with_capacity(1));
+            let is_amended = versions.is_empty() && entry.kind != Kind::Image;
+            versions.push((point.position, entry));
+            index.amended_pages += usize::from(is_amended);
         }
     }
 

@@ -71,6 +71,8 @@ pub struct Backlog {
     pub checkpointed: Position,
     pub unuploaded_bytes: usize,
     pub memory_bytes: usize,
+    /// The size of the snapshot's pages that the newest span has changed in part.
+    pub amended_bytes: usize,
     /// The recorded head's chunks of records, and the size of its ledger, which every head repeats.
     pub chunks: usize,
     pub ledger_bytes: usize,
@@ -194,6 +196,7 @@ impl Timeline {
             uploaded: state.head.as_ref().map_or(Position(0), |head| head.reference.position),
             unuploaded_bytes: state.unuploaded_bytes,
             memory_bytes: closed.sum::<usize>() + state.open.memory_bytes() + state.unuploaded_memory_bytes,
+            amended_bytes: state.open.amended_pages() * self.shelf.page_size.bytes(),
             uploadable: state.uploadable(),
             checkpointed: state.start().position,
             chunks: root.map_or(0, |root| root.epoch.log.len()),

@@ -7,8 +7,11 @@ use tidewell_layer_writer::{Backlog, CHUNKS_MAX, Depth};
 use tidewell_wire::catalog::{Command, Premises};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 
-/// A database's records get a checkpoint once they take about this much memory.
+/// A checkpoint costs by the old pages that it touches, however little each has changed. So a database's records get one
+/// once they take about as much memory as those pages would, within these bounds. The upper one limits what another
+/// server has to replay if this one dies.
 const CHECKPOINT_BYTES: usize = 32 << 20;
+const CHECKPOINT_BYTES_MAX: usize = 112 << 20;
 /// A checkpoint of less than this is quick, and goes up with its records in one head.
 const BESIDE_FROM_BYTES: usize = 4 << 20;
 /// While log nodes are short of room, checkpoints free none of it, so they wait for this many chunks.
@@ -87,10 +90,11 @@ pub fn log_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -> bool 
 
 pub fn checkpoint_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -> bool {
     let pressed = now < demands.pressed_until;
+    let worthwhile = backlog.amended_bytes.clamp(CHECKPOINT_BYTES, CHECKPOINT_BYTES_MAX);
     backlog.checkpoint_waiting.is_some()
         || demands.memory_pressure && backlog.memory_bytes > 0
         || backlog.chunks >= if pressed { PRESSED_CHUNKS_MAX } else { CHUNKS_MAX }
-        || !pressed && backlog.memory_bytes >= about(CHECKPOINT_BYTES, demands)
+        || !pressed && backlog.memory_bytes >= about(worthwhile, demands)
 }
 
 /// How many bytes of records the next upload may take. A store that is slow to answer, and not short of bandwidth,
@@ -267,6 +271,18 @@ mod tests {
         assert_eq!(chore(Demands::default()), Chore::Checkpoint);
         assert_eq!(chore(pressed), Chore::Upload(Depth::Log));
         assert_eq!(chore(Demands { memory_pressure: true, ..pressed }), Chore::Checkpoint);
+    }
+
+    #[test]
+    fn records_that_are_scattered_over_many_pages_wait_longer_for_their_checkpoint() {
+        let is_due = |memory_bytes, amended_bytes, memory_pressure| {
+            let backlog = Backlog { memory_bytes, amended_bytes, ..backlog(4, 4) };
+            checkpoint_is_due(&backlog, &Demands { memory_pressure, ..Demands::default() }, NOW)
+        };
+        assert!(is_due(40 << 20, 1 << 20, false));
+        assert!(!is_due(40 << 20, 100 << 20, false));
+        assert!(is_due(40 << 20, 100 << 20, true));
+        assert!(is_due(CHECKPOINT_BYTES_MAX, 1 << 30, false));
     }
 
     #[test]
