@@ -30,7 +30,7 @@ pub use budget::process_memory_bytes;
 pub use config::Config;
 pub use database::Database;
 pub use ffi::{add_functions, crash};
-pub use files::{ChangedPage, Commit};
+pub use files::{ChangedPage, Commit, recycle_page};
 pub use memory::MemoryStorage;
 pub use pool::Spares;
 pub use prefetch::{

@@ -3,6 +3,7 @@
 mod database;
 pub(crate) mod header;
 mod scratch;
+mod spare_pages;
 mod spill;
 mod write_buffer;
 
@@ -10,6 +11,7 @@ use std::ffi::c_int;
 
 pub(crate) use database::{DatabaseFile, SchemaVersion};
 pub(crate) use scratch::ScratchFile;
+pub use spare_pages::recycle_page;
 pub use write_buffer::{ChangedPage, Commit};
 
 /// A failure is one of SQLite's result codes.

@@ -13,15 +13,21 @@ const FIRST_CAPACITY: usize = 64 << 10;
 /// A journal takes three writes for each page, two of them of four bytes. On disk they are gathered to this size.
 const TAIL_BYTES: usize = 60 << 10;
 
+/// Enough for that of a hot writer's commit. A file that outgrows the first goes straight to this, as doubling would copy it
+/// five times, into fresh memory each time.
+const SECOND_CAPACITY: usize = 2 << 20;
+
 thread_local! {
-    /// The buffer of the last small file that this thread closed, which is still in its core's cache.
-    static WARM: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+    /// Of each of those sizes, the last buffer that this thread closed, which is still in the processor's caches.
+    static WARM: [Cell<Vec<u8>>; 2] = const { [Cell::new(Vec::new()), Cell::new(Vec::new())] };
 }
 
 /// Never inlined, since a fiber may change threads between two calls.
 #[inline(never)]
-fn swap_warm(buffer: Vec<u8>) -> Vec<u8> {
-    WARM.try_with(|warm| warm.replace(buffer)).unwrap_or_default()
+fn swap_warm(capacity: usize, mut buffer: Vec<u8>) -> Vec<u8> {
+    buffer.clear();
+    let slot = [FIRST_CAPACITY, SECOND_CAPACITY].iter().position(|&size| size == capacity);
+    slot.and_then(|slot| WARM.try_with(|warm| warm[slot].replace(buffer)).ok()).unwrap_or_default()
 }
 
 pub(crate) struct ScratchFile {
@@ -40,7 +46,11 @@ impl ScratchFile {
     /// Gives `memory` room for `length`, or moves it to disk.
     fn make_room(&mut self, length: usize) -> Outcome {
         if length > self.memory.capacity() {
-            let capacity = length.next_power_of_two().max(FIRST_CAPACITY);
+            let capacity = if length <= FIRST_CAPACITY {
+                FIRST_CAPACITY
+            } else {
+                length.next_power_of_two().max(SECOND_CAPACITY)
+            };
             if length > self.reservation.budget.config.spill_from_bytes || !self.reservation.resize(capacity)
             {
                 let mut disk = SpillFile::new(&self.reservation.budget).map_err(|_| sys::SQLITE_FULL)?;
@@ -49,8 +59,10 @@ impl ScratchFile {
                 self.reservation.resize(0);
                 return Ok(());
             }
-            if self.memory.capacity() == 0 {
-                self.memory = swap_warm(Vec::new());
+            if capacity <= SECOND_CAPACITY {
+                let small = std::mem::replace(&mut self.memory, swap_warm(capacity, Vec::new()));
+                self.memory.extend_from_slice(&small);
+                swap_warm(small.capacity(), small);
             }
             self.memory.reserve_exact(capacity - self.memory.len());
         }
@@ -70,10 +82,7 @@ impl ScratchFile {
 
 impl Drop for ScratchFile {
     fn drop(&mut self) {
-        if self.memory.capacity() == FIRST_CAPACITY {
-            self.memory.clear();
-            swap_warm(std::mem::take(&mut self.memory));
-        }
+        swap_warm(self.memory.capacity(), std::mem::take(&mut self.memory));
     }
 }
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_core::{PageNo, Position};
 
+use super::spare_pages::copy_page;
 use super::spill::SpillFile;
 use crate::Snapshot;
 use crate::budget::{Budget, Reservation};
@@ -97,7 +98,7 @@ impl WriteBuffer {
         }
         match &mut self.disk {
             Some(disk) => disk.insert(page, image)?,
-            None => _ = self.memory.insert(page, Bytes::copy_from_slice(image)),
+            None => _ = self.memory.insert(page, copy_page(image)),
         }
         self.page_count = self.page_count.max(page);
         Ok(())

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tidewell_core::{PageNo, Position};
+use tidewell_engine::recycle_page;
 
 use super::cache::Budget;
 
@@ -80,7 +81,10 @@ impl Resident {
         let removed = match self.pages.entry(page) {
             Entry::Occupied(mut slot) => {
                 let referenced = slot.get().referenced;
-                slot.insert(Held { image, since, referenced }).image.len() + ENTRY_BYTES
+                let old = slot.insert(Held { image, since, referenced }).image;
+                let removed = old.len() + ENTRY_BYTES;
+                recycle_page(old);
+                removed
             }
             Entry::Vacant(slot) => {
                 slot.insert(Held { image, since, referenced: false });

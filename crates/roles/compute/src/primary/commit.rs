@@ -14,8 +14,9 @@ use tidewell_wire::compute::ComputeError;
 use super::Turn;
 use crate::failure;
 
-/// A larger transaction is encoded on another thread, so that this one can serve other databases.
-const INLINE_BYTES_MAX: u64 = 512 << 10;
+/// A larger transaction is encoded on another thread, so that this one can serve other databases. This much takes about a
+/// millisecond here, where its pages are in the processor's caches.
+const INLINE_BYTES_MAX: u64 = 2 << 20;
 /// A larger transaction goes to the store, however small its differences are, since its images can't all stay in
 /// memory.
 const IN_MEMORY_BYTES_MAX: u64 = 128 << 20;

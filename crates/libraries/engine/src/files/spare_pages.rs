@@ -1,0 +1,41 @@
+//! Buffers for written pages, made from the images that earlier commits have replaced.
+//!
+//! Those lie all over the heap, so the allocator would take its slow path for each, and then hand out memory that no
+//! processor cache holds. One that was just compared with its successor is still warm.
+
+use std::cell::RefCell;
+
+use bytes::{Bytes, BytesMut};
+
+/// For each thread. It is about one large commit's worth.
+const BYTES_MAX: usize = 2 << 20;
+
+thread_local! {
+    static SPARE: RefCell<Vec<BytesMut>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Takes an image that is no longer wanted. Neither function is inlined, since a fiber may change threads between two calls.
+#[inline(never)]
+pub fn recycle_page(image: Bytes) {
+    let Ok(buffer) = image.try_into_mut() else { return };
+    SPARE.with_borrow_mut(|spare| {
+        // All are of one size, which follows the databases that are being written.
+        if spare.last().is_some_and(|last| last.len() != buffer.len()) {
+            spare.clear();
+        }
+        if buffer.capacity() == buffer.len() && spare.len() * buffer.len() < BYTES_MAX {
+            spare.push(buffer);
+        }
+    });
+}
+
+#[inline(never)]
+pub(super) fn copy_page(image: &[u8]) -> Bytes {
+    match SPARE.with_borrow_mut(|spare| spare.pop_if(|last| last.len() == image.len())) {
+        Some(mut buffer) => {
+            buffer.copy_from_slice(image);
+            buffer.freeze()
+        }
+        None => Bytes::copy_from_slice(image),
+    }
+}
