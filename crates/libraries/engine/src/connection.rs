@@ -62,6 +62,10 @@ impl Prepared {
         self.lookups.as_ref().map(|lookups| lookups.whole_trees.clone()).unwrap_or_default()
     }
 
+    pub fn is_plain_insert(&self) -> bool {
+        self.lookups.as_ref().is_some_and(|lookups| lookups.is_plain_insert)
+    }
+
     pub fn is_one_row(&self) -> bool {
         self.lookups.as_ref().is_some_and(|lookups| lookups.is_one_row)
     }

@@ -18,6 +18,7 @@ const KEY_BYTES_MAX: usize = 512;
 /// These descend a tree on the statement's own account. Others go from an index's entry to its row.
 const SEEKS: [&str; 9] =
     ["SeekRowid", "SeekGE", "SeekGT", "SeekLE", "SeekLT", "NotExists", "Found", "Rewind", "Last"];
+const INSERT_SEARCHES: [&str; 5] = ["NoConflict", "IdxInsert", "Found", "NotFound", "NotExists"];
 /// With these, a program may read any number of rows.
 const LOOPS: [&str; 7] = ["Next", "Prev", "VNext", "Count", "Yield", "Gosub", "RowSetRead"];
 /// The common instructions that set the register in their second operand, and in their third.
@@ -43,6 +44,8 @@ pub(crate) struct Lookups {
     all: Vec<Lookup>,
     /// It reads one row by a unique key. Each of its pages is named by the one before, so a scout could only follow.
     pub is_one_row: bool,
+    /// It inserts one row, and its routes go into every tree that it searches.
+    pub is_plain_insert: bool,
     /// The roots of the trees that it will read from end to end, once it has begun.
     pub whole_trees: Vec<u32>,
 }
@@ -71,7 +74,13 @@ impl Lookups {
         let own = Program(all.chunk_by(|_, next| next.name != "Init").next().unwrap_or_default());
         let count = |names: &[&str]| all.iter().filter(|it| names.contains(&&*it.name)).count();
         let seeks = (0..own.0.len()).filter_map(|at| Some((at, own.ties(at)?))).take(4 * LOOKUPS_MAX);
+        let searches = (0..own.0.len()).filter(|&at| INSERT_SEARCHES.contains(&&*own.0[at].name));
+        let searches: Vec<_> = searches.take(LOOKUPS_MAX).collect();
         Self {
+            is_plain_insert: count(&LOOPS) + count(&["Program", "Delete", "IdxDelete", "VUpdate"]) == 0
+                && (1..LOOKUPS_MAX / 2).contains(&searches.len())
+                && !statement.is_readonly()
+                && searches.iter().all(|&at| own.lookup(at, Ties::Unknown).is_some()),
             all: seeks.filter_map(|(at, ties)| own.lookup(at, ties)).take(LOOKUPS_MAX).collect(),
             is_one_row: statement.is_readonly() && count(&SEEKS) == 1 && count(&LOOPS) == 0,
             whole_trees: (0..own.0.len()).filter_map(|at| own.whole_tree(at)).take(LOOKUPS_MAX).collect(),

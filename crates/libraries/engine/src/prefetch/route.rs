@@ -13,7 +13,7 @@ use tidewell_core::{PageNo, ReadClass};
 
 use super::interior::{INDEX_LEAF, Interior, read_varint};
 use super::record::{fields, key_parts};
-use super::{KeyPart, cached};
+use super::{KeyPart, cached, existing};
 use crate::Snapshot;
 
 /// Through an index and its table, at SQLite's greatest depth.
@@ -120,19 +120,67 @@ impl Routes {
     }
 }
 
+impl Routes {
+    /// Adds the first page that each descent lacks. An insert will balance a full leaf with two neighbours, so those count too.
+    pub fn missed_by_insert(mut self, snapshot: &dyn Snapshot, missed: &mut Vec<PageNo>) {
+        // An index is searched for a conflict, and then for the entry's place.
+        self.0.sort_by_key(|(root, _)| *root);
+        self.0.dedup_by_key(|(root, _)| *root);
+        for (mut at, descent) in self.0 {
+            let mut parent: Option<(Interior, usize)> = None;
+            for _ in 0..STEPS_MAX {
+                let Some(image) = cached(snapshot, at) else {
+                    missed.extend(existing(snapshot, at));
+                    break;
+                };
+                let Some(interior) = Interior::new(at, &image) else {
+                    if let Some((parent, index)) = parent.filter(|_| !descent.fits_in(&image)) {
+                        let first = index.saturating_sub(1).min(parent.child_count().saturating_sub(3));
+                        let neighbours =
+                            (first..first + 3).filter_map(|index| existing(snapshot, parent.child(index)?));
+                        missed.extend(neighbours.filter(|&page| snapshot.cached(page).is_none()));
+                    }
+                    break;
+                };
+                let index = descent.child_index(&interior, &image);
+                let Some((index, child)) = index.and_then(|index| Some((index, interior.child(index)?)))
+                else {
+                    break;
+                };
+                (at, parent) = (child, Some((interior, index)));
+            }
+        }
+    }
+}
+
 impl Descent {
+    /// False if this is an index's leaf whose free space is too little for an entry with the key.
+    fn fits_in(&self, leaf: &[u8]) -> bool {
+        const NUMBER_BYTES: usize = 8;
+        let short = |at: usize| usize::from(u16::from_be_bytes([leaf[at], leaf[at + 1]]));
+        let bytes = |(key, _): &(Key, Order)| match key {
+            Key::Integer(_) => NUMBER_BYTES,
+            Key::Text(bytes) | Key::Blob(bytes) => bytes.len() + 1,
+        };
+        let entry_bytes = self.key.iter().map(bytes).sum::<usize>() + 2 * NUMBER_BYTES;
+        leaf[0] != INDEX_LEAF || 8 + 2 * short(3) + entry_bytes <= short(5)
+    }
+
     /// The page after this one.
     fn step(&mut self, page: u32, image: &Bytes) -> Option<u32> {
         let Some(interior) = Interior::new(page, image) else { return self.leave_index(image) };
+        interior.child(self.child_index(&interior, image)?)
+    }
+
+    fn child_index(&self, interior: &Interior, image: &[u8]) -> Option<usize> {
         let cells = interior.child_count() - 1;
-        let index = match (interior.is_table(), &self.key[..]) {
+        match (interior.is_table(), &self.key[..]) {
             (true, [(Key::Integer(rowid), _)]) => {
                 search(cells, Ties::First, |cell| Some(read_varint(interior.key(cell)?)?.0.cmp(rowid)))
             }
             (true, _) => None,
             (false, _) => search(cells, self.ties, |cell| self.compare(record(interior.key(cell)?, image)?)),
-        };
-        interior.child(index?)
+        }
     }
 
     /// At an index's leaf, becomes the descent to its entry's row, and gives that table's root.

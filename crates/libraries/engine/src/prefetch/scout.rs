@@ -178,7 +178,11 @@ impl Scout<'_> {
         // The fiber's clock includes the earlier passes.
         let ends = fiber::cpu_time() + PASS_TIME_MAX;
         let seed = self.lookout.random.seed();
+        let (mut tried, mut by_routes) = (BTreeSet::new(), Vec::new());
         for (index, (text, stmt)) in statements.iter().enumerate() {
+            if !tried.insert(*text) && self.follow_insert(&**real, text, stmt, &mut by_routes) {
+                continue;
+            }
             let Some(sql) = sql::statements(text).next() else { continue };
             let kind = Kind::of(sql);
             if fiber::is_cancelled() || fiber::cpu_time() > ends {
@@ -189,8 +193,28 @@ impl Scout<'_> {
                 missed.extend(self.prefetch_for(real, trial));
             }
         }
+        self.lookout.usage.prefetch(&**real, self.predictor, by_routes.iter().map(|page| page.0));
+        missed.extend(by_routes);
         self.was_cut_short = fiber::is_cancelled();
         missed
+    }
+
+    /// A plain insert that has been tried with other values needs only the pages that these lead to, and its routes find
+    /// those in a tenth of a trial's time. False if it is no such statement.
+    fn follow_insert(
+        &mut self,
+        real: &dyn Snapshot,
+        text: &str,
+        stmt: &Stmt,
+        missed: &mut Vec<PageNo>,
+    ) -> bool {
+        let Some(mut prepared) = self.rig.connection.take_cached(text) else { return false };
+        let is_plain = prepared.is_plain_insert();
+        if is_plain {
+            prepared.routes(&self.rig.connection, text, stmt).missed_by_insert(real, missed);
+        }
+        self.rig.connection.put_back(prepared);
+        is_plain
     }
 
     fn prefetch_for(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>) -> Vec<PageNo> {

@@ -1,6 +1,7 @@
 //! The engine through its public interface, on a host in memory.
 
 mod alter_column;
+mod batches;
 mod cold;
 mod concurrent;
 mod data_version;
