@@ -21,8 +21,9 @@ const CACHED_STATEMENTS_MAX: usize = 32;
 const CACHED_SQL_BYTES_MAX: usize = 4096;
 /// What an idle connection may keep of SQLite's page cache. The host's shared cache has the pages anyway.
 const IDLE_PAGE_CACHE_BYTES_MAX: usize = 128 << 10;
-/// The same for one that is in such demand that copying its pages back would take much of its time.
-const BUSY_PAGE_CACHE_BYTES_MAX: usize = 1 << 20;
+/// The same for one that is in such demand that copying its pages back would take much of its time. It is
+/// all that SQLite holds by default.
+const BUSY_PAGE_CACHE_BYTES_MAX: usize = 9 << 18;
 
 pub(crate) struct Connection {
     /// Absent only while dropping.

@@ -43,6 +43,8 @@ pub(crate) struct DatabaseFile {
     pub report: Report,
     /// How many commits the stream that has the connection has made, on any connection.
     pub own_commits: u64,
+    /// The size of the last commit's pages.
+    pub committed_bytes: u64,
     /// Why a call failed, where SQLite's result code can't say.
     pub failure: Option<Error>,
     /// Absent on the scout's own connection.
@@ -100,6 +102,7 @@ impl DatabaseFile {
             access: Access::ReadOnly,
             report: Report::default(),
             own_commits: 0,
+            committed_bytes: 0,
             failure: None,
             lookout: None,
             needs_no_scout: false,
@@ -403,6 +406,7 @@ impl DatabaseFile {
             }
             let cookie = header::schema_cookie(&first_page.map_or_else(|| self.stored_page(1), Ok)?);
             let lock = self.write_lock.take().ok_or_else(crate::session::stale)?;
+            self.committed_bytes = commit.bytes();
             let published = fiber::block_on(lock.commit(commit))??;
             let (position, epoch) = (published.position(), published.epoch());
             self.schema = Some((SchemaVersion { epoch, cookie: Some(cookie) }, position));
