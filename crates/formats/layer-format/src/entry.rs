@@ -11,7 +11,8 @@ use tidewell_core::{Content, FormatError, PageChange, PageNo, PageSize, checksum
 
 use crate::{Error, Result};
 
-const PACK_FROM_BYTES: usize = 192;
+/// Building its tables takes zstd several microseconds, however few the bytes.
+const PACK_FROM_BYTES: usize = 384;
 const MALFORMED: FormatError = FormatError::Malformed("page entry");
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

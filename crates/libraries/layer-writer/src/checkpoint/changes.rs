@@ -52,7 +52,8 @@ impl Changes {
                     if sources.iter().any(|&source| source != page) {
                         borrowers.push((page, sources));
                     }
-                    entries.push((page, entry.pack()));
+                    // A difference is read again, and may be merged at once, so it waits until its block is built.
+                    entries.push((page, if entry.kind == Kind::Image { entry.pack() } else { entry }));
                 }
                 Ok((entries, links, borrowers))
             })

@@ -85,26 +85,27 @@ impl Job {
         let mut top: BTreeMap<_, _> = self.traffic.left.iter().map(|&page| (page, Entry::GONE)).collect();
         for &page in self.traffic.changed.iter().chain(&self.traffic.arrived) {
             let entry = match inputs.strangers.get(&page) {
-                Some(image) => Some(image.clone().pack()),
+                Some(image) => Some(image.clone()),
                 None => checkpoint.changes.entry(page)?,
             };
             top.insert(page, entry.expect("a page that didn't move has changed"));
         }
-        let entries = if layers.is_empty() && !self.kept.is_empty() {
-            top
-        } else {
-            layers.push(top);
-            let mut entries = flatten(&layers, self.kept.is_empty(), checkpoint.base.size())?;
-            // Only what the merge itself has made is compressed here. The rest has had its chance.
-            for (page, entry) in &mut entries {
-                let newest = layers.iter().rev().find_map(|layer| layer.get(page));
-                if newest.is_none_or(|newest| newest.bytes.as_ptr() != entry.bytes.as_ptr()) {
-                    *entry = entry.clone().pack();
-                }
-            }
-            entries
+        let is_whole = self.kept.is_empty();
+        layers.push(top);
+        let mut entries = match &layers[..] {
+            [only] if !is_whole => only.clone(),
+            layers => flatten(layers, is_whole, checkpoint.base.size())?,
         };
-        if self.kept.is_empty() && entries.len() != self.members {
+        for (page, entry) in &mut entries {
+            // What was stored as it is, and an image among the changes, has had its chance to be compressed.
+            let is_stored = |layer: &BTreeMap<_, Entry>| {
+                layer.get(page).is_some_and(|it| it.bytes.as_ptr() == entry.bytes.as_ptr())
+            };
+            if !(checkpoint.changes.is_image(*page) || layers[..layers.len() - 1].iter().any(is_stored)) {
+                *entry = entry.clone().pack();
+            }
+        }
+        if is_whole && entries.len() != self.members {
             return Err(Error::damaged(
                 format_args!("group {}", self.group.0),
                 "it has gained or lost pages",
