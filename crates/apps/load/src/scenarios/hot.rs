@@ -1,6 +1,7 @@
 //! What hot writers cost for each MB of rows: from a cold start, at a steady 2 MB/s, and flat out.
 //!
-//! A period whose costs are counted starts and ends with a suspend, so it pays for all its own uploads and no others.
+//! Costs are counted after a warm-up, so the uploads that a period puts off are balanced by those that it inherits. They are
+//! given again with the final suspend, which pays for both and for settling the database.
 
 use std::{
     sync::{
@@ -44,7 +45,7 @@ pub struct Options {
     #[arg(long, value_enum, default_value = "inserts")]
     rows: Rows,
     /// How many databases are each sent 2 MB/s
-    #[arg(long, default_value_t = 2, value_parser = positive())]
+    #[arg(long, default_value_t = 4, value_parser = positive())]
     databases: u64,
     /// The size of each at the start, but for blobs
     #[arg(long, default_value_t = 1024, value_parser = positive())]
@@ -56,7 +57,7 @@ pub struct Options {
     #[arg(long, default_value_t = 1, value_parser = positive())]
     rows_a_statement: u64,
     /// Seconds from the cold start until costs are counted
-    #[arg(long, default_value = "40", value_parser = seconds)]
+    #[arg(long, default_value = "60", value_parser = seconds)]
     warm_up: Duration,
     #[arg(long, default_value = "180", value_parser = seconds)]
     seconds: Duration,
@@ -175,8 +176,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     };
     let steady = async |length, names: [&str; 2]| {
         let waits = &names.map(|name| report.waits(name));
-        try_join_all(writers.iter().map(|writer| writer.steady(bench, length, waits))).await?;
-        suspend(false).await
+        try_join_all(writers.iter().map(|writer| writer.steady(bench, length, waits))).await.map(drop)
     };
     let take_bytes = || writers.iter().map(|it| it.written_bytes.swap(0, Relaxed)).sum::<u64>() as f64;
     let counters = async || {
@@ -201,6 +201,11 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     report.figure("bytes per byte of rows", "downloaded", used.bytes_out / bytes);
     report.figure("per MB of rows", "PUTs", used.put / mb);
     report.figure("per MB of rows", "pages that computes fetched", (after.3 - before.3) / mb);
+
+    suspend(false).await?;
+    let settled = counters().await?;
+    report.figure("with the final suspend", "CPU ms per MB", settled.0.since(&before.0).total() * 1e3 / mb);
+    report.figure("with the final suspend", "uploaded per byte", settled.1.since(before.1).bytes_in / bytes);
 
     let first = &writers[0];
     if !options.flat_out.is_zero() {
