@@ -21,9 +21,10 @@ const CACHED_STATEMENTS_MAX: usize = 32;
 const CACHED_SQL_BYTES_MAX: usize = 4096;
 /// What an idle connection may keep of SQLite's page cache. The host's shared cache has the pages anyway.
 const IDLE_PAGE_CACHE_BYTES_MAX: usize = 128 << 10;
-/// The same for one that is in such demand that copying its pages back would take much of its time. It is
-/// all that SQLite holds by default.
-const BUSY_PAGE_CACHE_BYTES_MAX: usize = 9 << 18;
+/// The same for one that is in such demand that copying its pages back would take much of its time.
+const BUSY_PAGE_CACHE_BYTES_MAX: usize = 1 << 20;
+/// And for one that makes one large commit after another: all that SQLite holds by default.
+const STEADY_PAGE_CACHE_BYTES_MAX: usize = 9 << 18;
 
 pub(crate) struct Connection {
     /// Absent only while dropping.
@@ -36,6 +37,8 @@ pub(crate) struct Connection {
     settings: BTreeMap<String, i64>,
     /// It was borrowed again almost as soon as it was last given back.
     pub is_in_demand: bool,
+    /// It was borrowed soon after it had made a large commit.
+    pub follows_large_commit: bool,
     /// Absent if it may know more of its database than these pages say, and so can't serve another.
     source: Option<Source>,
     /// What SQLite holds for it, which moves with it from one budget to another.
@@ -86,6 +89,7 @@ impl Connection {
             plans: Plans::default(),
             settings: BTreeMap::new(),
             is_in_demand: false,
+            follows_large_commit: false,
             source: None,
             sqlite_bytes: Cell::new(0),
         };
@@ -370,7 +374,12 @@ impl Connection {
 
     /// Readies the connection to wait for another stream. False if no other may have it.
     pub fn retire(&mut self) -> bool {
-        let bytes_max = if self.is_in_demand { BUSY_PAGE_CACHE_BYTES_MAX } else { IDLE_PAGE_CACHE_BYTES_MAX };
+        let bytes_max = match (self.follows_large_commit && self.file().made_large_commit, self.is_in_demand)
+        {
+            (true, _) => STEADY_PAGE_CACHE_BYTES_MAX,
+            (false, true) => BUSY_PAGE_CACHE_BYTES_MAX,
+            (false, false) => IDLE_PAGE_CACHE_BYTES_MAX,
+        };
         if self.handle().page_cache_bytes() > bytes_max {
             self.handle().empty_page_cache();
         }

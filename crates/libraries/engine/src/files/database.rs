@@ -34,6 +34,7 @@ const SCAN_PAGES: usize = 512;
 /// At this miss a writer calls the scout, however quickly its pages come. One call for many pages is far cheaper than one
 /// for each, and a transaction that has missed so many usually has more to come.
 const MISSES_FOR_A_SCOUT: u32 = 6;
+const LARGE_COMMIT_BYTES: u64 = 256 << 10;
 
 pub(crate) struct DatabaseFile {
     storage: Arc<dyn Storage>,
@@ -43,8 +44,8 @@ pub(crate) struct DatabaseFile {
     pub report: Report,
     /// How many commits the stream that has the connection has made, on any connection.
     pub own_commits: u64,
-    /// The size of the last commit's pages.
-    pub committed_bytes: u64,
+    /// Whether its last commit had too many pages for an idle connection to keep.
+    pub made_large_commit: bool,
     /// Why a call failed, where SQLite's result code can't say.
     pub failure: Option<Error>,
     /// Absent on the scout's own connection.
@@ -102,7 +103,7 @@ impl DatabaseFile {
             access: Access::ReadOnly,
             report: Report::default(),
             own_commits: 0,
-            committed_bytes: 0,
+            made_large_commit: false,
             failure: None,
             lookout: None,
             needs_no_scout: false,
@@ -406,7 +407,7 @@ impl DatabaseFile {
             }
             let cookie = header::schema_cookie(&first_page.map_or_else(|| self.stored_page(1), Ok)?);
             let lock = self.write_lock.take().ok_or_else(crate::session::stale)?;
-            self.committed_bytes = commit.bytes();
+            self.made_large_commit = commit.bytes() >= LARGE_COMMIT_BYTES;
             let published = fiber::block_on(lock.commit(commit))??;
             let (position, epoch) = (published.position(), published.epoch());
             self.schema = Some((SchemaVersion { epoch, cookie: Some(cookie) }, position));

@@ -32,9 +32,8 @@ const IDLE_CONNECTIONS_MAX: usize = 512;
 /// Connections beyond the first are closed once they have gone unused for this long.
 const IDLE_FOR: Duration = Duration::from_secs(2);
 const IN_DEMAND_WITHIN: Duration = Duration::from_millis(1);
-/// The same, after a commit of this many bytes. Such a writer would free and allocate hundreds of pages each time.
-const LARGE_COMMIT_BYTES: u64 = 256 << 10;
-const LARGE_IN_DEMAND_WITHIN: Duration = Duration::from_millis(250);
+/// A connection that makes large commits this often would free and allocate hundreds of pages for each.
+const STEADY_WITHIN: Duration = Duration::from_millis(250);
 /// A new connection with less takes under a millisecond to open, and a thousand of them fit in a database's memory.
 const LARGE_BYTES: usize = 512 << 10;
 const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -95,9 +94,10 @@ impl Pool {
 
     fn take_idle(&self) -> Option<Connection> {
         let (since, mut connection) = self.idle.lock().pop_back()?;
-        let was_large = std::mem::take(&mut connection.file().committed_bytes) >= LARGE_COMMIT_BYTES;
-        connection.is_in_demand =
-            since.elapsed() < if was_large { LARGE_IN_DEMAND_WITHIN } else { IN_DEMAND_WITHIN };
+        let idled = since.elapsed();
+        connection.is_in_demand = idled < IN_DEMAND_WITHIN;
+        let was_large = std::mem::take(&mut connection.file().made_large_commit);
+        connection.follows_large_commit = was_large && idled < STEADY_WITHIN;
         Some(connection)
     }
 
