@@ -83,8 +83,11 @@ impl Checkpoint {
     /// Reads the owners of the chains that may have to move, and then those chains.
     async fn read_chains(self: &Arc<Self>, mut layout: Layout, mut known: Known) -> Result<(Layout, Known)> {
         let mut pages;
-        let owners: [Choice; 3] =
-            [|_, layout, _| Ok(layout.moved_owners().collect()), Self::owners_at_hand, Self::likely_owners];
+        let owners: [Choice; 3] = [
+            |_, layout, links| Ok(layout.moved_owners(links).collect()),
+            Self::owners_at_hand,
+            Self::likely_owners,
+        ];
         for choice in owners {
             (layout, known, pages) = self.choose(layout, known, choice).await?;
             self.read(&mut known, pages).await?;

@@ -59,11 +59,13 @@ impl<'a> Walker<'a> {
 
 impl Layout {
     /// The leaves that have changed group, and may have chains to take along.
-    pub fn moved_owners(&self) -> impl Iterator<Item = PageNo> {
+    pub fn moved_owners(&self, links: &Links) -> impl Iterator<Item = PageNo> {
+        // A leaf can have gained a chain only if some overflow page has changed.
+        let may_have_gained = !links.next.is_empty() || !self.overflow_changed.is_empty();
         let moved = self.moves().filter(|(_, from, to)| from.is_some() && to.is_some() && from != to);
-        moved
-            .map(|(page, ..)| page)
-            .filter(|&page| self.touched.contains(page) || self.before.role(page) == Role::Owner)
+        moved.map(|(page, ..)| page).filter(move |&page| {
+            may_have_gained && self.touched.contains(page) || self.before.role(page) == Role::Owner
+        })
     }
 
     /// The changed pages that may start a chain whose owner hasn't been read.
