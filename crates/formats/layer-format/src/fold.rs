@@ -3,6 +3,7 @@
 //! A difference copies from pages as they were beneath its layer. So each range of the page is followed down, from page
 //! to page, until it meets literal bytes or leaves the lowest layer. Only layers that still have a say in the page are read.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
@@ -14,7 +15,9 @@ use tidewell_core::{FormatError, PageNo, PageSize};
 use crate::{Block, Entry, Error, Kind, Result};
 
 /// An entry, with its layer's level. Higher layers have higher levels.
-type Found = Option<(u64, Entry)>;
+type Found<'a> = Option<(u64, Cow<'a, Entry>)>;
+/// An entry by its level and its page, with the gaps that lead to it.
+type Waiting<'a> = ((u64, PageNo), (Cow<'a, Entry>, Vec<Gap>));
 
 /// A range of the page that is still to be filled, from this offset of some page.
 #[derive(Clone, Copy)]
@@ -25,16 +28,16 @@ struct Gap {
 }
 
 /// A page, while its ranges are being followed.
-struct Draft {
+struct Draft<'a> {
     size: PageSize,
     bytes: Vec<u8>,
     /// By the level and the page of the entry that they lead to. The highest is opened first, so each is opened once.
-    waiting: BTreeMap<(u64, PageNo), (Entry, Vec<Gap>)>,
+    waiting: BTreeMap<(u64, PageNo), (Cow<'a, Entry>, Vec<Gap>)>,
     /// Those that have left the lowest layer.
     left: Vec<(PageNo, Gap)>,
 }
 
-impl Draft {
+impl<'a> Draft<'a> {
     /// Fills gaps from one entry of `page`. Moves those that go on in the same page to `onward`, and gives the others.
     fn follow(
         &mut self,
@@ -42,14 +45,16 @@ impl Draft {
         gaps: &[Gap],
         onward: &mut Vec<Gap>,
     ) -> Result<Vec<(PageNo, Gap)>, FormatError> {
-        let (plain, mut elsewhere) = (entry.plain(self.size)?, Vec::new());
+        let expanded =
+            (entry.packed || entry.kind == Kind::Ranges).then(|| entry.plain(self.size)).transpose()?;
+        let (plain, mut elsewhere) = (&expanded.as_ref().unwrap_or(&entry.bytes)[..], Vec::new());
         let mut pieces = Vec::with_capacity(16 + plain.len() / 16);
         match entry.kind {
             Kind::Gone => return Err(FormatError::Malformed("difference, whose source has left its group,")),
             Kind::Image if plain.len() != self.size.bytes() => return Err(FormatError::Length("page image")),
-            Kind::Image => pieces.push(Piece { start: 0, end: plain.len(), origin: Origin::Literal(&plain) }),
+            Kind::Image => pieces.push(Piece { start: 0, end: plain.len(), origin: Origin::Literal(plain) }),
             Kind::Ranges | Kind::Diff => {
-                Pieces::new(&plain, page, self.size.bytes())
+                Pieces::new(plain, page, self.size.bytes())
                     .try_for_each(|piece| piece.map(|it| pieces.push(it)))?;
             }
         }
@@ -77,7 +82,7 @@ impl Draft {
         Ok(elsewhere)
     }
 
-    fn lead_to(&mut self, page: PageNo, found: Found, gaps: impl Iterator<Item = Gap>) {
+    fn lead_to(&mut self, page: PageNo, found: Found<'a>, gaps: impl Iterator<Item = Gap>) {
         match found {
             Some((level, entry)) => {
                 self.waiting.entry((level, page)).or_insert((entry, Vec::new())).1.extend(gaps)
@@ -89,8 +94,8 @@ impl Draft {
     /// Follows the gaps that lead to an entry, and on down that page's own entries while no other is higher.
     fn descend(
         &mut self,
-        ((mut level, page), (mut entry, mut gaps)): ((u64, PageNo), (Entry, Vec<Gap>)),
-        newest: &impl Fn(PageNo, u64) -> Result<Found, FormatError>,
+        ((mut level, page), (mut entry, mut gaps)): Waiting<'a>,
+        newest: &impl Fn(PageNo, u64) -> Result<Found<'a>, FormatError>,
     ) -> Result<(), FormatError> {
         let mut onward = Vec::new();
         loop {
@@ -142,16 +147,16 @@ impl Draft {
 
 /// One entry with the effect on a page of all the layers below a level, or `None` if none has the page. If it is a
 /// difference, it is from what lies beneath them all. `newest` gives a page's highest entry below a level.
-pub fn fold(
+pub fn fold<'a>(
     page: PageNo,
     below: u64,
     size: PageSize,
-    newest: impl Fn(PageNo, u64) -> Result<Found, FormatError>,
+    newest: impl Fn(PageNo, u64) -> Result<Found<'a>, FormatError>,
 ) -> Result<Option<Entry>> {
     let run = || {
         let Some((level, top)) = newest(page, below)? else { return Ok(None) };
         if matches!(top.kind, Kind::Image | Kind::Gone) {
-            return Ok(Some(top));
+            return Ok(Some(top.into_owned()));
         }
         let (checksum, whole) = (top.checksum, Gap { start: 0, end: size.bytes() as u32, offset: 0 });
         let mut draft =
@@ -167,7 +172,7 @@ pub fn fold(
 }
 
 /// A page's entry in the highest of the first `below` layers that has one.
-fn highest<L>(layers: &[L], below: u64, get: impl Fn(&L) -> Option<Entry>) -> Found {
+fn highest<'a, L>(layers: &'a [L], below: u64, get: impl Fn(&'a L) -> Option<Cow<'a, Entry>>) -> Found<'a> {
     layers[..below as usize]
         .iter()
         .enumerate()
@@ -177,7 +182,7 @@ fn highest<L>(layers: &[L], below: u64, get: impl Fn(&L) -> Option<Entry>) -> Fo
 
 /// A page's image, if it is in the group whose whole stack this is.
 pub fn find_in(stack: &[impl Deref<Target = Block>], page: PageNo, size: PageSize) -> Result<Option<Entry>> {
-    let newest = |page, below| Ok(highest(stack, below, |block| block.get(page)));
+    let newest = |page, below| Ok(highest(stack, below, |block| block.get(page).map(Cow::Owned)));
     Ok(fold(page, stack.len() as u64, size, newest)?.filter(|entry| entry.kind != Kind::Gone))
 }
 
@@ -190,11 +195,11 @@ pub fn flatten(
     let top = layers.len() as u64;
     // Neighbours copy from the same pages, which are expanded only once.
     let expanded = RefCell::new(FxHashMap::default());
-    let newest = |page, below| match highest(layers, below, |layer| layer.get(&page).cloned()) {
+    let newest = |page, below| match highest(layers, below, |layer| layer.get(&page).map(Cow::Borrowed)) {
         Some((level, entry)) if below < top && entry.packed => {
             let mut expanded = expanded.borrow_mut();
             let entry = expanded.entry((level, page)).or_insert_with(|| entry.expanded(size));
-            Ok(Some((level, entry.clone()?)))
+            Ok(Some((level, Cow::Owned(entry.clone()?))))
         }
         found => Ok(found),
     };

@@ -1,5 +1,7 @@
 //! Log records after a snapshot: stored as they came, and indexed in memory by page.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
@@ -108,7 +110,7 @@ impl Records {
         let newest = |page, below: u64| {
             let versions = index.pages.get(&page).map_or(&[][..], Vec::as_slice);
             let seen = &versions[..versions.partition_point(|(position, _)| position.0 < below)];
-            Ok(seen.last().map(|(position, entry)| (position.0, entry.clone())))
+            Ok(seen.last().map(|(position, entry)| (position.0, Cow::Borrowed(entry))))
         };
         fold(page, at.0 + 1, size, newest)
     }

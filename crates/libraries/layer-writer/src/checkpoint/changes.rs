@@ -1,9 +1,9 @@
 //! What a checkpoint folds in: one entry for each changed page, from records or from a spool.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use tidewell_core::{PageNo, PageSize, TreeShape};
 use tidewell_layer_format::{Entry, Error, Kind, Point, Records, Result};
 use tidewell_layer_reader::blocking;
@@ -21,11 +21,13 @@ pub(crate) enum Changes {
 
 #[derive(Default)]
 pub(crate) struct Folded {
-    pub entries: BTreeMap<PageNo, Entry>,
+    /// Ascending.
+    pages: Vec<PageNo>,
+    pub entries: FxHashMap<PageNo, Entry>,
     /// Of the images among them.
     links: Links,
     /// Each page whose difference *borrows*, which is to copy from another page, with all its sources.
-    borrowers: BTreeMap<PageNo, Vec<PageNo>>,
+    borrowers: FxHashMap<PageNo, Vec<PageNo>>,
 }
 
 impl Changes {
@@ -65,7 +67,7 @@ impl Changes {
             folded.links.extend(links);
             folded.borrowers.extend(borrowers);
         }
-        Ok(Self::Memory(Folded { entries: entries.into_iter().collect(), ..folded }))
+        Ok(Self::Memory(Folded { pages, entries: entries.into_iter().collect(), ..folded }))
     }
 
     /// The links of the changed images. A spool gives its own up, so this is asked once.
@@ -79,7 +81,7 @@ impl Changes {
     /// Ascending.
     pub fn pages(&self) -> Vec<PageNo> {
         match self {
-            Self::Memory(Folded { entries, .. }) => entries.keys().copied().collect(),
+            Self::Memory(folded) => folded.pages.clone(),
             Self::Spool(spool) => spool.pages(),
         }
     }
@@ -107,8 +109,8 @@ impl Changes {
         }
     }
 
-    pub fn borrowers(&self) -> &BTreeMap<PageNo, Vec<PageNo>> {
-        static NONE: BTreeMap<PageNo, Vec<PageNo>> = BTreeMap::new();
+    pub fn borrowers(&self) -> &FxHashMap<PageNo, Vec<PageNo>> {
+        static NONE: FxHashMap<PageNo, Vec<PageNo>> = FxHashMap::with_hasher(FxBuildHasher);
         if let Self::Memory(folded) = self { &folded.borrowers } else { &NONE }
     }
 

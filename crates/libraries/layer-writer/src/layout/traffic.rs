@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashMap;
 use tidewell_core::PageNo;
 use tidewell_layer_format::GroupKey;
 
@@ -61,7 +62,7 @@ impl Layout {
         &self,
         heirs: &Heirs,
         is_image: impl Fn(PageNo) -> bool,
-        borrowers: &BTreeMap<PageNo, Vec<PageNo>>,
+        borrowers: &FxHashMap<PageNo, Vec<PageNo>>,
     ) -> BTreeMap<GroupKey, Traffic> {
         let mut traffic = BTreeMap::<_, Traffic>::new();
         for (page, from, to) in self.moves() {
