@@ -55,16 +55,16 @@ impl PageChange {
     /// Describes the new images of a transaction's pages, each of which comes with its old one if that is known. Leaves
     /// out those that haven't changed.
     pub fn between<'a>(pages: impl IntoIterator<Item = (PageNo, Option<&'a [u8]>, &'a Bytes)>) -> Vec<Self> {
-        // Each checksum is taken as its page is compared, so that the page is fetched from memory once.
-        let mut images = Vec::new();
-        let differences = diff::between(pages.into_iter().map(|(page, old, new)| {
-            images.push((page, new, checksum(new)));
+        let pages = pages.into_iter();
+        let mut images = Vec::with_capacity(pages.size_hint().0);
+        let differences = diff::between(pages.map(|(page, old, new)| {
+            images.push((page, new));
             (page, old, &new[..])
         }));
-        let change = |((page, new, checksum), steps): ((_, &Bytes, _), Option<Vec<u8>>)| {
+        let change = |((page, new), (checksum, steps)): ((_, &Bytes), (_, Option<Bytes>))| {
             let content = match steps {
                 Some(steps) if steps.is_empty() => return None,
-                Some(steps) => Content::Diff(steps.into()),
+                Some(steps) => Content::Diff(steps),
                 None => Content::Image(new.clone()),
             };
             Some(Self { page, checksum, content })

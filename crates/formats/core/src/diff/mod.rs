@@ -47,7 +47,12 @@ pub struct Writer {
 
 impl Writer {
     pub fn new(page: PageNo) -> Self {
-        Self { page, source: page, at: 0, steps: Vec::new() }
+        Self::after(page, Vec::new())
+    }
+
+    /// Appends to a buffer, which [`Self::finish`] gives back.
+    pub fn after(page: PageNo, steps: Vec<u8>) -> Self {
+        Self { page, source: page, at: 0, steps }
     }
 
     #[inline]
@@ -65,7 +70,7 @@ impl Writer {
         if start == end || origin == Origin::Copy(self.page, start) {
             return;
         }
-        self.steps.reserve(64 + if let Origin::Literal(bytes) = origin { bytes.len() } else { 0 });
+        self.steps.reserve(32 + if let Origin::Literal(bytes) = origin { bytes.len() } else { 0 });
         if start > self.at {
             self.varint(((start - self.at) as u64) << 2 | KEEP);
         }

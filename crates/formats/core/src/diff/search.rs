@@ -5,8 +5,10 @@
 //! pages. A lost range is taken only once. That keeps to what has really moved, and no page comes to depend on
 //! another merely because they hold similar text.
 
+use bytes::Bytes;
+
 use super::{Origin, Piece, Writer};
-use crate::PageNo;
+use crate::{PageNo, checksum};
 
 /// Pages are compared a word at a time. An unchanged word ends a range, since it outweighs a step.
 const WORD: usize = 8;
@@ -19,44 +21,61 @@ const SHIFTED_BYTES_MIN: usize = 2 * WORD;
 const WINDOW: usize = 16;
 /// Beyond this, a transaction's pages lend nothing, so that the index stays quick.
 const LENDERS_BYTES_MAX: usize = 16 << 20;
+/// For each page, to size the buffer.
+const STEPS_BYTES_GUESS: usize = 192;
 /// After each so many misses in a row the search takes longer steps, as fresh bytes are likely to follow.
 const MISSES_A_GEAR: usize = 64;
 
-/// For each page, with its old image if that is known and its new one, a difference that is worth having. It is empty if
-/// nothing changed. The pages are all of one size.
+/// For each page, with its old image if that is known and its new one: the new one's checksum, and a difference if one is
+/// worth having. That is empty if nothing changed. The pages are all of one size.
 pub fn between<'a>(
     pages: impl Iterator<Item = (PageNo, Option<&'a [u8]>, &'a [u8])>,
-) -> Vec<Option<Vec<u8>>> {
-    let (mut differences, mut lenders) = (Vec::with_capacity(pages.size_hint().0), Vec::new());
+) -> Vec<(u32, Option<Bytes>)> {
+    // All the differences share one buffer.
+    let mut steps = Vec::with_capacity(pages.size_hint().0 * STEPS_BYTES_GUESS);
+    let (mut found, mut lenders) = (Vec::with_capacity(pages.size_hint().0), Vec::new());
     let (mut much_changed, mut page_bytes) = (Vec::new(), 0);
     for (page, old, new) in pages {
         page_bytes = new.len();
         assert!(old.is_none_or(|old| old.len() == page_bytes
             && page_bytes.is_power_of_two()
             && page_bytes >= STRIDE));
-        let (steps, changed_bytes) = old.map(|old| in_place(page, old, new)).unzip();
-        if changed_bytes.is_none_or(|bytes| bytes > new.len() / 16) {
-            much_changed.push((differences.len(), page, old, new));
-            let has_room = lenders.len() * new.len() < LENDERS_BYTES_MAX;
+        let (start, mut writer) = (steps.len(), Writer::after(page, steps));
+        let changed_bytes = old.map(|old| in_place(&mut writer, old, new));
+        steps = writer.finish();
+        if changed_bytes.is_none_or(|bytes| bytes > page_bytes / 16) {
+            much_changed.push((found.len(), page, old, new));
+            let has_room = lenders.len() * page_bytes < LENDERS_BYTES_MAX;
             lenders.extend(old.filter(|_| has_room).map(|old| (page, old, new)));
         }
-        differences.push(steps);
+        let range =
+            Some(start..steps.len()).filter(|range| old.is_some() && range.len() < page_bytes * 3 / 4);
+        steps.truncate(range.as_ref().map_or(start, |range| range.end));
+        // Now, while the page is in the processor's cache.
+        found.push((checksum(new), range));
     }
     if let Some(mut lost) = Lost::index(lenders) {
         for (index, page, old, new) in much_changed {
-            let best = &mut differences[index];
+            let best = &mut found[index].1;
             // A difference that needs other pages is dearer to read, so it has to save more than a little.
-            let bytes_max = best.as_ref().map_or(new.len() / 2, |it| it.len().saturating_sub(new.len() / 32));
-            if bytes_max > 0
-                && let steps = lost.find_in(page, old, new)
-                && steps.len() < bytes_max
-            {
-                *best = Some(steps);
+            let bytes_max = match best {
+                Some(range) => range.len().saturating_sub(page_bytes / 32),
+                None => page_bytes * if old.is_some() { 3 } else { 2 } / 4,
+            };
+            if bytes_max > 0 {
+                let (start, mut writer) = (steps.len(), Writer::after(page, steps));
+                lost.find_in(&mut writer, old, new);
+                steps = writer.finish();
+                if steps.len() - start < bytes_max {
+                    *best = Some(start..steps.len())
+                } else {
+                    steps.truncate(start)
+                }
             }
         }
     }
-    differences.iter_mut().for_each(|steps| drop(steps.take_if(|steps| steps.len() >= page_bytes * 3 / 4)));
-    differences
+    let steps = Bytes::from(steps);
+    found.into_iter().map(|(checksum, range)| (checksum, range.map(|range| steps.slice(range)))).collect()
 }
 
 #[inline]
@@ -67,11 +86,19 @@ fn word(bytes: &[u8], at: usize) -> u64 {
 /// How many bytes the two start with in common.
 #[inline]
 fn common_prefix(a: &[u8], b: &[u8]) -> usize {
-    // With no early exit this compiles to a few vector instructions, where `==` would be a call.
-    let same =
-        |(a, b): &(&[u8; STRIDE], &[u8; STRIDE])| a.iter().zip(*b).fold(0, |any, (a, b)| any | (a ^ b)) == 0;
-    let mut at = a.as_chunks().0.iter().zip(b.as_chunks().0).take_while(same).count() * STRIDE;
-    while at + WORD <= a.len().min(b.len()) {
+    let (length, mut at) = (a.len().min(b.len()), 0);
+    while let (Some(a), Some(b)) = (a[at..].first_chunk::<STRIDE>(), b[at..].first_chunk::<STRIDE>()) {
+        // With no early exit this compiles to a few vector instructions, where `==` would be a call.
+        let mut differing = 0;
+        for index in 0..STRIDE {
+            differing |= a[index] ^ b[index];
+        }
+        if differing != 0 {
+            break;
+        }
+        at += STRIDE;
+    }
+    while at + WORD <= length {
         match word(a, at) ^ word(b, at) {
             0 => at += WORD,
             differing => return at + differing.trailing_zeros() as usize / 8,
@@ -88,13 +115,13 @@ fn common_suffix(a: &[u8], b: &[u8]) -> usize {
     whole + a.iter().rev().zip(b.iter().rev()).skip(whole).take_while(|(a, b)| a == b).count()
 }
 
-/// The difference from a page's own old image, and how many bytes have changed.
-fn in_place(page: PageNo, old: &[u8], new: &[u8]) -> (Vec<u8>, usize) {
-    let (mut writer, mut end, mut changed_bytes) = (Writer::new(page), 0, 0);
+/// Writes the difference from a page's own old image, and gives how many bytes have changed.
+fn in_place(writer: &mut Writer, old: &[u8], new: &[u8]) -> usize {
+    let (mut end, mut changed_bytes) = (0, 0);
     loop {
         let start = end + common_prefix(&old[end..], &new[end..]);
         if start == new.len() {
-            return (writer.finish(), changed_bytes);
+            return changed_bytes;
         }
         end = start - start % WORD + WORD;
         while end < new.len() && word(old, end) != word(new, end) {
@@ -102,7 +129,7 @@ fn in_place(page: PageNo, old: &[u8], new: &[u8]) -> (Vec<u8>, usize) {
         }
         end -= (word(old, end - WORD) ^ word(new, end - WORD)).leading_zeros() as usize / 8;
         changed_bytes += end - start;
-        shifted_or_literal(&mut writer, old, new, start, end, SHIFTS.len());
+        shifted_or_literal(writer, old, new, start, end, SHIFTS.len());
     }
 }
 
@@ -179,9 +206,9 @@ impl<'a> Lost<'a> {
             .then_some((lender, offset))
     }
 
-    /// A page's difference, made of what it has kept in place and of what the lenders have lost.
-    fn find_in(&mut self, page: PageNo, old: Option<&[u8]>, new: &[u8]) -> Vec<u8> {
-        let (mut writer, mut written, mut at, mut misses) = (Writer::new(page), 0, 0, 0);
+    /// Writes a page's difference, made of what it has kept in place and of what the lenders have lost.
+    fn find_in(&mut self, writer: &mut Writer, old: Option<&[u8]>, new: &[u8]) {
+        let (page, mut written, mut at, mut misses) = (writer.page, 0, 0, 0);
         while at + WINDOW <= new.len() {
             let kept = old.filter(|old| word(old, at) == word(new, at)).map(|old| (page, old, at));
             let found = self.find(&new[at..]);
@@ -210,6 +237,5 @@ impl<'a> Lost<'a> {
             (written, at, misses) = (piece.end, piece.end, 0);
         }
         writer.literal(new, written, new.len());
-        writer.finish()
     }
 }

@@ -34,7 +34,8 @@ pub(super) fn copy_page(image: &[u8]) -> Bytes {
     match SPARE.with_borrow_mut(|spare| spare.pop_if(|last| last.len() == image.len())) {
         Some(mut buffer) => {
             buffer.copy_from_slice(image);
-            buffer.freeze()
+            // Split off, it keeps its count of references from one use to the next, and needs no allocation at all.
+            buffer.split().freeze()
         }
         None => Bytes::copy_from_slice(image),
     }

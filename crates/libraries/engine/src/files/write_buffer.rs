@@ -186,6 +186,10 @@ impl Commit {
 impl Iterator for Commit {
     type Item = io::Result<ChangedPage>;
 
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.pages_left as usize, Some(self.pages_left as usize))
+    }
+
     fn next(&mut self) -> Option<Self::Item> {
         self.pages_left = self.pages_left.checked_sub(1)?;
         let page = self.buffer.next_changed(self.last);

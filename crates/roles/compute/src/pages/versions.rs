@@ -48,12 +48,27 @@ struct Commit {
     bytes: usize,
 }
 
+/// A replica has no image for a change to a page that it didn't hold.
+type Change = (Position, Option<Bytes>);
+
+/// One page's changes. Most have just one, which takes no allocation.
+struct Changes {
+    /// The oldest first.
+    earlier: VecDeque<Change>,
+    newest: Change,
+}
+
+impl Changes {
+    fn seen_by(&mut self, snapshot: Position) -> Option<&mut Change> {
+        self.earlier.iter_mut().chain([&mut self.newest]).rfind(|change| change.0 <= snapshot)
+    }
+}
+
 pub struct Versions {
     tip: Snapshot,
     committed: Position,
     merged: Position,
-    /// Each page's changes, oldest first. A replica has no image for a change to a page that it didn't hold.
-    recent: FxHashMap<PageNo, VecDeque<(Position, Option<Bytes>)>>,
+    recent: FxHashMap<PageNo, Changes>,
     commits: VecDeque<Commit>,
     recent_bytes: usize,
     /// The open snapshots' positions, ascending, and how many are at each.
@@ -124,21 +139,18 @@ impl Versions {
     }
 
     pub fn find(&mut self, page: PageNo, snapshot: Position) -> Found<'_> {
-        let change =
-            self.recent.get(&page).and_then(|changes| changes.iter().rfind(|change| change.0 <= snapshot));
+        let changed = self.last_changed(page);
+        let change = self.recent.get_mut(&page).and_then(|changes| changes.seen_by(snapshot));
         match change {
             Some((_, Some(image))) => Found::Image(image),
             Some((position, None)) => Found::At(*position),
-            None => {
-                let changed = self.last_changed(page);
-                self.resident.get(page, snapshot).map_or(Found::At(changed.min(snapshot)), Found::Image)
-            }
+            None => self.resident.get(page, snapshot).map_or(Found::At(changed.min(snapshot)), Found::Image),
         }
     }
 
     /// The page at the tip, if it is here. Doesn't count as a use of it.
     pub fn peek(&self, page: PageNo) -> Option<&Bytes> {
-        match self.recent.get(&page).and_then(VecDeque::back) {
+        match self.recent.get(&page).map(|changes| &changes.newest) {
             Some((_, image)) => image.as_ref(),
             None => self.resident.peek(page),
         }
@@ -151,7 +163,7 @@ impl Versions {
             return;
         }
         let changes = self.recent.get_mut(&page);
-        match changes.and_then(|changes| changes.iter_mut().rfind(|change| change.0 <= snapshot)) {
+        match changes.and_then(|changes| changes.seen_by(snapshot)) {
             Some((position, held @ None)) => {
                 let position = *position;
                 *held = Some(image.clone());
@@ -179,7 +191,14 @@ impl Versions {
         let mut bytes = CHANGE_BYTES;
         let record = |(page, image): (PageNo, Option<Bytes>)| {
             bytes += CHANGE_BYTES + image.as_ref().map_or(0, Bytes::len);
-            self.recent.entry(page).or_default().push_back((tip.position, image));
+            let newest = (tip.position, image);
+            match self.recent.entry(page) {
+                Entry::Occupied(slot) => {
+                    let changes = slot.into_mut();
+                    changes.earlier.push_back(std::mem::replace(&mut changes.newest, newest));
+                }
+                Entry::Vacant(slot) => _ = slot.insert(Changes { earlier: VecDeque::new(), newest }),
+            }
             page
         };
         let pages = changes.into_iter().map(record).collect();
@@ -283,12 +302,9 @@ impl Versions {
         self.last_changed.resize(BUCKETS, self.start);
         for page in pages {
             let Entry::Occupied(mut changes) = self.recent.entry(page) else { unreachable!("it was pushed") };
-            match changes.get_mut().pop_front() {
-                Some((_, Some(image))) => self.resident.insert(page, position, image),
-                _ => self.resident.forget(page),
-            }
-            if changes.get().is_empty() {
-                changes.remove();
+            match changes.get_mut().earlier.pop_front().unwrap_or_else(|| changes.remove().newest).1 {
+                Some(image) => self.resident.insert(page, position, image),
+                None => self.resident.forget(page),
             }
             self.last_changed[page.0 as usize % BUCKETS] = position;
         }

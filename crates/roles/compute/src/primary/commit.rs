@@ -73,7 +73,10 @@ impl Turn {
 
 /// `None` if the changes are too many for a record.
 fn encode(mut record: Record, old_page_count: u32, commit: &mut Commit) -> io::Result<Option<Encoded>> {
-    let pages = commit.collect::<io::Result<Vec<_>>>()?;
+    let mut pages = Vec::with_capacity(commit.size_hint().0);
+    for page in commit {
+        pages.push(page?);
+    }
     let existed = |page: PageNo| page.0 <= old_page_count;
     let changes = PageChange::between(
         pages
