@@ -39,6 +39,12 @@ fn is_noise(bytes: &[u8]) -> bool {
     let mut seen = [false; 256];
     let step = (bytes.len() / SAMPLES).max(1);
     bytes.iter().step_by(step).take(SAMPLES).for_each(|&byte| seen[usize::from(byte)] = true);
-    seen.iter().filter(|&&seen| seen).count() >= DISTINCT_MIN
-        && lz4_flex::block::compress(bytes).len() > bytes.len() / 16 * 15
+    seen.iter().filter(|&&seen| seen).count() >= DISTINCT_MIN && !repeats(bytes)
+}
+
+fn repeats(bytes: &[u8]) -> bool {
+    // Enough for a few pages, which may be alike.
+    const TRIED_BYTES: usize = 16 << 10;
+    let middle = &bytes[bytes.len().saturating_sub(TRIED_BYTES) / 2..][..bytes.len().min(TRIED_BYTES)];
+    lz4_flex::block::compress(middle).len() <= middle.len() / 16 * 15
 }
