@@ -94,7 +94,7 @@ impl View {
 
     fn find(&self, page: PageNo) -> Result<Bytes, Version> {
         match self.pages.versions().find(page, self.at.position) {
-            Found::Image(image) => Ok(image.clone()),
+            Found::Image(image) => Ok(image),
             Found::At(at) => self.ahead.lock().get(page).ok_or((page, at)),
         }
     }

@@ -33,6 +33,8 @@ pub struct Resident {
     /// The part of those that is charged to the reserve, and not to the budget.
     reserved_bytes: usize,
     uses_reserve: bool,
+    /// No page that has been dropped had changed after this.
+    dropped_since: Position,
     budget: Arc<Budget>,
 }
 
@@ -44,6 +46,7 @@ impl Resident {
             bytes: 0,
             reserved_bytes: 0,
             uses_reserve: false,
+            dropped_since: Position(0),
             budget,
         }
     }
@@ -95,7 +98,15 @@ impl Resident {
         self.account(added, removed);
     }
 
-    pub fn forget(&mut self, page: PageNo) {
+    /// If the page isn't held, a position after which no change to it has been merged. The clock drops pages that have
+    /// long been left alone, so this is usually well in the past.
+    pub fn absent_since(&self, page: PageNo) -> Option<Position> {
+        self.peek(page).is_none().then_some(self.dropped_since)
+    }
+
+    /// The page has changed at this position, to an image that isn't known.
+    pub fn forget(&mut self, page: PageNo, position: Position) {
+        self.dropped_since = self.dropped_since.max(position);
         if let Some(held) = self.pages.get_mut(&page) {
             let removed = std::mem::take(&mut held.image).len();
             self.account(0, removed);
@@ -115,7 +126,9 @@ impl Resident {
             if std::mem::take(&mut slot.get_mut().referenced) {
                 self.ring.push_back(page);
             } else {
-                removed += slot.remove().image.len() + ENTRY_BYTES;
+                let Held { image, since, .. } = slot.remove();
+                self.dropped_since = self.dropped_since.max(since);
+                removed += image.len() + ENTRY_BYTES;
             }
         }
         if self.pages.len() < self.pages.capacity() / 8 {
@@ -125,10 +138,12 @@ impl Resident {
         self.account(0, removed);
     }
 
-    /// Gives the pages away, and leaves none.
+    /// Gives the pages away, which are as of `merged`, and leaves none.
     #[must_use]
-    pub fn take(&mut self) -> Self {
-        std::mem::replace(self, Self::new(self.budget.clone()))
+    pub fn take(&mut self, merged: Position) -> Self {
+        let taken = std::mem::replace(self, Self::new(self.budget.clone()));
+        self.dropped_since = merged;
+        taken
     }
 
     fn account(&mut self, added: usize, removed: usize) {

@@ -36,8 +36,8 @@ pub struct Snapshot {
     pub page_count: u32,
 }
 
-pub enum Found<'a> {
-    Image(&'a Bytes),
+pub enum Found {
+    Image(Bytes),
     /// Ask the page server for it at this committed position.
     At(Position),
 }
@@ -138,13 +138,14 @@ impl Versions {
         }
     }
 
-    pub fn find(&mut self, page: PageNo, snapshot: Position) -> Found<'_> {
-        let changed = self.last_changed(page);
-        let change = self.recent.get_mut(&page).and_then(|changes| changes.seen_by(snapshot));
-        match change {
-            Some((_, Some(image))) => Found::Image(image),
+    pub fn find(&mut self, page: PageNo, snapshot: Position) -> Found {
+        match self.recent.get_mut(&page).and_then(|changes| changes.seen_by(snapshot)) {
+            Some((_, Some(image))) => Found::Image(image.clone()),
             Some((position, None)) => Found::At(*position),
-            None => self.resident.get(page, snapshot).map_or(Found::At(changed.min(snapshot)), Found::Image),
+            None => match self.resident.get(page, snapshot) {
+                Some(image) => Found::Image(image.clone()),
+                None => Found::At(self.last_changed(page).min(snapshot)),
+            },
         }
     }
 
@@ -226,7 +227,7 @@ impl Versions {
         assert_eq!(tip.position, self.tip.position.next(), "positions are consecutive");
         self.committed = self.tip.position;
         self.merge_all();
-        changed.iter().for_each(|&page| self.resident.forget(page));
+        changed.iter().for_each(|&page| self.resident.forget(page, tip.position));
         self.restart_at(tip);
     }
 
@@ -240,7 +241,7 @@ impl Versions {
     /// Hands the cached pages to a successor, if they can be brought to `position`.
     pub fn take_pages_at(&mut self, position: Position) -> Option<Resident> {
         self.merge_all();
-        (self.merged == position).then(|| self.resident.take())
+        (self.merged == position).then(|| self.resident.take(self.merged))
     }
 
     /// Settles every committed change, whatever snapshots are open, and frees what busier times needed.
@@ -254,7 +255,7 @@ impl Versions {
 
     pub fn drop_pages(&mut self) {
         self.merge_all();
-        drop(self.resident.take());
+        drop(self.resident.take(self.merged));
     }
 
     /// A writer begins to wait for the lock.
@@ -282,7 +283,9 @@ impl Versions {
     }
 
     fn last_changed(&self, page: PageNo) -> Position {
-        *self.last_changed.get(page.0 as usize % BUCKETS).unwrap_or(&self.start)
+        let in_bucket = *self.last_changed.get(page.0 as usize % BUCKETS).unwrap_or(&self.start);
+        // Each of a hot writer's commits changes most buckets.
+        self.resident.absent_since(page).map_or(in_bucket, |since| in_bucket.min(since.max(self.start)))
     }
 
     fn merge(&mut self) {
@@ -304,7 +307,7 @@ impl Versions {
             let Entry::Occupied(mut changes) = self.recent.entry(page) else { unreachable!("it was pushed") };
             match changes.get_mut().earlier.pop_front().unwrap_or_else(|| changes.remove().newest).1 {
                 Some(image) => self.resident.insert(page, position, image),
-                None => self.resident.forget(page),
+                None => self.resident.forget(page, position),
             }
             self.last_changed[page.0 as usize % BUCKETS] = position;
         }
@@ -352,6 +355,21 @@ mod tests {
         busy.sweep(Instant::now());
         assert!((200 << 10..300 << 10).contains(&budget.used_bytes()), "{}", budget.used_bytes());
         assert!(matches!(busy.find(PageNo(1), old), Found::At(position) if position == old));
+    }
+
+    #[test]
+    fn a_page_that_was_dropped_is_read_from_before_the_commits_that_followed() {
+        let (budget, image) = (Budget::new(1 << 20), Bytes::from("image"));
+        let at = |position| Snapshot { position: Position(position), page_count: 1000 };
+        let mut versions = Versions::new(at(0), Resident::new(budget));
+        for position in 1..=9 {
+            versions.push(at(position), [(page(u32::from(position > 1)), Some(image.clone()))]);
+            versions.commit(Position(position));
+            if position == 1 {
+                versions.sweep(Instant::now());
+            }
+        }
+        assert!(matches!(versions.find(page(0), Position(9)), Found::At(Position(1))));
     }
 
     /// Plays random steps against a full copy of every state. Fetches complete late and in any order.
