@@ -120,21 +120,32 @@ impl Routes {
     }
 }
 
-impl Routes {
-    /// Adds the first page that each descent lacks. An insert will balance a full leaf with two neighbours, so those count too.
-    pub fn missed_by_insert(mut self, snapshot: &dyn Snapshot, missed: &mut Vec<PageNo>) {
+/// An insert's descents that have yet to reach their leaves. Each has its parent, and which child of that it has come to.
+pub(crate) struct InsertRoutes(Vec<(u32, Descent, Option<Branch>)>);
+
+type Branch = (Interior, usize);
+
+impl From<Routes> for InsertRoutes {
+    fn from(Routes(mut descents): Routes) -> Self {
         // An index is searched for a conflict, and then for the entry's place.
-        self.0.sort_by_key(|(root, _)| *root);
-        self.0.dedup_by_key(|(root, _)| *root);
-        for (mut at, descent) in self.0 {
-            let mut parent: Option<(Interior, usize)> = None;
+        descents.sort_by_key(|(root, _)| *root);
+        descents.dedup_by_key(|(root, _)| *root);
+        Self(descents.into_iter().map(|(root, descent)| (root, descent, None)).collect())
+    }
+}
+
+impl InsertRoutes {
+    /// Goes on as far as pages are cached, and adds those that aren't. A full leaf will be balanced with two neighbours, so
+    /// those count too.
+    pub fn advance(&mut self, snapshot: &dyn Snapshot, missed: &mut Vec<PageNo>) {
+        self.0.retain_mut(|(at, descent, above)| {
             for _ in 0..STEPS_MAX {
-                let Some(image) = cached(snapshot, at) else {
-                    missed.extend(existing(snapshot, at));
-                    break;
+                let Some(image) = cached(snapshot, *at) else {
+                    missed.extend(existing(snapshot, *at));
+                    return true;
                 };
-                let Some(interior) = Interior::new(at, &image) else {
-                    if let Some((parent, index)) = parent.filter(|_| !descent.fits_in(&image)) {
+                let Some(interior) = Interior::new(*at, &image) else {
+                    if let Some((parent, index)) = above.as_ref().filter(|_| !descent.fits_in(&image)) {
                         let first = index.saturating_sub(1).min(parent.child_count().saturating_sub(3));
                         let neighbours =
                             (first..first + 3).filter_map(|index| existing(snapshot, parent.child(index)?));
@@ -147,9 +158,10 @@ impl Routes {
                 else {
                     break;
                 };
-                (at, parent) = (child, Some((interior, index)));
+                (*at, *above) = (child, Some((interior, index)));
             }
-        }
+            false
+        });
     }
 }
 

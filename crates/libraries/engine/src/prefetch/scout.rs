@@ -10,6 +10,7 @@
 //! It has a connection, a storage and a budget of its own, and ends with the request.
 
 use std::borrow::Cow;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +24,7 @@ use tokio::time::Instant;
 use super::bytecode::QueryHints;
 use super::interior::TABLE_LEAF;
 use super::rig::{Rig, STATEMENT_TIME};
+use super::route::InsertRoutes;
 use super::{Lookout, Predictor, Routes, Work};
 use crate::ffi::{fiber, sys};
 use crate::random::{Random, Seed};
@@ -91,6 +93,7 @@ async fn explore(
             window: 0,
             routes: Routes::default(),
             hints: BTreeMap::new(),
+            inserts: BTreeMap::new(),
             was_cut_short: false,
         },
         |scout| {
@@ -167,8 +170,15 @@ struct Scout<'a> {
     was_cut_short: bool,
     /// Of the statement that ran last.
     routes: Routes,
-    /// By the addresses of a statement's text and arguments.
-    hints: BTreeMap<(usize, usize), QueryHints>,
+    hints: BTreeMap<Address, QueryHints>,
+    inserts: BTreeMap<Address, InsertRoutes>,
+}
+
+/// Of a statement's text and arguments, which tell it from the request's others.
+type Address = (usize, usize);
+
+fn address(text: &str, stmt: &Stmt) -> Address {
+    (text.as_ptr().addr(), std::ptr::from_ref(stmt).addr())
 }
 
 impl Scout<'_> {
@@ -208,17 +218,23 @@ impl Scout<'_> {
         stmt: &Stmt,
         missed: &mut Vec<PageNo>,
     ) -> bool {
-        let Some(mut prepared) = self.rig.connection.take_cached(text) else { return false };
-        let is_plain = prepared.is_plain_insert();
-        if is_plain {
-            prepared.routes(&self.rig.connection, text, stmt).missed_by_insert(real, missed);
-        }
-        self.rig.connection.put_back(prepared);
-        is_plain
+        let routes = match self.inserts.entry(address(text, stmt)) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(unknown) => {
+                let Some(mut prepared) = self.rig.connection.take_cached(text) else { return false };
+                let routes =
+                    prepared.is_plain_insert().then(|| prepared.routes(&self.rig.connection, text, stmt));
+                self.rig.connection.put_back(prepared);
+                let Some(routes) = routes else { return false };
+                unknown.insert(routes.into())
+            }
+        };
+        routes.advance(real, missed);
+        true
     }
 
     fn prefetch_for(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>) -> Vec<PageNo> {
-        let key = (trial.text.as_ptr().addr(), std::ptr::from_ref(trial.stmt).addr());
+        let key = address(trial.text, trial.stmt);
         let known = self.hints.get(&key).map(|hints| hints.rows);
         let mut missed = self.run(real, trial, known.flatten());
         if known.is_none() && trial.kind == Kind::Query && missed.len() >= MISSES_FOR_HINTS_MIN {
