@@ -31,9 +31,6 @@ use crate::{Access, Report, Snapshot, Storage, WriteLock};
 const COLD_STATEMENTS: u8 = 8;
 /// A statement that reads this many pages is taken for a scan.
 const SCAN_PAGES: usize = 512;
-/// At this miss a writer calls the scout, however quickly its pages come. One call for many pages is far cheaper than one
-/// for each, and a transaction that has missed so many usually has more to come.
-const MISSES_FOR_A_SCOUT: u32 = 6;
 const LARGE_COMMIT_BYTES: u64 = 256 << 10;
 
 pub(crate) struct DatabaseFile {
@@ -56,8 +53,6 @@ pub(crate) struct DatabaseFile {
     cold_statements_left: u8,
     pub read_ahead: ReadAhead,
     nearby: Nearby,
-    /// The write transaction's misses that no scan foresaw.
-    write_misses: u32,
     /// The running statement is an integrity check, so no page that is fetched for it goes unused.
     pub reads_everything: bool,
     /// The running statement may begin to write without the lock.
@@ -111,7 +106,6 @@ impl DatabaseFile {
             cold_statements_left: 0,
             read_ahead: ReadAhead::default(),
             nearby: Nearby::default(),
-            write_misses: 0,
             reads_everything: false,
             may_write_tentatively: false,
             next_snapshot: None,
@@ -186,7 +180,7 @@ impl DatabaseFile {
         }
         pages.clear();
         if self.writes.is_none() {
-            (self.write_lock, self.nearby, self.write_misses) = Default::default();
+            (self.write_lock, self.nearby) = Default::default();
         }
         self.read_ahead.end_statement();
         (self.needs_no_scout, self.reads_everything, self.routes) = Default::default();
@@ -302,13 +296,6 @@ impl DatabaseFile {
                 if let Some(lookout) = &self.lookout {
                     let was_read_ahead = self.read_ahead.expects(page);
                     lookout.note_miss(page, was_read_ahead);
-                    if self.writes.is_some() && !was_read_ahead {
-                        self.write_misses = self.write_misses.saturating_add(1);
-                        if self.write_misses == MISSES_FOR_A_SCOUT && self.budget.config.scout_after.is_some()
-                        {
-                            lookout.call();
-                        }
-                    }
                     let is_urgent = self.keeps_writers_waiting() || self.reads_everything;
                     if (is_urgent || self.holds_write_lock()) && !was_read_ahead {
                         let prefetcher = Prefetcher {
@@ -322,10 +309,7 @@ impl DatabaseFile {
                 let line = self.holds_write_lock().then_some(&self.budget.writer_is_stuck);
                 let watch = self.lookout.as_deref().zip(self.budget.config.scout_after);
                 let watch = watch.filter(|_| !self.needs_no_scout);
-                // A writer's trial run costs as much as its real one, so only the store's waits are worth that.
-                if let Some((lookout, _)) = watch.filter(|_| line.is_none()) {
-                    lookout.call_if_often_missing();
-                }
+                watch.inspect(|(lookout, _)| lookout.call_if_often_missing(line.is_some()));
                 fiber::block_on(async {
                     if let Some((lookout, patience)) = watch {
                         tokio::select! {

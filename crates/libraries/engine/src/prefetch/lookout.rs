@@ -11,6 +11,8 @@ use crate::random::Random;
 
 /// A lookup in an index and its table takes two calls, and from here on a scout's pass saves more than it costs.
 const MISSES_FOR_A_SCOUT: u32 = 4;
+/// A writer's trial run costs as much as its real one, so it calls only once, when it has shown itself to be no small one.
+const WRITERS_MISS_FOR_A_SCOUT: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Lookout {
@@ -55,8 +57,9 @@ impl Lookout {
     }
 
     /// Pages that the page server has at hand come quickly, but a call for each adds up.
-    pub fn call_if_often_missing(&self) {
-        if self.misses.load(Relaxed) >= MISSES_FOR_A_SCOUT {
+    pub fn call_if_often_missing(&self, holds_lock: bool) {
+        let misses = self.misses.load(Relaxed);
+        if misses == WRITERS_MISS_FOR_A_SCOUT || !holds_lock && misses >= MISSES_FOR_A_SCOUT {
             self.call();
         }
     }
