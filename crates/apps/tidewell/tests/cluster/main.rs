@@ -28,6 +28,7 @@ mod log_disks;
 mod main_job;
 mod names;
 mod operations;
+mod rebalancing;
 mod rebuilds;
 mod repair;
 mod replicas;

@@ -82,3 +82,56 @@ impl Layout {
         traffic
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewell_core::PageSize;
+    use tidewell_layer_format::{Directory, Role, Sheet};
+
+    use super::super::PageSet;
+    use super::*;
+
+    /// Groups 10 and 20 have traded leaders, and page 12 has gone over to the other. Page 29 is free, and isn't considered.
+    fn traded() -> Layout {
+        let directory = |groups: [(u32, &[u32]); 2]| {
+            let mut directory =
+                Directory { size: PageSize::DEFAULT, sheets: [(0, Arc::new(Sheet::blank()))].into() };
+            for (leader, pages) in groups {
+                pages.iter().for_each(|&page| directory.assign(PageNo(page), GroupKey(leader), Role::Plain));
+            }
+            directory
+        };
+        let mut considered = PageSet::new(30);
+        (10..=14).chain(20..=24).for_each(|page| considered.insert(PageNo(page)));
+        Layout {
+            before: directory([(10, &[10, 11, 12, 13, 14]), (20, &[20, 21, 22, 23, 24, 29])]),
+            after: directory([(20, &[20, 11, 13, 14, 29]), (10, &[10, 12, 21, 22, 23, 24])]),
+            crown: Default::default(),
+            old_count: 30,
+            page_count: 30,
+            touched: PageSet::new(30),
+            considered,
+            overflow_changed: BTreeSet::new(),
+        }
+    }
+
+    /// The pages that have to be written again, by group.
+    fn strangers(members: impl Fn(GroupKey) -> usize) -> Vec<Vec<u32>> {
+        let layout = traded();
+        let traffic = layout.traffic(&layout.heirs(members), |_| false, &FxHashMap::default());
+        traffic.values().map(|it| it.strangers.iter().map(|page| page.0).collect()).collect()
+    }
+
+    #[test]
+    fn leaves_stay_in_their_stack_when_their_leaders_trade_numbers() {
+        assert_eq!(strangers(|_| 5), [vec![10, 12], vec![20]]);
+    }
+
+    #[test]
+    fn a_group_with_unknown_members_keeps_its_stack() {
+        let members = |group: GroupKey| if group.0 == 20 { 6 } else { 5 };
+        assert_eq!(strangers(members), [vec![21, 22, 23, 24], vec![11, 13, 14]]);
+    }
+}
