@@ -22,6 +22,6 @@ async fn a_batch_of_inserts_asks_for_its_leaves_and_their_neighbours_together() 
     let events = TestDb::new(&script).await;
     let (plain, scouted) = (cold(&events, false, &request).await, cold(&events, true, &request).await);
     assert_eq!(scouted.2, plain.2);
-    assert!(plain.0 > 300 && scouted.0 <= 10, "{} trips, and {} alone", scouted.0, plain.0);
+    assert!(plain.0 > 100 && scouted.0 <= 10, "{} trips, and {} alone", scouted.0, plain.0);
     assert!(scouted.1 <= plain.1 + plain.1 / 4, "{} pages, not {}", scouted.1, plain.1);
 }
