@@ -41,7 +41,9 @@ impl Candidate {
         let examine = async |reference: &HeadRef| {
             let head = Head::open(store, database, reference).await?;
             let (_, ledger) = tokio::try_join!(head.view(reference.position), head.whole_ledger())?;
-            let is_intact = ledger.needed().all(|object| objects.contains(&object));
+            let hot_pages = reference.hot_pages().map(ObjectId::from);
+            let is_intact =
+                ledger.needed().all(|object| objects.contains(&object) || Some(object) == hot_pages);
             let descends = recorded_id.is_some_and(|id| id == head.root.id || ledger.knows(id));
             Ok(Self { is_intact, descends, expired: ledger.expired(), head, ledger })
         };

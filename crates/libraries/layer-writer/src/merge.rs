@@ -15,6 +15,11 @@ const OBJECT_COST_BYTES: u64 = 64 << 10;
 const SLACK_BYTES: u64 = 1 << 20;
 /// A snapshot numbers its packs with 16 bits. The rest of those are for the packs that one checkpoint adds.
 const PACKS_MAX: usize = 60_000;
+/// A database at rest has few packs with less than this in them. Each takes a warm-up a request, and room in the row.
+const SCRAP_BYTES: u64 = 1 << 20;
+const SCRAPS_MAX: usize = 5;
+/// The most that one checkpoint gathers.
+const SCRAPS_AT_ONCE: usize = 16;
 /// Each ancestor that a branch borrows from costs it, and its own branches, a pin.
 const LENDERS_MAX: usize = 32;
 
@@ -46,11 +51,12 @@ pub(crate) fn blocks_kept(
 }
 
 /// The emptiest of a database's own packs, as many as must go to bring dead bytes within bounds. If too many would
-/// remain, also the smallest of the rest, whoever owns them.
+/// remain, also the smallest of the rest, whoever owns them. A database that comes to rest has its scraps gathered.
 pub(crate) fn packs_to_empty(
     packs: &[Pack],
     live: impl Iterator<Item = Extent>,
     incoming: u64,
+    is_at_rest: bool,
 ) -> BTreeSet<ObjectId> {
     let mut live_bytes = BTreeMap::<_, u64>::new();
     live.for_each(|extent| *live_bytes.entry(extent.object).or_default() += u64::from(extent.length));
@@ -68,7 +74,13 @@ pub(crate) fn packs_to_empty(
         dead -= freed;
         dead + freed > allowed
     };
-    let mut emptied: BTreeSet<_> = own.into_iter().take_while(over).map(|pack| pack.0).collect();
+    let mut emptied: BTreeSet<_> = own.iter().copied().take_while(over).map(|pack| pack.0).collect();
+
+    own.retain(|(id, live, _)| *live < SCRAP_BYTES && !emptied.contains(id));
+    if is_at_rest && own.len() > SCRAPS_MAX {
+        own.sort_by_key(|&(_, live, _)| live);
+        emptied.extend(own.iter().take(SCRAPS_AT_ONCE).map(|pack| pack.0));
+    }
 
     emptied.extend(loans_to_end(packs, &live_bytes));
 
@@ -127,9 +139,11 @@ mod tests {
             let whole =
                 |pack: &Pack| Extent { owner, object: pack.id, offset: 0, length: pack.length as u32 };
             let packs: Vec<_> = (0..u64::from(u16::MAX)).rev().map(pack).collect();
-            let emptied = |packs: &[Pack]| packs_to_empty(packs, packs.iter().map(whole), 0);
+            let emptied = |packs: &[Pack]| packs_to_empty(packs, packs.iter().map(whole), 0, false);
 
             assert!(emptied(&packs[..1000]).is_empty());
+            let at_rest = |count| packs_to_empty(&packs, packs[..count].iter().map(whole), 0, true).len();
+            assert_eq!([5, 6, 1000].map(at_rest), if owner.is_none() { [0, 6, 16] } else { [0; 3] });
             let smallest = (0..(packs.len() - PACKS_MAX) as u64).map(|nonce| pack(nonce).id);
             assert!(emptied(&packs).into_iter().eq(smallest));
         }

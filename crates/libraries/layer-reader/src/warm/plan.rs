@@ -14,7 +14,11 @@ const WORTH_MIN: f32 = 1.0 / 400.0;
 const SHEETS_WORTH: f32 = 0.05;
 /// A request costs about as much CPU as this many bytes, so a smaller gap is fetched too.
 const GAP_BYTES_MAX: u64 = 256 << 10;
-const RANGES_MAX: usize = 96;
+/// Neighbours in a pack stay apart if they are this far apart in rank, so that a link with room for only some of a plan
+/// carries its best. That isn't worth a request for a small range.
+const TIER_BYTES: u64 = 56 << 20;
+const TIER_SPAN_BYTES_MIN: u64 = 3 << 20;
+const RANGES_MAX: usize = 160;
 /// With these, a row is at most about 300 bytes longer.
 const ROW_PACKS_MAX: usize = 8;
 const ROW_STRETCHES_MAX: usize = 36;
@@ -31,6 +35,38 @@ pub struct Forest<'a> {
 
 /// The best first.
 pub struct Plan(Vec<(HotObject, Range<u64>)>);
+
+/// Chosen pieces that lie together.
+struct Span {
+    pack: ObjectId,
+    bytes: Range<u64>,
+    /// In proportion to the waits that it spares a session.
+    waits: f32,
+    tier: u64,
+}
+
+impl Span {
+    fn length(&self) -> u64 {
+        self.bytes.end - self.bytes.start
+    }
+
+    fn worth(&self) -> f32 {
+        self.waits / (self.length() + GAP_BYTES_MAX) as f32
+    }
+
+    /// Joins those neighbours that belong together.
+    fn join(spans: &mut Vec<Self>, belong: impl Fn(&Self, &Self) -> bool) {
+        spans.dedup_by(|next, last| {
+            let joins = last.pack == next.pack
+                && next.bytes.start <= last.bytes.end + GAP_BYTES_MAX
+                && belong(last, next);
+            if joins {
+                (last.bytes.end, last.waits) = (next.bytes.end, last.waits + next.waits);
+            }
+            joins
+        });
+    }
+}
 
 fn bytes_of(stack: &[Layer]) -> u64 {
     stack.iter().map(|layer| u64::from(layer.extent.length)).sum()
@@ -104,32 +140,26 @@ impl<'a> Forest<'a> {
                 && room.checked_sub(extent.length.into()).map(|left| room = left).is_some()
         };
         pieces.truncate(pieces.iter().take_while(fits).count());
-        pieces.retain(|&(_, extent)| is_wanted(extent));
-        pieces.sort_unstable_by_key(|&(_, extent)| extent);
-
-        // Each with the waits that it spares, for each MB.
-        let mut ranges = Vec::<(ObjectId, Range<u64>, f32)>::new();
-        for (worth, extent) in pieces {
-            let (Range { start, end }, waits) = (extent.range(), worth * extent.length as f32);
-            match ranges.last_mut() {
-                Some(last) if last.0 == extent.object && start <= last.1.end + GAP_BYTES_MAX => {
-                    (last.1.end, last.2) = (end, last.2 + waits);
-                }
-                _ => ranges.push((extent.object, start..end, waits)),
-            }
-        }
-        let worth = |(_, range, waits): &(_, Range<u64>, f32)| {
-            waits / (range.end - range.start + GAP_BYTES_MAX) as f32
+        let mut before = 0;
+        let span = |(worth, extent): (f32, Extent)| {
+            let tier = before / TIER_BYTES;
+            before += u64::from(extent.length);
+            let waits = worth * extent.length as f32;
+            is_wanted(extent).then(|| Span { pack: extent.object, bytes: extent.range(), waits, tier })
         };
-        ranges.sort_by(|a, b| b.2.total_cmp(&a.2));
-        ranges.truncate(RANGES_MAX);
-        ranges.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
+        let mut spans: Vec<_> = pieces.into_iter().filter_map(span).collect();
+        spans.sort_unstable_by_key(|span| (span.pack, span.bytes.start));
+        Span::join(&mut spans, |a, b| a.tier == b.tier);
+        Span::join(&mut spans, |a, b| a.length().min(b.length()) < TIER_SPAN_BYTES_MIN);
+        spans.sort_by(|a, b| b.waits.total_cmp(&a.waits));
+        spans.truncate(RANGES_MAX);
+        spans.sort_by(|a, b| b.worth().total_cmp(&a.worth()));
         let packs: HashMap<_, _> = self.snapshot.outline.packs.iter().map(|pack| (pack.id, pack)).collect();
-        let named = |(id @ ObjectId { generation, nonce }, range, _)| {
+        let named = |Span { pack: id @ ObjectId { generation, nonce }, bytes, .. }| {
             let length = u32::try_from(packs[&id].length).ok()?;
-            Some((HotObject { owner: packs[&id].owner, generation, nonce, length }, range))
+            Some((HotObject { owner: packs[&id].owner, generation, nonce, length }, bytes))
         };
-        Plan(ranges.into_iter().filter_map(named).collect())
+        Plan(spans.into_iter().filter_map(named).collect())
     }
 }
 

@@ -168,7 +168,8 @@ fn plan(
     let layers = contents.groups.values().chain(jobs.values().map(|job| &job.kept)).flatten();
     let live = layers.map(|layer| layer.extent).chain(contents.sheets.values().copied());
     let incoming = jobs.values().map(Job::bytes).sum();
-    let emptied = merge::packs_to_empty(&checkpoint.base.snapshot.outline.packs, live, incoming);
+    let is_at_rest = checkpoint.blocks_max == merge::BLOCKS_AT_REST;
+    let emptied = merge::packs_to_empty(&checkpoint.base.snapshot.outline.packs, live, incoming, is_at_rest);
     let must_move = |layer: &Layer| emptied.contains(&layer.extent.object);
     for (group, stack) in contents.groups.extract_if(.., |_, stack| stack.iter().any(must_move)) {
         jobs.insert(group, Job::plan(checkpoint, group, Traffic::default(), stack));
