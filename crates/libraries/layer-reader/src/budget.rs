@@ -13,6 +13,8 @@ const BYTES_A_TRANSFER_BYTE: u64 = 6;
 /// Resizing locks every shard, so the cache shrinks and grows in this many steps.
 const CACHE_STEPS: u64 = 32;
 const CACHE_STEPS_MIN: u64 = 8;
+/// Warm-ups always have one part in this many, for the copies of pages that spare a full server most reads.
+const WARM_UP_PARTS_MAX: u64 = 24;
 
 pub struct Budget {
     bytes: u64,
@@ -76,12 +78,13 @@ impl Share {
         left.max(self.budget.transfer_bytes_max() / 2)
     }
 
-    /// How much warm-ups may hold just now: what is left once the cache has what it uses, up to half of its capacity.
+    /// How much warm-ups may hold just now: what leaves the cache its least, and transfers their most.
     pub(crate) fn room_for_warm_ups(&self) -> u64 {
-        let Budget { bytes, cache_step_bytes, .. } = *self.budget;
-        let cache_bytes =
-            self.budget.cache.bytes().min(CACHE_STEPS / 2 * cache_step_bytes) + 2 * cache_step_bytes;
-        bytes.saturating_sub(self.others_bytes() + cache_bytes)
+        let kept = CACHE_STEPS_MIN * self.budget.cache_step_bytes + self.budget.transfer_bytes_max();
+        self.budget
+            .bytes
+            .saturating_sub(self.others_bytes() + kept)
+            .max(self.budget.bytes / WARM_UP_PARTS_MAX)
     }
 
     pub(crate) fn bytes(&self) -> u64 {
