@@ -138,7 +138,8 @@ impl Store {
         if Head::is_cached(self, database, head) {
             return true;
         }
-        let (ranges, mut room) = (hot_set.ranges(), self.warm_bytes());
+        // Ranges take in small gaps, so they come to a little more than their plan.
+        let (ranges, mut room) = (hot_set.ranges(), self.warm_bytes() / 8 * 9);
         let within_room = ranges.map(|(pack, range)| {
             let bytes = room.min(range.end.saturating_sub(range.start));
             room -= bytes;

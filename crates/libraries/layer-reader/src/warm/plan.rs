@@ -114,16 +114,16 @@ impl<'a> Forest<'a> {
         all.filter(|(group, _)| groups.contains(group)).collect()
     }
 
-    /// Every block and sheet with its worth, the best first.
-    fn ranked(&self, heat: &Heat) -> Vec<(f32, Extent)> {
-        let mut pieces: Vec<_> =
-            self.snapshot.sheet_extents().into_values().map(|it| (SHEETS_WORTH, it)).collect();
+    /// Every block and sheet with its worth, the best first, and the bytes that are no use without it.
+    fn ranked(&self, heat: &Heat) -> Vec<(f32, Extent, u64)> {
+        let sheets = self.snapshot.sheet_extents().into_values();
+        let mut pieces: Vec<_> = sheets.map(|sheet| (SHEETS_WORTH, sheet, sheet.length.into())).collect();
         for (tree, groups) in &self.trees {
             let mut bytes = [0; BANDS];
             groups.iter().for_each(|(group, band)| bytes[*band] += bytes_of(&self.stacks[group]));
             let worth = heat.worth(*tree, bytes);
-            for (group, band) in groups {
-                pieces.extend(self.stacks[group].iter().map(|layer| (worth[*band], layer.extent)));
+            for (stack, band) in groups.iter().map(|(group, band)| (&self.stacks[group], *band)) {
+                pieces.extend(stack.iter().map(|layer| (worth[band], layer.extent, bytes_of(stack))));
             }
         }
         pieces.sort_by(|a, b| b.0.total_cmp(&a.0));
@@ -135,16 +135,16 @@ impl<'a> Forest<'a> {
         let (mut pieces, mut room) = (self.ranked(heat), bytes);
         let takes_all =
             is_greedy || pieces.iter().map(|it| u64::from(it.1.length)).sum::<u64>() <= WHOLE_BYTES_MAX;
-        let fits = |(worth, extent): &&(f32, Extent)| {
+        let fits = |(worth, extent, _): &&(f32, Extent, u64)| {
             (takes_all || *worth >= WORTH_MIN)
                 && room.checked_sub(extent.length.into()).map(|left| room = left).is_some()
         };
         pieces.truncate(pieces.iter().take_while(fits).count());
         let mut before = 0;
-        let span = |(worth, extent): (f32, Extent)| {
+        let span = |(worth, extent, group_bytes): (f32, Extent, u64)| {
             let tier = before / TIER_BYTES;
             before += u64::from(extent.length);
-            let waits = worth * extent.length as f32;
+            let waits = worth * group_bytes as f32;
             is_wanted(extent).then(|| Span { pack: extent.object, bytes: extent.range(), waits, tier })
         };
         let mut spans: Vec<_> = pieces.into_iter().filter_map(span).collect();
