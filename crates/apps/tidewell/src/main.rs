@@ -33,6 +33,8 @@ enum Command {
     Teams(cli::Manage<cli::teams::Command>),
     /// Show usage by the hour
     Usage(cli::usage::Options),
+    /// Show the busiest databases or teams
+    Top(cli::top::Options),
     /// List the management calls that changed or exported something
     Audit(cli::audit::Options),
     /// List, drain and retire nodes
@@ -71,6 +73,7 @@ fn run(command: Command) -> Result<()> {
         Command::Sql(options) => block_on(cli::shell::run(options)),
         Command::Teams(manage) => block_on(manage.run(cli::teams::run)),
         Command::Usage(options) => block_on(cli::usage::run(options)),
+        Command::Top(options) => block_on(cli::top::run(options)),
         Command::Audit(options) => block_on(cli::audit::run(options)),
         Command::Nodes(manage) => block_on(manage.run(cli::nodes::run)),
         Command::Check(options) => block_on(cli::check::run(options)),

@@ -3,6 +3,7 @@
 //! Nothing here does I/O or knows SQLite.
 
 pub mod compression;
+pub mod activity;
 pub mod diff;
 pub mod format;
 mod hot_set;

@@ -120,6 +120,10 @@ pub struct Vouch(pub DatabaseId);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Suspend(pub Target);
 
+/// A [`Suspend`] that a user has asked for. A statement that has run for long fails, and isn't sent again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Halt(pub Target);
+
 /// From the catalog's leader: take the database over unless it is already served here, move its open segment
 /// off log nodes that have restarted, died or are draining, and suspend it if no client wants it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,6 +161,7 @@ crate::calls! {
     0x0402: Inspect => Result<Inspection, ComputeError>;
     0x0406: Vouch => Result<(Position, Row), ComputeError>;
     0x0403: Suspend => Result<(), ComputeError>;
+    0x0444: Halt => Result<(), ComputeError>;
     0x0404: Recover => Result<(), ComputeError>;
     0x0405: Restore => Result<Position, ComputeError>;
 }

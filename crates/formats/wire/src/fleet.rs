@@ -58,6 +58,9 @@ pub struct Vitals {
     pub waking: u64,
     /// The p99 of its recent wakes.
     pub wake_p99_ms: u32,
+    /// The cores that its process has lately kept busy, in thousandths.
+    pub millicores: u32,
+    pub version: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub mod activity;
 pub mod audit;
 pub mod baton;
 pub mod catalog;

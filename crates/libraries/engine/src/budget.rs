@@ -30,6 +30,8 @@ pub(crate) struct Budget {
     seats: Arc<Semaphore>,
     /// No more CPU time is to be had.
     pub is_stopped: AtomicBool,
+    /// That will be because a user has suspended the database.
+    pub is_halting: AtomicBool,
     /// Wakes the writers in line when the lock's holder is waiting for the store.
     pub writer_is_stuck: Notify,
     pub scouts_in_line: Semaphore,
@@ -47,6 +49,7 @@ impl Budget {
             config,
             seats,
             is_stopped: false.into(),
+            is_halting: false.into(),
             writer_is_stuck: Notify::new(),
             scouts_in_line: Semaphore::new(SCOUTS_IN_LINE_MAX),
             cpu_ns: 0.into(),

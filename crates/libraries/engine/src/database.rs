@@ -8,7 +8,7 @@ use crate::budget::{Budget, Reservation};
 use crate::pool::Pool;
 use crate::rowids::Rowids;
 use crate::session::KeysOff;
-use crate::{Config, Session, SessionState, Spares, Storage};
+use crate::{Config, Monitor, Session, SessionState, Spares, Storage};
 
 /// One awake database. Cheap to make and to clone. Its `Storage` must not own it.
 #[derive(Clone)]
@@ -18,6 +18,7 @@ struct Shared {
     storage: Arc<dyn Storage>,
     budget: Arc<Budget>,
     keys_off: KeysOff,
+    monitor: Arc<Monitor>,
     rowids: Rowids,
     pool: Pool,
 }
@@ -36,6 +37,7 @@ impl Database {
             storage,
             budget,
             keys_off: KeysOff::default(),
+            monitor: Arc::default(),
             rowids: Rowids::default(),
         }))
     }
@@ -49,6 +51,15 @@ impl Database {
     /// this never leaves a commit's outcome in doubt.
     pub fn stop(&self) {
         self.0.budget.is_stopped.store(true, Relaxed);
+    }
+
+    /// When it is stopped, a statement that has run for long will fail for good, where another compute would start it again.
+    pub fn expect_halt(&self) {
+        self.0.budget.is_halting.store(true, Relaxed);
+    }
+
+    pub fn monitor(&self) -> &Arc<Monitor> {
+        &self.0.monitor
     }
 
     /// Counts an answer that waits for its client against the limits on memory, until the result is dropped.

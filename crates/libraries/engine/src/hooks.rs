@@ -10,11 +10,15 @@ use tidewell_hrana::{Error, code};
 use crate::Config;
 use crate::ffi::{Handle, fiber};
 use crate::files::DatabaseFile;
+use crate::monitor::cancellation;
 use crate::random::Random;
 use crate::rowids::Draw;
 use crate::session::Drops;
 use crate::sql::Policy;
 use crate::state::Counters;
+
+/// A statement that has taken less is no runaway, so a suspend only delays it.
+const RESTART_CPU_MAX: Duration = Duration::from_millis(500);
 
 pub(crate) struct Hooks {
     pub file: RefCell<DatabaseFile>,
@@ -59,12 +63,11 @@ impl Hooks {
         if fiber::share_thread().is_err() {
             return false;
         }
-        if self.file.borrow().budget.is_stopped.load(Relaxed) {
-            let message = "the database is being suspended or moved";
-            self.file.borrow_mut().failure = Some(Error::refusal(code::UNAVAILABLE, message, 100));
+        let used = fiber::cpu_time().saturating_sub(self.began_at.get());
+        if let Some(error) = self.reason_to_stop(used) {
+            self.file.borrow_mut().failure = Some(error);
             return false;
         }
-        let used = fiber::cpu_time().saturating_sub(self.began_at.get());
         if used <= self.time_base.get() {
             return true;
         }
@@ -76,6 +79,17 @@ impl Hooks {
             file.failure = Some(Error::new(code::SQLITE_INTERRUPT, message));
         }
         used <= limit
+    }
+
+    fn reason_to_stop(&self, used: Duration) -> Option<Error> {
+        let DatabaseFile { budget, lookout, .. } = &*self.file.borrow();
+        if lookout.as_ref().is_some_and(|lookout| lookout.watch.is_cancelled()) {
+            return Some(cancellation());
+        }
+        budget.is_stopped.load(Relaxed).then(|| match budget.is_halting.load(Relaxed) && used > RESTART_CPU_MAX {
+            true => Error::new(code::SQLITE_INTERRUPT, "interrupted: the database was suspended"),
+            false => Error::refusal(code::UNAVAILABLE, "the database is being suspended or moved", 100),
+        })
     }
 
     pub fn inherit_counters(&self, handle: &Handle, counters: Counters) {

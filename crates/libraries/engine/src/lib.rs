@@ -16,6 +16,7 @@ mod ffi;
 mod files;
 mod hooks;
 mod memory;
+mod monitor;
 mod pool;
 mod prefetch;
 mod random;
@@ -32,6 +33,7 @@ pub use database::Database;
 pub use ffi::{add_functions, crash};
 pub use files::{ChangedPage, Commit, recycle_page};
 pub use memory::MemoryStorage;
+pub use monitor::Monitor;
 pub use pool::Spares;
 pub use prefetch::{
     KEY_COLUMNS_MAX, KeyPart, Predictor, PrefetchMeter, clue, clues, fields, follow_route, is_preamble,

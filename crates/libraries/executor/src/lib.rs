@@ -37,6 +37,16 @@ pub fn sleep_until(deadline: tokio::time::Instant) -> tokio::time::Sleep {
     Pool::current().map_or_else(|| tokio::time::sleep_until(deadline), |pool| pool.sleep_until(deadline))
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct Place {
+    /// For tasks that would otherwise contend for something. Those of one line start in order, and are polled one
+    /// at a time, as a rule by one thread. That is no lock: a poll that lasts a millisecond is passed. A task that
+    /// yields leaves its line for good.
+    pub line: Option<u64>,
+    /// As in [`Executor::run_in_group`].
+    pub group: Option<u32>,
+}
+
 #[derive(Clone)]
 pub struct Executor(Kind);
 
@@ -99,11 +109,8 @@ impl Executor {
         self.launch(task, Manner::default());
     }
 
-    /// For tasks that would otherwise contend for something. Those of one `line` start in order, and are polled one
-    /// at a time, as a rule by one thread. That is no lock: a poll that lasts a millisecond is passed. A task that
-    /// yields leaves its line for good.
-    pub fn spawn_in_line(&self, line: u64, task: impl Future<Output = ()> + Send + 'static) {
-        self.launch(task, Manner { line: line.max(1).into(), ..Manner::default() });
+    pub fn spawn_in(&self, Place { line, group }: Place, task: impl Future<Output = ()> + Send + 'static) {
+        self.launch(task, Manner { line: line.map_or(0, |line| line.max(1)).into(), group, ..Manner::default() });
     }
 
     /// For a task that gains from running after all that are ready, such as one that writes out what they queue.
@@ -223,7 +230,7 @@ mod tests {
             for number in 0..1000 {
                 let ((sender, released), done) = (mpsc::channel::<()>(), done.clone());
                 release.push(sender);
-                executor.spawn_in_line(1 + number % 3, async move {
+                executor.spawn_in(Place { line: Some(1 + number % 3), group: None }, async move {
                     done.send(()).unwrap();
                     match number % 200 {
                         0 => _ = released.recv(),

@@ -66,6 +66,8 @@ struct Shift {
     reviewed: Instant,
     /// How many it has run since then.
     tasks: u32,
+    /// The group of the task that it has just run, and how long that took.
+    ran: Option<(u32, Duration)>,
 }
 
 pub struct Pool {
@@ -256,10 +258,11 @@ impl Pool {
         loop {
             self.wait_for_tasks();
             let now = Instant::now();
-            let mut shift = Shift { now, patient_since: now, reviewed: now, tasks: 0 };
+            let mut shift = Shift { now, patient_since: now, reviewed: now, tasks: 0, ran: None };
             while let Some(task) = self.choose(&desk, &mut shift) {
                 RUNNING.set(Arc::as_ptr(self));
                 desk.tick();
+                let (group, started) = (task.metadata().group, shift.now);
                 task.run();
                 desk.tick();
                 RUNNING.set(ptr::null());
@@ -267,6 +270,7 @@ impl Pool {
                     return self.retire(&desk);
                 }
                 (shift.now, shift.tasks) = (Instant::now(), shift.tasks + 1);
+                shift.ran = group.map(|group| (group, shift.now - started));
                 if shift.now - shift.reviewed > REVIEW_EVERY {
                     self.review(&desk, &shift);
                     (shift.reviewed, shift.tasks) = (shift.now, 0);
@@ -287,6 +291,9 @@ impl Pool {
     /// Gives this thread's next task. Its desk is empty if there is none.
     fn choose(&self, desk: &Desk, shift: &mut Shift) -> Option<Runnable> {
         let (mut state, mut held) = (self.state.lock(), desk.held.lock());
+        if let Some((group, took)) = shift.ran.take() {
+            state.queue.note_run(group, took);
+        }
         let waiting = state.move_up(&mut held);
         let patience = if waiting < MANY_TASKS { PATIENCE } else { PATIENCE_AMONG_MANY };
         let mut has_handed_over = false;

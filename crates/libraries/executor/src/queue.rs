@@ -1,22 +1,34 @@
 //! The tasks that are ready for any thread.
 //!
-//! Each group of tasks has one place in the queue, however many of them are ready.
+//! Each group of tasks has one place in the queue, however many of them are ready. It keeps the front until its tasks have
+//! run for a quantum, so a group of short tasks gets as much time as one of long ones.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 use crate::desk::Runnable;
 
+/// About one slice of a long statement.
+const QUANTUM: Duration = Duration::from_micros(200);
+
+struct Group {
+    behind: VecDeque<Runnable>,
+    /// What its last task took, and so what the next is expected to.
+    pace: Duration,
+    spent: Duration,
+}
+
 #[derive(Default)]
 pub struct Queue {
     tasks: VecDeque<Runnable>,
     /// For each group that has a task in `tasks`, those behind it.
-    groups: FxHashMap<u32, VecDeque<Runnable>>,
+    groups: FxHashMap<u32, Group>,
     in_groups: usize,
     has_tasks: Arc<HasTasks>,
 }
@@ -49,9 +61,9 @@ impl Queue {
         match task.metadata().group.map(|group| self.groups.entry(group)) {
             Some(Entry::Occupied(mut behind)) => {
                 self.in_groups += 1;
-                return behind.get_mut().push_back(task);
+                return behind.get_mut().behind.push_back(task);
             }
-            Some(Entry::Vacant(behind)) => _ = behind.insert(VecDeque::new()),
+            Some(Entry::Vacant(behind)) => _ = behind.insert(Group { behind: VecDeque::new(), pace: QUANTUM, spent: Duration::ZERO }),
             None => {}
         }
         if self.tasks.is_empty() {
@@ -64,13 +76,23 @@ impl Queue {
         tasks.into_iter().for_each(|task| self.push_back(task));
     }
 
+    pub fn note_run(&mut self, group: u32, took: Duration) {
+        self.groups.entry(group).and_modify(|group| group.pace = took.max(QUANTUM / 16));
+    }
+
     pub fn pop_front(&mut self) -> Option<Runnable> {
         let task = self.tasks.pop_front()?;
         if let Some(group) = task.metadata().group {
-            match self.groups.get_mut(&group).and_then(VecDeque::pop_front) {
-                Some(next) => {
+            match self.groups.get_mut(&group).and_then(|group| Some((group.behind.pop_front()?, group))) {
+                Some((next, group)) => {
                     self.in_groups -= 1;
-                    self.tasks.push_back(next);
+                    group.spent += group.pace;
+                    if group.spent < QUANTUM {
+                        self.tasks.push_front(next);
+                    } else {
+                        group.spent = Duration::ZERO;
+                        self.tasks.push_back(next);
+                    }
                 }
                 None => _ = self.groups.remove(&group),
             }
@@ -90,14 +112,20 @@ mod tests {
     #[test]
     fn groups_take_turns() {
         let mut queue = Queue::default();
-        queue.extend([Some(1), Some(1), Some(1), Some(1), None, Some(2), Some(2)].map(|group| {
+        let task = |group| {
             let manner = Manner { group, ..Manner::default() };
             async_task::Builder::new().metadata(manner).spawn(|_| async {}, |_| {}).0
-        }));
+        };
+        queue.extend([Some(1), Some(1), Some(1), Some(1), None, Some(2), Some(2)].map(task));
         assert_eq!(queue.len(), 7);
         let order: Vec<_> =
             std::iter::from_fn(|| queue.pop_front()).map(|task| task.metadata().group).collect();
         assert_eq!(order, [Some(1), None, Some(2), Some(1), Some(2), Some(1), Some(1)]);
         assert!(queue.groups.is_empty() && !queue.has_tasks().get());
+
+        queue.extend([1, 1, 1, 1, 2, 2].map(|group| task(Some(group))));
+        queue.note_run(1, QUANTUM / 2);
+        let order: Vec<_> = std::iter::from_fn(|| queue.pop_front()?.metadata().group).collect();
+        assert_eq!(order, [1, 1, 2, 1, 1, 2]);
     }
 }

@@ -5,6 +5,7 @@ use std::marker::PhantomData;
 
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
+use tidewell_executor::Place;
 use tidewell_wire::{Call, Notice};
 
 use crate::Link;
@@ -44,15 +45,14 @@ impl Router {
         C: Call,
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        self.call_in_line(|_| None, move |request, _| handler(request))
+        self.call_in_line(|_| Place::default(), move |request, _| handler(request))
     }
 
-    /// As [`Router::call`], and tells the handler who asks. Calls for which `line` gives a number run in that
-    /// line of the executor.
+    /// As [`Router::call`], and tells the handler who asks. `place` gives each call's line and group in the executor.
     #[must_use]
     pub fn call_in_line<C, F>(
         self,
-        line: fn(&C) -> Option<u64>,
+        place: impl Fn(&C) -> Place + Send + Sync + 'static,
         handler: impl Fn(C, &Link) -> F + Send + Sync + 'static,
     ) -> Self
     where
@@ -63,13 +63,10 @@ impl Router {
             C::METHOD,
             Box::new(move |link, call, payload| {
                 let request = postcard::from_bytes(payload)?;
-                let (line, caller) = (line(&request), link.clone());
+                let (place, caller) = (place(&request), link.clone());
                 // Not an async block, which would hold two copies of a large future.
                 let task = handler(request, link).map(move |reply| caller.reply(C::METHOD, call, &reply));
-                match line {
-                    Some(line) => link.executor().spawn_in_line(line, task),
-                    None => link.executor().spawn(task),
-                }
+                link.executor().spawn_in(place, task);
                 Ok(())
             }),
         )

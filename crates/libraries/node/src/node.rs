@@ -22,6 +22,7 @@ use tokio::sync::{Notify, watch};
 use tracing_subscriber::EnvFilter;
 
 use crate::atlas::FleetAtlas;
+use crate::cpu::CpuMeter;
 use crate::identity::Allegiance;
 use crate::links::Links;
 use crate::metrics::Metrics;
@@ -50,6 +51,7 @@ pub struct Node {
     pub(crate) store_check: StoreCheck,
     pub(crate) witness: Witness,
     pub(crate) allegiance: Arc<Allegiance>,
+    cpu: CpuMeter,
     vitals: OnceLock<VitalsSource>,
     suspected: Mutex<HashMap<NodeName, Instant>>,
     _folder_lock: File,
@@ -126,6 +128,7 @@ impl Node {
             fleet,
             stamp: Stamp::new(),
             beat_now: Notify::new(),
+            cpu: CpuMeter::default(),
             vitals: OnceLock::new(),
             suspected: Mutex::default(),
             _folder_lock: folder_lock,
@@ -172,7 +175,7 @@ impl Node {
 
     pub(crate) fn vitals(&self) -> Vitals {
         let vitals = self.vitals.get().map(|source| source()).unwrap_or_default();
-        Vitals { ready: vitals.ready && self.store_check.lets_work(), ..vitals }
+        Vitals { ready: vitals.ready && self.store_check.lets_work(), millicores: self.cpu.millicores(), version: env!("CARGO_PKG_VERSION").into(), ..vitals }
     }
 
     /// The cluster that this node's folder belongs to. A new folder joins the first that answers.

@@ -26,6 +26,8 @@ pub struct Database {
     pub pages: Arc<Pages>,
     pub engine: tidewell_engine::Database,
     pub streams: Streams,
+    /// Its team's, among the executor's tasks.
+    pub group: Option<u32>,
     pub activity: Mutex<Activity>,
 }
 
@@ -41,6 +43,7 @@ impl Database {
         Arc::new(Self {
             side,
             pages,
+            group: team.is_some().then(|| crate::wake::group(team.as_deref())),
             engine: tidewell_engine::Database::sharing(context.spares.clone(), team.as_deref(), storage),
             streams: Streams::new(context, position),
             activity: Mutex::new(Activity::new()),

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::Context;
 use crate::database::{Database, Visit};
+use crate::insight::Memory;
 use crate::ownership::{Event, Ownership};
 use crate::replica::Replica;
 use crate::requests::Abandoned;
@@ -48,6 +49,7 @@ struct Start {
 pub struct Host {
     pub context: Arc<Context>,
     pub abandoned: Abandoned,
+    pub memory: Memory,
     slots: RwLock<FxHashMap<Key, Slot>>,
     /// Counted apart from `slots`, for the heartbeat, which must not wait for its lock.
     listed: AtomicUsize,
@@ -58,8 +60,8 @@ pub struct Host {
 
 impl Host {
     pub fn new(context: Arc<Context>) -> Arc<Self> {
-        let (abandoned, slots, listed, waking, slow_wake_us) = Default::default();
-        Arc::new(Self { context, abandoned, slots, listed, waking, slow_wake_us })
+        let (abandoned, memory, slots, listed, waking, slow_wake_us) = Default::default();
+        Arc::new(Self { context, abandoned, memory, slots, listed, waking, slow_wake_us })
     }
 
     /// Admits a request to a database, which it wakes or takes over if the target has a placement.
@@ -81,6 +83,19 @@ impl Host {
     pub fn may_wake(&self, target: &Target) -> bool {
         let key = Key { database: target.database, replica: target.replica };
         target.placement.is_some() && !matches!(self.slots.read().get(&key), Some(Slot::Awake(_)))
+    }
+
+    pub fn group(&self, target: &Target) -> Option<u32> {
+        self.slots.read().get(&Key { database: target.database, replica: target.replica })?.awake()?.group
+    }
+
+    /// Its primary and its replica, as far as they are here.
+    pub fn awake(&self, database: DatabaseId) -> impl Iterator<Item = Arc<Database>> {
+        Key::both(database).into_iter().filter_map(|key| self.slots.read().get(&key)?.awake().cloned())
+    }
+
+    pub fn all_awake(&self) -> Vec<Arc<Database>> {
+        self.slots.read().values().filter_map(Slot::awake).cloned().collect()
     }
 
     /// The database may be on its way out.
@@ -203,6 +218,7 @@ impl Host {
             metrics.fenced.inc();
             tracing::info!(database = %key.database, replica = key.replica, "the database was taken away");
         }
+        self.memory.keep(&database);
         self.unlist(key);
         if database.claim().row().deleted {
             self.context.cache.evict(key);
@@ -333,6 +349,10 @@ impl Host {
 }
 
 impl Slot {
+    fn awake(&self) -> Option<&Arc<Database>> {
+        if let Self::Awake(database) = self { Some(database) } else { None }
+    }
+
     fn observe(&self, row: &Row) {
         match self {
             Self::Awake(database) => database.observe(row),

@@ -11,6 +11,7 @@ mod context;
 mod database;
 mod failure;
 mod host;
+mod insight;
 mod lease;
 mod options;
 mod ownership;
@@ -32,9 +33,10 @@ use tidewell_engine::crash::{self, blamed};
 use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::Call;
+use tidewell_wire::activity::{ReadRunning, ReadStatements};
 use tidewell_wire::catalog::{Command, RowsChanged};
 use tidewell_wire::compute::{
-    Abandon, ComputeError, Inspect, PingWakes, Recover, Restore, Survey, Suspend, Vouch,
+    Abandon, ComputeError, Halt, Inspect, PingWakes, Recover, Restore, Survey, Suspend, Vouch,
 };
 use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::page::Evict;
@@ -117,9 +119,9 @@ fn routes(host: &Arc<Host>) -> Router {
         let host = host.clone();
         move |call| handle(host.clone(), call)
     }
-    let serving = host.clone();
+    let (serving, placing) = (host.clone(), host.clone());
     Router::new()
-        .call_in_line(requests::line, move |sql, link| requests::sql(serving.clone(), sql, link.clone()))
+        .call_in_line(move |sql| requests::place(&placing, sql), move |sql, link| requests::sql(serving.clone(), sql, link.clone()))
         .call(on(host, |host, Abandon(id)| async move { host.abandoned.note(id) }))
         .call(on(host, |host, more| async move { host.context.parts.more(more).await }))
         .call(on(host, |host, PingWakes(team)| async move {
@@ -128,6 +130,15 @@ fn routes(host: &Arc<Host>) -> Router {
         .call(on(host, |host, Inspect(target)| requests::inspect(host, target)))
         .call(on(host, |host, Vouch(database)| requests::vouch(host, database)))
         .call(on(host, |host, Suspend(target)| async move { host.suspend(target).await }))
+        .call(on(host, |host, Halt(target)| async move {
+            host.awake(target.database).for_each(|database| database.engine.expect_halt());
+            host.suspend(target).await
+        }))
+        .call(on(host, |host, ReadStatements(database)| async move { insight::statements(&host, database) }))
+        .call(on(host, |host, ReadRunning(database)| async move { insight::running(&host, database) }))
+        .call(on(host, |host, cancel| async move { insight::cancel(&host, cancel) }))
+        // On tokio's threads, since it looks at every database.
+        .call(on(host, |host, request| async { tokio::spawn(insight::load(host, request)).await.unwrap_or_default() }))
         .call(on(host, |host, Recover(placement)| async move { host.recover(placement).await }))
         .call(on(
             host,

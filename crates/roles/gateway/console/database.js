@@ -1,5 +1,6 @@
 // One database. Only running SQL or restoring wakes it.
 
+import { activityCard } from "./activity.js";
 import { call } from "./api.js";
 import { link } from "./databases.js";
 import { button, card, choice, field, figures, fill, form, h, live, note, state } from "./dom.js";
@@ -95,6 +96,7 @@ export function databasePage({ signal, name }) {
     outcome,
     facts,
     h("div.split", editorCard(signal, name, facts.refresh), usageCard(signal, { database: name })),
+    activityCard(signal, path),
     h("div.thirds", branchCard(act, name), restoreCard(act, path, facts.refresh), tokensCard(act, path)),
   ];
 }

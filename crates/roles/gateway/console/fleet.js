@@ -13,9 +13,9 @@ const latency = (ms) => (ms ? duration(ms) : "–");
 /** Each role's title, and the columns that it has beyond those of every node. */
 const ROLES = {
   gateway: ["Gateways", { "Wake queue": fullness, Waking: waking, "Wake p99": (node) => latency(node.wake_p99_ms) }],
-  compute: ["Computes", { Load: fullness, Waking: waking, Databases: databases }],
+  compute: ["Computes", { "Of most databases": fullness, Waking: waking, Databases: databases }],
   log: ["Log nodes", { "Log disk": fullness, "Log held": backlog, Databases: databases }],
-  page: ["Page servers", { Load: fullness, "Upload lag": backlog, Databases: databases }],
+  page: ["Page servers", { "Fullest budget": fullness, "Upload lag": backlog, Databases: databases }],
   catalog: ["Catalog", {}],
   store: ["Store", {}],
 };
@@ -30,8 +30,8 @@ function health({ retired, alive, draining, healthy, measure }) {
 
 function roleCard(nodes, [title, columns]) {
   const sickFirst = (a, b) => a.healthy - b.healthy || a.name.localeCompare(b.name, "en", { numeric: true });
-  const row = (node) => [node.name, state(health(node)), node.machine, node.address, ...Object.values(columns).map((cell) => cell(node))];
-  const headings = ["Name", "Health", "Machine", "Address", ...Object.keys(columns)];
+  const row = (node) => [node.name, state(health(node)), node.machine, node.address, node.version, node.cpu_cores.toFixed(1), ...Object.values(columns).map((cell) => cell(node))];
+  const headings = ["Name", "Health", "Machine", "Address", "Version", "Busy cores", ...Object.keys(columns)];
   const section = card(title, table(headings, nodes.toSorted(sickFirst).map(row)));
   section.classList.add("nodes");
   return nodes.length > 0 && section;

@@ -1,5 +1,6 @@
 // Signs in, and shows the page that the address names.
 
+import { busiestPage } from "./activity.js";
 import { call, token } from "./api.js";
 import { databasePage } from "./database.js";
 import { databasesPage } from "./databases.js";
@@ -34,7 +35,7 @@ async function show() {
   if (account instanceof Error) return signIn(account.message);
 
   const [, section, name] = location.hash.split("/");
-  const sections = { deleted: deletedPage, audit: auditPage, ...(!account.name && { teams: teamsPage, fleet: fleetPage }) };
+  const sections = { busiest: busiestPage, deleted: deletedPage, audit: auditPage, ...(!account.name && { teams: teamsPage, fleet: fleetPage }) };
   const current = Object.hasOwn(sections, section) ? section : "databases";
   const links = ["databases", ...Object.keys(sections)].map((to) =>
     h("a", { href: `#/${to}`, ariaCurrent: to === current }, to[0].toUpperCase() + to.slice(1)),

@@ -93,6 +93,12 @@ pub enum Command {
     RevokeTokens { name: String },
     /// Show what a database has used so far. `tidewell usage` has it by the hour
     Usage { name: String },
+    /// List a database's statements, the costliest first
+    Statements { name: String },
+    /// List a database's running statements, and the holder of its write lock
+    Running { name: String },
+    /// Cancel a statement that `db running` lists, and roll back its transaction
+    Cancel { name: String, id: String },
     /// List the deleted databases that can be brought back
     Deleted,
     /// Bring back the database that was last deleted under a name
@@ -240,6 +246,18 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             confirm_deletion(&name, erase, yes)?;
             let request = client.api(Method::DELETE, &["databases", &name])?.query(&[("erase", erase)]);
             Report::new(client.json(request).await?, format!("Deleted {name}"))
+        }
+        Command::Statements { name } => {
+            let columns = ["calls", "cpu_ms", "pages_ms", "lock_ms", "log_ms", "rows_read", "sql"];
+            Report::list(client.get(&["databases", &name, "statements"]).await?, "statements", &columns)
+        }
+        Command::Running { name } => {
+            let columns = ["id", "state", "age_ms", "holds_lock", "sql"];
+            Report::list(client.get(&["databases", &name, "running"]).await?, "running", &columns)
+        }
+        Command::Cancel { name, id } => {
+            let answer = client.json(client.api(Method::DELETE, &["databases", &name, "running", &id])?).await?;
+            Report::new(answer, format!("Cancelled {id}"))
         }
         Command::Deleted => {
             let list = client.list(["deleted"; 2], &[], None, usize::MAX).await?;

@@ -12,6 +12,7 @@ pub mod shell;
 mod statements;
 pub mod teams;
 mod time;
+pub mod top;
 pub mod usage;
 
 use anyhow::Result;

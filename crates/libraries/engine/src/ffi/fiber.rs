@@ -398,6 +398,11 @@ pub fn cpu_time() -> Duration {
     with_turn(|turn| turn.cpu_before).unwrap_or_default()
 }
 
+/// The same up to now. The present turn counts for its length.
+pub fn cpu_time_now() -> Duration {
+    with_turn(|turn| turn.cpu_before + turn.started.elapsed()).unwrap_or_default()
+}
+
 /// The budget of the database whose work is running.
 pub(super) fn budget() -> Option<Arc<Budget>> {
     with_turn(|turn| turn.budget.clone())

@@ -93,6 +93,16 @@ impl Statement {
         self.handle.check(code).map(|()| code == sys::SQLITE_ROW)
     }
 
+    /// How often it has moved on to another row since this was last asked, and whether it has sorted.
+    pub fn take_steps(&mut self) -> (u64, bool) {
+        // A step names the counter that it adds to, and one that isn't part of a full scan names the first.
+        const OTHER_STEPS: c_int = 0;
+        // SAFETY: the statement is live, and each of these is within its array of counters.
+        let take = |counter| unsafe { sys::sqlite3_stmt_status(self.raw.as_ptr(), counter, 1) } as u32;
+        let steps = u64::from(take(OTHER_STEPS)) + u64::from(take(sys::SQLITE_STMTSTATUS_FULLSCAN_STEP));
+        (steps, take(sys::SQLITE_STMTSTATUS_SORT) > 0)
+    }
+
     /// Ends the run and drops the arguments. It repeats the last step's error, which is already known.
     pub fn reset(&mut self) {
         // SAFETY: the statement is live.

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_executor::sleep_until;
+use tidewell_core::activity::Wait;
 use tidewell_hrana::{Error, code};
 use tokio::time::Instant;
 
@@ -310,6 +311,7 @@ impl DatabaseFile {
                 let watch = self.lookout.as_deref().zip(self.budget.config.scout_after);
                 let watch = watch.filter(|_| !self.needs_no_scout);
                 watch.inspect(|(lookout, _)| lookout.call_if_often_missing(line.is_some()));
+                let _waiting = self.lookout.as_ref().map(|lookout| lookout.watch.waiting(Wait::Pages));
                 fiber::block_on(async {
                     if let Some((lookout, patience)) = watch {
                         tokio::select! {
@@ -352,7 +354,10 @@ impl DatabaseFile {
             if !self.is_fresh && self.is_stale()? {
                 return Ok(sys::SQLITE_BUSY_SNAPSHOT);
             }
-            self.write_lock = Some(fiber::block_on(self.storage.lock())??);
+            self.write_lock = Some(match &self.lookout {
+                Some(lookout) => fiber::block_on(lookout.watch.lock(self.storage.lock()))??,
+                None => fiber::block_on(self.storage.lock())??,
+            });
         }
         self.was_stale = self.write_lock.is_some() && self.is_stale()?;
         if self.was_stale {

@@ -1,4 +1,4 @@
-//! What a stream's real run shares with its predictors.
+//! What a stream's real run shares with its predictors, and with whoever watches it.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use tokio::sync::Notify;
 
 use super::usage::Usage;
+use crate::monitor::Watch;
 use crate::random::Random;
 
 /// A lookup in an index and its table takes two calls, and from here on a scout's pass saves more than it costs.
@@ -18,6 +19,7 @@ const WRITERS_MISS_FOR_A_SCOUT: u32 = 8;
 pub(crate) struct Lookout {
     pub usage: Usage,
     pub random: Arc<Random>,
+    pub watch: Watch,
     progress: AtomicU64,
     stuck: Notify,
     /// The last page that the run missed is one that read-ahead had asked for.

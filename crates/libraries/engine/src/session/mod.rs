@@ -18,6 +18,7 @@ use std::cell::OnceCell;
 use std::convert::Infallible;
 use std::future;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cursor::Cursor;
@@ -32,10 +33,13 @@ use transcript::Transcript;
 
 use crate::connection::Connection;
 use crate::ffi::fiber;
+use crate::monitor::Tracker;
 use crate::prefetch::{Lookout, Work, scout, scout_in_line};
 use crate::rowids::Lease;
 use crate::sql::{self, Kind};
 use crate::{Database, SessionState};
+
+const CANCELLED: &str = "a management call cancelled it";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -98,11 +102,14 @@ struct Stream {
     report: Report,
     commit_marks: Vec<CommitMark>,
     lookout: Arc<Lookout>,
+    tracker: Tracker,
 }
 
 impl Session {
     pub(crate) fn new(database: Database, state: SessionState) -> Self {
+        let lookout = Arc::<Lookout>::default();
         let stream = Stream {
+            tracker: Tracker::new(database.monitor().clone(), lookout.clone()),
             aborted: state
                 .in_transaction
                 .then(|| "it timed out, lost a request, or its database was suspended or moved".to_owned()),
@@ -118,7 +125,7 @@ impl Session {
             may_commit: OnceCell::new(),
             report: Report::default(),
             commit_marks: Vec::new(),
-            lookout: Arc::default(),
+            lookout,
         };
         Self { stream, cpu: Duration::ZERO }
     }
@@ -163,6 +170,7 @@ impl Session {
             });
         let storage = self.stream.database.storage();
         let early_lock = if locks_first {
+            self.stream.tracker.begin(work.first().unwrap_or_default());
             let (database, stored_sql) = (&self.stream.database, &self.stream.state.stored_sql);
             let scouting = async {
                 scout_in_line(database, &self.stream.lookout, work, stored_sql).await;
@@ -170,7 +178,7 @@ impl Session {
             };
             tokio::select! {
                 biased;
-                lock = storage.lock() => Some(lock),
+                lock = self.stream.lookout.watch.lock(storage.lock()) => Some(lock),
                 never = scouting => match never {},
             }
         } else {
@@ -230,7 +238,17 @@ impl Session {
     }
 
     pub fn holds_write_lock(&self) -> bool {
-        self.stream.connection.as_ref().is_some_and(|connection| connection.file().holds_write_lock())
+        self.stream.holds_write_lock()
+    }
+
+    /// The reason, if its transaction was cancelled while it had no statement running. It is given once.
+    pub fn take_cancellation(&self) -> Option<&'static str> {
+        self.stream.lookout.watch.take_cancellation().then_some(CANCELLED)
+    }
+
+    /// Charges the last request's wait for the log to its last statement.
+    pub fn add_log_wait(&self, wait: Duration) {
+        self.stream.tracker.add_log_wait(wait);
     }
 
     /// Whether the open transaction is bound to a snapshot.
@@ -261,6 +279,10 @@ impl Session {
 }
 
 impl Stream {
+    fn holds_write_lock(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.file().holds_write_lock())
+    }
+
     fn has_live_transaction(&self) -> bool {
         self.connection.as_ref().is_some_and(|connection| !connection.handle().is_autocommit())
     }
@@ -288,6 +310,7 @@ impl Stream {
     }
 
     fn roll_back(&mut self) {
+        self.lookout.watch.holds_lock.store(false, Relaxed);
         self.is_readonly_transaction = false;
         if self.connection.as_mut().is_some_and(|connection| !connection.roll_back()) {
             self.drop_connection();

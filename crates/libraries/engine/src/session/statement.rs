@@ -1,7 +1,9 @@
 //! Running and describing one statement, and what its failure does to the transaction.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
+use tidewell_core::activity::Cost;
 use tidewell_hrana::{DescribeParam, DescribeResult, Error, Stmt, StmtResult, code};
 
 use super::cursor::{CHUNK_BYTES, Cursor};
@@ -9,7 +11,7 @@ use super::replay::{Setback, stale};
 use super::request::Request;
 use super::room::{Room, too_large};
 use super::transcript::Answer;
-use super::{Access, CommitMark, Report, alter, rebuild};
+use super::{Access, CANCELLED, CommitMark, Report, alter, rebuild};
 use crate::Database;
 use crate::connection::{Connection, Prepared};
 use crate::ffi::{SqliteError, fiber, sys};
@@ -29,6 +31,34 @@ pub(super) const LIMIT_CODES: [&str; 6] = [
 impl Request<'_> {
     /// Runs `text` with `stmt`'s arguments.
     pub fn run(
+        &mut self,
+        text: &str,
+        stmt: &Stmt,
+        cursor: Option<&mut Cursor<'_>>,
+    ) -> Result<StmtResult, Error> {
+        let (lookout, cpu_before) = (self.stream.lookout.clone(), fiber::cpu_time_now());
+        let watch = &lookout.watch;
+        self.stream.tracker.begin(text);
+        if self.stream.has_live_transaction() && watch.take_cancellation() {
+            self.stream.abort(CANCELLED);
+        }
+        let mut result = self.run_unwatched(text, stmt, cursor);
+        if watch.take_cancellation() && self.stream.has_live_transaction() {
+            self.stream.abort(CANCELLED);
+        }
+        let scanned = watch.rows_scanned.swap(0, Relaxed);
+        let (rows_read, rows_written) = result.as_mut().map_or((scanned, 0), |result| {
+            result.rows_read = result.rows_read.max(scanned);
+            (result.rows_read, result.rows_written)
+        });
+        watch.holds_lock.store(self.stream.holds_write_lock(), Relaxed);
+        let cpu_us = fiber::cpu_time_now().saturating_sub(cpu_before).as_micros() as u64;
+        let failures = result.is_err().into();
+        self.stream.tracker.end(Cost { calls: 1, failures, cpu_us, rows_read, rows_written, ..Cost::default() });
+        result
+    }
+
+    fn run_unwatched(
         &mut self,
         text: &str,
         stmt: &Stmt,
@@ -55,7 +85,7 @@ impl Request<'_> {
         let locks_first =
             || self.stream.connection.is_none() && access == Access::ReadWrite && Kind::of(text).needs_lock();
         let lock = match early_lock {
-            None if locks_first() => Some(fiber::block_on(self.stream.database.storage().lock())??),
+            None if locks_first() => Some(fiber::block_on(self.stream.lookout.watch.lock(self.stream.database.storage().lock()))??),
             lock => lock.transpose()?,
         };
         self.stream.connect(lock.is_some())?;
@@ -267,6 +297,12 @@ impl Run<'_, '_> {
         self.connection.hooks().policy.mode.set(Mode::User);
         if ignores_keys {
             self.connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, true);
+        }
+        let (steps, has_sorted) = prepared.statement.take_steps();
+        if let Some(lookout) = &self.connection.file().lookout {
+            // A loop's first row takes no step, and sorted rows take a second one.
+            let again = result.as_ref().ok().filter(|_| has_sorted).map_or(0, |it| it.rows_read.saturating_sub(1));
+            lookout.watch.rows_scanned.store((steps + u64::from(steps > 0)).saturating_sub(again), Relaxed);
         }
         self.connection.put_back(prepared);
         if result.is_ok() {

@@ -152,7 +152,9 @@ impl Exchange {
         if matches!(self.confirmation, Confirmation::Inherited) && is_covered {
             self.confirmation = Confirmation::Given;
         }
+        let ran_at = std::time::Instant::now();
         let mut released = self.release(report.seen, report.commits > 0).await;
+        session.add_log_wait(ran_at.elapsed());
         // Results that saw nothing after their last commit were allowed along with it.
         if released.is_ok() && session.commit_marks().last().is_none_or(|last| last.position < report.seen) {
             released = self.permit.allow_answer().await;

@@ -19,6 +19,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tidewell_core::{DatabaseId, Position};
 use tidewell_engine::crash::{blamed, carry_blame};
+use tidewell_executor::Place;
 use tidewell_hrana::{code, from_json};
 use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Endpoint, Inspection, Sql, Target};
@@ -40,8 +41,10 @@ const INLINE_BYTES_MAX: usize = 1 << 20;
 
 /// One database's writers run one at a time anyway. In a line they run back to back on one core, each from its JSON
 /// to its record, and never meet at the lock. Other requests leave the line as soon as they are known for what they are.
-pub fn line(sql: &Sql) -> Option<u64> {
-    (!sql.read_only && !sql.target.replica).then_some(sql.target.database.0 as u64)
+/// Teams take turns for the threads.
+pub fn place(host: &Host, sql: &Sql) -> Place {
+    let line = (!sql.read_only && !sql.target.replica).then_some(sql.target.database.0 as u64);
+    Place { line, group: host.group(&sql.target) }
 }
 
 pub async fn sql(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {

@@ -255,6 +255,7 @@ impl Streams {
             };
             let reason = match held.carriers.any_has_ended() {
                 true => Some(GATEWAY_LOST.to_owned()),
+                false if let Some(reason) = session.take_cancellation() => Some(reason.to_owned()),
                 false => (since.elapsed() >= limit)
                     .then(|| format!("it sat idle for {} s{blocking}", limit.as_secs())),
             };

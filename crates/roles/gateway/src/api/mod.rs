@@ -1,5 +1,6 @@
 //! The management API. Each handler carries its own OpenAPI description, so the two can't drift apart.
 
+mod activity;
 mod audit;
 mod create;
 mod databases;
@@ -58,6 +59,10 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(files::import, files::export))
         .routes(routes!(suspend::suspend))
         .routes(routes!(set_aside::reinstate))
+        .routes(routes!(activity::statements))
+        .routes(routes!(activity::running))
+        .routes(routes!(activity::cancel))
+        .routes(routes!(activity::busiest))
         .routes(routes!(history::commit))
         .routes(routes!(history::restore))
         .routes(routes!(tokens::issue, tokens::revoke))

@@ -38,6 +38,10 @@ pub struct Node {
     /// Wakes that wait or are under way.
     waking: u64,
     wake_p99_ms: u32,
+    /// How many cores its process has lately kept busy.
+    cpu_cores: f64,
+    /// Empty until the catalog's leader has heard from it.
+    version: String,
     /// Its links that aren't sound, whichever end has found that.
     bad_links: Vec<BadLink>,
     /// What is done about it on account of its links: `passed over` for new work, `drained` or `replaced`.
@@ -73,6 +77,8 @@ impl From<NodeReport> for Node {
             backlog_bytes: vitals.backlog_bytes,
             waking: vitals.waking,
             wake_p99_ms: vitals.wake_p99_ms,
+            cpu_cores: f64::from(vitals.millicores) / 1000.0,
+            version: vitals.version,
         }
     }
 }

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde::Deserialize;
 use tidewell_core::{ObjectRef, Position};
 use tidewell_wire::catalog::EvictEverywhere;
-use tidewell_wire::compute::{Suspend, Target};
+use tidewell_wire::compute::{Halt, Target};
 use tidewell_wire::page::{Flush, IsWorking, PageError};
 use tidewell_wire::row::Row;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -66,7 +66,7 @@ impl Gateway {
         let backoff = Backoff::new(self.hold_time());
         while computes_of(&row).next().is_some() {
             let calls = computes_of(&row).map(|(compute, replica)| {
-                let suspend = Suspend(Target { database: row.id, replica, placement: None });
+                let suspend = Halt(Target { database: row.id, replica, placement: None });
                 async move { matches!(self.peers.call(compute, &suspend).await, Ok(Ok(()))) }
             });
             let replies = timeout_at(backoff.deadline, join_all(calls)).await;

@@ -1,6 +1,7 @@
 //! What the gateway adds: the protocol's variants, access, fail-over as clients see it, history, and the console.
 
 mod access;
+mod activity;
 mod clocks;
 mod connections;
 mod crashes;

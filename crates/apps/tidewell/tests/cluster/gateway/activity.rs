@@ -1,0 +1,98 @@
+//! Finding out why a database is slow, and stopping what makes it so.
+
+use serde_json::Value;
+use tidewell_testkit::{Api, Database, eventually};
+
+use crate::{start, succeeds};
+
+const ENDLESS: &str = "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n";
+
+async fn shop(api: &Api) -> Database {
+    let shop = api.create("shop").await;
+    let numbers = "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 100000)";
+    shop.run(&format!("CREATE TABLE t (a INTEGER PRIMARY KEY, b); {numbers} INSERT INTO t SELECT i, i FROM n")).await;
+    shop
+}
+
+/// Waits for a stream in this state.
+async fn running(api: &Api, state: &str) -> Value {
+    let mut found = None;
+    eventually("the statement is listed", async || {
+        let list = api.get("databases/shop/running").await;
+        found = list["running"].as_array().unwrap().iter().find(|it| it["state"] == state).cloned();
+        found.is_some()
+    })
+    .await;
+    found.unwrap()
+}
+
+async fn cancel(api: &Api, running: &Value) {
+    let path = format!("databases/shop/running/{}", running["id"].as_str().unwrap());
+    api.call("DELETE", &path, Value::Null).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_missing_index_shows_in_the_statements_even_after_a_suspend() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = shop(&api).await;
+    for key in 0..100 {
+        shop.rows(&format!("SELECT a FROM t WHERE b = {key}")).await;
+    }
+    shop.rows("SELECT sum(b) FROM t WHERE a BETWEEN 11 AND 510").await;
+    let find = async |start: &str| {
+        let list = api.get("databases/shop/statements").await;
+        list["statements"].as_array().unwrap().iter().find(|it| it["sql"].as_str().unwrap().starts_with(start)).cloned()
+    };
+    assert!((500..=501).contains(&find("SELECT sum").await.unwrap()["rows_read"].as_u64().unwrap()));
+    api.suspend("shop").await;
+    let scan = find("SELECT a FROM t WHERE b = ?").await.unwrap();
+    assert_eq!((&scan["calls"], &scan["rows_read"]), (&100.into(), &10_000_000.into()));
+    assert!(succeeds(&mut cluster.command(&["db", "statements", "shop"])).await.contains("WHERE b = ?"));
+    assert_eq!(api.show("shop").await["state"], "idle");
+}
+
+#[tokio::test]
+async fn the_holder_of_the_lock_and_those_who_wait_can_be_seen_and_cancelled() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let (shop, update) = (shop(&api).await, "UPDATE t SET b = 0 WHERE a = 1");
+    let mut holder = shop.stream();
+    holder.execute("BEGIN IMMEDIATE", &[]).await.unwrap();
+    holder.execute("DELETE FROM t WHERE a = 7", &[]).await.unwrap();
+    let (waited, ()) = tokio::join!(shop.execute(update, &[]), async { cancel(&api, &running(&api, "lock").await).await });
+    assert_eq!(waited.unwrap_err().code, "SQLITE_INTERRUPT");
+
+    let idle = running(&api, "idle").await;
+    assert_eq!((&idle["sql"], &idle["holds_lock"]), (&"DELETE FROM t WHERE a = ?".into(), &true.into()));
+    cancel(&api, &idle).await;
+    assert_eq!(api.get("databases/shop/running").await["running"], serde_json::json!([]));
+    shop.run(update).await;
+    assert!(holder.execute("COMMIT", &[]).await.unwrap_err().message.contains("cancelled"));
+    assert_eq!(shop.value("SELECT count(*) FROM t").await, 100_000);
+}
+
+#[tokio::test]
+async fn a_runaway_is_the_busiest_and_a_cancel_or_a_suspend_ends_it() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = shop(&api).await;
+    let mut stream = shop.stream();
+    stream.execute("BEGIN", &[]).await.unwrap();
+    stream.execute("DELETE FROM t WHERE a = 7", &[]).await.unwrap();
+    let (ran, ()) = tokio::join!(stream.execute(ENDLESS, &[]), async {
+        let runaway = running(&api, "running").await;
+        assert_eq!(api.get("busiest").await["databases"][0]["name"], "shop");
+        cancel(&api, &runaway).await;
+    });
+    assert_eq!(ran.unwrap_err().code, "SQLITE_INTERRUPT");
+    assert_eq!(stream.execute("COMMIT", &[]).await.unwrap_err().code, "TRANSACTION_ABORTED");
+
+    let (ran, ()) = tokio::join!(shop.execute(ENDLESS, &[]), async {
+        let cpu_ms = async || api.get("databases/shop/usage").await["cpu_ms"].as_f64().unwrap();
+        let before = cpu_ms().await;
+        eventually("it has run for a while", async || cpu_ms().await > before + 700.0).await;
+        api.suspend("shop").await;
+    });
+    assert!(ran.unwrap_err().message.contains("suspended"));
+}

@@ -1,0 +1,84 @@
+//! What one stream is doing now, as others can see it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tidewell_core::activity::{Cost, Wait};
+use tidewell_hrana::{Error, code};
+use tokio::sync::Notify;
+
+use super::Tally;
+
+#[derive(Default)]
+pub(crate) struct Watch {
+    pub(super) now: Mutex<Now>,
+    pub holds_lock: AtomicBool,
+    /// The rows that the running statement has stepped through.
+    pub rows_scanned: AtomicU64,
+    is_cancelled: AtomicBool,
+    cancelled: Notify,
+}
+
+#[derive(Default)]
+pub(super) struct Now {
+    /// The running statement, or else the last one, and since when it has been that.
+    pub statement: Option<(Arc<Tally>, Instant)>,
+    pub is_running: bool,
+    pub waits_for: Option<Wait>,
+    pub waited: Cost,
+}
+
+pub fn cancellation() -> Error {
+    Error::new(code::SQLITE_INTERRUPT, "interrupted: a management call cancelled the statement")
+}
+
+impl Watch {
+    /// Counts the time until the result is dropped.
+    pub fn waiting(&self, wait: Wait) -> impl Sized {
+        self.now.lock().waits_for = Some(wait);
+        scopeguard::guard(Instant::now(), move |started| {
+            let mut now = self.now.lock();
+            now.waits_for = None;
+            now.waited.add_wait(wait, started.elapsed());
+        })
+    }
+
+    /// Waits for the write lock, unless it is cancelled first.
+    pub async fn lock<T>(&self, lock: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let mut lock = std::pin::pin!(lock);
+        let lock = match futures::poll!(&mut lock) {
+            std::task::Poll::Ready(lock) => lock,
+            std::task::Poll::Pending => {
+                let _waiting = self.waiting(Wait::Lock);
+                let cancelled = async {
+                    while !self.is_cancelled() {
+                        self.cancelled.notified().await;
+                    }
+                };
+                tokio::select! {
+                    biased;
+                    lock = lock => lock,
+                    () = cancelled => Err(cancellation()),
+                }
+            }
+        };
+        self.holds_lock.store(lock.is_ok(), Relaxed);
+        lock
+    }
+
+    pub(super) fn cancel(&self) {
+        self.is_cancelled.store(true, Relaxed);
+        self.cancelled.notify_one();
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.is_cancelled.load(Relaxed)
+    }
+
+    pub fn take_cancellation(&self) -> bool {
+        self.is_cancelled() && self.is_cancelled.swap(false, Relaxed)
+    }
+}

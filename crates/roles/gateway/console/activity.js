@@ -1,0 +1,38 @@
+// What a database's statements cost, what it is running, and which databases are busiest. None of it wakes one.
+
+import { call } from "./api.js";
+import { link } from "./databases.js";
+import { button, card, h, live, note, table } from "./dom.js";
+import { bytes, count, duration } from "./format.js";
+
+const SHOWN = 15;
+const orElse = (headings, rows, text) => (rows.length ? table(headings, rows) : h("p.faint", text));
+
+export function activityCard(signal, path) {
+  const outcome = note();
+  const runningRow = ({ id, sql, state, age_ms, holds_lock }) => {
+    const cancel = button("button.danger.small", "Cancel", outcome, () => call("DELETE", `${path}/running/${id}`).finally(tables.refresh));
+    return [h("code", sql), holds_lock ? `${state}, holds the lock` : state, duration(age_ms), cancel];
+  };
+  const costRow = (it) => [h("code", it.sql), count(it.calls), ...[it.cpu_ms, it.pages_ms, it.lock_ms, it.log_ms].map(duration), count(it.rows_read)];
+  const tables = live(signal, async () => {
+    const [{ running }, { statements }] = await Promise.all([call("GET", `${path}/running`), call("GET", `${path}/statements`)]);
+    return [
+      running.length > 0 && table(["Running", "State", "For", ""], running.slice(0, SHOWN).map(runningRow)),
+      orElse(["Costliest", "Calls", "CPU", "Pages", "Lock", "Log", "Rows read"], statements.slice(0, SHOWN).map(costRow), "None are on record."),
+    ];
+  });
+  return card("Statements", outcome, tables);
+}
+
+export function busiestPage({ signal, isAdmin }) {
+  const lists = live(signal, async () => {
+    const { databases, teams } = await call("GET", `busiest?limit=${SHOWN}`);
+    const list = (title, all, name) => {
+      const rows = all.map((it) => [name(it.name), duration(it.cpu_ms), count(it.statements), count(it.commits), bytes(it.bytes_written)]);
+      return card(title, orElse(["Name", "CPU", "Statements", "Commits", "Written"], rows, "None ran any SQL."));
+    };
+    return [list("Databases", databases, link), isAdmin && list("Teams", teams, String)];
+  });
+  return [h("h1", "Busiest in the last second"), lists];
+}
