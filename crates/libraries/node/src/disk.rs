@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -57,7 +58,12 @@ pub fn claim(folder: &Path) -> anyhow::Result<(DiskId, File)> {
     // It will hold tenants' data.
     fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     let lock = File::open(folder)?;
-    lock.try_lock().context("another node is using it")?;
+    // A process that was just killed keeps its files until its last thread has ended.
+    let until = Instant::now() + Duration::from_secs(2);
+    while let Err(error) = lock.try_lock() {
+        anyhow::ensure!(Instant::now() < until, "another node is using it: {error}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
     let path = folder.join("disk");
     // A disk that damaged its label counts as another disk, which is the cautious reading.
     if let Some(DiskLabel(disk)) = read_label(&path)? {
