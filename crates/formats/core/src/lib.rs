@@ -2,8 +2,8 @@
 //!
 //! Nothing here does I/O or knows SQLite.
 
-pub mod compression;
 pub mod activity;
+pub mod compression;
 pub mod diff;
 pub mod format;
 mod hot_set;

@@ -86,9 +86,11 @@ impl Hooks {
         if lookout.as_ref().is_some_and(|lookout| lookout.watch.is_cancelled()) {
             return Some(cancellation());
         }
-        budget.is_stopped.load(Relaxed).then(|| match budget.is_halting.load(Relaxed) && used > RESTART_CPU_MAX {
-            true => Error::new(code::SQLITE_INTERRUPT, "interrupted: the database was suspended"),
-            false => Error::refusal(code::UNAVAILABLE, "the database is being suspended or moved", 100),
+        budget.is_stopped.load(Relaxed).then(|| {
+            match budget.is_halting.load(Relaxed) && used > RESTART_CPU_MAX {
+                true => Error::new(code::SQLITE_INTERRUPT, "interrupted: the database was suspended"),
+                false => Error::refusal(code::UNAVAILABLE, "the database is being suspended or moved", 100),
+            }
         })
     }
 

@@ -110,7 +110,10 @@ impl Executor {
     }
 
     pub fn spawn_in(&self, Place { line, group }: Place, task: impl Future<Output = ()> + Send + 'static) {
-        self.launch(task, Manner { line: line.map_or(0, |line| line.max(1)).into(), group, ..Manner::default() });
+        self.launch(
+            task,
+            Manner { line: line.map_or(0, |line| line.max(1)).into(), group, ..Manner::default() },
+        );
     }
 
     /// For a task that gains from running after all that are ready, such as one that writes out what they queue.

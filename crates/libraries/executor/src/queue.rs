@@ -63,7 +63,9 @@ impl Queue {
                 self.in_groups += 1;
                 return behind.get_mut().behind.push_back(task);
             }
-            Some(Entry::Vacant(behind)) => _ = behind.insert(Group { behind: VecDeque::new(), pace: QUANTUM, spent: Duration::ZERO }),
+            Some(Entry::Vacant(behind)) => {
+                _ = behind.insert(Group { behind: VecDeque::new(), pace: QUANTUM, spent: Duration::ZERO })
+            }
             None => {}
         }
         if self.tasks.is_empty() {

@@ -18,7 +18,8 @@ impl CpuMeter {
             return rate;
         }
         let used = ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map(Duration::from).unwrap_or_default();
-        let rate = last.map_or(0.0, |(at, before, _)| used.saturating_sub(before).div_duration_f64(at.elapsed()));
+        let rate =
+            last.map_or(0.0, |(at, before, _)| used.saturating_sub(before).div_duration_f64(at.elapsed()));
         last.insert((Instant::now(), used, (1000.0 * rate) as u32)).2
     }
 }

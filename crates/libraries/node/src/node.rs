@@ -175,7 +175,12 @@ impl Node {
 
     pub(crate) fn vitals(&self) -> Vitals {
         let vitals = self.vitals.get().map(|source| source()).unwrap_or_default();
-        Vitals { ready: vitals.ready && self.store_check.lets_work(), millicores: self.cpu.millicores(), version: env!("CARGO_PKG_VERSION").into(), ..vitals }
+        Vitals {
+            ready: vitals.ready && self.store_check.lets_work(),
+            millicores: self.cpu.millicores(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            ..vitals
+        }
     }
 
     /// The cluster that this node's folder belongs to. A new folder joins the first that answers.

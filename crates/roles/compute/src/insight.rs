@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quick_cache::sync::Cache;
-use tidewell_core::DatabaseId;
 use tidewell_core::activity::{Running, StatementCost, costliest};
+use tidewell_core::{DatabaseId, NodeName};
 use tidewell_wire::activity::{Cancel, Load, ReadLoad};
 use tidewell_wire::row::Row;
 
@@ -56,7 +56,7 @@ pub fn cancel(host: &Host, Cancel { database, stream }: Cancel) -> bool {
 }
 
 pub async fn load(host: Arc<Host>, ReadLoad { team, node }: ReadLoad) -> Vec<Load> {
-    let works_for = |row: &Row, node| {
+    let works_for = |row: &Row, node: &NodeName| {
         *node == host.context.node.info.name
             || row.page_server.as_ref() == Some(node)
             || row.open_segment().is_some_and(|open| open.holders().any(|holder| holder == node))

@@ -121,7 +121,10 @@ fn routes(host: &Arc<Host>) -> Router {
     }
     let (serving, placing) = (host.clone(), host.clone());
     Router::new()
-        .call_in_line(move |sql| requests::place(&placing, sql), move |sql, link| requests::sql(serving.clone(), sql, link.clone()))
+        .call_in_line(
+            move |sql| requests::place(&placing, sql),
+            move |sql, link| requests::sql(serving.clone(), sql, link.clone()),
+        )
         .call(on(host, |host, Abandon(id)| async move { host.abandoned.note(id) }))
         .call(on(host, |host, more| async move { host.context.parts.more(more).await }))
         .call(on(host, |host, PingWakes(team)| async move {
@@ -138,7 +141,9 @@ fn routes(host: &Arc<Host>) -> Router {
         .call(on(host, |host, ReadRunning(database)| async move { insight::running(&host, database) }))
         .call(on(host, |host, cancel| async move { insight::cancel(&host, cancel) }))
         // On tokio's threads, since it looks at every database.
-        .call(on(host, |host, request| async { tokio::spawn(insight::load(host, request)).await.unwrap_or_default() }))
+        .call(on(host, |host, request| async {
+            tokio::spawn(insight::load(host, request)).await.unwrap_or_default()
+        }))
         .call(on(host, |host, Recover(placement)| async move { host.recover(placement).await }))
         .call(on(
             host,

@@ -134,6 +134,7 @@ impl Server {
             backlog_bytes: self.memory.unuploaded_bytes() as u64,
             waking: self.metrics.loading.get() as u64,
             wake_p99_ms: self.metrics.loads.p99_ms(),
+            ..Vitals::default()
         }
     }
 

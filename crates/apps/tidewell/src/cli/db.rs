@@ -256,7 +256,8 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             Report::list(client.get(&["databases", &name, "running"]).await?, "running", &columns)
         }
         Command::Cancel { name, id } => {
-            let answer = client.json(client.api(Method::DELETE, &["databases", &name, "running", &id])?).await?;
+            let answer =
+                client.json(client.api(Method::DELETE, &["databases", &name, "running", &id])?).await?;
             Report::new(answer, format!("Cancelled {id}"))
         }
         Command::Deleted => {

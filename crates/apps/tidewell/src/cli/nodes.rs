@@ -27,7 +27,8 @@ pub enum Command {
 pub async fn run(command: Command, client: &Client) -> Result<Report> {
     let (method, name, action, outcome) = match command {
         Command::List => {
-            let columns = ["name", "role", "address", "machine", "healthy", "databases", "cpu_cores", "version"];
+            let columns =
+                ["name", "role", "address", "machine", "healthy", "databases", "cpu_cores", "version"];
             let list = client.get(&["nodes"]).await?;
             let troubles: Vec<_> =
                 list["nodes"].as_array().into_iter().flatten().filter_map(trouble).collect();

@@ -13,9 +13,9 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewell_core::activity::Wait;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_executor::sleep_until;
-use tidewell_core::activity::Wait;
 use tidewell_hrana::{Error, code};
 use tokio::time::Instant;
 

@@ -13,18 +13,28 @@ pub fn fingerprint(sql: &str) -> String {
     for token in tokens(read).take_while(|token| !token.is(";")) {
         let is_adjacent = token.start == end;
         let is_exponent = read[..end].ends_with(['e', 'E']) && token.is_any(&["+", "-"]);
-        let is_value = token.text.starts_with(|first: char| first.is_ascii_digit() || matches!(first, '\'' | '?'));
+        let is_value =
+            token.text.starts_with(|first: char| first.is_ascii_digit() || matches!(first, '\'' | '?'));
         end = token.end();
         if is_adjacent && text.ends_with('?') && (is_value || is_exponent || token.is(".")) {
             continue;
         }
         if is_adjacent && token.text.starts_with('\'') && text.ends_with(['x', 'X']) {
             text.pop();
-        } else if !is_adjacent && !text.is_empty() && !text.ends_with('(') && !token.is_any(&[",", ")"]) || text.ends_with(',') {
+        } else if !is_adjacent && !text.is_empty() && !text.ends_with('(') && !token.is_any(&[",", ")"])
+            || text.ends_with(',')
+        {
             text.push(' ');
         }
         text.push_str(if is_value { "?" } else { token.text });
-        for (list, short) in [("?, ?", "?, ..."), ("..., ?", "..."), ("), (?, ...)", "), ..."), ("), (?)", "), ..."), ("..., (?, ...)", "..."), ("..., (?)", "...")] {
+        for (list, short) in [
+            ("?, ?", "?, ..."),
+            ("..., ?", "..."),
+            ("), (?, ...)", "), ..."),
+            ("), (?)", "), ..."),
+            ("..., (?, ...)", "..."),
+            ("..., (?)", "..."),
+        ] {
             if let Some(start) = text.strip_suffix(list).map(str::len) {
                 text.replace_range(start.., short);
             }
@@ -44,7 +54,10 @@ fn runs_of_one_statement_are_alike_and_keep_no_value() {
     let rows = |count| format!("INSERT INTO t VALUES {}", vec!["(1,'secret')"; count].join(","));
     for (sql, expected) in [
         ("select * from t2 where a='it''s' /* secret */ and b=1.5e-3;", "select * from t2 where a=? and b=?"),
-        ("SELECT x FROM t WHERE id IN ( 1,2 , ?3 ) OR k = x'00ff'", "SELECT x FROM t WHERE id IN (?, ...) OR k = ?"),
+        (
+            "SELECT x FROM t WHERE id IN ( 1,2 , ?3 ) OR k = x'00ff'",
+            "SELECT x FROM t WHERE id IN (?, ...) OR k = ?",
+        ),
         ("UPDATE \"t\"\n  SET a = :a", "UPDATE \"t\" SET a = :a"),
         (&rows(3), "INSERT INTO t VALUES (?, ...), ..."),
         (&rows(9000), "INSERT INTO t VALUES (?, ...), ..."),

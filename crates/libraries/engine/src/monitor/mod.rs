@@ -53,19 +53,26 @@ impl Monitor {
         if by_text.len() >= 4 * by_fingerprint.len() + 4 {
             by_text.clear();
         }
-        let tally = by_fingerprint.entry(sql.clone()).or_insert_with(|| Arc::new(Tally { sql, cost: Mutex::default() }));
+        let tally = by_fingerprint
+            .entry(sql.clone())
+            .or_insert_with(|| Arc::new(Tally { sql, cost: Mutex::default() }));
         by_text.insert(hash, tally.clone());
         tally.clone()
     }
 
     pub fn statements(&self) -> Vec<StatementCost> {
-        let total = |tally: &Arc<Tally>| StatementCost { sql: tally.sql.to_string(), cost: *tally.cost.lock() };
+        let total =
+            |tally: &Arc<Tally>| StatementCost { sql: tally.sql.to_string(), cost: *tally.cost.lock() };
         self.tallies.lock().by_fingerprint.values().map(total).filter(|it| it.cost.calls > 0).collect()
     }
 
     /// What all its statements that have ended have cost.
     pub fn total(&self) -> Cost {
-        self.tallies.lock().by_fingerprint.values().fold(Cost::default(), |sum, tally| sum + *tally.cost.lock())
+        self.tallies
+            .lock()
+            .by_fingerprint
+            .values()
+            .fold(Cost::default(), |sum, tally| sum + *tally.cost.lock())
     }
 
     /// The streams that are running a statement, or that hold the write lock.

@@ -209,7 +209,11 @@ impl Stream {
         if !was_current {
             rewind(self.held(), &transcript.start)?;
         }
-        let mut lock = Some(lock.map_or_else(|| fiber::block_on(self.lookout.watch.lock(self.database.storage().lock()))?, Ok)?);
+        let mut lock =
+            Some(lock.map_or_else(
+                || fiber::block_on(self.lookout.watch.lock(self.database.storage().lock()))?,
+                Ok,
+            )?);
         if !is_current(self)? {
             if was_current {
                 rewind(self.held(), &transcript.start)?;

@@ -54,7 +54,14 @@ impl Request<'_> {
         watch.holds_lock.store(self.stream.holds_write_lock(), Relaxed);
         let cpu_us = fiber::cpu_time_now().saturating_sub(cpu_before).as_micros() as u64;
         let failures = result.is_err().into();
-        self.stream.tracker.end(Cost { calls: 1, failures, cpu_us, rows_read, rows_written, ..Cost::default() });
+        self.stream.tracker.end(Cost {
+            calls: 1,
+            failures,
+            cpu_us,
+            rows_read,
+            rows_written,
+            ..Cost::default()
+        });
         result
     }
 
@@ -85,7 +92,9 @@ impl Request<'_> {
         let locks_first =
             || self.stream.connection.is_none() && access == Access::ReadWrite && Kind::of(text).needs_lock();
         let lock = match early_lock {
-            None if locks_first() => Some(fiber::block_on(self.stream.lookout.watch.lock(self.stream.database.storage().lock()))??),
+            None if locks_first() => {
+                Some(fiber::block_on(self.stream.lookout.watch.lock(self.stream.database.storage().lock()))??)
+            }
             lock => lock.transpose()?,
         };
         self.stream.connect(lock.is_some())?;
@@ -301,7 +310,8 @@ impl Run<'_, '_> {
         let (steps, has_sorted) = prepared.statement.take_steps();
         if let Some(lookout) = &self.connection.file().lookout {
             // A loop's first row takes no step, and sorted rows take a second one.
-            let again = result.as_ref().ok().filter(|_| has_sorted).map_or(0, |it| it.rows_read.saturating_sub(1));
+            let again =
+                result.as_ref().ok().filter(|_| has_sorted).map_or(0, |it| it.rows_read.saturating_sub(1));
             lookout.watch.rows_scanned.store((steps + u64::from(steps > 0)).saturating_sub(again), Relaxed);
         }
         self.connection.put_back(prepared);

@@ -32,7 +32,11 @@ fn ms(us: u64) -> f64 {
 
 impl Gateway {
     /// Gives the answers, and whether every compute gave one.
-    async fn ask_each<C: Call + Sync>(&self, computes: BTreeSet<NodeName>, call: &C) -> (Vec<C::Reply>, bool) {
+    async fn ask_each<C: Call + Sync>(
+        &self,
+        computes: BTreeSet<NodeName>,
+        call: &C,
+    ) -> (Vec<C::Reply>, bool) {
         let ask = async |compute| timeout(ANSWER_TIME, self.peers.call(compute, call)).await.ok()?.ok();
         let answers: Vec<_> = join_all(computes.iter().map(ask)).await.into_iter().flatten().collect();
         let is_whole = answers.len() == computes.len();
@@ -91,7 +95,10 @@ pub async fn statements(State(gateway): Shared, database: super::extract::Databa
         rows_read: cost.rows_read,
         rows_written: cost.rows_written,
     };
-    Json(StatementList { statements: costliest(answers.into_iter().flatten()).into_iter().map(describe).collect(), complete })
+    Json(StatementList {
+        statements: costliest(answers.into_iter().flatten()).into_iter().map(describe).collect(),
+        complete,
+    })
 }
 
 #[derive(Serialize, ToSchema)]
@@ -146,7 +153,8 @@ pub async fn cancel(
 ) -> Result<StatusCode> {
     let row = gateway.lookup(&grant, &name, meant).await?;
     let absent = || Failure::not_found(format_args!("`{name}` is running no statement with the id {id:?}"));
-    let cancel = Cancel { database: row.id, stream: u64::from_str_radix(id.trim(), 16).map_err(|_| absent())? };
+    let cancel =
+        Cancel { database: row.id, stream: u64::from_str_radix(id.trim(), 16).map_err(|_| absent())? };
     match gateway.ask_each(holders(&row), &cancel).await {
         (answers, _) if answers.contains(&true) => Ok(StatusCode::NO_CONTENT),
         (_, true) => Err(absent()),
@@ -215,8 +223,10 @@ pub async fn busiest(
             return Err(Failure::not_found(format_args!("there is no node named {:?}", node.as_str())));
         }
     }
-    let (answers, complete) = gateway.ask_each(gateway.computes(), &ReadLoad { team: grant.acting_for(team)?, node }).await;
+    let (answers, complete) =
+        gateway.ask_each(gateway.computes(), &ReadLoad { team: grant.acting_for(team)?, node }).await;
     let loads: Vec<_> = answers.into_iter().flatten().collect();
-    let (databases, teams) = (ranked(&loads, |it| Some(&it.name), length), ranked(&loads, |it| it.team.as_ref(), length));
+    let (databases, teams) =
+        (ranked(&loads, |it| Some(&it.name), length), ranked(&loads, |it| it.team.as_ref(), length));
     Ok(Json(Busiest { databases, teams, complete }))
 }

@@ -5,12 +5,16 @@ use tidewell_testkit::{Api, Database, eventually};
 
 use crate::{start, succeeds};
 
-const ENDLESS: &str = "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n";
+const ENDLESS: &str =
+    "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n";
 
 async fn shop(api: &Api) -> Database {
     let shop = api.create("shop").await;
     let numbers = "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 100000)";
-    shop.run(&format!("CREATE TABLE t (a INTEGER PRIMARY KEY, b); {numbers} INSERT INTO t SELECT i, i FROM n")).await;
+    shop.run(&format!(
+        "CREATE TABLE t (a INTEGER PRIMARY KEY, b); {numbers} INSERT INTO t SELECT i, i FROM n"
+    ))
+    .await;
     shop
 }
 
@@ -42,7 +46,12 @@ async fn a_missing_index_shows_in_the_statements_even_after_a_suspend() {
     shop.rows("SELECT sum(b) FROM t WHERE a BETWEEN 11 AND 510").await;
     let find = async |start: &str| {
         let list = api.get("databases/shop/statements").await;
-        list["statements"].as_array().unwrap().iter().find(|it| it["sql"].as_str().unwrap().starts_with(start)).cloned()
+        list["statements"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|it| it["sql"].as_str().unwrap().starts_with(start))
+            .cloned()
     };
     assert!((500..=501).contains(&find("SELECT sum").await.unwrap()["rows_read"].as_u64().unwrap()));
     api.suspend("shop").await;
@@ -60,7 +69,8 @@ async fn the_holder_of_the_lock_and_those_who_wait_can_be_seen_and_cancelled() {
     let mut holder = shop.stream();
     holder.execute("BEGIN IMMEDIATE", &[]).await.unwrap();
     holder.execute("DELETE FROM t WHERE a = 7", &[]).await.unwrap();
-    let (waited, ()) = tokio::join!(shop.execute(update, &[]), async { cancel(&api, &running(&api, "lock").await).await });
+    let (waited, ()) =
+        tokio::join!(shop.execute(update, &[]), async { cancel(&api, &running(&api, "lock").await).await });
     assert_eq!(waited.unwrap_err().code, "SQLITE_INTERRUPT");
 
     let idle = running(&api, "idle").await;
