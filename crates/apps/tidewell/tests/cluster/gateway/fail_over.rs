@@ -28,8 +28,10 @@ async fn an_unanswered_read_is_resent_and_an_unanswered_write_is_unknown() {
     let api = cluster.api();
     let shop = api.create("shop").await;
     shop.run("CREATE TABLE t (v); INSERT INTO t VALUES ('before')").await;
-    let (mut piped, mut cursor, quiet) =
-        (in_transaction(&shop).await, in_transaction(&shop).await, in_transaction(&shop).await);
+    let (mut piped, mut cursor, quiet) = (shop.stream(), shop.stream(), in_transaction(&shop).await);
+    // Only the statement that takes a transaction's snapshot waits for the log nodes.
+    piped.rows("BEGIN").await;
+    cursor.rows("BEGIN").await;
     let zombie = api.compute_of("shop").await;
 
     // No commit or read can finish while the log nodes sleep, so all four are surely in the compute's hands.
