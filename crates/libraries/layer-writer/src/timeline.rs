@@ -152,6 +152,13 @@ impl State {
     }
 }
 
+async fn finish(mut draft: Draft, upload: Upload<'_>) -> Result<Head> {
+    if upload.lesson.is_some() || upload.depth == Depth::Settle && draft.hot_set.is_some() {
+        draft.learn(upload.lesson).await?;
+    }
+    draft.finish(upload.retention).await
+}
+
 impl Timeline {
     /// The store's class is only that of the reads which open it.
     pub async fn open(
@@ -291,7 +298,7 @@ impl Timeline {
         };
         if !run.is_empty() {
             self.add_restores(&mut draft, base, &run, &upload).await?;
-            return draft.finish(upload.retention).await;
+            return finish(draft, upload).await;
         }
 
         let (open, unuploaded_bytes) = {
@@ -351,10 +358,7 @@ impl Timeline {
             chunks.by_ref().for_each(|(end, chunk)| draft.push_inline(end, chunk.into()));
         }
         chunks.for_each(|(end, chunk)| draft.push_chunk(end, chunk));
-        if upload.lesson.is_some() || upload.depth == Depth::Settle && draft.hot_set.is_some() {
-            draft.learn(upload.lesson).await?;
-        }
-        draft.finish(upload.retention).await
+        finish(draft, upload).await
     }
 
     async fn base(&self) -> Result<Reader> {

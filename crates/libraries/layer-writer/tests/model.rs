@@ -69,6 +69,7 @@ struct World {
     rng: StdRng,
     store: Store,
     now: Timestamp,
+    restores_in_a_row: u32,
     databases: Vec<Database>,
 }
 
@@ -359,7 +360,7 @@ impl World {
         let (newest, _) = self.databases[at].newest();
         match (self.rng.random_range(0..100), self.pinnable(at)) {
             (0..2, Some(target)) => {
-                for again in 0..self.rng.random_range(1..4) {
+                for again in 0..self.restores_in_a_row {
                     if again > 0 && self.rng.random() {
                         self.commit(at, false).await;
                     }
@@ -430,7 +431,7 @@ impl World {
 fn every_kept_position_reads_right_and_nothing_leaks() {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let seeds: Vec<_> =
-        number("SEED").map_or_else(|| (0..number("SEEDS").unwrap_or(16)).collect(), |seed| vec![seed]);
+        number("SEED").map_or_else(|| (0..number("SEEDS").unwrap_or(24)).collect(), |seed| vec![seed]);
     let run = |seed| async move {
         let options = StoreOptions {
             cache_bytes: [256 << 10, 64 << 20][seed as usize % 2],
@@ -442,8 +443,14 @@ fn every_kept_position_reads_right_and_nothing_leaks() {
         let folder = tempfile::tempdir().unwrap();
         let store = Store::new(Arc::new(InMemory::new()), options)
             .with_disk_cache(DiskCache::new(folder.path(), 8 << 20).unwrap());
-        let mut world =
-            World { rng: StdRng::seed_from_u64(seed), store, now: Timestamp(1), databases: Vec::new() };
+        let restores_in_a_row = if seed % 24 < 16 { 1 } else { 3 };
+        let mut world = World {
+            rng: StdRng::seed_from_u64(seed),
+            store,
+            now: Timestamp(1),
+            restores_in_a_row,
+            databases: Vec::new(),
+        };
         world.start().await;
         for _ in 0..300 {
             world.step().await;
