@@ -38,8 +38,8 @@ pub struct Load {
 }
 
 crate::calls! {
-    0x0440: ReadStatements => Vec<StatementCost>;
-    0x0441: ReadRunning => Vec<Running>;
-    0x0442: Cancel => bool;
-    0x0443: ReadLoad => Vec<Load>;
+    0x0470: ReadStatements => Vec<StatementCost>;
+    0x0471: ReadRunning => Vec<Running>;
+    0x0472: Cancel => bool;
+    0x0473: ReadLoad => Vec<Load>;
 }

@@ -161,7 +161,7 @@ crate::calls! {
     0x0402: Inspect => Result<Inspection, ComputeError>;
     0x0406: Vouch => Result<(Position, Row), ComputeError>;
     0x0403: Suspend => Result<(), ComputeError>;
-    0x0444: Halt => Result<(), ComputeError>;
+    0x0474: Halt => Result<(), ComputeError>;
     0x0404: Recover => Result<(), ComputeError>;
     0x0405: Restore => Result<Position, ComputeError>;
 }

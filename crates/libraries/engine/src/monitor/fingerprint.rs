@@ -9,14 +9,14 @@ const BYTES_MAX: usize = 1000;
 /// Values become `?`, and a list of values or of rows becomes its first and `...`. Comments go.
 pub fn fingerprint(sql: &str) -> String {
     let read = &sql[..sql.floor_char_boundary(READ_BYTES_MAX)];
-    let (mut text, mut end) = (String::new(), 0);
+    let (mut text, mut end, mut was_value) = (String::new(), 0, false);
     for token in tokens(read).take_while(|token| !token.is(";")) {
         let is_adjacent = token.start == end;
         let is_exponent = read[..end].ends_with(['e', 'E']) && token.is_any(&["+", "-"]);
         let is_value =
             token.text.starts_with(|first: char| first.is_ascii_digit() || matches!(first, '\'' | '?'));
         end = token.end();
-        if is_adjacent && text.ends_with('?') && (is_value || is_exponent || token.is(".")) {
+        if is_adjacent && was_value && (is_value || is_exponent || token.is(".")) {
             continue;
         }
         if is_adjacent && token.text.starts_with('\'') && text.ends_with(['x', 'X']) {
@@ -26,6 +26,7 @@ pub fn fingerprint(sql: &str) -> String {
         {
             text.push(' ');
         }
+        was_value = is_value;
         text.push_str(if is_value { "?" } else { token.text });
         for (list, short) in [
             ("?, ?", "?, ..."),
