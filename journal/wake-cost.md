@@ -108,6 +108,8 @@ A test shows that later scouts read no page of the schema. Its gain in a session
 
 ### Weighed, and not built
 
+The first two were later [solved in another way](shared-connections.md).
+
 - **A pool of blank connections.** Opening one without its schema is 7% of what is left, mostly misses of the cache, and one from a pool would be just as cold. Passing used ones between databases would put tenants' isolation at stake for that.
 - **Sharing a parsed schema, or parsing part of one.** SQLite has no way to share one outside its shared cache, which needs one file. Hiding rows of `sqlite_schema` from it would be safe for a scout alone. So every wake still parses its whole schema, at about 3 µs a table.
 - **Fresh memory.** The kernel clearing it is 4 to 9% of the compute and a quarter of the page server in these runs, all of it while heaps grow. With `--cache-mb 96`, which fills at once, the page server's share fell from 27% to 1.5%. So a short benchmark overstates a running server's cost by a quarter. Touching the cache's memory at the start would make an idle server hold it all.
