@@ -171,7 +171,7 @@ pub struct NodeReport {
 /// In a small fleet.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The leader hears at most 100 heartbeats a second from a fleet at rest, however large. Where that makes them too
+/// The leader hears about 100 heartbeats a second from a fleet at rest, however large. Where that makes them too
 /// rare to show a failure, the nodes watch each other.
 pub fn heartbeat_interval(nodes: usize) -> Duration {
     Duration::from_millis(10 * nodes as u64).max(HEARTBEAT_INTERVAL)

@@ -64,8 +64,7 @@ async fn beat(node: &Node, catalog: &Catalog) {
     let mut interval = HEARTBEAT_INTERVAL;
     if let Ok(reply) = catalog.call_within(8 * HEARTBEAT_INTERVAL, &heartbeat).await {
         node.witness.hear(reply.progress);
-        // Nodes that a new leader has summoned together drift apart again.
-        interval = reply.interval.mul_f64(rand::random_range(0.9..1.0));
+        interval = reply.interval;
         node.update_fleet(reply.update);
     }
     sleep_until(began + GAP_MIN).await;

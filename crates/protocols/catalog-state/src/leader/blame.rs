@@ -9,7 +9,7 @@
 //!
 //! Blame leads to a [`Measure`] only if the work has somewhere better to go. So what ails a whole role moves nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::Role;
@@ -51,14 +51,28 @@ impl From<Condition> for Plight {
 /// The nodes that take work.
 pub struct Census<'a> {
     pub nodes: BTreeMap<&'a NodeName, (Role, &'a BadLinks)>,
-    /// Those that don't, which segments may still have as members.
+    /// Of those that report any bad link.
+    pub machines: BTreeMap<&'a NodeName, &'a str>,
+    /// The log nodes that don't take work, which segments may still have as members.
     pub other_log_nodes: usize,
+}
+
+impl Census<'_> {
+    /// Whether more nodes have several slow links than one fault would explain.
+    pub fn shows_congestion(&self) -> bool {
+        let troubled = self.nodes.values().filter(|(_, links)| slow(links).count() >= 2).count();
+        troubled >= (self.nodes.len() / 8).max(2)
+    }
 }
 
 pub fn measures(census: &Census) -> BTreeMap<NodeName, Measure> {
     let mut counts = [0; Role::Store as usize + 1];
     census.nodes.values().for_each(|(role, _)| counts[*role as usize] += 1);
-    let judge = Judge { census, counts };
+    let mut found_slow = BTreeMap::<_, BTreeSet<_>>::new();
+    for (name, (_, links)) in &census.nodes {
+        slow(links).for_each(|(far, _)| _ = found_slow.entry(far).or_default().insert(census.machines[name]));
+    }
+    let judge = Judge { census, counts, found_slow };
     let complainers = census.nodes.iter().filter(|(_, (_, links))| !links.is_empty());
     let mut plights: BTreeMap<_, _> =
         complainers.map(|(name, (role, links))| (*name, judge.by_own_word(*role, links))).collect();
@@ -78,6 +92,12 @@ pub fn can_spare(some: usize, of: usize) -> bool {
 struct Judge<'a> {
     census: &'a Census<'a>,
     counts: [usize; Role::Store as usize + 1],
+    /// The machines from which each is.
+    found_slow: BTreeMap<&'a Far, BTreeSet<&'a str>>,
+}
+
+fn slow(links: &BadLinks) -> impl Iterator<Item = (&Far, &Condition)> {
+    links.iter().filter(|(_, condition)| **condition == Condition::Slow)
 }
 
 /// The worst condition that at least `count` of the links are in.
@@ -96,10 +116,10 @@ impl<'a> Judge<'a> {
     }
 
     fn by_own_word(&self, role: Role, links: &BadLinks) -> Plight {
+        let is_a = |far: &Far, role| matches!(far, Far::Node(name) if self.role(name) == Some(role));
         // Its plight if at least so many of its links to a role are bad.
         let with = |count: usize, to| {
-            let is_to = |far: &Far| matches!(far, Far::Node(name) if self.role(name) == Some(to));
-            let links: Vec<_> = links.iter().filter(|(far, _)| is_to(far)).map(|(_, it)| *it).collect();
+            let links: Vec<_> = links.iter().filter(|(far, _)| is_a(far, to)).map(|(_, it)| *it).collect();
             let any_cut = links.contains(&Condition::Cut);
             match shared_by(count.min(MANY), links) {
                 Some(Condition::Silent) if any_cut => Plight::CutOff,
@@ -107,9 +127,11 @@ impl<'a> Judge<'a> {
             }
         };
         let logs = self.count(Role::Log);
-        // Log nodes are seldom short of CPU, so they are the best witnesses to a slow line.
-        let slow_links = links.values().filter(|it| **it == Condition::Slow).count();
-        let is_line_slow = slow_links >= 3 && with(2, Role::Log) >= Plight::Slow;
+        // Log nodes are seldom short of CPU, so they are the best witnesses to a slow line, unless others find them slow too.
+        let slow_logs = || slow(links).filter(|(far, _)| is_a(far, Role::Log));
+        let is_line_slow = slow(links).count() >= 3
+            && slow_logs().count() >= 2
+            && slow_logs().all(|(far, _)| self.found_slow[far].len() == 1);
         let line = if is_line_slow { Plight::Slow } else { Plight::Sound };
         match role {
             Role::Gateway => with(self.count(Role::Compute) / 2 + 1, Role::Compute).unless_busy(),
@@ -127,7 +149,7 @@ impl<'a> Judge<'a> {
             }
             Role::Page => {
                 let store = links.get(&Far::Store).map_or(Plight::Sound, |it| (*it).into());
-                with(logs.min(SEGMENT_MEMBERS), Role::Log).max(store)
+                with(logs.min(SEGMENT_MEMBERS), Role::Log).unless_busy().max(store).max(line)
             }
             Role::Log | Role::Catalog | Role::Store => Plight::Sound,
         }

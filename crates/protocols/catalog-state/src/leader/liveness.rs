@@ -41,6 +41,8 @@ const LATENESS_HALF_LIFE: Duration = Duration::from_secs(10);
 const FINDING_TIME_MAX: Duration = Duration::from_secs(5);
 /// The most silence that one tick can count, however late it comes.
 const TICK_MAX: Duration = Duration::from_millis(100);
+/// One log node or another hears this often how far the catalog has come, so that most of them together are never far behind.
+const WITNESS_EVERY: Duration = Duration::from_millis(50);
 const UPDATE_NODES_MAX: usize = 256;
 
 #[derive(Clone, Debug)]
@@ -98,6 +100,7 @@ pub struct Tick {
 
 pub struct Liveness {
     peers: BTreeMap<NodeName, Peer>,
+    log_nodes: u32,
     era: u64,
     /// The nodes' records in order of their last change, so that a heartbeat's answer costs only what it holds.
     published: BTreeMap<u64, NodeState>,
@@ -106,6 +109,8 @@ pub struct Liveness {
     next_look: Duration,
     /// The latest that a live node's heartbeat has been, fading with time.
     lateness: Duration,
+    /// Until then the whole network is slow, and a verdict takes twice the longest usual time.
+    congested_until: Duration,
     to_review: BTreeSet<NodeName>,
     /// The measures are out of date.
     must_blame: bool,
@@ -116,8 +121,19 @@ pub struct Liveness {
 impl Liveness {
     pub fn new(era: u64, records: impl IntoIterator<Item = NodeRecord>) -> Self {
         let (peers, published, age, next_look, lateness, to_review, must_blame, rings) = Default::default();
-        let mut liveness =
-            Self { peers, era, published, age, next_look, lateness, to_review, must_blame, rings };
+        let mut liveness = Self {
+            peers,
+            log_nodes: 0,
+            congested_until: Duration::ZERO,
+            era,
+            published,
+            age,
+            next_look,
+            lateness,
+            to_review,
+            must_blame,
+            rings,
+        };
         for record in records {
             liveness.recorded(&record);
         }
@@ -128,6 +144,7 @@ impl Liveness {
         let (name, (vitals, links)) = (state.info.name.clone(), Default::default());
         let due = self.age + HEARTBEAT_INTERVAL;
         self.next_look = self.age;
+        self.log_nodes += u32::from(state.info.role == Role::Log && !self.peers.contains_key(&name));
         self.peers.entry(name).or_insert(Peer {
             state,
             vitals,
@@ -281,9 +298,14 @@ impl Liveness {
         news
     }
 
-    /// The members are few, and nobody else watches them.
     pub fn heartbeat_interval(&self, role: Role) -> Duration {
-        if role == Role::Catalog { HEARTBEAT_INTERVAL } else { heartbeat_interval(self.peers.len()) }
+        let usual = heartbeat_interval(self.peers.len());
+        match role {
+            // The members are few, and nobody else watches them.
+            Role::Catalog => HEARTBEAT_INTERVAL,
+            Role::Log => (WITNESS_EVERY * self.log_nodes).clamp(HEARTBEAT_INTERVAL, usual),
+            _ => usual,
+        }
     }
 
     pub fn tick(&mut self, elapsed: Duration) -> Tick {
@@ -312,7 +334,11 @@ impl Liveness {
             }
             let patience =
                 MISSED_DEAD_AFTER.max(LATENESS_MARGIN * self.lateness).max(STALL_MARGIN * peer.stall);
-            if peer.due + DEAD_AFTER <= now || peer.missed.is_some_and(|at| at + patience <= now) {
+            let is_dead = match now < self.congested_until {
+                true => peer.due + 2 * DEAD_AFTER <= now,
+                false => peer.due + DEAD_AFTER <= now || peer.missed.is_some_and(|at| at + patience <= now),
+            };
+            if is_dead {
                 tick.dead.push(name.clone());
             } else if peer.next_probe <= now {
                 peer.next_probe = now + PROBE_EVERY;

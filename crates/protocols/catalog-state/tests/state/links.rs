@@ -148,9 +148,18 @@ fn neither_the_rate_of_heartbeats_nor_the_time_to_a_verdict_grows_with_the_fleet
         let names: Vec<_> = fleet.peers().map(|peer| peer.state.info.name.clone()).collect();
         names.iter().for_each(|name| beat(&mut fleet, name.as_str(), 1));
         assert!(names.len() as f64 / fleet.heartbeat_interval(Role::Log).as_secs_f64() < 101.0);
+        assert!(logs as f64 / fleet.heartbeat_interval(Role::Log).as_secs_f64() >= 20.0);
         assert_eq!(verdict_ms(&mut fleet, "log-1", true), 350);
         assert_eq!(verdict_ms(&mut fleet, "log-2", false), 1500);
     }
+}
+
+#[test]
+fn while_the_whole_network_is_slow_nobody_is_drained_and_a_verdict_takes_longer() {
+    let mut fleet = fleet(4);
+    report(&mut fleet, &[("compute-1", Slow, "log-1 log-2 log-3"), ("page-1", Slow, "log-3 log-4")]);
+    assert_eq!(measures(&fleet), [("compute-1", PassedOver)]);
+    assert_eq!(verdict_ms(&mut fleet, "compute-2", true), 3000);
 }
 
 #[test]

@@ -78,7 +78,8 @@ impl Leader {
         let (name, role) = (info.name.clone(), info.role);
         let process = |desk: &Desk| desk.fleet.peer(&name).map(|peer| peer.state.info.incarnation);
         let before = process(desk);
-        if desk.fleet.heard(info, vitals) {
+        let is_news = desk.fleet.heard(info, vitals);
+        if is_news {
             if before.is_some() && before != process(desk) {
                 self.fence_restarted(desk, &name);
             }
@@ -88,7 +89,9 @@ impl Leader {
         desk.fleet.stalls(&name, stall);
         let update = desk.fleet.update_since(known);
         let has_all = update.version >= desk.fleet.version();
-        let interval = if has_all { desk.fleet.heartbeat_interval(role) } else { Duration::ZERO };
+        // Nodes that were summoned together, or started together, are spread out.
+        let share = if is_news { rand::random() } else { 1.0 };
+        let interval = desk.fleet.heartbeat_interval(role).mul_f64(if has_all { share } else { 0.0 });
         HeartbeatReply { update, progress, interval }
     }
 

@@ -1,6 +1,7 @@
 //! The nodes' reports of their own links, and the measures that follow from them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::Role;
@@ -8,6 +9,8 @@ use tidewell_wire::links::{BadLinks, Condition, Far};
 
 use super::Liveness;
 use crate::leader::blame::{Census, measures};
+
+const CONGESTION_LINGERS: Duration = Duration::from_secs(2);
 
 impl Liveness {
     /// Takes in the links that came with a heartbeat. They are judged at the next tick.
@@ -50,10 +53,19 @@ impl Liveness {
     pub(super) fn blame(&mut self) {
         let working = self.peers().filter(|peer| peer.state.takes_work());
         let others = self.peers().filter(|peer| !peer.state.takes_work() && !peer.state.is_removed());
-        let mut measures = measures(&Census {
+        let reporters = self.peers().filter(|peer| !peer.links.is_empty());
+        let census = Census {
             nodes: working.map(|peer| (&peer.state.info.name, (peer.state.info.role, &peer.links))).collect(),
+            machines: reporters
+                .map(|peer| (&peer.state.info.name, peer.state.info.machine.as_str()))
+                .collect(),
             other_log_nodes: others.filter(|peer| peer.state.info.role == Role::Log).count(),
-        });
+        };
+        let (mut measures, is_congested) = (measures(&census), census.shows_congestion());
+        self.congested_until = match is_congested {
+            true => Duration::MAX,
+            false => self.congested_until.min(self.age + CONGESTION_LINGERS),
+        };
         for (name, peer) in &mut self.peers {
             let measure = measures.remove(name);
             if std::mem::replace(&mut peer.measure, measure) != measure {
