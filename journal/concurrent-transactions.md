@@ -67,7 +67,7 @@ The checkout, whose rows are seldom shared, gave 2,122 on loopback, against 5,27
 With distant clients the round trips are nearly all of the time, and seven of 2 ms allow 16 clients 1,143 a second at most. On loopback the goal was PostgreSQL's rate, and this is 44% of it.
 
 **Wrong guess.** We expected the replay to be the cost, and 5,000 a second. A profile on a busy machine put the replay with its rollback at 17% of the compute's time, the first run at 22% and the commit at 6%.
-The rest is seven requests, each with its JSON, baton and system calls, and no part of it is large. The compute does nearly all of this on one thread, since the executor calls for help only after 0.7 ms, and
+The rest is seven requests, each with its JSON, baton and system calls, and no part of it is large. The compute probably does nearly all of this on one thread at a time, since the executor calls for help only after 0.7 ms, and
 16 requests take about that. PostgreSQL has a process for each client, and no gateway.
 
 | each by itself, on loopback | commits a second, three runs | |
@@ -81,8 +81,16 @@ The rest is seven requests, each with its JSON, baton and system calls, and no p
 The last saves one round of confirmation by the log nodes, but lets a commit between `BEGIN` and the first read conflict. So instead the first read inherits the confirmation of the `BEGIN`, which is all that strict
 serializability needs, and the `BEGIN` waits for no commit under way. That form was not timed on an idle machine.
 
-**Not settled.** "Try more threads for a transaction's statements" keeps requests with a baton out of the line, and calls for help at a backlog of 150 µs. It gave 1,126 and 1,134 against 963 and 946, but on an overloaded machine,
-where more threads simply get more of it. It would also take the line from clients that keep their streams, and it changes the executor for every load, so it was removed untimed. It is the next thing to try, for concurrent transactions alone.
-Even with no queueing, a statement took 0.25 ms on that machine, which with two waits for the log allows 16 clients about 5,700 a second.
+**More threads** gained nothing that we could see. "Try more threads for a transaction's statements" calls for help at a backlog of 100 µs, and can keep requests with a baton out of the line. Only an overloaded
+machine was free, with logs in memory, so four clusters took 76 turns each of 0.6 s, and these are the three best of each. That is weak evidence, and an idle machine may yet differ.
+
+| | commits a second |
+| --- | --- |
+| an earlier build, with two rounds of confirmation | 2,869, 2,817, 2,601 |
+| with one, as kept | 3,391, 3,265, 2,796 |
+| and help at 100 µs | 3,331, 2,757, 2,755 |
+| and no line | 3,117, 3,075, 2,763 |
+
+Even with no queueing, a statement took 0.25 ms on the idle machine, which with two waits for the log allows 16 clients about 5,700 a second.
 
 **Rejected unbuilt.** A snapshot at the last durable commit would spare the first read its wait for the log. But a client that reads to learn the fate of an `OUTCOME_UNKNOWN` commit could then miss it.
