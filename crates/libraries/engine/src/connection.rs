@@ -62,7 +62,7 @@ impl Prepared {
         self.lookups.get_or_insert_with(|| Lookups::of(connection, text).into()).routes(&self.statement, stmt)
     }
 
-    pub fn whole_trees(&self) -> Vec<u32> {
+    pub fn whole_trees(&self) -> Vec<(u32, bool)> {
         self.lookups.as_ref().map(|lookups| lookups.whole_trees.clone()).unwrap_or_default()
     }
 

@@ -31,6 +31,8 @@ struct Recent {
     groups: VecDeque<GroupKey>,
     parents: VecDeque<Parent>,
     children: usize,
+    /// Where the last search ended. A scan's next page has the same parent, or a neighbour of it.
+    found_at: usize,
 }
 
 struct Parent {
@@ -68,10 +70,11 @@ impl Habits {
     pub(crate) fn note_parent(&self, page: PageNo, group: GroupKey, mut children: Vec<PageNo>) {
         children.sort_unstable();
         let (Some(&first), Some(&last)) = (children.first(), children.last()) else { return };
-        let Recent { parents, children: count, .. } = &mut *self.recent.lock();
+        let Recent { parents, children: count, found_at, .. } = &mut *self.recent.lock();
         let old = parents.iter().position(|parent| parent.page == page).and_then(|at| parents.remove(at));
         *count = *count + children.len() - old.map_or(0, |old| old.children.len());
         parents.push_front(Parent { page, group, span: first..=last, children });
+        *found_at += 1;
         while parents.len() > PARENTS_MAX || *count > CHILDREN_MAX {
             *count -= parents.pop_back().map_or(0, |oldest| oldest.children.len());
         }
@@ -79,8 +82,11 @@ impl Habits {
 
     pub(crate) fn parents_group(&self, page: PageNo) -> Option<GroupKey> {
         let has =
-            |parent: &&Parent| parent.span.contains(&page) && parent.children.binary_search(&page).is_ok();
-        self.recent.lock().parents.iter().find(has).map(|parent| parent.group)
+            |parent: &Parent| parent.span.contains(&page) && parent.children.binary_search(&page).is_ok();
+        let Recent { parents, found_at, .. } = &mut *self.recent.lock();
+        let near = found_at.saturating_sub(2)..parents.len().min(*found_at + 3);
+        *found_at = near.chain(0..parents.len()).find(|&at| has(&parents[at]))?;
+        Some(parents[*found_at].group)
     }
 }
 

@@ -236,7 +236,7 @@ impl Reader {
         let found = self.find_in(&self.stack(group).await?, page)?;
         if found.is_some() {
             self.note_found(page, group);
-            self.count(|usage| self.extents(group).for_each(|extent| usage.read(extent)));
+            self.count(|usage| usage.read(self.extents(group)));
             self.snapshot.habits.note_group(group);
         }
         Ok(found)

@@ -66,9 +66,13 @@ impl Usage {
         });
     }
 
-    pub fn read(&mut self, extent: Extent) {
-        if let Some(predictor) = self.unread.remove(&extent) {
-            self.totals[predictor as usize].used.fetch_add(extent.length.into(), Relaxed);
+    pub fn read(&mut self, mut extents: impl Iterator<Item = Extent>) {
+        while !self.unread.is_empty()
+            && let Some(extent) = extents.next()
+        {
+            if let Some(predictor) = self.unread.remove(&extent) {
+                self.totals[predictor as usize].used.fetch_add(extent.length.into(), Relaxed);
+            }
         }
     }
 

@@ -46,8 +46,8 @@ pub(crate) struct Lookups {
     pub is_one_row: bool,
     /// It inserts one row, and its routes go into every tree that it searches.
     pub is_plain_insert: bool,
-    /// The roots of the trees that it will read from end to end, once it has begun.
-    pub whole_trees: Vec<u32>,
+    /// The roots of the trees that it will read from end to end, once it has begun, and whether backwards.
+    pub whole_trees: Vec<(u32, bool)>,
 }
 
 struct Lookup {
@@ -118,7 +118,7 @@ struct Program<'a>(&'a [Instruction]);
 
 impl Program<'_> {
     /// The tree's root, if the instruction counts its rows, or begins a loop over them that nothing can leave.
-    fn whole_tree(&self, at: usize) -> Option<u32> {
+    fn whole_tree(&self, at: usize) -> Option<(u32, bool)> {
         let [cursor, end, _] = self.0[at].operands;
         // Any second operand may be a jump. A subroutine comes back, unless it reaches a limit.
         let may_leave = |it: &Instruction| it.operands[1] >= end && it.name != "Gosub";
@@ -135,7 +135,8 @@ impl Program<'_> {
         let opens = |it: &&Instruction| it.name.starts_with("Open") && it.operands[0] == cursor;
         let open = is_whole.then(|| self.0[..at].iter().rfind(opens))??;
         let [_, root, schema] = open.operands;
-        root.try_into().ok().filter(|_| schema == 0 && ["OpenRead", "OpenWrite"].contains(&&*open.name))
+        let is_stored = schema == 0 && ["OpenRead", "OpenWrite"].contains(&&*open.name);
+        Some((root.try_into().ok().filter(|_| is_stored)?, self.0[at].name == "Last"))
     }
 
     /// `None` unless the instruction descends a tree by a key.

@@ -30,11 +30,11 @@ const BYTES_AHEAD_MAX: usize = 2 << 20;
 const INTERIOR_PAGES_AT_FIRST: usize = 2;
 /// Within these, a lane of interior pages keeps ahead by as many as it has passed in [`LEAD_TIME`]. So scans that share
 /// a link or a core don't each fill the page server's cache.
-const INTERIOR_PAGES_AHEAD: RangeInclusive<usize> = 48..=256;
+const INTERIOR_PAGES_AHEAD: RangeInclusive<usize> = 48..=384;
 /// A few of the store's slowest answers.
 const LEAD_TIME: Duration = Duration::from_secs(1);
 /// A scan of a whole tree can waste nothing, so it begins as if it had just taken this many steps at each level.
-const HEAD_START: usize = 96;
+const HEAD_START: usize = 192;
 /// A scan may pass over a few pages that SQLite still has.
 const SKIPS_MAX: usize = 3;
 /// Counts whole chains, whose first pages bring the rest to the page server.
@@ -45,7 +45,9 @@ pub(crate) struct ReadAhead {
     /// Kept between statements, as SQLite keeps the pages themselves. The latest is first, here and below.
     recent_parents: VecDeque<u32>,
     /// The roots of the trees that the running statement is known to read whole.
-    pub whole_trees: Vec<u32>,
+    whole_trees: Vec<u32>,
+    /// The next page on the way down to where each of those begins, and whether that is its last leaf.
+    edges: Vec<(u32, bool)>,
     runs: VecDeque<Run>,
     lanes: VecDeque<Lane>,
     overflow: Overflow,
@@ -86,8 +88,14 @@ struct Lane {
 }
 
 impl ReadAhead {
+    /// Takes each tree's root, and whether it is read backwards.
+    pub fn expect_whole(&mut self, trees: Vec<(u32, bool)>) {
+        self.whole_trees = trees.iter().map(|&(root, _)| root).collect();
+        self.edges = trees;
+    }
+
     pub fn end_statement(&mut self) {
-        self.whole_trees.clear();
+        self.expect_whole(Vec::new());
         self.runs.clear();
         self.lanes.clear();
         self.overflow = Overflow::default();
@@ -120,10 +128,23 @@ impl ReadAhead {
             self.begin_run(prefetcher.snapshot, page);
         }
         if is_interior {
+            self.descend_edge(prefetcher, page, image);
             self.remember(page);
             // A lane that ran out for want of this page can go on.
             self.lanes.iter_mut().filter(|lane| lane.ahead.is_empty()).for_each(|lane| lane.ask(prefetcher));
         }
+    }
+
+    /// Takes a whole tree's head start on the way down, which is a round before a run could show its direction.
+    fn descend_edge(&mut self, prefetcher: Prefetcher<'_>, page: u32, image: &Bytes) -> Option<()> {
+        let (next, is_backwards) = self.edges.iter_mut().find(|(next, _)| *next == page)?;
+        let mut children: Vec<_> = Interior::new(page, image)?.children().collect();
+        if *is_backwards {
+            children.reverse();
+        }
+        *next = *children.first()?;
+        prefetcher.ask(Predictor::ScanInterior, children.into_iter().take(HEAD_START));
+        Some(())
     }
 
     fn follow_overflow(&mut self, prefetcher: Prefetcher<'_>) {

@@ -287,7 +287,7 @@ impl Run<'_, '_> {
             // Those who wait for a lock learn from its holder's watch that they should scout.
             file.needs_no_scout = self.is_alone && prepared.is_one_row() && !file.holds_write_lock();
             file.routes = routes;
-            file.read_ahead.whole_trees = prepared.whole_trees();
+            file.read_ahead.expect_whole(prepared.whole_trees());
         }
         if prepared.matches_patterns {
             fiber::expect_patterns();
