@@ -97,10 +97,10 @@ impl HotSet {
         })
     }
 
-    /// The same, with each object's owner changed.
+    /// The same for a copy or a branch, with each object's owner changed. That has had no wakes, so it has no habit.
     #[must_use]
     pub fn reowned(mut self, owner: impl Fn(Option<DatabaseId>) -> Option<DatabaseId>) -> Self {
         self.packs.iter_mut().chain(&mut self.pages).for_each(|object| object.owner = owner(object.owner));
-        self
+        Self { habit: Habit::Unknown, ..self }
     }
 }

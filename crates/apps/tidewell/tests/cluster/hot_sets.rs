@@ -101,6 +101,9 @@ async fn a_returning_user_needs_no_group_whatever_has_happened_to_the_database()
     api.post("databases", json!({"name": "copy", "from": {"database": "app", "copy": true}})).await;
     api.post("databases", json!({"name": "branch", "from": {"database": "app"}})).await;
     api.post("databases", json!({"name": "past", "from": {"database": "app", "position": before}})).await;
+    for name in ["copy", "branch"] {
+        assert_eq!(hot_set(&cluster, name).await["habit"], "Unknown", "{name} has had no session");
+    }
     assert_remembered(&cluster, "copy", 100, "old").await;
     assert_remembered(&cluster, "branch", 100, "old").await;
     // These two have copies of pages that aren't theirs, at first.
