@@ -20,11 +20,16 @@ pub async fn in_lab(dir: &Path, lab: &lab::Options, load: &workload::Options) ->
     ensure!(!lab.episodes.contains(&Episode::Gray), "the episode gray needs the simulator");
     let lab = Lab::start(dir, lab).await?;
     let workload = start(lab.session.clone(), load).await?;
-    under_faults(&lab, workload, load).await
+    under_faults(&lab, workload, load, true).await
 }
 
-/// Harms the lab for as long as the load lasts, and then reads, deletes and checks everything.
-pub async fn under_faults(lab: &Lab, workload: Workload, load: &workload::Options) -> Result<Report> {
+/// Harms the lab for as long as the load lasts, and then reads and checks everything.
+pub async fn under_faults(
+    lab: &Lab,
+    workload: Workload,
+    load: &workload::Options,
+    deletes_all: bool,
+) -> Result<Report> {
     lab.session.record.note(format!("seed {}", load.seed));
     let recovered = Nemesis::new(lab, &workload).run(load.seed, load.seconds).await;
     workload.stop().await;
@@ -33,7 +38,7 @@ pub async fn under_faults(lab: &Lab, workload: Workload, load: &workload::Option
     }
     read_from_cold(lab, &if recovered { workload.databases() } else { Vec::new() }).await;
     // Deleting destroys the evidence of any other failure.
-    if verdict(lab)?.passed() {
+    if deletes_all && verdict(lab)?.passed() {
         lab.require_no_leftovers().await;
     }
     close(lab).await

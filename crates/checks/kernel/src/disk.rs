@@ -19,6 +19,8 @@ use crate::scheduler::{Waiter, sleep, wait};
 use crate::{Kernel, Machine, Nanos, Process, Result, kernel, nanos};
 
 const SECTOR_BYTES: u64 = 512;
+/// Older ones count as written back. Each holds a real descriptor.
+const UNSYNCED_FILES_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Disk {
@@ -181,6 +183,7 @@ impl Kernel {
                 .write(true)
                 .open(format!("/proc/self/fd/{fd}"))
                 .expect("it can be opened again");
+            disk.unsynced.drain(..disk.unsynced.len().saturating_sub(UNSYNCED_FILES_MAX));
             disk.unsynced.push(Unsynced { inode, file, writes: Vec::new() });
             disk.unsynced.len() - 1
         });

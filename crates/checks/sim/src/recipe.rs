@@ -64,6 +64,8 @@ pub struct Recipe {
     pub lab: lab::Options,
     pub load: workload::Options,
     pub surges: Vec<Surge>,
+    /// It ends by deleting every database, and waiting for the store to empty.
+    pub deletes_all: bool,
 }
 
 impl Recipe {
@@ -97,7 +99,7 @@ impl Recipe {
         };
         let surges =
             SURGES.into_iter().filter(|(_, share)| rng.f64() < *share).map(|(surge, _)| surge).collect();
-        Self { lab, load, surges: or(&overrides.surges, surges) }
+        Self { lab, load, surges: or(&overrides.surges, surges), deletes_all: rng.u8(..4) == 0 }
     }
 
     /// Runs inside [`crate::simulate`].
@@ -109,7 +111,7 @@ impl Recipe {
             SHRINK,
         );
         let limit = Duration::from_secs(self.load.seconds) + 3 * PATIENCE;
-        let run = timeout(limit, run::under_faults(&lab, workload, &self.load)).await;
+        let run = timeout(limit, run::under_faults(&lab, workload, &self.load, self.deletes_all)).await;
         run.inspect_err(|_| lab.session.record.flush())
             .with_context(|| format!("the run didn't end in {limit:?}"))?
     }

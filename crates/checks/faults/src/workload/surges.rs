@@ -250,7 +250,7 @@ async fn flood(session: Session, database: Arc<Database>, end: Instant, shrink: 
 async fn overwrite(session: Session, database: Arc<Database>, shrink: u64, mut rng: Rng) {
     let _ = session.audit(&database, source(&mut rng)).await;
     let style = match rng.u8(..24) {
-        0 => Style::WithBallast { rows: GIANT_ROWS },
+        0 => Style::WithBallast { rows: GIANT_ROWS / shrink },
         1..12 => Style::WithBallast { rows: rng.u64(..200) },
         12..16 => Style::Interactive { begin: "BEGIN IMMEDIATE", think_ms: 300, end: "COMMIT" },
         16..20 => Style::Undoing,

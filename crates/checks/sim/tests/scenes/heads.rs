@@ -8,7 +8,7 @@ use tidewell_faults::record::Target;
 use tidewell_faults::sleep_ms;
 use tidewell_faults::workload::{Database, Operator, Origin, Point};
 
-use crate::{Scene, commit, fill, play_with};
+use crate::{Scene, commit, fill, fill_with, play_with};
 
 /// Uploads only when asked, and garbage that lasts long enough to be used.
 const UNHURRIED: &[&str] =
@@ -23,7 +23,10 @@ async fn prepare_parents(scene: &mut Scene) -> Vec<Point> {
         fill(&scene.far, &parent).await;
         assert!(scene.far.suspend(&parent, false).await);
         checkpoints.push(Point { target: Target::Position(parent.newest()), since: scene.far.record.now() });
-        fill(&scene.far, &parent).await;
+        // Nothing is left of the old pages.
+        fill_with(&scene.far, &parent, 0).await;
+        scene.operator.vacuum(&parent).await;
+        fill_with(&scene.far, &parent, 1000).await;
     }
     checkpoints
 }

@@ -50,8 +50,12 @@ async fn keys(lab: &Lab, folder: &str) -> Vec<Key> {
 
 /// Gives the database a few megabytes, so that reading it takes many pages.
 async fn fill(session: &Session, database: &Database) {
+    fill_with(session, database, PAD_BYTES_MAX / 4).await
+}
+
+async fn fill_with(session: &Session, database: &Database, bytes: u64) {
     for first in (0..KEYS).step_by(128) {
-        let changes = vec![Change { keys: first..first + 128, bytes: PAD_BYTES_MAX / 4 }];
+        let changes = vec![Change { keys: first..first + 128, bytes }];
         let write = || async { session.write(database, changes.clone(), Style::Batch, Pipeline).await.ok() };
         patiently(write).await.expect("the database commits");
     }
