@@ -13,8 +13,8 @@ use tempfile::TempDir;
 
 /// Holds the seed and the folder, in a process that is to make a run.
 const VARIABLE: &str = "TIDEWELL_SIM_RUN";
-/// Only a thread that loops without a look at the clock takes this long.
-const CPU_S_MAX: u64 = 600;
+/// Only a thread that loops or waits past the simulated kernel takes this long.
+const REAL_TIME_S_MAX: u32 = 1800;
 const CAUSE_CHARS_MAX: usize = 400;
 
 /// A run that has ended. Dropping it removes its folder.
@@ -61,7 +61,7 @@ impl Run {
         let (seed, dir) = text.split_once(' ')?;
         let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).ok()?;
         setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).expect("a limit can be raised to its most");
-        setrlimit(Resource::RLIMIT_CPU, CPU_S_MAX, CPU_S_MAX).expect("a limit can be lowered");
+        nix::unistd::alarm::set(REAL_TIME_S_MAX);
         Some((seed.parse().ok()?, dir.into()))
     }
 }

@@ -14,19 +14,25 @@ use crate::{Scene, commit, fill, fill_with, play_with};
 const UNHURRIED: &[&str] =
     &["gateway=--abandon-ms=1000", "page=--upload-age-ms=120000", "page=--grace-ms=3000"];
 
+/// Leaves nothing of the old pages, with more changes than a head would hold by itself.
+async fn rewrite(scene: &mut Scene, database: &Database, bytes: u64) {
+    fill(&scene.far, database).await;
+    fill_with(&scene.far, database, 0).await;
+    scene.operator.vacuum(database).await;
+    fill(&scene.far, database).await;
+    fill_with(&scene.far, database, bytes).await;
+}
+
 /// Databases without history, whose next suspend makes garbage of their checkpoints. Gives the positions of those.
 async fn prepare_parents(scene: &mut Scene) -> Vec<Point> {
     scene.operator.history_ms = 0;
     let mut checkpoints = Vec::new();
     for number in 0..8 {
         let parent = scene.create(&format!("parent-{number}")).await;
-        fill(&scene.far, &parent).await;
+        rewrite(scene, &parent, 1000).await;
         assert!(scene.far.suspend(&parent, false).await);
         checkpoints.push(Point { target: Target::Position(parent.newest()), since: scene.far.record.now() });
-        // Nothing is left of the old pages.
-        fill_with(&scene.far, &parent, 0).await;
-        scene.operator.vacuum(&parent).await;
-        fill_with(&scene.far, &parent, 1000).await;
+        rewrite(scene, &parent, 2000).await;
     }
     checkpoints
 }
