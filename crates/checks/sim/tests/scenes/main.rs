@@ -1,6 +1,7 @@
 //! Faults that are lined up by hand, on simulated machines. So waiting is cheap, and a failure repeats.
 
 mod cut_off;
+mod deletions;
 mod detours;
 mod hand_overs;
 mod heads;

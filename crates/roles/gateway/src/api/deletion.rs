@@ -73,14 +73,15 @@ impl Gateway {
         let (id, name) = (row.id, row.name);
         let mut row = self.command(&Command::Trash { database: id, version: row.version }).await?;
         let backoff = Backoff::new(self.hold_time());
-        // The catalog's leader has its computes stopped, and it can't wake again.
-        while row.as_ref().is_some_and(|row| computes_of(row).next().is_some()) {
+        // The catalog's leader has its computes stopped, and it can't wake again. If its time in the trash ends
+        // meanwhile, it keeps its compute until its log is sealed.
+        while row.as_ref().is_some_and(|row| !row.deleted && computes_of(row).next().is_some()) {
             let unknown =
                 || Failure::outcome_unknown("the database will be deleted once its compute has stopped");
             if !backoff.pause().await {
                 return Err(unknown());
             }
-            row = self.node.catalog.call(&ReadTrashed(id)).await.map_err(|_| unknown())?.map(|it| it.row);
+            row = self.node.catalog.row(id).await.map_err(|_| unknown())?;
         }
         self.routes.forget_database(&name);
         Ok(())

@@ -1,0 +1,29 @@
+//! Deletions that can't finish for a while.
+
+use serde_json::json;
+use tidewell_faults::sleep_ms;
+
+use crate::{api, play};
+
+#[test]
+fn a_deletion_that_outlasts_its_time_in_the_trash_still_waits_for_the_compute() {
+    play(async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.post("databases", json!({"name": "shop", "history_ms": 400})).await;
+        let shop = api.database("shop");
+        shop.run("CREATE TABLE t (n)").await;
+        // A commit that hangs keeps the compute from suspending it, and the catalog from sealing its log.
+        lab.role("log").into_iter().for_each(|log| lab.pause(log));
+        tokio::spawn(async move { shop.script("INSERT INTO t VALUES (1)").await });
+        sleep_ms(100).await;
+        let replace = async {
+            api.call("DELETE", "databases/shop", json!(null)).await.unwrap();
+            api.create("shop").await
+        };
+        let mend = async {
+            sleep_ms(3000).await;
+            lab.heal().await
+        };
+        tokio::join!(replace, mend);
+    });
+}
