@@ -57,6 +57,13 @@ impl Destination<'_> {
             return Ok(());
         }
         let name = self.name;
+        // Where clocks disagree, the cluster's time may have gone back to when this very database was made.
+        let clocks_disagree = Timestamp::now().0.abs_diff(Timestamp::on_this_machine().0) > CLOCK_MARGIN_MS;
+        if clocks_disagree && matches!(self.meant, Meant::AsOf(_)) {
+            return Err(Failure::unavailable(format_args!(
+                "`{name}` may have become another database while this request was held"
+            )));
+        }
         Err(Failure::not_found(format_args!(
             "the database that this request meant is gone, and another is now named `{name}`"
         )))
