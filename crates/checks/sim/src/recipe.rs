@@ -30,7 +30,8 @@ const SURGES: [(Surge, f64); 9] = [
 /// Each seed takes one of each list, so that short runs reach what takes hours with the usual settings.
 const NODE_OPTIONS: [(&str, &[&str]); 8] = [
     ("page=--upload-age-ms", &["100", "2000", "120000"]),
-    ("page=--grace-ms", &["100", "500", "500", "3000"]),
+    // A deleted database is listed for the last time after 60 of these, which must be within the lab's patience.
+    ("page=--grace-ms", &["100", "500", "500", "1500"]),
     ("page=--ingest-mb", &["4", "640"]),
     ("page=--disk-cache-mb", &["0", "2048"]),
     ("compute=--cache-mb", &["1", "8"]),

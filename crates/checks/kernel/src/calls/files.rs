@@ -86,12 +86,13 @@ calls! {
         }
         match kernel(|kernel| kernel.descriptor(fd).map(|it| matches!(it.object, Object::Socket))) {
             Ok(true) => send_parts(fd, [bytes(buffer, length)].into_iter()),
-            Ok(false) => {
+            Err(_) if !is_made_up(fd) => change(fd, None, length, || write(fd, buffer, length)),
+ // A thread that all processes share may ring the bell of one that has died.
+            _ => {
                 kernel(|kernel| kernel.ring(fd));
                 risk_preemption();
                 length as isize
             }
-            Err(_) => change(fd, None, length, || write(fd, buffer, length)),
         }
     }
 
