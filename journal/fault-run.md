@@ -328,6 +328,17 @@ d8b5796 fixed the scout's timer, so they were repeated on it. No run failed or w
 | d8b5796 | 363992584 | short | 4 cores | 55 | 18,690 | held |
 | d8b5796 | 36 seeds | short | 2 cores | 1,617 | 300,011 | held |
 
+Among the runs on d8b5796, each 30-minute run had 8 cores to itself, and the 36 short runs shared 8, four at a time. The 14 machines had 1 or 2 cores each,
+and 4 for the load; their faults were losses of power, partitions, pauses and slow disks. Acknowledged commits are the sum of the outcomes `write: ok`,
+`write in protobuf: ok` and `write in version 1: ok`.
+
+```sh
+tidewell-faults run --seconds 1800 --power-loss --seed 3185332293 --log-disk-limit-mb 16 --torn-writes --rebuild-catalog
+tidewell-faults run --seconds 1800 --power-loss --seed 4234026092 --skewed-clocks --faketime /usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1
+tidewell-faults load --seconds 480 --seed 347747733 --skewed-clocks --gateways http://a:7070,http://b:7070
+taskset -c 0-1 tidewell-faults run --seconds 50 --families 8 --herd 24 --rate 150
+```
+
 On those two commits every record of 8 minutes or more was checked again, and no node of the 14 machines ended by itself. Their load had `--skewed-clocks`, but no clock was set wrong.
 
 The three seeds that had failed `Progress` on a busy machine held here. These machines were idle, so that doesn't show the fixes to be the reason, and
