@@ -18,11 +18,9 @@ use md5::Md5;
 use object_store::aws::AwsAuthorizer;
 pub use object_store::aws::AwsCredential as Keys;
 use object_store::client::HttpRequestBody;
-use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode as encode};
 use sha2::{Digest, Sha256};
 use tidewell_core::{DatabaseId, checksum};
-use tokio::time::Instant;
 
 use self::endpoint::Endpoint;
 use self::xml::Document;
@@ -35,7 +33,6 @@ const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
 const COPY_SOURCE: &str = "x-amz-copy-source";
 const DATABASES: &str = "db/";
 const USER_AGENT: &str = concat!("tidewell/", env!("CARGO_PKG_VERSION"));
-const SIGNATURE_AGE_MAX: Duration = Duration::from_secs(1);
 /// Hashing more would hold up other tasks.
 const HASH_IN_PLACE_BYTES_MAX: u64 = 128 << 10;
 /// A store may move a gigabyte before it answers a copy or a completion.
@@ -63,8 +60,6 @@ pub(crate) struct S3 {
     bucket: String,
     keys: KeyProvider,
     region: String,
-    /// The last read of an object that was signed. A hedge follows at once, and signing is a fifth of a request's cost.
-    last_read: Mutex<Option<(String, Instant, ::http::Request<()>)>>,
     guard: Guard,
 }
 
@@ -112,7 +107,6 @@ impl S3 {
             bucket: encode(bucket.name, IN_PATH).to_string(),
             keys: bucket.keys.clone(),
             region: bucket.region.into(),
-            last_read: Mutex::default(),
             guard,
         })
     }
@@ -153,25 +147,6 @@ impl S3 {
         Ok(request.map(drop))
     }
 
-    /// The range is left out of the signature, so one serves any read of the object.
-    async fn signed_read(&self, endpoint: &Endpoint, request: &Request<'_>) -> Attempt<::http::Request<()>> {
-        let is_fit =
-            |(key, at, _): &(String, Instant, _)| key == request.key && at.elapsed() < SIGNATURE_AGE_MAX;
-        let kept = self.last_read.lock().take_if(|last| is_fit(last));
-        let mut signed = match kept {
-            Some((.., signed)) => signed,
-            None => {
-                let signed = self.signed(endpoint, &Request { header: None, ..*request }).await?;
-                *self.last_read.lock() = Some((request.key.into(), Instant::now(), signed.clone()));
-                signed
-            }
-        };
-        if let Some((name, value)) = request.header {
-            signed.headers_mut().insert(name, value.try_into().map_err(unsendable)?);
-        }
-        Ok(signed)
-    }
-
     /// Gives an answer whose status says success.
     async fn send(&self, request: Request<'_>, patience: Duration) -> Attempt<Answer> {
         let Request { method, key, shard, header, payload, .. } = request;
@@ -181,10 +156,7 @@ impl S3 {
             self.guard.pass().await?;
         }
         let body = payload.map_or(&[][..], |payload| &payload.pieces);
-        let signed = match method {
-            "GET" if is_read => self.signed_read(endpoint, &request).await?,
-            _ => self.signed(endpoint, &request).await?,
-        };
+        let signed = self.signed(endpoint, &request).await?;
         let answer = http::send(&endpoint.pool, signed, body, patience).await?;
         let status = answer.status;
         if status < 300 {
@@ -371,32 +343,28 @@ impl Backend for S3 {
 
 #[cfg(test)]
 mod tests {
+    use parking_lot::Mutex;
     use tokio::io::AsyncReadExt;
-    use tokio::time::pause;
+    use tokio::time::{Instant, pause};
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_hedge_shares_its_signature_and_new_keys_are_signed_with_their_token() {
+    async fn new_keys_are_signed_with_their_token() {
         let keys = |id: &str, token| Arc::new(Keys { key_id: id.into(), secret_key: "s".into(), token });
         let present = Arc::new(Mutex::new(keys("old", None)));
         let (urls, read) = (&["https://s3.example".into()], present.clone());
         let bucket = Bucket { urls, name: "b", region: "r", keys: Arc::new(move || read.lock().clone()) };
         let s3 = S3::new(&bucket, Guard::lifted()).unwrap();
-        let sign = async |key, range| {
-            let request =
-                Request { method: "GET", key, header: Some(("range", range)), ..Request::default() };
-            let signed = s3.signed_read(&s3.endpoints[0], &request).await.unwrap();
-            assert!(signed.headers()["range"] == range && signed.uri().path().ends_with(key));
+        let sign = async || {
+            let request = Request { method: "GET", key: "k", ..Request::default() };
+            let signed = s3.signed(&s3.endpoints[0], &request).await.unwrap();
             signed.headers()["authorization"].to_str().unwrap().to_owned()
         };
-        let first = sign("k", "bytes=0-1").await;
+        assert!(sign().await.contains("=old/"));
         *present.lock() = keys("new", Some("session".into()));
-        assert_eq!(sign("k", "bytes=2-3").await, first);
-        for key in ["k", "other"] {
-            let next = sign(key, "bytes=0-1").await;
-            assert!(next.contains("=new/") && next.contains("x-amz-security-token"), "{next}");
-        }
+        let next = sign().await;
+        assert!(next.contains("=new/") && next.contains("x-amz-security-token"), "{next}");
     }
 
     #[tokio::test]
