@@ -72,3 +72,9 @@ What remains is the flood's first second, which is queued whole: 3,400 wakes the
 Stricter pacing in a flood had been worth a lower p99 for writers on an idle machine, and its removal has not been measured on one.
 
 With 120 wakes a second on a link that fell to 8 MB/s for 15 s, the link carried 7.9 MB/s and 23 wakes a second. In the 10 s after it, 118 a second finished, with a median of 419 ms.
+
+## A flood's first second
+
+A line's first second used to be exempt from refusal, so a flood left up to 8 s of work in it. The line's pace can't be measured sooner, since the first wakes take 300 ms to end, and a guess that is too low would refuse a script's burst.
+So only the first 250 ms are exempt now. For the rest of that second the line is held to 2,400 wakes, which a small cluster finishes in 3 s.
+In the test's model, at nine times the capacity, the first refusal comes within 400 ms and not after a second, and nobody waits 3 s. Eight seconds' work that arrives within 100 ms is still served.

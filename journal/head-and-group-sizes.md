@@ -17,7 +17,7 @@ So at 1 GB the head is a tenth of the bytes, and the table's group most of the r
 **The table is packed.** Most blocks start where the last one ends, and groups are close in number, so a row takes 6.5 bytes instead of 16. That table of 98,000 rows is now 638 KB, and the head 2.4 MB instead of 3.3.
 It is still searched in place, and is no longer checked row by row at each wake. Chains also left their buckets, so a table with overflow no longer has a row for every 512 KiB of its file.
 
-**The table and the upper pages stay in the head.** Storing them apart was worked out for that `sensors` database, and not built:
+**Storing the table and the upper pages apart costs rounds.** This was worked out for that `sensors` database:
 
 | in the head | head | rounds by key | by index |
 | --- | --- | --- | --- |
@@ -25,8 +25,25 @@ It is still searched in place, and is no longer checked row by row at each wake.
 | the same without the index's last level, which is 1.2 MB | 1.2 MB | 2 | 4 |
 | neither that nor the table | 0.5 MB | 3 | 5 or more |
 
-A round takes 125 ms at the median and adds about 180 to the p99, and a megabyte takes 10 ms. Fetching the parts beside a small root would move the same bytes, and wait for the slowest of several requests.
-Beyond about 200 GB the table would be worth a round.
+A round takes 125 ms at the median and adds about 180 to the p99, and a megabyte takes 10 ms. And two rounds can't read much less: a table with a row of 6.5 bytes for each group, and one group, come to 0.66 MB at best for 17 GB of blocks.
+So a calm server should fetch everything at once. A full one should not, since there the bytes are what limits its wakes.
+
+| design | verdict |
+| --- | --- |
+| parts in a pack, found through a small root | Always a round more, and four or five by index. Not built |
+| the table as one piece beside the root | The same bytes, and the slower of two requests. Not built |
+| signposts that name a group's bytes, so that no table is needed | Each compaction would make them stale, and rowids have none. Not built |
+| parts of 64 KiB at the front of the head, fetched beside its end only while the window has slack | Built |
+
+The row gives the head's length, so its end and its front can be asked for together, and the catalog's format is unchanged. The row's checksum covers both, so for a large head the root's own checksum and the pieces' seals stand in for it.
+Only the parts that a read needs are checked and decoded. In the test, with a table of 100,000 rows and 1.6 MB of upper pages:
+
+| rounds, and KiB so far | the schema | an upper page | a leaf |
+| --- | --- | --- | --- |
+| with slack | 1 | 1, the whole head | 2 |
+| without | 1, 256 | 2, under 330 | 4, under 420 |
+
+A table of version 3 used to be packed at each wake, which tripled the p99 in the last table below. It is now searched as it is stored.
 
 ## The groups
 

@@ -35,14 +35,47 @@ Each request ran once on a cold copy. The store took exactly one second and read
 | a parent's group, as a guess | a recent row, whose parent came with the head | 2 | 3 | fetches nothing more | kept |
 | the bucket beside the directory | one long row | 3 | 4 | 0.1 / 0 MB | kept |
 | a chain's sequels | the blob | 2 | 6 | 7 / 0 MB | kept |
-| a small database's first pages | three statements | 1 call | 7 calls | not counted | kept |
+| a small database's first pages | three statements | 1 call | 7 calls | not counted | now part of a route |
 | lessons | a returning user's first page, median of 18 sessions | 15.6 | 15.7 | not counted apart | kept, see below |
 
 Lessons and the start of the file gained nothing here, nor did the start in those sessions. Lessons stay for a database whose wakes repeat one read, and the start for a small database, which it holds whole.
 Regions stay for a writer that keeps others waiting, and for an integrity check. What they save there is calls on a [starved](starvation.md) node, which these runs don't show: 256 long rows take 24 trips and not 769.
-The pages that a snapshot keeps ahead matter only under a full cache, so they weren't turned off. Routes are not counted: they fetch nothing from the store that a descent wouldn't.
+The pages that a snapshot keeps ahead matter only under a full cache, so they weren't turned off.
 
 **Found and left.** A signpost is sought for any integer after `=`, so a row by rowid fetches two groups for nothing when an indexed column has the same value. The clue is made before the schema is known.
+
+## A second pass
+
+Routes are now counted too, and so are a large head's parts. Each predictor was turned off again, beside the hot sets, on new data: 100,000 accounts, 400,000 invoices under two indexes, 1,500 rows of 30 KB and a blob of 8 MB.
+The store took one second, so these seconds are rounds. They are single runs at a load average of 95, and the counts are of all nine requests together.
+
+| predictor | request | with | without | used / wasted, KiB |
+| --- | --- | --- | --- | --- |
+| the scout | a join of 20 rows; a transaction | 3.1; 2.2 | over 20; 5.1 | 13,784 / 0 |
+| scouts in line | 24 writers at once | 2 | 4 | 92 / 0 |
+| small trees | the join | 3.1 | 4.1 | 4 / 8 |
+| routes | the join; the blob; calls for all requests | 3.1; 2.6; 983 | 4.4; 3.6; 3,140 | 10,408 / 100 |
+| a scan's interior pages | 110 MB | 4.1 | over 20 | 1,816 / 0 |
+| a scan's leaves | | | not run: a call for each page | 110,148 / 0 |
+| a scan's chains | `quick_check`, with 6,000 long rows | 18.5 | over 40 | 338,812 / 95,748 |
+| regions | the same | 18.5 | 22.9 | 24,676 / 0 |
+| signposts | a row by index; the transaction | 2.0; 2.2 | 3.4; 3.4 | 1,342 / 0 |
+| sequels | the blob | 2.6 | 9.2 | 13,723 / 0, in the run with 6,000 rows |
+| the bucket beside the directory | one long row | 3.1 | 4.2 | 40,477 / 0 |
+| the wake set | | | not run | 57 / 1,067 |
+
+We had hoped to delete a scan's chains, since the scout follows chains too: a `SELECT` of the long rows took 9.6 with them and 11.2 without. But no scout runs for an integrity check.
+
+| deleted | why |
+| --- | --- |
+| fetching the directory's sheets ahead of a scan | It made up for a page server that remembered 64 interior pages. It now remembers 1,024 |
+| the compute's own rule for a small database's first pages | The route for the schema brings them |
+| lessons in the wake set | The [hot set](../docs/hot-sets.md) replaced them |
+
+**Two deletions that failed.** The start of the file had gained nothing above, so we dropped it for large databases ("Count what routes bring, and drop three predictors"). A test then took a round more.
+Those measurements were of imports, which list their roots. A database that was grown by commits doesn't, and its tables of one page travel only in the start.
+
+And without regions, a lone writer that the scout can't follow took 769 trips to replace 256 long rows, where it had taken under 60. It gets them again, but only after 24 misses that no other predictor had asked for, and only at such misses.
 
 ## One long statement
 
@@ -93,7 +126,7 @@ These are MB/s on an idle machine of 32 cores, with release builds without LTO: 
 
 | change | MB/s | verdict |
 | --- | --- | --- |
-| without sheets of the directory fetched ahead | 125 | A page server remembers 64 groups, so a scan that is further ahead waited for a sheet every 64 MiB. Kept |
+| without sheets of the directory fetched ahead | 125 | A page server remembered 64 groups, so a scan that was further ahead waited for a sheet every 64 MiB. Since replaced by remembering more |
 | with 48 groups ahead, and not as many as it reads in a second | 165 | The longer window is kept |
 | without the head start for a scan that its bytecode shows can't stop | 200 | The head start is kept |
 | with 8 MiB of leaves ahead on the compute, and not 2 | 226 | A quarter of the calls, and no faster. Not kept |

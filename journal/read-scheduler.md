@@ -81,7 +81,7 @@ One run each, without link-time optimization, on the development machine:
 | the same, again | 336 / 3,635 | 375 / 5,177 | 8.5, 2.3 |
 | and the floor is 117 MiB (3c7c305) | 293 / 511 | 336 / 564 | 8.3, 2.2 |
 
-The floor wasn't tried alone. What fills the budget in such a storm is not known yet, and a larger storm may reach the new floor. Overload, the neighbour's wakes and peak memory were measured before these two changes.
+The floor wasn't tried alone. Overload, the neighbour's wakes and peak memory were measured before these two changes.
 
 Three runs of each in turn, on a quiet machine and without link-time optimization, agree:
 
@@ -107,3 +107,26 @@ The nodes had four cores, and the two commits ran in turn three times.
 | writers' p99 in the flood, ms | 20, 35, 23 | 25, 55, 38 |
 
 The second and third searches for the highest rate are void. They reused a folder, which spoilt the sample of idle CPU, and both commits stopped at 272 without a miss.
+
+## What filled the budget
+
+Nothing did. We sampled a page server each second during that storm, in MiB:
+
+| second | resident | cache | records | in flight |
+| --- | --- | --- | --- | --- |
+| 5 | 1,197 | 767 | 122 | 47 |
+| 6 | 1,231 | 334 | 127 | 73 |
+| 10 to 12 | 1,231 | 189 | 155 | 40 to 102 |
+| after the storm | 1,151 | 0 | 115 | 0 |
+
+The allocator keeps freed memory, and was made to return it only above 1,232 MiB. Just under that, the cache was told to shrink by a step, and what it freed was then measured as memory that nobody owned. So it shrank again 20 ms later, down to its floor, and the transfers followed.
+
+**Wrong guess.** We first suspected the allocator's 4 MiB pages for each size and thread. They are off in this build of it.
+
+The unowned rest may now grow only by as much as the process does, and memory is returned only halfway into the free eighth. In the same storm the cache then stayed between 620 and 710 MiB, with 1,252 to 1,274 resident. That run was on a far busier machine, with half the rate of wakes.
+
+## One window
+
+Whether a read could start went by the lesser of the link's window and the memory, but whether it could be hedged went by the link's alone, and the factor of two stood in two files. One size now answers both, and also what is spare for speculation.
+
+Speculative bytes count only against each other. Counted like the rest they would fill the half of the window that hedges need. The window also keeps a size that the link has carried: it used to fall back to 64 MiB at each pause, which would have cost every large warm-up a round or two.

@@ -70,8 +70,23 @@ One profile of each, in ms for each wake:
 
 Three fifths of what is left is in the kernel: one send and a few receives for each request, a wake-up for each answer, and one copy of its bytes. Fewer or smaller requests are the way on from here.
 
-**Why not keep the library for the other calls?** That would be two HTTP stacks and two signers. It also hides what the rules below need: the error's code, an upload's progress, and a copy's result.
-The parsing of HTTP and XML, TLS and the hashes are still libraries'. `object_store` remains as the tests' store in memory, and as a second opinion on our signatures and on the stand-in.
+## Back to libraries
+
+Those figures were for hand-written HTTP and signing. Much of their gain came from keeping connections and from having no task for each, and hyper's lowest layer allows both. So we measured again with `client_cost`, side by side, three times, at a load average of 120:
+
+| | CPU for each wake, ms |
+| --- | --- |
+| our own HTTP and signatures | 1.05, 1.16, 1.25 |
+| our own HTTP, signed by `object_store`'s `AwsAuthorizer` | 1.27, 1.45, 1.50 |
+| that, over hyper's connections, driven by the caller's task, with 64 KiB buffers | 1.44, 1.49, 1.69 |
+| the same with buffers of 408 KiB | 1.54, 1.67, 1.87 |
+
+So the signer costs 0.25 ms, since it parses the URL and derives its key each time, and hyper 0.13 for one more copy. We took both: a parser and a signer of our own are not worth a tenth of a wake.
+Having a hedge reuse its read's signature ("Sign a read and its hedge once") gave 1.18, 1.57 and 1.77 ms against 1.24, 1.60 and 1.79, in pairs, and was removed.
+`aws-sigv4` was not tried, since `object_store` is linked already.
+
+What stays ours is the pool, because hyper's looks the name up for each connection and has a task for each, and the dozen S3 calls. `object_store`'s own calls hide what the rules below need: the error's code, an upload's progress, and a copy's result.
+One thing was lost. If a store refuses an upload and hangs up before it has all of it, the log may now show the broken connection and not the refusal.
 
 ## Retries and throttling
 
