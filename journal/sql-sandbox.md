@@ -52,6 +52,8 @@ entropic schedule and a seventh in tracing comparisons. Those two and the length
 
 Line coverage was worth more than the count of edges: it showed that no statement led the scout to walk a whole tree.
 
+The decoders' property tests were also run with a million cases each, and found nothing.
+
 ## Math
 
 Rust's `asinh`, `acosh` and `atanh` are formulas of its own. On 63 evenly spaced arguments each, they differed from the C library's 4, 16 and 3 times, and `acosh(1e308)` overflowed. They now call the C library, as SQLite does.
