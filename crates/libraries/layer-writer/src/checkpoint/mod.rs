@@ -21,6 +21,7 @@ use tidewell_layer_reader::{CacheKey, Reader, Snapshot, blocking, fetch_many};
 
 pub(crate) use self::changes::Changes;
 use crate::layout::Layout;
+use crate::merge::Limits;
 use crate::wake_set;
 
 const READS_IN_FLIGHT: usize = 32;
@@ -31,8 +32,7 @@ pub(crate) struct Checkpoint {
     pub page_count: u32,
     pub shape: Option<TreeShape>,
     pub generation: Generation,
-    /// The most blocks that a stack may be left with.
-    pub blocks_max: usize,
+    pub limits: Limits,
     /// Every root, if the changes are a whole database and the caller knows them.
     pub roots: Option<Vec<PageNo>>,
 }
