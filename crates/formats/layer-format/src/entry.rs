@@ -11,10 +11,8 @@ use tidewell_core::{Content, FormatError, PageChange, PageNo, PageSize, checksum
 
 use crate::{Error, Result};
 
-/// Building its tables takes zstd several microseconds, however few the bytes, and so does reading them. A difference is
-/// mostly new bytes, which shrink less, and it is read with every version of its page until a merge.
+/// Building its tables takes zstd several microseconds, however few the bytes.
 const PACK_FROM_BYTES: usize = 384;
-const PACK_DIFFERENCE_FROM_BYTES: usize = 1024;
 const MALFORMED: FormatError = FormatError::Malformed("page entry");
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,8 +78,7 @@ impl Entry {
     /// Compresses the entry, if that saves an eighth.
     #[must_use]
     pub fn pack(self) -> Self {
-        let bytes_min = if self.kind == Kind::Image { PACK_FROM_BYTES } else { PACK_DIFFERENCE_FROM_BYTES };
-        let may_gain = !self.packed && self.bytes.len() >= bytes_min;
+        let may_gain = !self.packed && self.bytes.len() >= PACK_FROM_BYTES;
         match may_gain.then(|| compression::compress(&self.bytes)).flatten() {
             Some(bytes) => Self { packed: true, bytes, ..self },
             None => self,

@@ -227,4 +227,9 @@ impl Table {
     pub fn members(&self, group: GroupKey) -> usize {
         self.stack(group).last().map_or(0, |row| row.members.into())
     }
+
+    /// Whether any stack has more blocks than this.
+    pub fn deeper_than(&self, blocks: usize) -> bool {
+        self.rows().zip(self.rows().skip(blocks)).any(|(low, high)| low.group == high.group)
+    }
 }

@@ -12,7 +12,7 @@ use tidewell_layer_format::{Epoch, Extent, Ledger, Manifest, ObjectId, Point, Re
 use tidewell_layer_reader::{CacheKey, Head, Key, Reader, Shelf, Snapshot, StoredChunk};
 
 use crate::lesson::{Lesson, relearn};
-use crate::merge::is_untidy;
+use crate::merge::BLOCKS_AT_REST;
 
 /// The most log that a settled head carries, since every wake has to index it.
 pub(crate) const INLINE_LOG_BYTES: u64 = 128 << 10;
@@ -208,7 +208,7 @@ impl Draft {
         let (signposts, hot_set) = (self.signposts, self.hot_set.map(Box::new));
         let reference =
             HeadRef { object, position, floor, page_count, stored_bytes, due, signposts, hot_set };
-        let is_deep = self.closed_an_epoch && is_untidy(&self.snapshot);
+        let is_deep = self.closed_an_epoch && self.snapshot.table.deeper_than(BLOCKS_AT_REST);
         let mut head = Head { shelf: self.shelf, root: root.clone(), reference, is_deep };
         if !head.is_settled() {
             head.reference.due = Some(HeadRef::DUE_AT_ONCE);

@@ -16,7 +16,7 @@ use tidewell_layer_reader::{Head, Reader, Shelf, Store};
 
 use crate::checkpoint::{Changes, Checkpoint};
 use crate::draft::Draft;
-use crate::merge::AT_REST;
+use crate::merge::BLOCKS_AT_REST;
 use crate::survey::Source;
 use crate::{Spool, Trees};
 
@@ -48,7 +48,7 @@ impl Import {
             shape: spool.shape(),
             changes: Changes::Spool(spool.clone()),
             generation: GENERATION,
-            limits: AT_REST,
+            blocks_max: BLOCKS_AT_REST,
             roots: Some(roots),
         };
         let reader = Reader { snapshot: Arc::new(checkpoint.run().await?), ..base };

@@ -3,22 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_layer_format::{Extent, GroupKey, Layer, Manifest, ObjectId, Pack};
+use tidewell_layer_format::{Extent, GroupKey, Layer, ObjectId, Pack};
 
-/// How untidy a checkpoint may leave a stack. A tidier one costs a wake less, and takes more rewriting.
-#[derive(Clone, Copy)]
-pub(crate) struct Limits {
-    blocks: usize,
-    /// The upper blocks and the departed pages, against the images. Each group's own is up to 1.6 times this, since under
-    /// even traffic they would otherwise all fall due in one checkpoint.
-    waste_percent: u64,
-}
-
-/// While the database is being written, and once it is at rest.
-pub(crate) const ACTIVE: Limits = Limits { blocks: 5, waste_percent: 50 };
-pub(crate) const AT_REST: Limits = Limits { blocks: 3, waste_percent: 25 };
-/// A wake doesn't notice this much waste in a group.
-const WASTE_BYTES_IGNORED: u64 = 16 << 10;
+/// The most blocks in a stack while its database is being written, and once it is at rest. Fewer blocks mean
+/// fewer requests for a wake, and more bytes rewritten.
+pub(crate) const BLOCKS_ACTIVE: usize = 5;
+pub(crate) const BLOCKS_AT_REST: usize = 3;
 /// An object is worth this many dead bytes, since it lengthens every head and every copy.
 const OBJECT_COST_BYTES: u64 = 64 << 10;
 /// Dead bytes up to this much, plus a quarter of the live ones, are left alone.
@@ -33,46 +23,27 @@ const SCRAPS_AT_ONCE: usize = 16;
 /// Each ancestor that a branch borrows from costs it, and its own branches, a pin.
 const LENDERS_MAX: usize = 32;
 
-fn length(layer: &Layer) -> u64 {
-    layer.extent.length.into()
-}
-
-/// The bytes of a stack that a rewrite would save, if it had this many members.
-fn waste(stack: &[Layer], members: usize) -> u64 {
-    let departed = u64::from(stack[0].members).saturating_sub(members as u64);
-    stack[1..].iter().map(length).sum::<u64>()
-        + departed * length(&stack[0]) / u64::from(stack[0].members.max(1))
-}
-
-impl Limits {
-    /// Whether a stack needs work even if none of its pages has changed. A checkpoint goes by a guess at its new block's
-    /// size, so it takes twice the least waste to tell.
-    pub fn are_exceeded_by(self, stack: &[Layer]) -> bool {
-        let allowed = (length(&stack[0]) * self.waste_percent * 2 / 100).max(WASTE_BYTES_IGNORED);
-        stack.len() > self.blocks || waste(stack, stack[stack.len() - 1].members.into()) > allowed
-    }
-}
-
-/// Whether a snapshot needs another checkpoint before its database rests.
-pub(crate) fn is_untidy(snapshot: &Manifest) -> bool {
-    snapshot.groups().values().any(|stack| AT_REST.are_exceeded_by(stack))
-}
-
 /// How many blocks at the bottom of a stack stay as they are. The rest are merged with `incoming` new bytes.
 pub(crate) fn blocks_kept(
     group: GroupKey,
     stack: &[Layer],
     incoming: u64,
     members: usize,
-    limits: Limits,
+    most: usize,
 ) -> usize {
-    let Some(image) = stack.first() else { return 0 };
-    let percent = limits.waste_percent * (25 + u64::from(group.0.wrapping_mul(0x9e37_79b9) >> 28)) / 25;
-    if (waste(stack, members) + incoming) * 100 > length(image) * percent {
+    let Some((image, deltas)) = stack.split_first() else { return 0 };
+    let length = |layer: &Layer| u64::from(layer.extent.length);
+    let departed = u64::from(image.members).saturating_sub(members as u64);
+    let waste = deltas.iter().map(length).sum::<u64>()
+        + incoming
+        + departed * length(image) / u64::from(image.members.max(1));
+    // From 25% to 40%, by group: under even traffic they would otherwise all fall due in one checkpoint.
+    let percent = 25 + u64::from(group.0.wrapping_mul(0x9e37_79b9) >> 28);
+    if waste * 100 > length(image) * percent {
         return 0;
     }
     let (mut kept, mut merged) = (stack.len(), incoming);
-    while kept > 1 && (kept >= limits.blocks || merged * 2 >= length(&stack[kept - 1])) {
+    while kept > 1 && (kept >= most || merged * 2 >= length(&stack[kept - 1])) {
         kept -= 1;
         merged += length(&stack[kept]);
     }
@@ -154,25 +125,6 @@ mod tests {
         };
         assert_eq!(ended(&[249, 250, 1000]), [0]);
         assert_eq!(ended(&Vec::from_iter(500..600)), [0, 1]);
-    }
-
-    #[test]
-    fn waste_that_is_left_while_a_database_is_written_goes_when_it_rests() {
-        let layer = |length| Layer {
-            extent: Extent {
-                owner: None,
-                object: ObjectId { generation: Generation(1), nonce: 1 },
-                offset: 0,
-                length,
-            },
-            members: 100,
-        };
-        let stack = [layer(200_000), layer(120_000)];
-        let kept = |limits| {
-            (0..64).map(|group| blocks_kept(GroupKey(group), &stack, 0, 100, limits)).collect::<Vec<_>>()
-        };
-        assert!(kept(ACTIVE).contains(&2) && !ACTIVE.are_exceeded_by(&stack));
-        assert!(kept(AT_REST) == [0; 64] && AT_REST.are_exceeded_by(&stack));
     }
 
     /// A database that is appended to in many small checkpoints leaves packs with no dead bytes at all.

@@ -27,7 +27,7 @@ use tidewell_layer_reader::{CacheKey, Head, Reader, Shelf, Snapshot, Span, Store
 use crate::checkpoint::{Changes, Checkpoint};
 use crate::draft::{Draft, INLINE_LOG_BYTES};
 use crate::lesson::Lesson;
-use crate::merge::{ACTIVE, AT_REST, is_untidy};
+use crate::merge::{BLOCKS_ACTIVE, BLOCKS_AT_REST};
 
 /// A span of records is closed at this size in memory, which bounds a checkpoint and a read of history.
 const SPAN_BYTES_MAX: usize = 128 << 20;
@@ -305,7 +305,6 @@ impl Timeline {
             let state = self.state.lock();
             (state.open.clone(), state.unuploaded_bytes as u64)
         };
-        let is_untidy = upload.depth == Depth::Settle && is_untidy(&base.snapshot);
         let is_scattered = upload.depth == Depth::Settle
             && epoch.log_bytes() + unuploaded_bytes <= INLINE_LOG_BYTES
             && borrow_across_groups(&open, &base).await?;
@@ -318,7 +317,7 @@ impl Timeline {
                 Depth::Settle => {
                     epoch.log.len() >= CHUNKS_MAX
                         || epoch.log_bytes() + state.unuploaded_bytes as u64 > INLINE_LOG_BYTES
-                        || is_untidy
+                        || base.snapshot.table.deeper_than(BLOCKS_AT_REST)
                         || is_scattered
                 }
             };
@@ -425,9 +424,9 @@ impl Timeline {
                 Changes::of_records(records, target.point, size, shape).await?
             }
         };
-        let limits = if upload.depth == Depth::Settle { AT_REST } else { ACTIVE };
+        let blocks_max = if upload.depth == Depth::Settle { BLOCKS_AT_REST } else { BLOCKS_ACTIVE };
         let (page_count, generation) = (span.end().page_count, upload.generation);
-        Checkpoint { base, changes, page_count, shape, generation, limits, roots: None }
+        Checkpoint { base, changes, page_count, shape, generation, blocks_max, roots: None }
             .run()
             .await
             .map(Arc::new)

@@ -21,7 +21,6 @@ use tidewell_layer_reader::{CacheKey, Reader, Snapshot, blocking, fetch_many};
 
 pub(crate) use self::changes::Changes;
 use crate::layout::Layout;
-use crate::merge::Limits;
 use crate::wake_set;
 
 const READS_IN_FLIGHT: usize = 32;
@@ -32,7 +31,8 @@ pub(crate) struct Checkpoint {
     pub page_count: u32,
     pub shape: Option<TreeShape>,
     pub generation: Generation,
-    pub limits: Limits,
+    /// The most blocks that a stack may be left with.
+    pub blocks_max: usize,
     /// Every root, if the changes are a whole database and the caller knows them.
     pub roots: Option<Vec<PageNo>>,
 }

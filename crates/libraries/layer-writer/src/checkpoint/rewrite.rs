@@ -51,8 +51,13 @@ impl Job {
         if incoming().filter(|&page| changes.is_image(*page) || is_stranger(page)).count() == members {
             stack.clear();
         }
-        let merged =
-            stack.split_off(merge::blocks_kept(group, &stack, incoming_bytes, members, checkpoint.limits));
+        let merged = stack.split_off(merge::blocks_kept(
+            group,
+            &stack,
+            incoming_bytes,
+            members,
+            checkpoint.blocks_max,
+        ));
         Self { group, traffic, members, kept: stack, merged, incoming_bytes }
     }
 
@@ -142,14 +147,14 @@ async fn build_batch(checkpoint: Arc<Checkpoint>, jobs: Vec<Job>) -> Result<Vec<
     .await
 }
 
-/// Plans a job for each group that has traffic, is too untidy, or has a block in a pack that is to be emptied.
+/// Plans a job for each group that has traffic, is too deep, or has a block in a pack that is to be emptied.
 /// `contents` is left with the other groups. Also gives the sheets that have to move.
 fn plan(
     checkpoint: &Checkpoint,
     mut traffic: BTreeMap<GroupKey, Traffic>,
     contents: &mut Contents,
 ) -> (BTreeMap<GroupKey, Job>, BTreeSet<u32>) {
-    for (&group, _) in contents.groups.iter().filter(|(_, stack)| checkpoint.limits.are_exceeded_by(stack)) {
+    for (&group, _) in contents.groups.iter().filter(|(_, stack)| stack.len() > checkpoint.blocks_max) {
         traffic.entry(group).or_default();
     }
     let mut jobs = BTreeMap::new();
