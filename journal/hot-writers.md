@@ -1,0 +1,73 @@
+# Hot writers: differences between pages
+
+**Problem.** The only hot writer that had been measured sent five large blobs a commit. `tidewell-load hot` sends small rows to a table with a unique index on a random UUID. Each row
+dirties a leaf of its own, and at a34308e each byte of rows became 10 on log disks and 10 in the store, for about ten times a blob's CPU.
+
+Unless said otherwise, figures are single runs on a 32-core virtual machine with a load average of 40 to 200. The bytes repeat to a few percent. The CPU varies by a fifth, and is mostly time spent waiting for memory.
+
+## Where the bytes went
+
+An insert shifts a leaf's array of cell pointers, and about one in sixteen makes SQLite rebalance three neighbours, which it also renumbers. Nearly unchanged pages then looked new, in the record and again in the next checkpoint.
+
+| option | why, or why not |
+| --- | --- |
+| Log statements or rows | Page servers would have to run SQLite, and fetch pages to apply a record |
+| Checkpoints so rare that the whole index is simply rewritten | Needs no new format, but the cost grows with the index, and so does the memory. Not built |
+| Page servers make images as records arrive | They would fetch a page for each row. Not built |
+| **A difference may copy from any earlier page** | Reading has to follow ranges from page to page |
+
+Reading goes from the newest layer down, and follows only the ranges that are still unfilled. Replaying forwards is simpler, but each rebalance ties three pages together, so one page of a small, busy index would need all the others.
+The same code folds records for a read or a checkpoint, reads a stack of blocks, and merges one.
+
+The search takes each range that a page has *lost* only once. Otherwise a new leaf would borrow a repeated phrase from the leaf before, and that from its predecessor, in a chain as long as the log.
+
+A block may copy only from its own stack, so a wake fetches what it did before. For the records in a settled head, the first rule was a checkpoint whenever any page borrows. The test that a small commit
+after an import costs a wake no request failed, rightly. Now that happens only if a page's sources lie in different groups.
+
+That left uploads at 4.5, where 3 was expected. A group is named by its interior page, and those are renumbered too: each time, about 270 leaves changed group, and were written again as images. Now the stack changes its name instead.
+
+## What each change gained
+
+One database for 120 s, for each MB or byte of rows. The last three rows ran side by side. The first is a shorter run, and its CPU can't be compared closely.
+
+| | on log disks | uploaded | page servers' CPU ms | compute's |
+| --- | --- | --- | --- | --- |
+| a34308e | 9.8 | 10.7 | 123 | 159 |
+| differences between pages, and zstd for records | 2.51 | 4.53 | 145 | 148 |
+| stacks that change names, and the smaller changes below, with checkpoints held to about 50 MiB | 2.52 | 3.80 | 96 | 123 |
+| checkpoints by cost, up to 112 MiB | 2.52 | 2.84 | 78 | 126 |
+
+zstd and the differences were not measured apart. Nor were the smaller changes, which the noise would have hidden. By the profile:
+
+| change | gain |
+| --- | --- |
+| A checkpoint no longer rebuilds rebalanced or renamed leaves just to look for chains, and compresses a difference only when it stores it | expanding zstd fell from 21 to 15 ms |
+| Written pages reuse the buffers that they replace, all differences share one buffer, and a steady writer keeps SQLite's cache | the allocator fell from 13 to 9 ms |
+| A journal reuses its thread's buffer, and commits of up to 2 MiB are encoded where they were made | not seen apart |
+
+A checkpoint costs by the pages that it touches, so it now waits until the records weigh as much as those. The price is memory, and a longer replay. With half of the index cached, a page server was killed 45 s into a run, and no commit waited over 2.3 s.
+
+**Failed: rewriting groups half as often while a database is busy** ("Rewrite a group half as often while its database is being written"). Uploads went from 2.84 to 2.76, and the CPU didn't fall: the upper blocks are merged once more instead.
+
+## Misses
+
+With half of the index cached, a batch missed a leaf for every second row, and each miss was a call of its own.
+
+| | compute's CPU ms for each MB |
+| --- | --- |
+| a34308e | 482 |
+| call the scout after a few misses (on a busier machine) | 635 |
+| and follow the routes of a repeated `INSERT`, without running it | 294 |
+
+The scout was worse than the misses: it ran each statement several times on an empty cache, and still asked for each page alone, with its route. A plain insert's keys are known from its bytecode, so its leaves are found by descending
+cached interior pages, and asked for in one call. A full leaf brings its neighbours.
+
+A miss also waited for the page server to apply the last commit, since a hot writer changes nearly all 256 of the buckets that say how new a page may be. But a page that the clock has dropped was not changed lately, and is now asked for as of then.
+
+## Wrong guesses, and what is left
+
+- Smaller records were expected to halve the page servers' CPU by themselves. They raised it, until checkpoints stopped rebuilding pages that they only had to look at.
+- The first version of the benchmark ended each period with a suspend, and so counted a survey of the whole index as the cost of writing.
+- The compute's profile is flat. A dirty page crosses memory seven times: into SQLite, into its journal, out again, and to be compared with its old image. Changing cached pages in place would save two or three of those, and would need another design of the cache.
+- Blobs gained nothing. Their time is in the kernel and in copies, spread over seven sockets, with no part above a tenth. Their bytes are still uploaded twice, as records and as pages: by the profile, uploading once would save under a tenth of their CPU.
+- Log nodes still sync for nearly every large append. Holding large appends back would have cost them milliseconds, for a gain only above some tens of hot writers on each node. Not built.
