@@ -208,3 +208,16 @@ async fn upload_lag_plots_its_phases_and_catches_a_full_log_folder() {
     assert!(read("lag.csv").contains("\n3,stopped,2"));
     assert_eq!(read("lag.svg").matches("<polyline").count(), 5);
 }
+
+#[tokio::test]
+async fn hot_writers_count_their_bytes_and_check_their_rows() {
+    let hot = "hot --databases 1 --size-mb 1 --warm-up 0.1 --seconds 0.2 --flat-out 0.1 --wakes 0 --rows";
+    for rows in ["inserts", "mixed", "blobs"] {
+        let figures = load(&*Mock::start(Flaw::None).await, &format!("{hot} {rows}")).await.unwrap();
+        for line in ["\ncommit: n ", "\nbytes per byte of rows: ", "\none database flat out: MB/s "] {
+            assert!(figures.contains(line), "{line} is not in {figures}");
+        }
+    }
+    let complaints = load(&*Mock::start(Flaw::WrongText).await, &format!("{hot} inserts")).await.unwrap_err();
+    assert!(complaints.contains("wrong answer"), "{complaints}");
+}
