@@ -235,7 +235,7 @@ impl Gate {
             .await;
         }
         self.directory.learn(&self.seat());
-        *self.floor.lock() = Some(round.others.last_log);
+        *self.floor.lock() = Some(round.floor());
         let (config, peers) = (Arc::new(super::config().validate()?), Peers::of(self));
         let raft = Raft::new(id, config, peers, self.log.clone(), self.state.clone()).await?;
         Ok(self.raft.get_or_init(|| raft).clone())
@@ -249,7 +249,7 @@ impl Gate {
                 break;
             }
             let round = Round::ask(self, own).await;
-            let floor = Some(round.others.last_log);
+            let floor = Some(round.floor());
             if floor < *self.floor.lock() && self.is_conclusive(&round).await? {
                 *self.floor.lock() = floor;
             }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::ClusterId;
 
 use super::behind::{Memory, Recall};
-use super::{LogId, Membership, Seat, Vote, history};
+use super::{LogId, Membership, Seat, Vote, history, members};
 
 /// What a member has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,6 +42,21 @@ impl Holdings {
         (own_era, own) < (their_era, theirs) && (own != theirs || !self.runs_raft)
     }
 
+    /// The newest log among `others`, not counting those that are only learners here.
+    ///
+    /// A leader may send a learner an entry and lose it unsynced. No commit counted that copy, and a learner can't lead, so
+    /// voters that waited to reach it would wait for ever.
+    pub fn floor_among(&self, others: &[Self]) -> Option<LogId> {
+        let is_learner = |name: &String| {
+            members::find(&self.membership, name)
+                .is_some_and(|(id, _)| self.voters().all(|(voter, _)| voter != id))
+        };
+        let newest = |held: Vec<&Self>| held.into_iter().cloned().fold(Self::default(), Self::merge);
+        let of_all = newest(others.iter().collect());
+        let of_voters = newest(others.iter().filter(|held| !held.recalls.keys().any(is_learner)).collect());
+        if of_voters.history() == of_all.history() { of_voters } else { of_all }.last_log
+    }
+
     /// The same members, with nothing.
     fn forgotten(self) -> Self {
         let recalls = self.recalls.into_keys().map(|name| (name, Recall { memory: Memory::Lost, index: 0 }));
@@ -65,4 +80,21 @@ impl Holdings {
             recalls: self.recalls.into_iter().chain(other.recalls).collect(),
         }
     }
+}
+
+#[test]
+fn a_learners_log_sets_no_floor_while_a_voter_has_one() {
+    let seats = (1..=3).map(|id| (id, Seat { name: id.to_string(), address: String::new() }));
+    let members =
+        openraft::Membership::new(vec![[1, 2].into()], seats.collect::<BTreeMap<u64, _>>()).unwrap();
+    let all = Holdings { membership: Membership::new(None, members), ..Holdings::default() };
+    let held = |(id, index): (u64, u64)| Holdings {
+        last_log: (index > 0).then(|| LogId::new(Vote::new(1, 1).leader_id, index)),
+        recalls: [(id.to_string(), Recall { memory: Memory::Unproven, index })].into(),
+        ..Holdings::default()
+    };
+    let floor = |others: [(u64, u64); 2]| all.floor_among(&others.map(held)).map(|floor| floor.index);
+    assert_eq!(floor([(2, 7), (3, 8)]), Some(7));
+    assert_eq!(floor([(2, 0), (3, 8)]), Some(8));
+    assert_eq!(floor([(1, 8), (2, 7)]), Some(8));
 }

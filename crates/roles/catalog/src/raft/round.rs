@@ -8,7 +8,7 @@ use super::behind::{Memory, Recall};
 use super::gate::Gate;
 use super::holdings::Holdings;
 use super::pledges::Pledge;
-use super::{Seat, absence};
+use super::{LogId, Seat, absence};
 
 #[derive(Default)]
 pub(super) struct Round {
@@ -16,6 +16,8 @@ pub(super) struct Round {
     pub others: Holdings,
     /// The same, counting this member's own.
     pub all: Holdings,
+    /// What `others` was merged from.
+    parts: Vec<Holdings>,
     /// Who answered, by the address that was dialed.
     pub answered: BTreeMap<String, Seat>,
     /// The addresses of the voters that didn't, and that nothing else accounts for.
@@ -62,7 +64,7 @@ impl Round {
                         .is_none_or(|(one, other)| one == other)
                     {
                         round.answered.insert(address, reply.seat);
-                        round.others = round.others.merge(reply.holdings);
+                        round.add(reply.holdings);
                         pledges.extend(reply.held);
                     }
                 }
@@ -84,6 +86,16 @@ impl Round {
         }
     }
 
+    fn add(&mut self, held: Holdings) {
+        self.others = std::mem::take(&mut self.others).merge(held.clone());
+        self.parts.push(held);
+    }
+
+    /// What this member's log must reach before it stands.
+    pub fn floor(&self) -> Option<LogId> {
+        self.all.floor_among(&self.parts)
+    }
+
     /// Accounts for a silent voter, if pledges or the operator speak for it.
     async fn excuse(&mut self, gate: &Gate, id: u64, voter: &Seat, pledges: &[Pledge]) -> bool {
         let memory = match self.pledges_for(gate, id, pledges).await {
@@ -92,7 +104,7 @@ impl Round {
             Some(pledges) => {
                 let spoken =
                     pledges.into_iter().map(|it| Holdings { recalls: BTreeMap::new(), ..it.held.clone() });
-                self.others = spoken.fold(self.others.clone(), Holdings::merge);
+                spoken.for_each(|held| self.add(held));
                 Memory::Whole
             }
         };
