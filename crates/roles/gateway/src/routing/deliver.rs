@@ -179,6 +179,10 @@ impl Gateway {
             let target = Target { database: route.tenancy.database, replica: to.replica, placement: None };
             match self.attempt(holder, errand, errand.call(target, resent)).await {
                 Err(Miss::Moved | Miss::Unsent(_)) => {}
+                attempt if self.is_superseded(to, errand, route, &attempt).await => {
+                    flight.land(false);
+                    return Err(Miss::Moved);
+                }
                 attempt => return attempt,
             }
         }
