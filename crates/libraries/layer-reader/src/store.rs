@@ -42,7 +42,7 @@ pub struct StoreOptions {
 }
 
 impl StoreOptions {
-    pub const WARM_MB: u64 = 168;
+    pub const WARM_MB: u64 = 128;
 }
 
 impl Default for StoreOptions {

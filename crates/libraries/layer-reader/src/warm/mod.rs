@@ -30,6 +30,9 @@ use crate::{Head, Reader, Share, Store, blocking};
 
 /// Unread bytes are dropped after this long, even if nothing needs their memory.
 const KEEP_TIME: Duration = Duration::from_secs(600);
+/// About how long after a wake its first page ends, and its first few pages.
+const FIRST_PAGE_TIME: Duration = Duration::from_millis(900);
+const SESSION_TIME: Duration = Duration::from_secs(10);
 /// A database whose statements wait for the store this many more times gets another helping.
 const MISSES_A_HELPING: u32 = 40;
 
@@ -95,7 +98,8 @@ impl WarmUps {
         }
     }
 
-    /// Gives up memory until the rest fits: first what is oldest and was ranked lowest.
+    /// Gives up memory until the rest fits: first what is oldest and was ranked lowest, and last what a first page
+    /// is about to read.
     fn trim(&self) {
         let mut memory = self.memory.lock();
         let (now, room) = (Instant::now(), memory.room_for_warm_ups() / 16 * 15);
@@ -108,7 +112,11 @@ impl WarmUps {
                 held.push((now - asked, rank, bytes, warm_up, Some(place)));
             });
         }
-        held.sort_by_key(|&(age, rank, ..)| age.as_millis() * u128::from(rank + (8 << 20)));
+        held.sort_by_key(|&(age, rank, .., run)| match run {
+            None if age < SESSION_TIME => (0, 0),
+            Some(_) if age < FIRST_PAGE_TIME => (1, u128::from(rank)),
+            _ => (2, age.as_millis() * u128::from(rank + (8 << 20))),
+        });
         let mut kept = 0;
         for (age, _, bytes, warm_up, place) in held {
             match place {
@@ -202,7 +210,7 @@ impl Reader {
         }
     }
 
-    /// Counts a wait for the store. A database that keeps missing gets more of its groups, as far as there is room.
+    /// Counts a wait for the store. A database that keeps missing gets more of its groups, while there is ample room.
     pub(crate) fn note_miss(&self, extent: Extent) {
         if self.store.class().blocks_a_statement()
             && let Some(warm_up) = self.store.warm_ups().get(self.database)
@@ -210,9 +218,14 @@ impl Reader {
             && !warm_up.runs.has(extent)
             && (warm_up.misses.fetch_add(1, Relaxed) + 1).is_multiple_of(MISSES_A_HELPING)
         {
-            let room = self.store.warm_ups().memory.lock().room_for_warm_ups();
-            let bytes = warm_up.planned_bytes.load(Relaxed) + self.store.warm_bytes();
-            tokio::spawn(self.clone().warm_up_to(bytes.min(room)));
+            // On a server that is short, misses come of the shortage, and more helpings would only deepen it.
+            let memory = self.store.warm_ups().memory.lock();
+            let free = memory.room_for_warm_ups().saturating_sub(memory.bytes());
+            drop(memory);
+            let helping = self.store.warm_bytes();
+            if helping > 0 && free >= 2 * helping && self.store.spare_bytes() >= helping / 4 {
+                tokio::spawn(self.clone().warm_up_to(warm_up.planned_bytes.load(Relaxed) + helping));
+            }
         }
     }
 }
