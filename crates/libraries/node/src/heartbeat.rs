@@ -17,7 +17,7 @@ use tidewell_wire::fleet::{
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Catalog, Node};
+use crate::Node;
 
 /// So that a flood of misses or of news can't become a flood of heartbeats.
 const GAP_MIN: Duration = Duration::from_millis(25);
@@ -38,50 +38,48 @@ async fn run(node: Arc<Node>) {
     }
     let mut attended = HashSet::new();
     loop {
-        // A member that joined later may be on no node's list.
-        let fleet = node.fleet();
-        let members = fleet.nodes.values().filter(|it| it.info.role == Role::Catalog && it.alive);
-        for member in node.args.catalog.iter().chain(members.map(|it| &it.info.address)) {
-            if attended.insert(member.clone()) {
-                tokio::spawn(attend(node.clone(), network.clone(), member.clone()));
+        let began = Instant::now();
+        let heartbeat = Heartbeat {
+            info: node.info.clone(),
+            vitals: node.vitals(),
+            links: node.links.bad.lock().clone(),
+            stall: *node.links.stall.lock(),
+            known: node.fleet().version,
+        };
+        let mut interval = HEARTBEAT_INTERVAL;
+        if let Ok(reply) = catalog.call_within(8 * HEARTBEAT_INTERVAL, &heartbeat).await {
+            node.witness.hear(reply.progress);
+            interval = reply.interval;
+            node.update_fleet(reply.update);
+            // Not before, when the members have enough to do with finding a leader.
+            for member in members(&node).into_iter().filter(|member| attended.insert(member.clone())) {
+                tokio::spawn(attend(node.clone(), network.clone(), member));
             }
         }
-        drop(fleet);
-        beat(&node, &catalog).await;
+        tokio::select! {
+            () = sleep_until(began + interval.max(GAP_MIN)) => {}
+            () = node.beat_now.notified() => sleep_until(began + GAP_MIN).await,
+            () = until_changed(&node, &heartbeat.vitals, began) => {}
+        }
     }
 }
 
-/// Sends one, and waits until the next is wanted.
-async fn beat(node: &Node, catalog: &Catalog) {
-    let began = Instant::now();
-    let heartbeat = Heartbeat {
-        info: node.info.clone(),
-        vitals: node.vitals(),
-        links: node.links.bad.lock().clone(),
-        stall: *node.links.stall.lock(),
-        known: node.fleet().version,
-    };
-    let mut interval = HEARTBEAT_INTERVAL;
-    if let Ok(reply) = catalog.call_within(8 * HEARTBEAT_INTERVAL, &heartbeat).await {
-        node.witness.hear(reply.progress);
-        interval = reply.interval;
-        node.update_fleet(reply.update);
-    }
-    sleep_until(began + GAP_MIN).await;
-    let load_changed = async {
-        let gap = busy_heartbeat_interval(node.fleet().nodes.len());
-        loop {
-            sleep(HEARTBEAT_INTERVAL).await;
-            let (was, is) = (&heartbeat.vitals, node.vitals());
-            if is.ready != was.ready || began.elapsed() >= gap && load(&is) != load(was) {
-                break;
-            }
+/// With those that joined later, which may be on no node's list.
+fn members(node: &Node) -> Vec<String> {
+    let fleet = node.fleet();
+    let joined = fleet.nodes.values().filter(|it| it.info.role == Role::Catalog && it.alive);
+    node.args.catalog.iter().chain(joined.map(|it| &it.info.address)).cloned().collect()
+}
+
+/// Returns once the node's vitals are news.
+async fn until_changed(node: &Node, was: &Vitals, since: Instant) {
+    let gap = busy_heartbeat_interval(node.fleet().nodes.len());
+    loop {
+        sleep(HEARTBEAT_INTERVAL).await;
+        let is = node.vitals();
+        if is.ready != was.ready || since.elapsed() >= gap && load(&is) != load(was) {
+            break;
         }
-    };
-    tokio::select! {
-        () = sleep_until(began + interval) => {}
-        () = node.beat_now.notified() => {}
-        () = load_changed => {}
     }
 }
 
@@ -108,6 +106,6 @@ async fn attend(node: Arc<Node>, network: Network, member: String) {
                 }
             }
         }
-        sleep(HEARTBEAT_INTERVAL).await;
+        sleep(busy_heartbeat_interval(node.fleet().nodes.len())).await;
     }
 }
