@@ -205,6 +205,20 @@ fn pings_are_few_however_many_links_are_busy_and_end_with_their_use() {
 }
 
 #[test]
+fn trouble_with_a_link_that_no_work_uses_sets_off_no_further_pings() {
+    let mut world = World::default();
+    world.watch.set_wards(vec![far("ward")]);
+    world.watch.include(far("compared"));
+    for round_trip_ms in [100, u64::MAX] {
+        ["ward", "compared"].into_iter().for_each(|name| world.set(name, round_trip_ms));
+        world.run(1000);
+        assert_eq!(world.condition("ward"), None);
+    }
+    assert!(world.actions.contains(&Action::AskWitness(far("ward"))));
+    assert!(!world.actions.iter().any(|action| matches!(action, Action::Compare(_))));
+}
+
+#[test]
 fn every_node_of_a_large_fleet_has_two_watchers_and_a_small_fleet_needs_none() {
     for (size, watchers) in [(20, None), (1000, Some(2))] {
         let mut fleet = Fleet::default();

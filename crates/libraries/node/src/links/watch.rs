@@ -97,6 +97,8 @@ pub struct Activity {
 
 #[derive(Default)]
 struct Path {
+    /// By the node's own work, and by that or a comparison.
+    needed_until: Duration,
     used_until: Duration,
     is_timed: bool,
     is_ward: bool,
@@ -184,7 +186,7 @@ impl Watch {
         let is_new = self.paths.get(far).is_none_or(|path| path.used_until <= now);
         let starts_timing = is_new && *far != Far::Store && has_room(&self.paths);
         let path = self.paths.entry(far.clone()).or_default();
-        path.used_until = now + USE_LASTS;
+        (path.needed_until, path.used_until) = (now + USE_LASTS, now + USE_LASTS);
         path.is_timed |= starts_timing;
         path.is_backed_up |= activity.is_backed_up;
         path.quiet_since.get_or_insert(now);
@@ -292,7 +294,8 @@ impl Watch {
 impl Path {
     /// Takes in a round trip. If that ends a spell in which the link never came to be slow, gives the spell's worst.
     fn time(&mut self, round_trip: Duration, noise: Noise) -> u32 {
-        let is_excused = std::mem::take(&mut self.is_backed_up) || round_trip < noise.slow_round_trip();
+        let is_excused =
+            std::mem::take(&mut self.is_backed_up) || !self.is_timed || round_trip < noise.slow_round_trip();
         let is_late = round_trip >= SLOW_ROUND_TRIP && (self.is_slow || !is_excused);
         self.slowness = if is_late { self.slowness + 1 } else { self.slowness.saturating_sub(2) };
         self.is_slow = self.slowness > 0 && (self.is_slow || self.slowness >= noise.slowness_min());
@@ -318,7 +321,10 @@ impl Path {
 
     fn judge(&mut self, far: &Far, now: Duration, cut_after: Duration, actions: &mut Vec<Action>) {
         let quiet = self.quiet_since.map_or(Duration::ZERO, |since| now - since);
-        if quiet >= limits(far).silent_after {
+        // Every node has wards, so their false alarms would come from the whole fleet at once.
+        let is_only_ward = self.is_ward && self.used_until <= now;
+        if quiet >= if is_only_ward { cut_after } else { limits(far).silent_after } || self.silence.is_some()
+        {
             let silence = self.silence.get_or_insert_default();
             silence.is_cut |= silence.vouched_at.is_some_and(|at| at + cut_after <= now);
             if !silence.is_cut && !silence.is_asking && silence.next_ask <= now {
@@ -327,7 +333,7 @@ impl Path {
             }
         }
         let is_doubted = self.silence.is_some() || self.slowness >= SLOWNESS_MIN - 1;
-        if !std::mem::replace(&mut self.is_compared, is_doubted) && is_doubted {
+        if !std::mem::replace(&mut self.is_compared, is_doubted) && is_doubted && now < self.needed_until {
             actions.push(Action::Compare(far.clone()));
         }
         if self.is_cut() || self.is_slow {
