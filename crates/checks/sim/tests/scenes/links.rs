@@ -90,7 +90,10 @@ fn a_slow_compute_is_drained() {
         let (database, compute) = busy(&mut scene, "compute").await;
         scene.lab.network.delay(compute, 100);
         assert_moves(&scene, &database, "compute", compute, 2000).await;
-        assert_listed(&scene, compute, json!("drained"), "log-1", "slow").await;
+        // The delay is drawn afresh for each packet, so any one link may seem quick for a moment.
+        let shown = listed(&scene, compute).await.unwrap();
+        let slow = shown["bad_links"].as_array().unwrap().iter().filter(|link| link["condition"] == "slow");
+        assert!(shown["measure"] == "drained" && shown["healthy"] == false && slow.count() >= 3, "{shown}");
         scene.heal().await;
         scene.conclude().await;
     });
