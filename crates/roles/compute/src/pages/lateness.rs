@@ -1,6 +1,8 @@
 //! Which page server keeps this compute waiting longer than the others do. No I/O.
 //!
 //! A read is late only by comparison, so nothing is when every server is slow, as in an overload or an outage of the store.
+//! An overload is seldom even, though, and a move fetches the same bytes again. So a server that still gets pages from
+//! the store doesn't lag, and moves have a budget.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -18,6 +20,13 @@ const PERIOD: Duration = Duration::from_secs(2);
 /// Fewer say nothing of how slow a sound server can be.
 const READS_MIN: u32 = 4;
 
+/// A read that took this long needed the store. A server that has answered one within `STALLED_AFTER` is only busy.
+const COLD_FROM: Duration = Duration::from_millis(40);
+const STALLED_AFTER: Duration = Duration::from_millis(250);
+/// Once this many moves are spent, each further one has to be earned.
+const MOVES_MAX: u32 = 24;
+const ANSWERS_A_MOVE: u32 = 200;
+
 /// A read that waits: since when, for which database, and a number that tells it from others.
 pub type Read = (Instant, DatabaseId, u64);
 
@@ -25,6 +34,8 @@ pub type Read = (Instant, DatabaseId, u64);
 pub struct Lateness {
     servers: BTreeMap<NodeName, Server>,
     reads: u64,
+    /// In answers.
+    debt: u32,
 }
 
 struct Server {
@@ -32,6 +43,7 @@ struct Server {
     /// How many reads it has answered, and the slowest, in this period and the last.
     answered: [(u32, Duration); 2],
     period_began: Instant,
+    cold_answer_at: Instant,
     lags_until: Instant,
 }
 
@@ -59,6 +71,7 @@ impl Lateness {
             waiting: BTreeSet::new(),
             answered: Default::default(),
             period_began: now,
+            cold_answer_at: now,
             lags_until: now,
         };
         let read = (now, database, self.reads);
@@ -72,15 +85,28 @@ impl Lateness {
         server.age(now);
         if let (true, (count, slowest)) = (is_answered, &mut server.answered[0]) {
             (*count, *slowest) = (*count + 1, (now - read.0).max(*slowest));
+            self.debt = self.debt.saturating_sub(1);
+            if now - read.0 >= COLD_FROM {
+                server.cold_answer_at = now;
+            }
         }
     }
 
-    pub fn lags(&mut self, name: &NodeName, now: Instant) -> bool {
+    /// Whether a database should leave this server. Each that does is counted.
+    pub fn grant_move(&mut self, name: &NodeName, now: Instant) -> bool {
+        let may = self.debt + ANSWERS_A_MOVE <= MOVES_MAX * ANSWERS_A_MOVE && self.lags(name, now);
+        self.debt += ANSWERS_A_MOVE * u32::from(may);
+        may
+    }
+
+    fn lags(&mut self, name: &NodeName, now: Instant) -> bool {
         let others = self.servers.iter_mut().filter(|(other, _)| *other != name);
         let mut others: Vec<_> = others.filter_map(|(_, other)| other.slowest(now)).collect();
         others.sort();
         let Some(server) = self.servers.get_mut(name) else { return false };
-        if let Some(typical) = others.get(others.len() / 2) {
+        if let Some(typical) = others.get(others.len() / 2)
+            && now - server.cold_answer_at > STALLED_AFTER
+        {
             let late_after = LATE_MIN.max(typical.mul_f64(MARGIN));
             let mut late = BTreeSet::new();
             let mut reads = server.waiting.iter().take_while(|(since, ..)| now - *since > late_after);
@@ -128,6 +154,26 @@ mod tests {
         assert_eq!(first_lag_ms(|_, ms| usual(ms)), None);
         assert_eq!(first_lag_ms(|_, ms| usual(ms) + ms.saturating_sub(3000)), None);
         assert_eq!(first_lag_ms(|_, ms| if ms >= 5000 { 60_000 } else { usual(ms) }), None);
+    }
+
+    #[test]
+    fn a_server_that_is_slower_but_keeps_answering_is_only_busy() {
+        assert_eq!(first_lag_ms(|server, ms| usual(ms) + if server == 0 { ms / 10 } else { 0 }), None);
+    }
+
+    #[test]
+    fn moves_are_bounded_by_the_answers() {
+        let (mut lateness, origin) = (Lateness::default(), Instant::now());
+        let ([stuck, sound], now) = (["a", "b"].map(NodeName::from), origin + Duration::from_secs(1));
+        (0..2).for_each(|number| _ = lateness.begin(&stuck, DatabaseId(number), origin));
+        let mut moves_after = |answers| {
+            for _ in 0..answers {
+                let read = lateness.begin(&sound, DatabaseId(9), now);
+                lateness.end(&sound, read, true, now);
+            }
+            (0..1000).filter(|_| lateness.grant_move(&stuck, now)).count()
+        };
+        assert_eq!([10, 10, 1000].map(&mut moves_after), [24, 0, 5]);
     }
 
     #[test]

@@ -116,7 +116,10 @@ async fn worry(claim: &Claim, server: &NodeName, position: Option<Position>) -> 
         let is_dead = node.view().fleet.nodes.get(server).is_some_and(|server| !server.alive);
         // Another server would first have to read whatever hasn't been uploaded, which may be why this one is late.
         let is_cheap = position.is_some_and(|position| position <= row.uploaded());
-        if (is_dead || is_cheap && lateness.lock().lags(server, Instant::now().into_std()))
+        let should_leave =
+            || is_dead || is_cheap && lateness.lock().grant_move(server, Instant::now().into_std());
+        if !claim.has_left_page_server.load(Relaxed)
+            && should_leave()
             && !claim.has_left_page_server.swap(true, Relaxed)
         {
             Box::pin(leave(claim, &row)).await;
