@@ -38,8 +38,8 @@ impl Scene {
         database
     }
 
-    pub async fn delete(&mut self, database: &Database) {
-        self.operator.delete(database).await;
+    pub async fn delete(&mut self, database: &Database, erase: bool) {
+        self.operator.delete_or_erase(database, erase).await;
         self.databases.retain(|other| other.life != database.life);
     }
 

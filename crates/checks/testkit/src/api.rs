@@ -110,11 +110,11 @@ impl Api {
         self.call("DELETE", &format!("databases/{name}"), Value::Null).await.unwrap();
     }
 
-    /// Suspends the database, asking again while the answer is 503.
     pub async fn erase(&self, name: &str) {
         self.call("DELETE", &format!("databases/{name}?erase=true"), Value::Null).await.unwrap();
     }
 
+    /// Suspends the database, asking again while the answer is 503.
     pub async fn suspend(&self, name: &str) {
         self.make_idle(name, false).await;
     }

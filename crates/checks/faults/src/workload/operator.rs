@@ -142,9 +142,13 @@ impl Operator {
     }
 
     pub async fn delete(&mut self, database: &Database) {
+        self.delete_or_erase(database, database.life.is_multiple_of(2)).await;
+    }
+
+    /// An erasure seals the log, and any other deletion suspends the database.
+    pub async fn delete_or_erase(&mut self, database: &Database, erase: bool) {
         let Session { client, record, .. } = self.session.clone();
-        // An erasure seals the log, and any other deletion suspends the database.
-        let path = format!("databases/{}?erase={}", database.name, database.life.is_multiple_of(2));
+        let path = format!("databases/{}?erase={erase}", database.name);
         let mut unanswered = false;
         loop {
             let start = record.now();

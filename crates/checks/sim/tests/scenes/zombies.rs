@@ -35,12 +35,13 @@ enum Meanwhile {
     FullSuspend,
     LogNodesRestarted,
     DeleteAndCreate,
+    EraseAndCreate,
 }
 
 async fn haunt(mut scene: Scene, zombie: Zombie, way: Way) {
     use Meanwhile::*;
     for (round, meanwhile) in
-        [TakeOver, FullSuspend, LogNodesRestarted, DeleteAndCreate].into_iter().enumerate()
+        [TakeOver, FullSuspend, LogNodesRestarted, DeleteAndCreate, EraseAndCreate].into_iter().enumerate()
     {
         scene.far.record.note(format!("{zombie:?} {way:?} across {meanwhile:?}"));
         let database = scene.create(&format!("db-{round}")).await;
@@ -103,8 +104,8 @@ async fn haunt_once(
                 }
             }
         }
-        Meanwhile::DeleteAndCreate => {
-            scene.delete(&database).await;
+        Meanwhile::DeleteAndCreate | Meanwhile::EraseAndCreate => {
+            scene.delete(&database, meanwhile == Meanwhile::EraseAndCreate).await;
             current = scene.create(&database.name).await;
         }
     }
