@@ -4,7 +4,7 @@
 //! the same, and the second could never be replayed. So once a database has had a concurrent transaction, every
 //! `INSERT` takes its rowids from counters that all open transactions share, and a replay takes the same again.
 //!
-//! The counters last only while some transaction uses them, so a lone writer gets the rowids that SQLite would give.
+//! The counters last only while some transaction uses them, so a lone writer starts from the rowid that SQLite would give.
 //! A reservation is a hint and no more: a replay checks that each of its rowids is still free.
 
 mod plan;
