@@ -43,7 +43,9 @@ impl Request<'_> {
             self.stream.abort(CANCELLED);
         }
         let mut result = self.run_unwatched(text, stmt, cursor);
-        if watch.take_cancellation() && self.stream.has_live_transaction() {
+        // The statements that were sent behind a BEGIN would otherwise commit one by one.
+        let failed_to_begin = || result.is_err() && Kind::of(text).may_begin();
+        if watch.take_cancellation() && (self.stream.has_live_transaction() || failed_to_begin()) {
             self.stream.abort(CANCELLED);
         }
         let scanned = watch.rows_scanned.swap(0, Relaxed);

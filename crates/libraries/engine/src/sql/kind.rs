@@ -163,6 +163,14 @@ impl Kind {
         matches!(self, Self::Insert | Self::UpdateOrDelete | Self::BeginWrite)
     }
 
+    /// Whether it may open a transaction.
+    pub fn may_begin(self) -> bool {
+        matches!(
+            self,
+            Self::Begin | Self::BeginWrite | Self::BeginReadOnly | Self::BeginConcurrent | Self::Savepoint
+        )
+    }
+
     /// Whether a concurrent transaction may run a statement of this kind without the write lock.
     pub fn is_replayable(self) -> bool {
         !matches!(

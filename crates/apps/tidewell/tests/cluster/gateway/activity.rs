@@ -3,6 +3,7 @@
 use serde_json::Value;
 use tidewell_testkit::{Api, Database, eventually};
 
+use super::execute;
 use crate::{start, succeeds};
 
 const ENDLESS: &str =
@@ -80,6 +81,26 @@ async fn the_holder_of_the_lock_and_those_who_wait_can_be_seen_and_cancelled() {
     shop.run(update).await;
     assert!(holder.execute("COMMIT", &[]).await.unwrap_err().message.contains("cancelled"));
     assert_eq!(shop.value("SELECT count(*) FROM t").await, 100_000);
+}
+
+#[tokio::test]
+async fn nothing_that_follows_a_cancelled_begin_commits() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = shop(&api).await;
+    let (mut holder, mut waiter) = (shop.stream(), shop.stream());
+    holder.rows("BEGIN IMMEDIATE").await;
+    let sent = ["BEGIN IMMEDIATE", "DELETE FROM t WHERE a = 7"].map(execute);
+    let (answer, ()) = tokio::join!(waiter.send(sent.into()), async {
+        cancel(&api, &running(&api, "lock").await).await;
+        holder.rows("ROLLBACK").await;
+    });
+    assert!(answer.is_err(), "the transaction began");
+    let next = waiter.execute("DELETE FROM t WHERE a = 8", &[]).await;
+    assert_eq!(shop.value("SELECT count(*) FROM t").await, 100_000);
+    assert_eq!(next.unwrap_err().code, "TRANSACTION_ABORTED");
+    waiter.rows("ROLLBACK").await;
+    waiter.rows("BEGIN IMMEDIATE").await;
 }
 
 #[tokio::test]
