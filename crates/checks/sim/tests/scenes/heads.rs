@@ -23,12 +23,18 @@ async fn rewrite(scene: &mut Scene, database: &Database, bytes: u64) {
     fill_with(&scene.far, database, bytes).await;
 }
 
-/// Databases without history, whose next suspend makes garbage of their checkpoints. Gives the positions of those.
-async fn prepare_parents(scene: &mut Scene) -> Vec<Point> {
+async fn set_history(scene: &Scene, database: &Database, history_ms: u64) {
+    let path = format!("databases/{}", database.name);
+    scene.far.client.call("PATCH", &path, json!({"history_ms": history_ms})).await.unwrap();
+}
+
+/// Databases whose next suspend replaces their checkpoints. Gives the positions of those.
+async fn prepare_parents(scene: &mut Scene, history_ms: u64) -> Vec<Point> {
     scene.operator.history_ms = 0;
     let mut checkpoints = Vec::new();
     for number in 0..8 {
         let parent = scene.create(&format!("parent-{number}")).await;
+        set_history(scene, &parent, history_ms).await;
         rewrite(scene, &parent, 1000).await;
         assert!(scene.far.suspend(&parent, false).await);
         checkpoints.push(Point { target: Target::Position(parent.newest()), since: scene.far.record.now() });
@@ -50,11 +56,12 @@ async fn conclude_after_garbage(mut scene: Scene, branches: Vec<Arc<Database>>) 
 #[test]
 fn a_branch_or_restore_that_races_with_the_end_of_its_history_is_whole_or_refused() {
     play_with(UNHURRIED, async |mut scene| {
-        let checkpoints = prepare_parents(&mut scene).await;
+        let checkpoints = prepare_parents(&mut scene, 600_000).await;
+        assert!(scene.far.evict_all(&scene.databases).await);
         scene.lab.store_faults(json!({"latency_ms": [200, 200]})).await;
         let races = (0..).zip(&scene.databases).zip(checkpoints).map(async |((number, parent), point)| {
             let branch = async {
-                sleep_ms(75 * number).await;
+                sleep_ms(100 * number).await;
                 let mut operator = Operator::new(scene.near.clone(), 600_000, 0);
                 if number % 2 == 1 {
                     _ = operator.restore(parent, point).await;
@@ -62,7 +69,7 @@ fn a_branch_or_restore_that_races_with_the_end_of_its_history_is_whole_or_refuse
                 }
                 operator.create(&format!("branch-{number}"), Origin::Branch(parent, point)).await
             };
-            tokio::join!(branch, scene.far.suspend(parent, false)).0
+            tokio::join!(branch, set_history(&scene, parent, 0)).0
         });
         let branches: Vec<_> = join_all(races).await.into_iter().flatten().collect();
         assert!(!branches.is_empty());
@@ -74,7 +81,7 @@ fn a_branch_or_restore_that_races_with_the_end_of_its_history_is_whole_or_refuse
 #[test]
 fn a_branch_whose_gateway_was_frozen_past_its_pin_is_whole() {
     play_with(UNHURRIED, async |mut scene| {
-        prepare_parents(&mut scene).await;
+        prepare_parents(&mut scene, 0).await;
         let (lab, gateway) = (&scene.lab, scene.near_gateway());
         lab.network.slow_links(&lab.role("catalog"), &[gateway], 100, None);
         // The freeze finds each call at another step.
