@@ -1,19 +1,104 @@
-# What the simulator runs, and what it found
+# What the simulators run, and what they found
 
-**Problem.** The protocol's risks are in hand-overs, which real processes reach a few times a second at best.
+**Problem.** The risks are in hand-overs, which real processes reach a few times a second at best, and never twice in the same way.
 
-**Options.** Running the real roles on a simulated runtime would cover their glue too, but they use threads, files and SQLite, and
-none of that is deterministic. So the simulator drives the state machines directly, at about 7,000 steps and 6 ms a seed.
+The first simulator drove the log's state machines and mirrored the rest by hand. It ran 3% of the roles' lines, and the mirrors drifted: it
+checked a way of making branches that didn't ship, and all its ordinary records were too large for its shared log files, so only restores reached those. Nearly
+every serious bug was in what it left out: Raft, the restart gate, the rebuild, the transport and the gateway's retries.
 
-The page server was a model at first: a head was a list of records. That tests trimming, and nothing about what may be deleted. Its real
-decisions live in the layers library, which is async but needs only a store. Running each of its calls to completion on an in-memory
-store, with delays and faults between the calls, kept replay exact and raised the cost to about 10 ms a seed. Branches, restores,
-large transactions and garbage collection now run as shipped, and every page is compared.
+## How to run the shipped roles
 
-The keeper, which orders those calls and the catalog's, was still a copy: a state machine that spelled out each of its awaits. The two had drifted.
-The copy purged a database after one listing where the keeper takes two, and didn't back off. Turning the shipped keeper into a state
-machine would have made it harder to read, so it stayed async and got a trait for the clock, the catalog and its server. The simulator polls it, and each wait
-on that trait is a place where anything can happen.
+Only the last option was built. The others were weighed on paper.
+
+| option | against it |
+| --- | --- |
+| an environment crate on tokio's paused runtime | Every spawn, socket and file goes through it, so it edits every role. Six threads (the executor's two, the log's disk, Raft's log, the store's index, heartbeats) need a second form, which is a mirror again. Hash seeds, openraft and SQLite still need the C library's `getrandom` and clock replaced |
+| turmoil | The same edits. It also steps every host each millisecond, busy or not, and hyper's, reqwest's and the store client's sockets each need an adapter |
+| madsim | It replaces tokio in the whole build, openraft's included, and has no threads |
+| Shadow, or another tool that traps system calls | It isn't on crates.io, and it has no model of a disk |
+| **define the C library's functions ourselves** | About 2,100 lines, much of it `unsafe`, and only for Linux with glibc |
+
+The last is what madsim does for clocks and randomness, carried on to threads, sockets and syncs. Nothing can be left out by mistake, and the shipped binary has no
+seam to pay for. The product needed three changes: the executor's timer goes through `nix` rather than raw system calls, the roles get their SIGTERM from the binary, and the transfers' threads can be started early.
+
+**Threads.** Real threads that pass a baton would cost a switch in the kernel at each of a seed's 100,000 turns. Coroutines share thread-locals, which tokio can't bear. So each
+coroutine borrows the thread-local storage of a sleeping real thread. A whole turn, with its work, takes 15 to 20 µs.
+
+**Repeating.** Randomness and clocks sufficed, once addresses were fixed too, since `foldhash` seeds itself from those. One binary gave the same fingerprint on two machines, over 2 million turns.
+It also kept it through rebuilds that only added log lines, which is how the hang below was found. Logging openraft's details changes a run, since those lines read the clock.
+
+**Cost.** The profile is flat: the allocator has 12%, tokio 7%, SQLite 6%, the real kernel 20% and the simulated one 2%. Huge pages and a larger allocator cache saved about a
+fifth, on a busy machine. Our guess that a release build would be three times as fast as a test build was wrong: it saves about 15% without LTO. The rest came from asking for less:
+surges at an eighth of their size, short runs, and the wait for an empty store in one seed of four. A seed then takes about 1.8 core-seconds (AMD EPYC, release build).
+
+## What it found
+
+Seeds are those of the build at the time. None of these lost a commit.
+
+| seed | what | fix |
+| --- | --- | --- |
+| 18, 80 | A gateway that had just started stamped a request by its own wrong clock, learned the cluster's time while it held the request, and said that the database was gone | it times the hold by the monotonic clock |
+| 22288 | The same `404`, when the cluster's time stepped back to when the database was made | a gateway whose clock differs from the cluster's refuses the request instead. One whose clock happens to agree can still be misled |
+| 878 | A checkpoint never ended, and fetched one block 1,028 times. A read that an eviction had disowned evicted again as it landed, which disowned the reads begun since. So while reads overlapped, nothing of that database stayed cached | a disowned read empties the caches, and disowns nothing |
+| 3925 | A branch whose intention lapsed during a change of leader got `CONFLICT` | it is told to try again |
+| 12241, 20789 | A deletion was acknowledged while its compute still held the log, because its time in the trash had ended meanwhile. The name stayed listed and taken | the gateway waits on the row, not on the trash |
+| 28823 | The catalog never had a leader again. A learner held an entry that the leader had lost with its power, and the voters' restart gates waited to reach it | a learner's log sets no floor |
+| 28955 | A replica's transaction was ended because it shared the wake of its name's earlier database | it looks the name up again, as other paths did |
+
+For seed 878 we first blamed a cache that was too small for its blocks. The log of each read showed a cache of 10 MB that held 17 kB.
+
+Four failures were the simulator's own: a duplicated descriptor kept a dead process's lock, unsynced files used up the real descriptors, a thread that all nodes share woke a dead one, and a grace time of 3 s put a deleted
+database's last listing past the checker's patience.
+
+## The long runs
+
+| build | seeds | failed |
+| --- | --- | --- |
+| the first recipe, with longer runs | 100 | 3 |
+| with surges and drawn settings | about 1,300 | 1 |
+| with hot sets and links' health | 2,000 | 1 |
+| with detours and the trash | about 14,800, on twelve 8-core machines in under 5 minutes | 25 |
+
+Every failure that was replayed is in the table above, or was the simulator's own. The rest had the same message as one of those. **100,000 seeds have not been run**, and
+a run of that size will probably find more, since three of the causes showed only once in those 18,000. It takes about 50 core-hours.
+
+## Lines reached
+
+By 400 seeds, without the scenes. Each line counts once, however many nodes ran it.
+
+| catalog | compute | gateway | log | page | store |
+| --- | --- | --- | --- | --- | --- |
+| 89% | 91% | 81% | 94% | 95% | 87% |
+
+The transport has 92%, the layers' reader and writer 92% and 96%, the engine 72% and imports and exports 56%. The largest gaps in the roles are the gateway's queue of wakes, its calls for teams and usage, and Raft's snapshots.
+
+```sh
+RUSTFLAGS='-C instrument-coverage' cargo build -p tidewell-sim
+LLVM_PROFILE_FILE=/tmp/lines/%8m.profraw target/debug/tidewell-sim --seeds 400
+llvm-profdata merge -sparse /tmp/lines/*.profraw -o /tmp/lines.profdata
+llvm-cov report -instr-profile /tmp/lines.profdata target/debug/tidewell-sim crates/roles
+```
+
+## Old bugs, put back
+
+| with the fix taken out | caught by | as |
+| --- | --- | --- |
+| the zombie's wrong page | seed 43 | `Contents` |
+| the rebuild during a store outage | seed 2 of `troubled-rebuild` | `OneHistory`: a database is gone with its commits |
+| the stale catalog survivor | seed 6 of `lost-catalog-disks` | the same |
+| the early suspend | its scene | `Status` |
+| the frozen branch | its scene | `Progress`: the branch can't be evicted |
+
+The last two were not tried on drawn seeds. Each needs two or three faults within a few milliseconds of one call.
+
+The two rules about pins moved to a scene as well, and survived it at first. Its databases compressed so well that their heads held everything, so a branch needed none of its parent's packs. And an epoch that a head
+has just closed outlives that head anyway, so the race needs an older one. The two rules about which head counts are different: the one that was tried survived 200 drawn seeds. They need a late copy of a command, so they
+stayed with the log protocol, where a page server's heads are now only names.
+
+## The log protocol alone
+
+It earns its place. A seed takes about 5 ms, not 1,800, and its hardest rules took 1,500 to 8,700 seeds to catch, with every step checked and single messages reordered. All 42 of its weakened rules are caught.
+Its page server, gateway and store are gone, and with them the trait through which it ran the page server's keeper.
 
 **Found in the writer**, all within the first 12,000 seeds. None lost a commit. Seeds are those of the simulator at the time.
 
@@ -46,7 +131,3 @@ The rule itself once went wrong, at seed 146,557 of 200,000: a take-over never e
 segment, which the promises exclude, and the take-over rightly refused. The catalog had never heard of the destroyed node's last process, and the rule took that for
 having declared the node dead. It now asks about the node. As many runs as before reach a second disk fault: 1,059 of the first 3,000.
 
-**The long run.** Seeds 0 to 999,999 at commit 262e2bb: 8.7 billion steps, 44 minutes on eight threads of a busy machine, and no failure. After the writer
-learned to spread over zones, and the simulator's nodes got some, 100,000 more passed. All 43 weakened rules were caught, 39 of them within 2,000 seeds. The
-hardest, a confirmation that ignores the new segment of a roll-over, took until seed 28,747. So the 3,000 seeds of `cargo test` would miss some of them: after a change to the
-protocol, run 100,000.
