@@ -78,9 +78,9 @@ impl Share {
         left.max(self.budget.transfer_bytes_max() / 2)
     }
 
-    /// How much warm-ups may hold just now: what leaves the cache its least, and transfers their most.
+    /// How much warm-ups may hold just now: what leaves the cache its least, and transfers room to grow.
     pub(crate) fn room_for_warm_ups(&self) -> u64 {
-        let kept = CACHE_STEPS_MIN * self.budget.cache_step_bytes + self.budget.transfer_bytes_max();
+        let kept = CACHE_STEPS_MIN * self.budget.cache_step_bytes + self.budget.transfer_bytes_max() / 4;
         self.budget
             .bytes
             .saturating_sub(self.others_bytes() + kept)

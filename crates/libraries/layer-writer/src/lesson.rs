@@ -83,6 +83,17 @@ impl Lesson {
         self.statements.len() >= SESSION_STATEMENTS
     }
 
+    /// A wake that mostly writes may be a loader's, which says little of the next wake.
+    pub fn habit_after(&self, before: Habit) -> Habit {
+        let reads = self.statements.iter().filter(|&&(weight, _)| weight > WRITE_WEIGHT).count();
+        match self.is_session() {
+            true if reads >= SESSION_STATEMENTS => Habit::Sessions,
+            true => before.max(Habit::Unknown),
+            false if self.was_in_vain => before.faded(),
+            false => before,
+        }
+    }
+
     /// Whether the hot set lacked enough of it to be worth making again.
     pub fn is_news(&self) -> bool {
         16 * self.unknown > self.known
@@ -119,11 +130,7 @@ pub(crate) async fn relearn(
     lesson: Option<Arc<Lesson>>,
 ) -> Result<Relearned> {
     let (before, session) = (old.cloned().unwrap_or_default(), lesson.clone().filter(|it| it.is_session()));
-    let habit = match &lesson {
-        _ if session.is_some() => Habit::Sessions,
-        Some(lesson) if lesson.was_in_vain => before.habit.faded(),
-        _ => before.habit,
-    };
+    let habit = lesson.as_ref().map_or(before.habit, |lesson| lesson.habit_after(before.habit));
     let lesson = lesson.filter(|lesson| !lesson.was_in_vain);
     let outline = &reader.snapshot.outline;
     if outline.page_count as usize * outline.page_size.bytes() <= HeadRef::SMALL_BYTES_MAX {

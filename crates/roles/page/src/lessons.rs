@@ -174,7 +174,7 @@ pub fn take(server: &Server, database: &Database) -> Option<Lesson> {
     let old_bytes = head.hot_pages().map_or(0, |object| object.length);
     lesson.was_in_vain = !was_session && !lesson.is_session() && server.store.is_speculating(row.id);
     let is_worthwhile = match lesson.is_session() {
-        true => lesson.is_news() || head.habit() != Habit::Sessions,
+        true => lesson.is_news() || lesson.habit_after(head.habit()) != head.habit(),
         false if lesson.was_in_vain => head.habit() != Habit::Light,
         false => lesson.is_news() && !was_session && old_bytes <= FEW_PAGES_BYTES_MAX,
     };
