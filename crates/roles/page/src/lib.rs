@@ -31,8 +31,8 @@ use crate::server::Server;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// Memory for heads and layers read from the store. With --ingest-mb, this is the server's budget
-    #[arg(long, value_name = "MB", default_value_t = 768, value_parser = clap::value_parser!(u64).range(16..))]
+    /// Memory for heads, layers and warm-ups read from the store. With --ingest-mb, this is the server's budget
+    #[arg(long, value_name = "MB", default_value_t = 2432, value_parser = clap::value_parser!(u64).range(16..))]
     pub cache_mb: u64,
     /// Disk for the layers of busy databases
     #[arg(long, value_name = "MB", default_value_t = 2048)]
