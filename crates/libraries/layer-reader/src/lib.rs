@@ -45,8 +45,3 @@ pub fn joined<T>(outcome: Result<Result<T>, tokio::task::JoinError>) -> Result<T
         Err(_) => Err(Error::stopping()),
     })
 }
-
-/// A setting of the trials, from the environment.
-pub(crate) fn trial(name: &str, default: u64) -> u64 {
-    std::env::var(name).ok().and_then(|value| value.parse().ok()).unwrap_or(default)
-}

@@ -194,7 +194,7 @@ impl Store {
     }
 
     pub fn warm_bytes(&self) -> u64 {
-        crate::trial("TRIAL_WARM_MB", self.shared.options.warm_bytes >> 20) << 20
+        self.shared.options.warm_bytes
     }
 
     pub(crate) fn warm_ups(&self) -> &WarmUps {

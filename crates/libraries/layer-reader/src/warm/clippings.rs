@@ -95,10 +95,6 @@ impl Clippings {
 
 impl WarmUp {
     pub(super) fn fetch_clippings(self: &Arc<Self>, store: &Store, object: HotObject) {
-        let object = HotObject {
-            length: object.length.min(crate::trial("TRIAL_PAGES_MB", 16) as u32 * (1 << 20)),
-            ..object
-        };
         let parts = HotPart::extents(object).map(|_| None).collect();
         self.clippings.landed.send_replace(Landed { object: Some(object), parts, ..Landed::default() });
         for (number, extent) in HotPart::extents(object).enumerate() {

@@ -143,7 +143,7 @@ impl Store {
         }
         let Some(hot_set) = &head.hot_set else { return true };
         // With the head at hand, a plan can leave out what is cached.
-        if Head::is_cached(self, database, head) || crate::trial("TRIAL_AFTER_HEAD", 0) == 1 {
+        if Head::is_cached(self, database, head) {
             return true;
         }
         // Ranges take in small gaps, so they come to a little more than their plan.
@@ -213,7 +213,6 @@ impl Reader {
     /// Counts a wait for the store. A database that keeps missing gets more of its groups, while there is ample room.
     pub(crate) fn note_miss(&self, extent: Extent) {
         if self.store.class().blocks_a_statement()
-            && self.store.warm_bytes() > 0
             && let Some(warm_up) = self.store.warm_ups().get(self.database)
             && warm_up.is_speculating.load(Relaxed)
             && !warm_up.runs.has(extent)

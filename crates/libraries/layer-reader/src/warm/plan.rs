@@ -136,7 +136,7 @@ impl<'a> Forest<'a> {
         let takes_all =
             is_greedy || pieces.iter().map(|it| u64::from(it.1.length)).sum::<u64>() <= WHOLE_BYTES_MAX;
         let fits = |(worth, extent, _): &&(f32, Extent, u64)| {
-            (takes_all || *worth >= WORTH_MIN || bytes > 300 << 20)
+            (takes_all || *worth >= WORTH_MIN)
                 && room.checked_sub(extent.length.into()).map(|left| room = left).is_some()
         };
         pieces.truncate(pieces.iter().take_while(fits).count());

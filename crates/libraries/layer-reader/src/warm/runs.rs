@@ -18,7 +18,7 @@ use crate::Store;
 use crate::usage::Predictor;
 
 /// A session waits for the slowest of its runs. Longer ones are fewer, and each takes 10 ms more for a MB.
-const RUN_BYTES_MAX: u64 = 16 << 20;
+const RUN_BYTES_MAX: u64 = 4 << 20;
 /// By then the statements have fetched for themselves what they needed.
 const QUEUE_TIME_MAX: Duration = Duration::from_millis(1500);
 
@@ -132,7 +132,7 @@ impl WarmUp {
             gaps.push(reached..range.end);
             for gap in gaps.into_iter().filter(|gap| !gap.is_empty()).rev() {
                 let (bytes, key) = (gap.end - gap.start, object.key(pack.owner.unwrap_or(self.database)));
-                let count = bytes.div_ceil(crate::trial("TRIAL_RUN_MB", 4) << 20);
+                let count = bytes.div_ceil(RUN_BYTES_MAX);
                 for number in (0..count).rev() {
                     let [start, end] = [number, number + 1].map(|number| gap.start + bytes * number / count);
                     let (state, totals) = (watch::Sender::new(State::Queued), store.prefetched().clone());
@@ -163,14 +163,7 @@ impl WarmUp {
         let place = (object, range.start);
         if timeout(QUEUE_TIME_MAX, ticket.called()).await.is_ok()
             && self.runs.advance(place, State::Sent)
-            && let Ok(bytes) = store
-                .read_with(
-                    ticket,
-                    if crate::trial("TRIAL_HEDGE", 0) == 1 { ReadClass::Prefetch } else { store.class() },
-                    &key,
-                    range,
-                )
-                .await
+            && let Ok(bytes) = store.read_with(ticket, store.class(), &key, range).await
         {
             let length = bytes.len() as u64;
             store.prefetched()[Predictor::HotGroups as usize].asked.fetch_add(length, Relaxed);
