@@ -1,10 +1,13 @@
 //! What statements cost, and what a stream is doing.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::Add;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::ReadClass;
 
 /// How many different statements are kept for a database.
 pub const STATEMENTS_MAX: usize = 200;
@@ -45,6 +48,37 @@ pub struct Running {
     pub age: Duration,
     pub waits_for: Option<Wait>,
     pub holds_lock: bool,
+    /// The request that is running, or ran last.
+    pub request: RequestId,
+}
+
+/// Names a client's request on every node, through all attempts to deliver it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+/// Where one request's time went on its compute.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Spent {
+    pub cost: Cost,
+    /// Its costliest statement, without literals, if that took a noticeable time.
+    pub sql: Option<String>,
+}
+
+/// One read of the object store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreRead {
+    pub start: Duration,
+    pub queued: Duration,
+    pub took: Duration,
+    pub bytes: u64,
+    pub class: ReadClass,
+    pub succeeded: bool,
+}
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:016x}", self.0)
+    }
 }
 
 impl Cost {

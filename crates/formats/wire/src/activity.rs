@@ -1,8 +1,10 @@
-//! Questions to computes about what their databases are doing. None wakes a database, or keeps one awake.
+//! Questions to nodes about what databases are doing. None wakes a database, or keeps one awake.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::activity::{Running, StatementCost};
-use tidewell_core::{DatabaseId, NodeName};
+use tidewell_core::activity::{RequestId, Running, Spent, StatementCost, StoreRead};
+use tidewell_core::{DatabaseId, NodeName, Timestamp};
 
 /// Covers its primary, its replica, and what the compute remembers of its earlier stays.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,9 +39,34 @@ pub struct Load {
     pub bytes_written: u64,
 }
 
+/// To a gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadSlowRequests(pub DatabaseId);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SlowRequest {
+    pub id: RequestId,
+    pub ended: Timestamp,
+    pub took: Duration,
+    pub gateway: NodeName,
+    /// The compute that answered, or what happened instead.
+    pub outcome: Result<(NodeName, Spent), String>,
+    pub page_server: Option<NodeName>,
+    pub store_reads: Vec<StoreRead>,
+}
+
+/// To a page server: the database's reads of the store in the last `span`, with times counted from its start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadStoreReads {
+    pub database: DatabaseId,
+    pub span: Duration,
+}
+
 crate::calls! {
     0x0470: ReadStatements => Vec<StatementCost>;
     0x0471: ReadRunning => Vec<Running>;
     0x0472: Cancel => bool;
     0x0473: ReadLoad => Vec<Load>;
+    0x0475: ReadSlowRequests => Vec<SlowRequest>;
+    0x0476: ReadStoreReads => Vec<StoreRead>;
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewell_core::activity::{RequestId, Spent};
 use tidewell_core::{DatabaseId, Generation, HeadRef, Position, Signposts, Timestamp};
 
 use crate::catalog::Placement;
@@ -45,6 +46,7 @@ pub enum Token {
 pub struct Sql {
     /// Random. It names this call in [`Abandon`].
     pub id: u64,
+    pub request: RequestId,
     pub target: Target,
     pub endpoint: Endpoint,
     pub body: Bytes,
@@ -67,6 +69,8 @@ pub struct SqlAnswer {
     pub body: Bytes,
     /// Asks for the rest, with [`SqlMore`].
     pub more: Option<u64>,
+    /// Empty until the request has run to its end.
+    pub spent: Spent,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

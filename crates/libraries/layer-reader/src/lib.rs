@@ -13,6 +13,7 @@ pub mod large;
 mod parts;
 mod pieces;
 mod reader;
+mod recent;
 mod scheduler;
 mod signposts;
 mod store;

@@ -4,14 +4,17 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tidewell_core::activity::StoreRead;
 use tidewell_core::{DatabaseId, ReadClass};
 use tidewell_layer_format::{Error, ObjectName, Result, database_of};
 use tidewell_store_client::{self as client, Client, Counters, Urgency};
 use tokio::sync::Semaphore;
 
 use crate::budget::Budget;
+use crate::recent::{Read, RecentReads};
 use crate::scheduler::{Request, Scheduler, Ticket};
 use crate::transfers::Transfers;
 use crate::usage::Totals;
@@ -77,6 +80,7 @@ struct Shared {
     work_mib: Semaphore,
     prefetched: Arc<Totals>,
     warm_ups: WarmUps,
+    recent: RecentReads,
 }
 
 struct Caches {
@@ -107,6 +111,7 @@ impl Store {
             background: Semaphore::new(BACKGROUND_CALLS),
             work_mib: Semaphore::new((options.work_bytes >> 20) as usize),
             prefetched: Arc::default(),
+            recent: RecentReads::default(),
             options,
         };
         Self {
@@ -283,9 +288,19 @@ impl Store {
         let Shared { client, options, scheduler, .. } = &*self.shared;
         let may_hedge = options.hedge && class.serves_a_statement() && scheduler.has_slack(self.tenant);
         let urgency = if may_hedge { Urgency::Awaited } else { Urgency::Background };
+        let (request, joined, sent) = (Request { class, ..ticket.request }, ticket.joined, Instant::now());
+        let mut succeeded = scopeguard::guard(false, |succeeded| {
+            self.shared.recent.note(Read { request, joined, sent, ended: Instant::now(), succeeded });
+        });
         let answer = client.get_range(key, range, urgency).await.map_err(about(key))?;
+        *succeeded = true;
         ticket.finish(answer.body_time, client.lateness());
         Ok(answer.bytes)
+    }
+
+    /// A database has made these reads in the last `span`. Their times are counted from its start.
+    pub fn recent_reads(&self, database: DatabaseId, span: Duration) -> Vec<StoreRead> {
+        self.shared.recent.of(database, span)
     }
 
     pub async fn length(&self, key: &str) -> Result<u64> {

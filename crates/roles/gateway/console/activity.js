@@ -3,7 +3,7 @@
 import { call } from "./api.js";
 import { link } from "./databases.js";
 import { button, card, h, live, note, table } from "./dom.js";
-import { bytes, count, duration } from "./format.js";
+import { bytes, count, duration, hour } from "./format.js";
 
 const SHOWN = 15;
 const orElse = (headings, rows, text) => (rows.length ? table(headings, rows) : h("p.faint", text));
@@ -15,11 +15,13 @@ export function activityCard(signal, path) {
     return [h("code", sql), holds_lock ? `${state}, holds the lock` : state, duration(age_ms), cancel];
   };
   const costRow = (it) => [h("code", it.sql), count(it.calls), ...[it.cpu_ms, it.pages_ms, it.lock_ms, it.log_ms].map(duration), count(it.rows_read)];
+  const slowRow = (it) => [h("code", it.id), hour(it.time), it.outcome, ...[it.cpu_ms, it.pages_ms, it.lock_ms, it.log_ms, it.other_ms].map(duration), count(it.store_reads.length)];
   const tables = live(signal, async () => {
-    const [{ running }, { statements }] = await Promise.all([call("GET", `${path}/running`), call("GET", `${path}/statements`)]);
+    const [{ running }, { statements }, { requests }] = await Promise.all(["running", "statements", "slow"].map((list) => call("GET", `${path}/${list}`)));
     return [
       running.length > 0 && table(["Running", "State", "For", ""], running.slice(0, SHOWN).map(runningRow)),
       orElse(["Costliest", "Calls", "CPU", "Pages", "Lock", "Log", "Rows read"], statements.slice(0, SHOWN).map(costRow), "None are on record."),
+      requests.length > 0 && table(["Slow request", "Time", "Outcome", "CPU", "Pages", "Lock", "Log", "Other", "Store reads"], requests.slice(0, SHOWN).map(slowRow)),
     ];
   });
   return card("Statements", outcome, tables);

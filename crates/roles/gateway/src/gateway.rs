@@ -15,6 +15,7 @@ use crate::auth::Authority;
 use crate::body::Bodies;
 use crate::metrics::Metrics;
 use crate::routing::{Peers, Routes};
+use crate::sql::SlowRequests;
 
 pub struct Gateway {
     pub node: Arc<Node>,
@@ -26,6 +27,7 @@ pub struct Gateway {
     pub peers: Arc<Peers>,
     pub transfers: Transfers,
     pub metrics: Arc<Metrics>,
+    pub slow: SlowRequests,
     /// The process has been told to stop.
     pub leaving: CancellationToken,
     /// A moment later, it takes no more connections.
@@ -48,6 +50,7 @@ impl Gateway {
             stopping: CancellationToken::new(),
             tasks: TaskTracker::new(),
             metrics,
+            slow: SlowRequests::default(),
             options,
             node,
         }))

@@ -53,7 +53,7 @@ impl Metrics {
             wakes: RecentTimes::new(
                 registry.seconds(
                     "gateway_wake_seconds",
-                    "Time to an idle database's first answer, queue included",
+                    "Time to an idle database's first answer, queue included, less its SQL's own CPU and waits for the lock",
                 ),
                 RECENT_WAKES_MAX,
                 RECENT,

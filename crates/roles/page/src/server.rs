@@ -12,6 +12,7 @@ use tidewell_log_client::LogClient;
 use tidewell_net::{Replies, Router};
 use tidewell_node::Node;
 use tidewell_wire::Call;
+use tidewell_wire::activity::ReadStoreReads;
 use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::fleet::Vitals;
 use tidewell_wire::log::Trim;
@@ -98,6 +99,9 @@ impl Server {
             .call(self.handler(lessons::end_wake))
             .call(self.handler(Self::evict))
             .call(self.handler(Self::room))
+            .call(self.handler(|server, ReadStoreReads { database, span }| async move {
+                server.store.recent_reads(database, span)
+            }))
             .call(self.handler(|server, ListRows| async move {
                 server.all_attached().iter().map(|database| Row::clone(&database.row())).collect()
             }))

@@ -97,6 +97,8 @@ pub enum Command {
     Statements { name: String },
     /// List a database's running statements, and the holder of its write lock
     Running { name: String },
+    /// List a database's latest requests that took over a second, or one request's reads of the object store
+    Slow { name: String, request_id: Option<String> },
     /// Cancel a statement that `db running` lists, and roll back its transaction
     Cancel { name: String, id: String },
     /// List the deleted databases that can be brought back
@@ -254,6 +256,20 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         Command::Running { name } => {
             let columns = ["id", "state", "age_ms", "holds_lock", "sql"];
             Report::list(client.get(&["databases", &name, "running"]).await?, "running", &columns)
+        }
+        Command::Slow { name, request_id } => {
+            let list = client.get(&["databases", &name, "slow"]).await?;
+            let Some(id) = request_id else {
+                let columns =
+                    ["id", "time", "outcome", "cpu_ms", "pages_ms", "lock_ms", "log_ms", "other_ms", "sql"];
+                return Ok(Report::list(list, "requests", &columns));
+            };
+            let mut requests = list["requests"].as_array().into_iter().flatten();
+            let request = requests.find(|it| it["id"] == id.trim().to_lowercase());
+            let request =
+                request.ok_or_else(|| anyhow::anyhow!("no slow request of {name} has the id {id:?}"))?;
+            let columns = ["start_ms", "queued_ms", "store_ms", "bytes", "reason", "succeeded"];
+            Report::list(request.clone(), "store_reads", &columns)
         }
         Command::Cancel { name, id } => {
             let answer =

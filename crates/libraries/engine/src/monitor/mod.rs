@@ -10,11 +10,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use tidewell_core::activity::{Cost, Running, STATEMENTS_MAX, StatementCost, Wait};
+use tidewell_core::activity::{Cost, RequestId, Running, STATEMENTS_MAX, Spent, StatementCost, Wait};
 
 use self::fingerprint::{READ_BYTES_MAX, fingerprint};
+use self::watch::{Now, Request};
 pub(crate) use self::watch::{Watch, cancellation};
 use crate::prefetch::Lookout;
+
+const NOTICEABLE_US: u64 = 10_000;
 
 /// One fingerprint's total.
 struct Tally {
@@ -81,7 +84,8 @@ impl Monitor {
             let (now, holds_lock) = (lookout.watch.now.lock(), lookout.watch.holds_lock.load(Relaxed));
             let (tally, since) = now.statement.as_ref().filter(|_| now.is_running || holds_lock)?;
             let waits_for = if now.is_running { now.waits_for } else { Some(Wait::Client) };
-            Some(Running { id, sql: tally.sql.to_string(), age: since.elapsed(), waits_for, holds_lock })
+            let (sql, request) = (tally.sql.to_string(), now.request.id);
+            Some(Running { id, sql, age: since.elapsed(), waits_for, holds_lock, request })
         };
         self.streams.lock().iter().filter_map(describe).collect()
     }
@@ -106,6 +110,15 @@ impl Tracker {
         Self { id, monitor, lookout }
     }
 
+    pub fn begin_request(&self, id: RequestId) {
+        self.lookout.watch.now.lock().request = Request { id, ..Request::default() };
+    }
+
+    pub fn spent(&self) -> Spent {
+        let Request { cost, costliest, .. } = &self.lookout.watch.now.lock().request;
+        Spent { cost: *cost, sql: costliest.as_ref().map(|(sql, _)| sql.to_string()) }
+    }
+
     /// A statement that has begun by waiting for the lock keeps its start.
     pub fn begin(&self, text: &str) {
         let (tally, mut now) = (self.monitor.tally(text), self.lookout.watch.now.lock());
@@ -118,17 +131,26 @@ impl Tracker {
         let mut now = self.lookout.watch.now.lock();
         let waited = std::mem::take(&mut now.waited);
         now.is_running = false;
-        if let Some((tally, since)) = &mut now.statement {
-            let mut total = tally.cost.lock();
-            (*total, *since) = (*total + cost + waited, Instant::now());
-        }
+        now.statement.iter_mut().for_each(|(_, since)| *since = Instant::now());
+        charge(&mut now, cost + waited);
     }
 
     /// Charges the wait for the log that follows a request to its last statement.
     pub fn add_log_wait(&self, wait: Duration) {
-        if let Some((tally, _)) = &self.lookout.watch.now.lock().statement {
-            tally.cost.lock().add_wait(Wait::Log, wait);
-        }
+        charge(
+            &mut self.lookout.watch.now.lock(),
+            Cost { log_us: wait.as_micros() as u64, ..Cost::default() },
+        );
+    }
+}
+
+fn charge(Now { statement, request, .. }: &mut Now, cost: Cost) {
+    request.cost = request.cost + cost;
+    let Some((tally, _)) = statement else { return };
+    let mut total = tally.cost.lock();
+    *total = *total + cost;
+    if cost.total_us() > request.costliest.as_ref().map_or(NOTICEABLE_US, |it| it.1) {
+        request.costliest = Some((tally.sql.clone(), cost.total_us()));
     }
 }
 

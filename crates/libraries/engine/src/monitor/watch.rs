@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tidewell_core::activity::{Cost, Wait};
+use tidewell_core::activity::{Cost, RequestId, Wait};
 use tidewell_hrana::{Error, code};
 use tokio::sync::Notify;
 
@@ -29,6 +29,16 @@ pub(super) struct Now {
     pub is_running: bool,
     pub waits_for: Option<Wait>,
     pub waited: Cost,
+    pub request: Request,
+}
+
+/// The running request, or else the last one.
+#[derive(Default)]
+pub(super) struct Request {
+    pub id: RequestId,
+    pub cost: Cost,
+    /// Its costliest statement, if that took a noticeable time, and the time in microseconds.
+    pub costliest: Option<(Arc<str>, u64)>,
 }
 
 pub fn cancellation() -> Error {

@@ -27,6 +27,7 @@ pub(crate) use rebuild::{Drops, KeysOff};
 pub(crate) use replay::stale;
 use request::Request;
 use tidewell_core::Position;
+use tidewell_core::activity::{RequestId, Spent};
 use tidewell_hrana::{Batch, CursorEntry, Error, StreamRequest, StreamResult, code};
 use tokio::sync::mpsc;
 use transcript::Transcript;
@@ -244,6 +245,16 @@ impl Session {
     /// The reason, if its transaction was cancelled while it had no statement running. It is given once.
     pub fn take_cancellation(&self) -> Option<&'static str> {
         self.stream.lookout.watch.take_cancellation().then_some(CANCELLED)
+    }
+
+    /// Names the next request, and starts its account.
+    pub fn begin_request(&self, id: RequestId) {
+        self.stream.tracker.begin_request(id);
+    }
+
+    /// The last request's account.
+    pub fn spent(&self) -> Spent {
+        self.stream.tracker.spent()
     }
 
     /// Charges the last request's wait for the log to its last statement.

@@ -14,7 +14,7 @@ mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, ReadClass, checksum};
@@ -95,6 +95,8 @@ struct State {
 
 /// A place in the queue, which becomes room in the window. Dropping it gives up either.
 pub struct Ticket {
+    pub request: Request,
+    pub joined: Instant,
     scheduler: Arc<Scheduler>,
     number: Number,
     bytes: u64,
@@ -127,7 +129,7 @@ impl Scheduler {
             state.enter(state.last_number, Request { bytes, ..request }, caller);
             (state.last_number, Some(call))
         });
-        Ticket { scheduler: self.clone(), number, bytes, lane, call }
+        Ticket { request, joined: Instant::now(), scheduler: self.clone(), number, bytes, lane, call }
     }
 
     /// How many more wakes would get their pages in good time: in all, and for each of these tenants.

@@ -98,6 +98,7 @@ impl Response<'_> {
             session.abort("its cursor was not read to the end");
         }
         let concluded = self.exchange.conclude(&mut session).await;
+        self.outlet.spent = session.spent();
         let committed = session.report().commits > 0;
         let rest = if self.started || streamed.is_err() {
             if self.started && self.exchange.is_listed() {

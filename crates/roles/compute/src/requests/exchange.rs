@@ -83,6 +83,7 @@ impl Exchange {
         }
 
         let Resumed { session, ticket, listed } = resume(&visit, sql, baton.as_ref(), &gateway).await?;
+        session.begin_request(sql.request);
         let was_in_transaction = session.state().in_transaction();
         let transaction_at = baton.filter(|_| was_in_transaction).map(|baton| baton.position);
         let confirmation = match visit.primary() {

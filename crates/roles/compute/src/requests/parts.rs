@@ -5,6 +5,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidewell_core::Position;
+use tidewell_core::activity::Spent;
 use tidewell_wire::compute::{ComputeError, SqlAnswer, SqlMore};
 use tokio::sync::{mpsc, oneshot};
 
@@ -32,7 +33,7 @@ impl Parts {
 
     /// `first` is the request's own call.
     pub fn outlet(&self, first: Demand) -> Outlet<'_> {
-        Outlet { parts: self, next: Some(first), later: None }
+        Outlet { parts: self, next: Some(first), later: None, spent: Spent::default() }
     }
 }
 
@@ -40,6 +41,8 @@ pub struct Outlet<'a> {
     parts: &'a Parts,
     next: Option<Demand>,
     later: Option<(u64, mpsc::Receiver<Demand>)>,
+    /// Leaves with the next part.
+    pub spent: Spent,
 }
 
 impl Outlet<'_> {
@@ -61,7 +64,8 @@ impl Outlet<'_> {
             (token, demands)
         };
         let more = (!is_last).then(|| self.later.get_or_insert_with(list).0);
-        self.reply(Ok(SqlAnswer { position, body, more }));
+        let spent = std::mem::take(&mut self.spent);
+        self.reply(Ok(SqlAnswer { position, body, more, spent }));
     }
 
     pub fn reply(&mut self, reply: Reply) {

@@ -70,15 +70,18 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
         }
     };
     let Ran { mut exchange, session, encoded, counted, .. } = *ran;
+    let spent = session.spent();
     let body = response(exchange.hand_on(session, position)?, &encoded);
     if body.len() <= PART_BYTES {
-        return Ok(SqlAnswer { position, body, more: None });
+        return Ok(SqlAnswer { position, body, more: None, spent });
     }
     drop(encoded);
     let (first, reply) = oneshot::channel();
     host.context.spawn(async move {
         exchange.visit.buffer(body.len());
-        exchange.visit.context().parts.outlet(first).finish(position, body).await;
+        let mut outlet = exchange.visit.context().parts.outlet(first);
+        outlet.spent = spent;
+        outlet.finish(position, body).await;
         drop(counted);
     });
     reply.await.unwrap_or(Err(ComputeError::OutcomeUnknown))

@@ -26,27 +26,27 @@ use crate::routing::Meant;
 
 const ANSWER_TIME: Duration = Duration::from_secs(4);
 
-fn ms(us: u64) -> f64 {
+pub fn ms(us: u64) -> f64 {
     us as f64 / 1e3
 }
 
 impl Gateway {
-    /// Gives the answers, and whether every compute gave one.
-    async fn ask_each<C: Call + Sync>(
+    /// Gives the answers, and whether every node gave one.
+    pub(super) async fn ask_each<C: Call + Sync>(
         &self,
-        computes: BTreeSet<NodeName>,
+        nodes: BTreeSet<NodeName>,
         call: &C,
     ) -> (Vec<C::Reply>, bool) {
-        let ask = async |compute| timeout(ANSWER_TIME, self.peers.call(compute, call)).await.ok()?.ok();
-        let answers: Vec<_> = join_all(computes.iter().map(ask)).await.into_iter().flatten().collect();
-        let is_whole = answers.len() == computes.len();
+        let ask = async |node| timeout(ANSWER_TIME, self.peers.call(node, call)).await.ok()?.ok();
+        let answers: Vec<_> = join_all(nodes.iter().map(ask)).await.into_iter().flatten().collect();
+        let is_whole = answers.len() == nodes.len();
         (answers, is_whole)
     }
 
-    fn computes(&self) -> BTreeSet<NodeName> {
+    pub(super) fn alive(&self, role: Role) -> BTreeSet<NodeName> {
         let fleet = self.node.fleet();
-        let computes = fleet.nodes.values().filter(|node| node.alive && node.info.role == Role::Compute);
-        computes.map(|node| node.info.name.clone()).collect()
+        let nodes = fleet.nodes.values().filter(|node| node.alive && node.info.role == role);
+        nodes.map(|node| node.info.name.clone()).collect()
     }
 }
 
@@ -82,7 +82,8 @@ pub struct Statement {
     responses((status = 200, body = StatementList)))]
 pub async fn statements(State(gateway): Shared, database: super::extract::Database) -> Json<StatementList> {
     // Any compute may remember an earlier wake.
-    let (answers, complete) = gateway.ask_each(gateway.computes(), &ReadStatements(database.row.id)).await;
+    let (answers, complete) =
+        gateway.ask_each(gateway.alive(Role::Compute), &ReadStatements(database.row.id)).await;
     let describe = |StatementCost { sql, cost }| Statement {
         sql,
         calls: cost.calls,
@@ -118,6 +119,8 @@ pub struct RunningStatement {
     /// How long it has run, or been idle.
     age_ms: u64,
     holds_lock: bool,
+    /// Of the request that is running, or ran last.
+    request_id: String,
 }
 
 /// List a database's running statements and the holder of its write lock, the oldest first
@@ -125,7 +128,7 @@ pub struct RunningStatement {
     responses((status = 200, body = RunningList)))]
 pub async fn running(State(gateway): Shared, database: super::extract::Database) -> Json<RunningList> {
     let (answers, complete) = gateway.ask_each(holders(&database.row), &ReadRunning(database.row.id)).await;
-    let describe = |Running { id, sql, age, waits_for, holds_lock }| RunningStatement {
+    let describe = |Running { id, sql, age, waits_for, holds_lock, request }| RunningStatement {
         id: format!("{id:016x}"),
         sql,
         state: waits_for.map_or("running", |wait| match wait {
@@ -136,6 +139,7 @@ pub async fn running(State(gateway): Shared, database: super::extract::Database)
         }),
         age_ms: age.as_millis() as u64,
         holds_lock,
+        request_id: request.to_string(),
     };
     let mut running: Vec<_> = answers.into_iter().flatten().map(describe).collect();
     running.sort_by_key(|it| std::cmp::Reverse(it.age_ms));
@@ -223,8 +227,9 @@ pub async fn busiest(
             return Err(Failure::not_found(format_args!("there is no node named {:?}", node.as_str())));
         }
     }
-    let (answers, complete) =
-        gateway.ask_each(gateway.computes(), &ReadLoad { team: grant.acting_for(team)?, node }).await;
+    let (answers, complete) = gateway
+        .ask_each(gateway.alive(Role::Compute), &ReadLoad { team: grant.acting_for(team)?, node })
+        .await;
     let loads: Vec<_> = answers.into_iter().flatten().collect();
     let (databases, teams) =
         (ranked(&loads, |it| Some(&it.name), length), ranked(&loads, |it| it.team.as_ref(), length));

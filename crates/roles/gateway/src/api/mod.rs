@@ -10,6 +10,7 @@ mod files;
 mod history;
 mod nodes;
 mod set_aside;
+mod slow;
 mod state;
 mod suspend;
 mod teams;
@@ -61,6 +62,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(set_aside::reinstate))
         .routes(routes!(activity::statements))
         .routes(routes!(activity::running))
+        .routes(routes!(slow::list))
         .routes(routes!(activity::cancel))
         .routes(routes!(activity::busiest))
         .routes(routes!(history::commit))

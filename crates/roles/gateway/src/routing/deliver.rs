@@ -51,6 +51,11 @@ pub trait Errand: Sync {
     /// The client went away after `call` was sent.
     fn abandoned(&self, _compute: &NodeName, _call: &Self::Call, _reply: Pending<Self::Call>) {}
 
+    /// The part of an answer's delay that its own SQL caused.
+    fn tenants_time(_answer: &Self::Answer) -> Duration {
+        Duration::ZERO
+    }
+
     /// How long it is worth holding, if less than usual.
     fn hold_time_max(&self) -> Duration {
         Duration::MAX
@@ -190,14 +195,17 @@ impl Gateway {
         let (attempt, other_route) = match timeout(TURN_TIME_MAX, &mut attempt).await {
             Ok(attempt) => attempt,
             Err(_) => {
-                flight.land(true);
+                flight.land();
                 attempt.await
             }
         };
         if attempt.is_ok() {
             self.routes.remember(to, other_route.unwrap_or_else(|| route.clone()));
         }
-        flight.land(attempt.is_ok());
+        flight.land();
+        if let Ok((answer, _)) = &attempt {
+            flight.time(E::tenants_time(answer));
+        }
         if self.is_superseded(to, errand, route, &attempt).await { Err(Miss::Moved) } else { attempt }
     }
 

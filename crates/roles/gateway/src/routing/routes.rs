@@ -5,7 +5,7 @@
 //! requests for an idle database takes one place in the wake queue, and all go to the same compute.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -65,6 +65,8 @@ pub struct Flight {
     found: OnceCell<(Placement, Arc<Route>)>,
     /// Held while it wakes a database.
     turn: Mutex<Option<Turn>>,
+    /// It has had a turn, and no answer yet.
+    is_untimed_wake: AtomicBool,
 }
 
 impl Routes {
@@ -118,20 +120,21 @@ impl Routes {
                 return Ok(flight);
             }
             self.row(to).await?;
-            flight.land(false);
+            flight.land();
         }
     }
 
     fn flight(self: &Arc<Self>, key: Key) -> Arc<Flight> {
         let mut flights = self.flights.lock();
         flights.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (found, turn) = Default::default();
+            let (found, turn, is_untimed_wake) = Default::default();
             let flight = Arc::new(Flight {
                 routes: self.clone(),
                 key: key.clone(),
                 started: Instant::now(),
                 found,
                 turn,
+                is_untimed_wake,
             });
             flights.insert(key, Arc::downgrade(&flight));
             flight
@@ -240,12 +243,17 @@ impl Flight {
         self.found.get().expect("a flight is handed out once it has found its compute")
     }
 
-    /// Ends the flight for newcomers, and gives its turn to the next wake.
-    pub fn land(&self, answered: bool) {
-        let turn = self.turn.lock().take();
-        if turn.is_some() && answered {
-            self.routes.metrics.wakes.observe(self.started.elapsed());
+    /// Records a wake's first answer, less the time that the tenant's SQL took.
+    pub fn time(&self, tenants_time: Duration) {
+        if self.is_untimed_wake.swap(false, Relaxed) {
+            self.routes.metrics.wakes.observe(self.started.elapsed().saturating_sub(tenants_time));
         }
+    }
+
+    /// Ends the flight for newcomers, and gives its turn to the next wake.
+    pub fn land(&self) {
+        let turn = self.turn.lock().take();
+        self.is_untimed_wake.fetch_or(turn.is_some(), Relaxed);
         let mut flights = self.routes.flights.lock();
         if flights.get(&self.key).is_some_and(|listed| std::ptr::eq(listed.as_ptr(), self)) {
             flights.remove(&self.key);
@@ -255,6 +263,6 @@ impl Flight {
 
 impl Drop for Flight {
     fn drop(&mut self) {
-        self.land(false);
+        self.land();
     }
 }

@@ -14,9 +14,10 @@ use std::task::{Poll, ready};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::body::HttpBody;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use tidewell_core::activity::RequestId;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -29,7 +30,7 @@ use crate::sql;
 const READ_BYTES: usize = 16 << 10;
 /// For the rest of a request, since many clients write the head and the body apart.
 const PATIENCE: Duration = Duration::from_secs(1);
-const ANSWER_HEAD_BYTES: usize = 160;
+const ANSWER_HEAD_BYTES: usize = 200;
 
 /// Each method gives `None` once the connection is of no more use.
 pub struct Direct<'a, S> {
@@ -109,9 +110,10 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
         let body = bytes.slice(body);
         // Even if the client has gone, since its transaction must then be rolled back.
         let grant = sql::admit(gateway, place, token).await.flatten();
+        let id = RequestId(rand::random());
         let mut outcome = tokio::select! {
             biased;
-            outcome = sql::relay(gateway, &address, endpoint, grant, body, Ok(min_position)) => outcome,
+            outcome = sql::relay(gateway, id, &address, endpoint, grant, body, Ok(min_position)) => outcome,
             () = self.gone() => return None,
         };
         let is_kept = !is_stopping();
@@ -120,6 +122,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
                 let mut out = Vec::with_capacity(ANSWER_HEAD_BYTES + body.len());
                 out.extend_from_slice(b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n");
                 _ = write!(out, "Tidewell-Position: {}\r\nContent-Length: {}\r\n", position.0, body.len());
+                _ = write!(out, "Tidewell-Request-Id: {id}\r\n");
                 end_head(&mut out, is_kept);
                 out.extend_from_slice(&body);
                 drop(body);
@@ -127,7 +130,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
             }
             None => {
                 let outcome = outcome.inspect_err(|failure| gateway.metrics.failed(failure));
-                Box::pin(self.respond(outcome.map(sql::pass_through).into_response(), is_kept)).await?;
+                Box::pin(self.respond(sql::identified(id, outcome.map(sql::pass_through)), is_kept)).await?;
             }
         }
         Some(is_kept)

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::Stream;
 use scopeguard::ScopeGuard;
+use tidewell_core::activity::RequestId;
 use tidewell_core::{NodeName, Position};
 use tidewell_hrana::{PipelineRequest, StreamRequest, to_json};
 use tidewell_wire::baton::Baton;
@@ -27,6 +28,7 @@ const ABANDONED_WAIT_MAX: Duration = Duration::from_secs(60);
 const GIVE_UP_TIME_MAX: Duration = Duration::from_secs(10);
 
 pub struct Query<'a> {
+    pub id: RequestId,
     pub to: Destination<'a>,
     pub endpoint: Endpoint,
     pub body: Bytes,
@@ -59,13 +61,17 @@ impl Gateway {
         let started = Instant::now();
         let errand = Forwarding { gateway: self, query: &query, baton: OnceLock::new() };
         // The client has gone, and can't know whether this ran. Its next request may be the start of another try.
-        let unheard =
-            scopeguard::guard((), |()| _ = errand.baton().inspect(|baton| self.give_up(query.to, baton)));
+        let unheard = scopeguard::guard((), |()| {
+            errand.baton().inspect(|baton| self.give_up(query.to, baton));
+            self.note_if_slow((query.id, started), query.to, Err("abandoned"));
+        });
         let outcome = self.deliver(query.to, &errand).await;
         ScopeGuard::into_inner(unheard);
         self.metrics.sql_seconds.observe(started.elapsed().as_secs_f64());
+        let account = outcome.as_ref().map(|(answer, compute)| (compute, &answer.spent));
+        self.note_if_slow((query.id, started), query.to, account.map_err(|failure| &*failure.code));
         match outcome {
-            Ok((SqlAnswer { position, body, more }, compute)) => {
+            Ok((SqlAnswer { position, body, more, .. }, compute)) => {
                 let rest = more.map(|token| Rest { gateway: self.clone(), compute, token });
                 Ok(Answer { position, first: Some(body), rest })
             }
@@ -85,7 +91,8 @@ impl Gateway {
         let (body, meant) = (self.closing(&baton.clone().abandoned()), to.meant);
         tokio::spawn(timeout(GIVE_UP_TIME_MAX, async move {
             let to = Destination { grant: &grant, name: &name, meant, replica };
-            let query = &Query { to, endpoint: Endpoint::Pipeline, body, min_position: None };
+            let id = RequestId::default();
+            let query = &Query { id, to, endpoint: Endpoint::Pipeline, body, min_position: None };
             gateway.deliver(to, &Forwarding { gateway: &gateway, query, baton: OnceLock::new() }).await.ok();
         }));
     }
@@ -104,11 +111,12 @@ impl Errand for Forwarding<'_> {
     type Call = Sql;
 
     fn call(&self, target: Target, resent: bool) -> Sql {
-        let Query { to, endpoint, ref body, min_position } = *self.query;
+        let Query { id: request, to, endpoint, ref body, min_position } = *self.query;
         let read_only = matches!(to.grant, Grant::Database { read_only: true, .. });
         let token = self.gateway.authority.token(to.grant);
         Sql {
             id: rand::random(),
+            request,
             target,
             endpoint,
             body: body.clone(),
@@ -134,12 +142,16 @@ impl Errand for Forwarding<'_> {
         let target = Target { placement: None, ..call.target.clone() };
         let like = Sql { read_only: call.read_only, token: call.token.clone(), ..trivial_query(target) };
         tokio::spawn(timeout(ABANDONED_WAIT_MAX, async move {
-            let SqlAnswer { position, body, more } = reply.await.ok()?.ok()?;
+            let SqlAnswer { position, body, more, .. } = reply.await.ok()?.ok()?;
             let rest = more.map(|token| Rest { gateway: gateway.clone(), compute: compute.clone(), token });
             drop(Answer { position, first: None, rest });
             let baton = stranded::leading_baton(&gateway, &body).filter(|baton| baton.held_by.is_some())?;
             gateway.peers.call(&compute, &Sql { body: gateway.closing(&baton), ..like }).await.ok()
         }));
+    }
+
+    fn tenants_time(SqlAnswer { spent, .. }: &SqlAnswer) -> Duration {
+        Duration::from_micros(spent.cost.cpu_us + spent.cost.lock_us)
     }
 
     fn hold_time_max(&self) -> Duration {
@@ -152,6 +164,7 @@ pub fn trivial_query(target: Target) -> Sql {
     let body = br#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT 1"}},{"type":"close"}]}"#;
     Sql {
         id: rand::random(),
+        request: RequestId::default(),
         target,
         endpoint: Endpoint::Pipeline,
         body: Bytes::from_static(body),

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use hyper::body::Incoming;
 use tidewell_core::Position;
+use tidewell_core::activity::RequestId;
 use tidewell_wire::compute;
 use tokio::time::timeout;
 
@@ -27,6 +28,7 @@ use crate::routing::Destination;
 use crate::server::Place;
 
 pub const POSITION: HeaderName = HeaderName::from_static("tidewell-position");
+const REQUEST_ID: HeaderName = HeaderName::from_static("tidewell-request-id");
 pub const MIN_POSITION: &str = "tidewell-min-position";
 pub const JSON: &str = "application/json";
 
@@ -45,6 +47,7 @@ pub async fn answer(
         |name| head.headers.get(name).map(HeaderValue::as_bytes),
         gateway.options.domain.as_deref(),
     );
+    let id = RequestId(rand::random());
     let outcome = match address.endpoint {
         Endpoint::Base if head.headers.contains_key(header::UPGRADE) => {
             Box::pin(socket::upgrade(gateway, place.clone(), address, head)).await
@@ -61,13 +64,18 @@ pub async fn answer(
             "METHOD_NOT_ALLOWED",
             "this endpoint takes POST",
         )),
-        _ => post(gateway, place, &address, &head, body).await,
+        _ => post(gateway, id, place, &address, &head, body).await,
     };
-    outcome.inspect_err(|failure| gateway.metrics.failed(failure)).into_response()
+    identified(id, outcome.inspect_err(|failure| gateway.metrics.failed(failure)))
+}
+
+pub fn identified(id: RequestId, outcome: Result<Response>) -> Response {
+    ([(REQUEST_ID, id.to_string())], outcome).into_response()
 }
 
 async fn post(
     gateway: &Arc<Gateway>,
+    id: RequestId,
     place: &Place,
     address: &Address,
     head: &Parts,
@@ -90,12 +98,12 @@ async fn post(
         Err(Unread { failure, start }) => (start, Err(failure)),
     };
     if let Some(endpoint) = address.endpoint.forwarded() {
-        return relay(gateway, address, endpoint, grant, body, reading).await.map(pass_through);
+        return relay(gateway, id, address, endpoint, grant, body, reading).await.map(pass_through);
     }
     let to = destination(address, &grant);
     let translated = async {
         let allowance = &Allowance::default();
-        let translator = Translator { gateway, to: to.clone()?, min_position: reading?, allowance };
+        let translator = Translator { id, gateway, to: to.clone()?, min_position: reading?, allowance };
         match address.endpoint {
             Endpoint::ProtobufPipeline => protobuf::pipeline(translator, &body).await,
             Endpoint::ProtobufCursor => protobuf::cursor(translator, &body).await,
@@ -131,6 +139,7 @@ pub async fn admit(gateway: &Gateway, place: &Place, token: &str) -> Result<Resu
 /// its whole body couldn't be read.
 pub async fn relay(
     gateway: &Arc<Gateway>,
+    id: RequestId,
     address: &Address,
     endpoint: compute::Endpoint,
     grant: Result<Grant>,
@@ -138,7 +147,7 @@ pub async fn relay(
     reading: Result<Option<Position>>,
 ) -> Result<Answer> {
     match (destination(address, &grant), reading) {
-        (Ok(to), Ok(min_position)) => gateway.forward(Query { to, endpoint, body, min_position }).await,
+        (Ok(to), Ok(min_position)) => gateway.forward(Query { id, to, endpoint, body, min_position }).await,
         (Ok(to), Err(failure)) => stranded::answer(gateway, Some(to), endpoint, &body, failure),
         (Err(failure), _) => stranded::answer(gateway, None, endpoint, &body, failure),
     }

@@ -7,10 +7,12 @@ mod address;
 mod forward;
 mod http;
 mod protobuf;
+mod slow;
 mod socket;
 mod stranded;
 mod translate;
 
 pub use address::Address;
 pub use forward::trivial_query;
-pub use http::{MIN_POSITION, POSITION, admit, answer, pass_through, relay};
+pub use http::{MIN_POSITION, POSITION, admit, answer, identified, pass_through, relay};
+pub use slow::SlowRequests;

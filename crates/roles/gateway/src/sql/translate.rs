@@ -10,6 +10,7 @@ use bytes::BytesMut;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewell_core::Position;
+use tidewell_core::activity::RequestId;
 use tidewell_hrana::{
     Batch, CursorEntry, CursorRequest, CursorResponse, PipelineRequest, PipelineResponse, Stmt,
     StreamRequest, StreamResponse, from_json, to_json,
@@ -33,6 +34,7 @@ const LONG_LINE_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy)]
 pub struct Translator<'a> {
+    pub id: RequestId,
     pub gateway: &'a Arc<Gateway>,
     pub to: Destination<'a>,
     pub min_position: Option<Position>,
@@ -64,13 +66,13 @@ pub fn parse_answer<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
 
 impl Translator<'_> {
     async fn forward(self, endpoint: Endpoint, request: &impl Serialize) -> Result<Answer> {
-        let Self { gateway, to, min_position, .. } = self;
+        let Self { id, gateway, to, min_position, .. } = self;
         let body = to_json(request);
         if body.len() > JSON_BYTES_MAX {
             let why = format_args!("the request is too large: as JSON it is over {JSON_BYTES_MAX} bytes");
             return stranded::answer(gateway, Some(to), endpoint, &body, Failure::too_large(why));
         }
-        gateway.forward(Query { to, endpoint, body: body.into(), min_position }).await
+        gateway.forward(Query { id, to, endpoint, body: body.into(), min_position }).await
     }
 
     pub async fn pipeline(

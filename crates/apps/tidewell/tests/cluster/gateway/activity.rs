@@ -1,6 +1,6 @@
 //! Finding out why a database is slow, and stopping what makes it so.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tidewell_testkit::{Api, Database, eventually};
 
 use super::execute;
@@ -126,4 +126,32 @@ async fn a_runaway_is_the_busiest_and_a_cancel_or_a_suspend_ends_it() {
         api.suspend("shop").await;
     });
     assert!(ran.unwrap_err().message.contains("suspended"));
+}
+
+#[tokio::test]
+async fn a_slow_wake_can_be_found_by_its_id_with_its_reads_of_the_store() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    shop(&api).await;
+    api.evict("shop").await;
+    cluster.store().set_faults(json!({"latency_ms": [1200, 1200]})).await;
+    let stmt = json!({"sql": "SELECT b FROM t WHERE a = 50000"});
+    let request = reqwest::Client::new().post(format!("{}/db/shop/v3/pipeline", api.url));
+    let request = request.json(&json!({"requests": [{"type": "execute", "stmt": stmt}]}));
+    let refusal = request.try_clone().unwrap().send().await.unwrap();
+    assert_eq!((refusal.status().as_u16(), refusal.headers()["tidewell-request-id"].len()), (401, 16));
+    let answer = Api::send(request.bearer_auth(&api.token)).await.unwrap();
+    let id = answer.headers()["tidewell-request-id"].to_str().unwrap();
+
+    let mut slow = None;
+    eventually("the request is listed", async || {
+        let list = api.get("databases/shop/slow").await;
+        slow = list["requests"].as_array().unwrap().iter().find(|it| it["id"] == id).cloned();
+        slow.is_some()
+    })
+    .await;
+    let slow = slow.unwrap();
+    assert!(slow["outcome"] == "answered" && slow["compute"].is_string(), "{slow}");
+    assert!(slow["store_reads"][0]["store_ms"].as_f64().unwrap() >= 1200.0, "{slow}");
+    assert!(succeeds(&mut cluster.command(&["db", "slow", "shop", id])).await.contains("demand"));
 }

@@ -206,6 +206,7 @@ impl Stream {
 fn translator<'a>(socket: &'a Socket, grant: &'a Grant, meant: Meant) -> Result<Translator<'a>> {
     let to = Destination { meant, ..socket.address.destination(grant)? };
     Ok(Translator {
+        id: tidewell_core::activity::RequestId(rand::random()),
         gateway: &socket.gateway,
         to,
         min_position: socket.min_position,
