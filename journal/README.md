@@ -19,6 +19,8 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [How large a head and a group should be](head-and-group-sizes.md)
 - [Overflow chains in the layout](overflow-chains.md)
 - [What a wake costs](wake-cost.md)
+- [Databases share parsed schemas](shared-connections.md)
+- [What a session costs](session-cost.md)
 - [Few peers for each node, however large the fleet](few-peers.md)
 
 ## Commits
@@ -27,6 +29,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [One database's writers, back to back](lines.md)
 - [A commit's CPU is the cold memory that it touches](cold-memory.md)
 - [When to poll instead of sleeping](polling.md)
+- [Transactions that take the lock late](concurrent-transactions.md)
 - [SQLite on fibers](fibers.md)
 - [One small transport, not gRPC](transport.md)
 - [Where a writer's time goes when the cluster is short of CPU](starvation.md)
@@ -43,6 +46,8 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [An uncommitted position names nothing](uncommitted-positions-name-nothing.md)
 - [How far behind a replica may be](replica-leases.md)
 - [Taking store requests out of a branch](branch-latency.md)
+- [What a branch holds of its ancestors](branch-loans.md)
+- [Undelete and the audit log](undelete.md)
 - [Verifying an uploaded file without SQLite](verifying-imports.md)
 
 ## Clients
@@ -56,6 +61,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [A stream's data_version](data-version.md)
 - [What ALTER COLUMN has to read and write](alter-column.md)
 - [Dropping a table in the middle of a rebuild](table-rebuilds.md)
+- [Seeing why a database is slow, and teams' turns](slow-databases.md)
 - [Sharing a gateway's connections out](connection-shares.md)
 - [What one request can make a node hold](what-one-request-can-hold.md)
 - [Holding and resending requests at the gateway](gateway-retries.md)
@@ -68,6 +74,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [What a dead tenth of the fleet sets off](mass-failure.md)
 - [The leader is short of packets](leader-packets.md)
 - [Backing up and rebuilding the catalog](catalog-backup.md)
+- [Restarting one member while another is away](absent-members.md)
 - [Knowing that the catalog is behind](catalog-behind.md)
 - [Tying nodes to their cluster and its store](cluster-identity.md)
 - [One clock for the cluster](cluster-clock.md)
