@@ -62,7 +62,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(set_aside::reinstate))
         .routes(routes!(activity::statements))
         .routes(routes!(activity::running))
-        .routes(routes!(slow::list))
+        .routes(routes!(slow::slow_requests))
         .routes(routes!(activity::cancel))
         .routes(routes!(activity::busiest))
         .routes(routes!(history::commit))

@@ -110,7 +110,7 @@ impl From<SlowRequest> for Slow {
 /// List a database's latest requests that took over a second, the newest first
 #[utoipa::path(get, path = "/api/v1/databases/{name}/slow", params(("name" = String, Path)),
     responses((status = 200, body = SlowList)))]
-pub async fn list(State(gateway): Shared, database: Database) -> Json<SlowList> {
+pub async fn slow_requests(State(gateway): Shared, database: Database) -> Json<SlowList> {
     let (answers, complete) =
         gateway.ask_each(gateway.alive(Role::Gateway), &ReadSlowRequests(database.row.id)).await;
     let mut requests: Vec<_> = answers.into_iter().flatten().collect();
