@@ -93,7 +93,7 @@ const execute = (sql) => call("POST", "/v1/execute", { stmt: { sql } }, token);
 assert.equal((await execute("SELECT count(*) FROM orders")).result.rows[0][0].value, "200000");
 await assert.rejects(execute("DELETE FROM orders"), /400/);
 await press("Revoke all");
-await sees("is revoked");
+await sees("Every token made so far is revoked");
 await assert.rejects(execute("SELECT 1"), /401/);
 
 await follow("trial");
