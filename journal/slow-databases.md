@@ -43,6 +43,6 @@ A slow wake is made of waits on three or four nodes, and only the gateway sees i
 between requests, batched and prefetched, so most have no one request to belong to, and every request would pay for the few that are slow.
 
 Instead the gateway decides afterwards. Each answer carries the compute's account of its time, which is eight small integers. Each page server keeps a ring of its last 16,384 reads of the store, at the cost of one push under a lock for each read.
-When a request ends after more than a second, the gateway asks the database's page server for its reads in that span, and keeps the lot. Four such traces run at once, so a flood adds almost no calls.
+When a request ends after more than a second, the gateway asks the database's page server for its reads in that span, and has a compute keep the lot. The first version kept it on the gateway, and listed nothing: no node can dial a gateway. Four such traces run at once, so a flood adds almost no calls.
 
 The price is that a trace shows the database's reads and not the request's, that a read still under way when the request ends is missing, and that a failed request has no account from its compute.

@@ -39,7 +39,9 @@ pub struct Load {
     pub bytes_written: u64,
 }
 
-/// To a gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepSlowRequest(pub DatabaseId, pub SlowRequest);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadSlowRequests(pub DatabaseId);
 
@@ -69,4 +71,5 @@ crate::calls! {
     0x0473: ReadLoad => Vec<Load>;
     0x0475: ReadSlowRequests => Vec<SlowRequest>;
     0x0476: ReadStoreReads => Vec<StoreRead>;
+    0x0477: KeepSlowRequest => ();
 }

@@ -25,6 +25,7 @@ use crate::insight::Memory;
 use crate::ownership::{Event, Ownership};
 use crate::replica::Replica;
 use crate::requests::Abandoned;
+use crate::slow::SlowRequests;
 use crate::supervisor::supervise;
 use crate::{Key, failure, wake};
 
@@ -50,6 +51,7 @@ pub struct Host {
     pub context: Arc<Context>,
     pub abandoned: Abandoned,
     pub memory: Memory,
+    pub slow: SlowRequests,
     slots: RwLock<FxHashMap<Key, Slot>>,
     /// Counted apart from `slots`, for the heartbeat, which must not wait for its lock.
     listed: AtomicUsize,
@@ -60,8 +62,8 @@ pub struct Host {
 
 impl Host {
     pub fn new(context: Arc<Context>) -> Arc<Self> {
-        let (abandoned, memory, slots, listed, waking, slow_wake_us) = Default::default();
-        Arc::new(Self { context, abandoned, memory, slots, listed, waking, slow_wake_us })
+        let (abandoned, memory, slow, slots, listed, waking, slow_wake_us) = Default::default();
+        Arc::new(Self { context, abandoned, memory, slow, slots, listed, waking, slow_wake_us })
     }
 
     /// Admits a request to a database, which it wakes or takes over if the target has a placement.

@@ -20,6 +20,7 @@ mod permit;
 mod primary;
 mod replica;
 mod requests;
+mod slow;
 mod streams;
 mod supervisor;
 mod survey;
@@ -33,7 +34,7 @@ use tidewell_engine::crash::{self, blamed};
 use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::Call;
-use tidewell_wire::activity::{ReadRunning, ReadStatements};
+use tidewell_wire::activity::{KeepSlowRequest, ReadRunning, ReadSlowRequests, ReadStatements};
 use tidewell_wire::catalog::{Command, RowsChanged};
 use tidewell_wire::compute::{
     Abandon, ComputeError, Halt, Inspect, PingWakes, Recover, Restore, Survey, Suspend, Vouch,
@@ -139,6 +140,8 @@ fn routes(host: &Arc<Host>) -> Router {
         }))
         .call(on(host, |host, ReadStatements(database)| async move { insight::statements(&host, database) }))
         .call(on(host, |host, ReadRunning(database)| async move { insight::running(&host, database) }))
+        .call(on(host, |host, KeepSlowRequest(database, it)| async move { host.slow.keep(database, it) }))
+        .call(on(host, |host, ReadSlowRequests(database)| async move { host.slow.of(database) }))
         .call(on(host, |host, cancel| async move { insight::cancel(&host, cancel) }))
         // On tokio's threads, since it looks at every database.
         .call(on(host, |host, request| async {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewell_node::Node;
 use tidewell_wire::baton::BatonKey;
 use tidewell_wire::fleet::Vitals;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -15,7 +16,6 @@ use crate::auth::Authority;
 use crate::body::Bodies;
 use crate::metrics::Metrics;
 use crate::routing::{Peers, Routes};
-use crate::sql::SlowRequests;
 
 pub struct Gateway {
     pub node: Arc<Node>,
@@ -27,7 +27,8 @@ pub struct Gateway {
     pub peers: Arc<Peers>,
     pub transfers: Transfers,
     pub metrics: Arc<Metrics>,
-    pub slow: SlowRequests,
+    /// Turns at tracing a slow request.
+    pub traces: Arc<Semaphore>,
     /// The process has been told to stop.
     pub leaving: CancellationToken,
     /// A moment later, it takes no more connections.
@@ -50,7 +51,7 @@ impl Gateway {
             stopping: CancellationToken::new(),
             tasks: TaskTracker::new(),
             metrics,
-            slow: SlowRequests::default(),
+            traces: Arc::new(Semaphore::new(crate::sql::TRACES_AT_ONCE)),
             options,
             node,
         }))

@@ -20,7 +20,6 @@ use std::path::PathBuf;
 
 use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs};
-use tidewell_wire::activity::ReadSlowRequests;
 use tidewell_wire::baton::IsServing;
 use tidewell_wire::fleet::Role;
 
@@ -74,11 +73,7 @@ pub async fn run(
     let gateway = Gateway::new(node.clone(), options)?;
     let server = server::Server::bind(gateway.clone())?;
     let leaving = gateway.leaving.clone();
-    let asked = gateway.clone();
-    let routes = Router::new()
-        .call(move |IsServing| std::future::ready(!leaving.is_cancelled()))
-        .call(move |ReadSlowRequests(database)| std::future::ready(asked.slow.of(database)));
-    node.join(routes)?;
+    node.join(Router::new().call(move |IsServing| std::future::ready(!leaving.is_cancelled())))?;
     node.report(move || gateway.vitals());
     server.run(terminated).await
 }

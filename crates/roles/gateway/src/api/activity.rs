@@ -43,9 +43,9 @@ impl Gateway {
         (answers, is_whole)
     }
 
-    pub(super) fn alive(&self, role: Role) -> BTreeSet<NodeName> {
+    pub fn computes(&self) -> BTreeSet<NodeName> {
         let fleet = self.node.fleet();
-        let nodes = fleet.nodes.values().filter(|node| node.alive && node.info.role == role);
+        let nodes = fleet.nodes.values().filter(|node| node.alive && node.info.role == Role::Compute);
         nodes.map(|node| node.info.name.clone()).collect()
     }
 }
@@ -82,8 +82,7 @@ pub struct Statement {
     responses((status = 200, body = StatementList)))]
 pub async fn statements(State(gateway): Shared, database: super::extract::Database) -> Json<StatementList> {
     // Any compute may remember an earlier wake.
-    let (answers, complete) =
-        gateway.ask_each(gateway.alive(Role::Compute), &ReadStatements(database.row.id)).await;
+    let (answers, complete) = gateway.ask_each(gateway.computes(), &ReadStatements(database.row.id)).await;
     let describe = |StatementCost { sql, cost }| Statement {
         sql,
         calls: cost.calls,
@@ -227,9 +226,8 @@ pub async fn busiest(
             return Err(Failure::not_found(format_args!("there is no node named {:?}", node.as_str())));
         }
     }
-    let (answers, complete) = gateway
-        .ask_each(gateway.alive(Role::Compute), &ReadLoad { team: grant.acting_for(team)?, node })
-        .await;
+    let (answers, complete) =
+        gateway.ask_each(gateway.computes(), &ReadLoad { team: grant.acting_for(team)?, node }).await;
     let loads: Vec<_> = answers.into_iter().flatten().collect();
     let (databases, teams) =
         (ranked(&loads, |it| Some(&it.name), length), ranked(&loads, |it| it.team.as_ref(), length));

@@ -1,4 +1,4 @@
-//! A database's latest slow requests, gathered from all gateways. Listing them doesn't wake it.
+//! A database's latest slow requests, gathered from all computes. Listing them doesn't wake it.
 
 use std::time::Duration;
 
@@ -8,7 +8,6 @@ use serde::Serialize;
 use tidewell_core::ReadClass;
 use tidewell_core::activity::StoreRead;
 use tidewell_wire::activity::{ReadSlowRequests, SlowRequest};
-use tidewell_wire::fleet::Role;
 use utoipa::ToSchema;
 
 use super::Shared;
@@ -18,7 +17,7 @@ use super::extract::{Database, rfc3339};
 #[derive(Serialize, ToSchema)]
 pub struct SlowList {
     requests: Vec<Slow>,
-    /// False if a gateway didn't answer.
+    /// False if a compute didn't answer.
     complete: bool,
 }
 
@@ -111,8 +110,7 @@ impl From<SlowRequest> for Slow {
 #[utoipa::path(get, path = "/api/v1/databases/{name}/slow", params(("name" = String, Path)),
     responses((status = 200, body = SlowList)))]
 pub async fn slow_requests(State(gateway): Shared, database: Database) -> Json<SlowList> {
-    let (answers, complete) =
-        gateway.ask_each(gateway.alive(Role::Gateway), &ReadSlowRequests(database.row.id)).await;
+    let (answers, complete) = gateway.ask_each(gateway.computes(), &ReadSlowRequests(database.row.id)).await;
     let mut requests: Vec<_> = answers.into_iter().flatten().collect();
     requests.sort_by_key(|it| std::cmp::Reverse(it.ended));
     Json(SlowList { requests: requests.into_iter().map(Slow::from).collect(), complete })

@@ -185,7 +185,7 @@ impl Gateway {
             match self.attempt(holder, errand, errand.call(target, resent)).await {
                 Err(Miss::Moved | Miss::Unsent(_)) => {}
                 attempt if self.is_superseded(to, errand, route, &attempt).await => {
-                    flight.land(false);
+                    flight.land();
                     return Err(Miss::Moved);
                 }
                 attempt => return attempt,

@@ -15,4 +15,4 @@ mod translate;
 pub use address::Address;
 pub use forward::trivial_query;
 pub use http::{MIN_POSITION, POSITION, admit, answer, identified, pass_through, relay};
-pub use slow::SlowRequests;
+pub use slow::TRACES_AT_ONCE;
