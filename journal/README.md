@@ -30,6 +30,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [A commit's CPU is the cold memory that it touches](cold-memory.md)
 - [When to poll instead of sleeping](polling.md)
 - [Transactions that take the lock late](concurrent-transactions.md)
+- [Hot writers: differences between pages, and checkpoints by cost](hot-writers.md)
 - [SQLite on fibers](fibers.md)
 - [One small transport, not gRPC](transport.md)
 - [Where a writer's time goes when the cluster is short of CPU](starvation.md)
