@@ -24,6 +24,10 @@ impl Attendants {
             .notice(move |Summon(node), _| passing.tell(&node, &Summons::Beat { from_leader: false }))
     }
 
+    pub fn has(&self, node: &NodeName) -> bool {
+        self.0.read().get(node).is_some_and(|replies| !replies.link.is_closed())
+    }
+
     pub fn tell(&self, node: &NodeName, summons: &Summons) {
         self.0.read().get(node).inspect(|replies| replies.send(summons));
     }

@@ -39,6 +39,8 @@ const STALL_MARGIN: u32 = 50;
 const LATENESS_HALF_LIFE: Duration = Duration::from_secs(10);
 /// How long a node that answers may take to find a new leader.
 const FINDING_TIME_MAX: Duration = Duration::from_secs(5);
+const ANSWERED_AT_ONCE: usize = 100;
+const ANSWER_TIME: Duration = Duration::from_millis(1);
 /// The most silence that one tick can count, however late it comes.
 const TICK_MAX: Duration = Duration::from_millis(100);
 /// One log node or another hears this often how far the catalog has come, so that most of them together are never far behind.
@@ -137,6 +139,9 @@ impl Liveness {
         for record in records {
             liveness.recorded(&record);
         }
+        // All are summoned at once, and their answers take the leader a while.
+        let grace = ANSWER_TIME * liveness.peers.len().saturating_sub(ANSWERED_AT_ONCE) as u32;
+        liveness.peers.values_mut().for_each(|peer| peer.due += grace);
         liveness
     }
 

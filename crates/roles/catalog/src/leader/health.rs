@@ -40,7 +40,8 @@ impl Leader {
     pub(super) fn summon_all(self: &Arc<Self>) {
         let desk = &mut *self.desk.lock();
         let names: Vec<_> = desk.fleet.peers().map(|peer| peer.state.info.name.clone()).collect();
-        names.iter().for_each(|name| self.start_probe(desk, name));
+        let absent = names.iter().filter(|name| !self.member.attendants.has(name));
+        absent.for_each(|name| self.start_probe(desk, name));
         self.member.attendants.tell_all(&Summons::Beat { from_leader: true });
     }
 
