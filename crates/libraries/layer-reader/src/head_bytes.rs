@@ -1,7 +1,7 @@
 //! Fetches a head's bytes.
 //!
 //! A small head is one request. Of a large one a wake waits only for the end, which has the root and the manifest. The
-//! front has the manifest's parts. It is fetched beside the end while the window has slack, which saves a round for each
+//! front has the manifest's parts. It is fetched beside the end while the window has room, which saves a round for each
 //! part that is needed. Otherwise those few parts are fetched alone.
 
 use std::ops::Range;
@@ -26,7 +26,7 @@ impl HeadBytes {
         // A manifest without parts, with the records of a settled head, is under three of these.
         let end_bytes = transfer.store.manifest_bytes_max() as u64 / 2;
         let cut = if head.length > 3 * end_bytes { head.length - end_bytes } else { 0 };
-        let front = (cut > 0 && transfer.store.has_slack()).then(|| {
+        let front = (cut > 0 && transfer.store.has_room_for(cut)).then(|| {
             let (store, key) = (transfer.store.in_class(ReadClass::Prefetch), head.key.clone());
             let front = tokio::spawn(async move { store.get_range(&key, 0..cut).await });
             front.map(|front| front.ok()?.ok()).boxed().shared()

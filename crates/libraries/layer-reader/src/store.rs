@@ -198,6 +198,11 @@ impl Store {
         self.class.serves_a_statement() && self.shared.scheduler.has_slack(self.tenant)
     }
 
+    /// Whether a statement's read of this size would fit in the window now.
+    pub(crate) fn has_room_for(&self, bytes: u64) -> bool {
+        self.class.serves_a_statement() && self.shared.scheduler.has_room_for(self.tenant, bytes)
+    }
+
     pub fn warm_bytes(&self) -> u64 {
         self.shared.options.warm_bytes
     }

@@ -75,7 +75,7 @@ async fn costs(store: &Store, database: DatabaseId, head: &HeadRef) -> Result<Ve
 }
 
 #[tokio::test(start_paused = true)]
-async fn parts_cost_no_round_while_there_is_slack_and_few_bytes_otherwise() {
+async fn parts_cost_no_round_while_there_is_room_and_few_bytes_otherwise() {
     let (store, head) = stored().await;
     let parent = Head::open(&store.with_own_cache().background(), ID, &head).await.unwrap();
     let child = branch(&parent, Position(0), DatabaseId(2)).await.unwrap();
@@ -85,7 +85,7 @@ async fn parts_cost_no_round_while_there_is_slack_and_few_bytes_otherwise() {
     }
 
     let pressed = store.with_own_cache();
-    let _load = pressed.join(ReadClass::Demand, DatabaseId(3), &(0..40 << 20));
+    let _load = pressed.join(ReadClass::Demand, DatabaseId(3), &(0..63 << 20));
     let without = costs(&pressed, ID, &head).await.unwrap();
     assert!(matches!(without[..], [(1, 256), (2, ..330), (4, ..420)]), "{without:?}");
 }

@@ -155,14 +155,12 @@ impl Scheduler {
     /// full of one other tenant's backlog.
     pub fn has_slack(&self, tenant: Tenant) -> bool {
         let state = self.0.lock();
-        let has_hog = || {
-            let backlog = state.waiting_by_tenant.values().sum::<u64>().max(BACKLOG_READS_MIN);
-            state
-                .waiting_by_tenant
-                .iter()
-                .any(|(&other, &reads)| other != tenant && 16 * reads >= 15 * backlog)
-        };
-        state.window.has_room_for_hedges() || has_hog()
+        state.window.has_room_for_hedges() || state.has_hog_beside(tenant)
+    }
+
+    pub fn has_room_for(&self, tenant: Tenant, bytes: u64) -> bool {
+        let state = self.0.lock();
+        state.window.has_room_for(bytes) || state.has_hog_beside(tenant)
     }
 
     pub fn spare_bytes(&self) -> u64 {
@@ -190,6 +188,11 @@ impl Scheduler {
 }
 
 impl State {
+    fn has_hog_beside(&self, tenant: Tenant) -> bool {
+        let backlog = self.waiting_by_tenant.values().sum::<u64>().max(BACKLOG_READS_MIN);
+        self.waiting_by_tenant.iter().any(|(&other, &reads)| other != tenant && 16 * reads >= 15 * backlog)
+    }
+
     fn enter(&mut self, number: Number, request: Request, caller: oneshot::Sender<()>) {
         let Request { tenant, class, database, bytes } = request;
         if class.blocks_a_statement() {

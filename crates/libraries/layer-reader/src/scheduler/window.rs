@@ -77,6 +77,10 @@ impl Window {
         }
     }
 
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        self.needed_bytes + bytes <= self.bytes()
+    }
+
     pub fn has_room_for_hedges(&self) -> bool {
         COPIES * self.needed_bytes <= self.bytes()
     }
