@@ -26,22 +26,32 @@ It is still searched in place, and is no longer checked row by row at each wake.
 | neither that nor the table | 0.5 MB | 3 | 5 or more |
 
 A round takes 125 ms at the median and adds about 180 to the p99, and a megabyte takes 10 ms. And two rounds can't read much less: a table with a row of 6.5 bytes for each group, and one group, come to 0.66 MB at best for 17 GB of blocks.
-So a calm server should fetch everything at once. A full one should not, since there the bytes are what limits its wakes.
+So a calm server should fetch everything at once. One whose link is full should not, since there the bytes are what limits its wakes.
 
 | design | verdict |
 | --- | --- |
 | parts in a pack, found through a small root | Always a round more, and four or five by index. Not built |
 | the table as one piece beside the root | The same bytes, and the slower of two requests. Not built |
 | signposts that name a group's bytes, so that no table is needed | Each compaction would make them stale, and rowids have none. Not built |
-| parts of 64 KiB at the front of the head, fetched beside its end only while the window has slack | Built |
+| parts of 64 KiB at the front of the head, fetched beside its end only while the window has room | Built |
 
 The row gives the head's length, so its end and its front can be asked for together, and the catalog's format is unchanged. The row's checksum covers both, so for a large head the root's own checksum and the pieces' seals stand in for it.
 Only the parts that a read needs are checked and decoded. In the test, with a table of 100,000 rows and 1.6 MB of upper pages:
 
 | rounds, and KiB so far | the schema | an upper page | a leaf |
 | --- | --- | --- | --- |
-| with slack | 1 | 1, the whole head | 2 |
+| with room | 1 | 1, the whole head | 2 |
 | without | 1, 256 | 2, under 330 | 4, under 420 |
+
+On a cluster, with `sensors` at 50 GiB, streamed, and 150 wakes a second. These are single runs on an idle machine of 32 cores, without link-time optimization:
+
+| p50 / p99 ms | by key | by index | transaction | requests, MB for a wake | page server's CPU, ms |
+| --- | --- | --- | --- | --- | --- |
+| the parts beside the root | 478 / 756 | 564 / 882 | 409 / 715 | 14.6, 4.6 | 6.8 |
+| each part only when it is needed | 1,005 / 1,578 | 1,334 / 1,930 | 952 / 1,565 | 26.7, 2.7 | 9.0 |
+
+**Wrong guess.** We expected the second row to save most of the bytes and CPU. It saves 40% of the bytes, and its requests cost more CPU than those did. So it is only for a full link: the parts were first left out once the window was half full, and now only when they don't fit. That rule came after these runs.
+The same database written through SQL has not been measured since a34308e. Its load needs over 30 GB of scratch space, which the machine didn't have.
 
 A table of version 3 used to be packed at each wake, which tripled the p99 in the last table below. It is now searched as it is stored.
 

@@ -130,3 +130,25 @@ The unowned rest may now grow only by as much as the process does, and memory is
 Whether a read could start went by the lesser of the link's window and the memory, but whether it could be hedged went by the link's alone, and the factor of two stood in two files. One size now answers both, and also what is spare for speculation.
 
 Speculative bytes count only against each other. Counted like the rest they would fill the half of the window that hedges need. The window also keeps a size that the link has carried: it used to fall back to 64 MiB at each pause, which would have cost every large warm-up a round or two.
+
+## The figures after these changes
+
+Single runs at d3c96f5 and a34308e, without link-time optimization, on 24 cores of a machine whose other 8 were importing 50 GiB. Both commits took about 40% more CPU there than on an idle one, so compare only within a row.
+
+| | a34308e | now | goal |
+| --- | --- | --- | --- |
+| the storm's p99 by key, by index, ms | 515, 524 | 508, 528 | 510, 533 |
+| CPU a wake, ms | 12.3 | 7.4 | half: **missed** |
+| the page server's part | 5.8 | 4.4 | |
+| MB a wake | 1.22 | 2.22 | |
+| highest rate with a p99 of 1 s, on four cores | 304 | 471 | twice: **missed** |
+| a neighbour's p99 beside 300 cold queries, of 122 wakes | | 1,185, with a p50 of 340 | 1,000: **missed** |
+| a page server's peak there, MiB | | 1,340 | 1,408 |
+| a cold scan of `shop`, `sensors`, `chat` and `wiki`, MB/s | | 222, 168, 107, 125 | 300: **missed** |
+
+What is left, as far as profiles on a busy machine show it:
+
+- **A wake on the page server** is a fifth the kernel clearing new memory while the cache first fills, a tenth copying from sockets, and a tenth waking threads. The rest is flat. With 3 threads in place of 16 it took 3.9 ms and not 4.4, with p99s of 502 and 522. So the executor that adds threads only when it falls behind should help here too. That was not built.
+- **The second megabyte** is the hedges' losers. Cutting them off [costs more](store-client.md#cpu) than receiving them, and only smaller groups would shrink both.
+- **A scan** costs the page server 22 µs a page, and the compute 11 to 20. Up to half of the compute's is the kernel clearing memory for a cache that the scan floods. Keeping a long scan's leaves out of that cache is the next thing to try.
+  Starting the read-ahead on the way down saved a round (4.6 s to 4.1 or less, on a store that takes one second). Doubling the first window gained nothing (211 and 160 MB/s). Three times the leaves ahead gave 264 and 162, which one run can't tell from noise.
