@@ -55,6 +55,22 @@ Beyond that the medians barely move and the tails grow, so 128 is the default. H
 - **That every session says what the next wake will be.** A loader's 200 commits made every copy of its database warm up for one row. A wake that only writes now gives no habit, and a copy or a branch inherits none.
 - **That every wait counts alike.** In the model, counting a statement twice if it needs several groups, and later pages and writes for less, took a new user from 1.06 further rounds to 0.46 at 150 MB.
 
+## The result, on a busy machine
+
+These are single runs of the defaults as they ended, with the optimized test build, on 32 cores that had other work. A server whose tasks run late speculates less, so they understate it, and the load average is given for that reason.
+
+| first page, p50 / p99 ms | load | import | returning | new | requests, MB, CPU ms for a session |
+| --- | --- | --- | --- | --- | --- |
+| 1 GB, with a fourth application that was kept aside; 80 a case | 44 to 82 | 828 / 1,541 | 513 / 1,066 | 1,832 / 3,858 | 120–181, 170–204, 352–439 |
+| that fourth application alone | 44 to 82 | 710 / 887 | 595 / 852 | 2,433 / 3,858 | |
+| 9 and 80 MB; 60 | 81 | 347 / 863 | 353 / 656 | 352 / 612 | 8–17, 16–18, 161–173 |
+| 3 GB; 45 | 80 to 293 | 1,715 / 2,650 | 1,114 / 2,707 | 2,503 / 4,202 | 141–295, 184–258, 383–515 |
+| 12 GB, one application; 24 | 102 to 260 | | 1,747 / 3,361 | 1,602 / 1,943 | 161–222, 163–175, 432–450 |
+| ten a second on a link of 200 MB/s; 48 | 65 to 84 | 4,846 / 5,911 | 803 / 3,463 | 5,288 / 6,443 | 111–185, 59–93, 277–441 |
+| the same on a34308e | 65 to 102 | 4,657 / 5,370 | 4,538 / 5,820 | 5,534 / 6,423 | 251–285, 60–63, 336–431 |
+
+The first row's new users ran beside another cluster's start. A session uploads 1 to 5 MB in two or three PUTs, where a34308e uploads 0.5 MB in one. Wakes that read one row took 6.7 requests and 1.9 MB. 50 GB was not run.
+
 ## What is left
 
 - Later pages read almost anywhere in the database, so they still wait for one or two rounds.
