@@ -45,6 +45,9 @@ can't both run. That is one comparison on the compute. It does nothing for a dat
 A fixed time-out would move every database whenever the store is slow. So a read is late only beside the other page servers' reads, their unanswered ones included. The first version wanted 16 reads from another server before
 it judged, and in a scene with ten wakes a second it never did: the longest wait was 4 s. With four, it is under 1.5 s.
 
+On real machines it then fed an overload after all. With the link to the store full, and unevenly so, 2,000 of about 11,000 wakes moved, nearly all with no fault on their server, and each fetched its head again.
+A server now lags only if it has also brought nothing from the store for 250 ms, and moves have a budget. A storm with no fault then moved none. The population and the sessions had changed too, so that shows less than it seems to.
+
 Reading from a second page server without moving the database was rejected without being built. A page server hedges, so two of them would have four copies of a request in flight.
 
 ## Poor leaders
@@ -58,3 +61,61 @@ A quick election was worth little by itself: in the simulator the longest wait w
 
 Its first version showed no effect for any cut from the leader. Nodes had been restarted behind relays on new addresses, and had learnt the leader's old one before Raft recorded the new. Each relay now takes the node's own address.
 
+## Figures
+
+`faults --streamed --sizes-mb 512 --wakes 1500 --sessions 6 --session-mb 16`, with 1,000 writers, on 18 virtual machines of 62 cores in all, whose traffic passes through tunnels. That is half the benchmark's rate, with small
+sessions: at the full rate the one store's link was full, and the p99 with no fault was 1.7 s. Each row is one run, in milliseconds. Run A drew from 4,000 databases and run B from 14,000. No answer was wrong.
+
+| fault | run | wake p99 | longest | writers' p99 | first page, p50 / max |
+| --- | --- | --- | --- | --- | --- |
+| none, first and tenth storm | A | 547; 554 | 675; **4,747** | 15; 19 | 445 / 528; 601 / 684 |
+| a page server cut from the store | A | 655 | 1,385 | 12 | 471 / 588 |
+| a compute cut from one page server | A | 562 | 826 | 15 | 383 / 452 |
+| a compute cut from two log nodes | A | 540 | 675 | 17 | 464 / 549 |
+| the gateways cut from one compute | A | 563 | 705 | 14 | 422 / 439 |
+| the gateways cut from the leader | A | 573 | 738 | 14 | 388 / 522 |
+| a compute cut from the catalog | A | 560 | 599 | 13 | 458 / 574 |
+| a compute with 100 ms of delay and 2% loss | A | 607 | 1,016 | **211** | 454 / 1,048 |
+| a page server capped at 30 Mbit/s | A | 800 | 1,394 | 20 | 436 / 501 |
+| a page server cut from everything | A | 612 | 1,392 | 19 | 405 / 497 |
+| the leader's disk at 20 operations a second | A | 665 | 1,124 | 18 | 378 / 476 |
+| the leader cut from the computes | B | 562 | 906 | 16 | 425 / 566 |
+| the leader with 100 ms of delay and 2% loss | B | 835 | 1,238 | 18 | 551 / 953 |
+| one way: a compute to the gateways | B | 573 | 1,359 | 14 | 499 / 576 |
+| one way: a page server to the computes | B | 572 | 733 | 12 | 409 / 712 |
+| one way: a compute to two log nodes | B | 556 | 600 | 15 | 443 / 565 |
+| one way: the followers to the leader | B | 554 | 799 | 17 | 577 / 820 |
+| a compute killed | B | 713 | 1,293 | 18 | 340 / 891 |
+| a compute paused | A; B | **2,290**; 750 | **11,837**; 1,306 | 35; 35 | 669 / 4,817; 493 / 953 |
+| a page server killed | B | 824 | 1,485 | 13 | 417 / 1,013 |
+| a page server paused | A; B | **2,167**; **1,372** | **4,665**; 2,425 | 15; 13 | 887 / 2,333; 490 / 3,039 |
+| a log node killed | B | 958 | 2,092 | 14 | 451 / 596 |
+| a log node paused | A | 847 | 2,421 | 16 | 2,022 / 3,521 |
+| the leader killed | B | **1,470** | **3,807** | 15 | 580 / 2,894 |
+| the leader paused | A | **1,242** | 2,589 | 17 | 584 / 3,222 |
+| a gateway killed | B | **1,098** | 1,964 | 14 | 516 / 4,116 |
+| a gateway paused | B | **1,872** | 2,939 | 12 | 391 / 591 |
+| a page server paused, with a compute and the leader killed | B | 682 | 2,660 | 25 | 402 / 608 |
+
+Only the rows that slow, kill or pause a compute took any writer over. None was taken over in a 4 s flood at nearly four times what the cluster could finish, on a slightly earlier build.
+
+**The wakes' misses are unexplained.** They come in runs of consecutive storms, once with no fault, and the writers don't feel them. The killed leader had a successor within about 0.1 s. In run A the slow reads were on page servers that had no fault.
+The first guess was that databases which are woken again and again earn a warm-up, but run B, on fresh ones, missed too. The store's machine or its tunnel is the other suspect.
+
+The slow compute's miss is understood: its writers must all be elsewhere within 0.75 s, and finding the line slow and draining it takes longer.
+
+The same storm ran in the simulator, where CPU is free, at the full rate, with 48 MiB databases, no sessions, and before the budget on moves. Its delays are random and its caps are for each connection, so those rows are only alike.
+
+| fault | wake p99 | longest | writers' p99 |
+| --- | --- | --- | --- |
+| none | 510 | 646 | 2 |
+| a compute cut from a page server; from two log nodes; from the gateways | 498; 505; 506 | 642; 580; 626 | 2 |
+| a page server cut from the store; capped; paused | 550; 775; 539 | 1,129; 1,083; 1,230 | 2 |
+| a compute paused; slow | 550; 596 | 1,009; 805 | 6; **211** |
+| the leader paused; slow; with a slow disk | 540; 654; 505 | 876; 897; 580 | 2 |
+| a log node paused | 508 | 572 | 2 |
+| three cuts; three deaths | 572; 550 | 1,127; 2,380 | 2; 5 |
+
+There is no sound table for one real machine. Other work kept its load between 70 and 290, and the p99 with no fault ranged from 0.7 to 10 s.
+
+What each mechanism gains by itself wasn't separated, except that the cuts between nodes moved no writer, and so are the detours' doing. Nor was the cost of the stream's copy on the commit path measured.

@@ -11,7 +11,7 @@ fault run; the alternatives weren't measured.
 **No time-out on a call.** A writer may wait 30 s for its lock, and a paused compute must be left within 3 s, so no one time-out serves. While
 any call to a compute is overdue, one task pings it. A missed ping is reported to the catalog, and new requests are kept back, where they can
 still go elsewhere. Calls already sent are given up only when the catalog agrees, or after 10 s of silence. Giving up sooner would gain
-nothing, since there is no new owner yet, and would turn a stall into `OUTCOME_UNKNOWN`.
+nothing, since there is no new owner yet, and would turn a stall into `OUTCOME_UNKNOWN`. A wake is the exception: it has [a safe second try](detours.md#late-wakes).
 
 **One resend.** The request may be what ended its compute, so it is never left unanswered more than twice. See [databases that crash computes](crashes.md).
 
