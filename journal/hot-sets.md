@@ -50,6 +50,7 @@ Beyond that the medians barely move and the tails grow, so 128 is the default. H
 - **That bandwidth was the limit.** It was memory. A model of rounds on the traces had 176 MB leave a new user 0.13 further rounds, and 130 MB leave 1.3, so the default was 168 MiB at first. But a server of 1,408 MiB had 200 to 400 MB for warm-ups,
   which is under a second's worth at the peak. Groups went before their first page read them, and later pages were no faster than with nothing. Three changes followed: the smaller default, keeping a wake's first second last, and a budget of 3 GiB.
   On a busy machine that budget alone took the p99s from 1,842, 1,318 and 1,943 ms to 1,360, 942 and 957, and later pages' median from 425–696 to 228–415.
+  The default then went back to 1,920 MiB. One team's cold queries fill whatever budget there is, to 2.8 GiB of the 3, and a page server should stay under 2 GiB unless its operator gives it more.
 - **That a database which keeps missing should always get more.** When misses came of a shortage, each further helping pushed out others' groups, and a session read up to 370 MB. Helpings now need ample room.
 - **That a range is worth its own bytes.** A pack of small differences ranked last and was cut off, and every group under it then cost a round for 100 bytes. A block now ranks by its group's size, and small packs are gathered at a suspend.
 - **That every session says what the next wake will be.** A loader's 200 commits made every copy of its database warm up for one row. A wake that only writes now gives no habit, and a copy or a branch inherits none.

@@ -32,7 +32,7 @@ use crate::server::Server;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// Memory for heads, layers and warm-ups read from the store. With --ingest-mb, this is the server's budget
-    #[arg(long, value_name = "MB", default_value_t = 2432, value_parser = clap::value_parser!(u64).range(16..))]
+    #[arg(long, value_name = "MB", default_value_t = 1280, value_parser = clap::value_parser!(u64).range(16..))]
     pub cache_mb: u64,
     /// Disk for the layers of busy databases
     #[arg(long, value_name = "MB", default_value_t = 2048)]
