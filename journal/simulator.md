@@ -58,6 +58,7 @@ database's last listing past the checker's patience.
 | with surges and drawn settings | about 1,300 | 1 |
 | with hot sets and links' health | 2,000 | 1 |
 | with detours and the trash | about 14,800, on twelve 8-core machines in under 5 minutes | 25 |
+| with every fix above | 1,500, and 40 more run twice, which all repeated | 0 |
 
 Every failure that was replayed is in the table above, or was the simulator's own. The rest had the same message as one of those. **100,000 seeds have not been run**, and
 a run of that size will probably find more, since three of the causes showed only once in those 18,000. It takes about 50 core-hours.
@@ -97,7 +98,8 @@ stayed with the log protocol, where a page server's heads are now only names.
 
 ## The log protocol alone
 
-It earns its place. A seed takes about 5 ms, not 1,800, and its hardest rules took 1,500 to 8,700 seeds to catch, with every step checked and single messages reordered. All 42 of its weakened rules are caught.
+It earns its place. A seed takes about 5 ms, not 1,800, and its hardest rules took 1,500 to 8,700 seeds to catch, with every step checked and single messages reordered. 100,000 of its seeds pass, and 41 of its 42 weakened rules are caught.
+*A node that lost a record is not trusted* was caught at seed 75 before the heads were given names, and has since survived 100,000 seeds. We don't know why. Its damage needs better aim.
 Its page server, gateway and store are gone, and with them the trait through which it ran the page server's keeper.
 
 **Found in the writer**, all within the first 12,000 seeds. None lost a commit. Seeds are those of the simulator at the time.
