@@ -5,8 +5,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-const BURST: u32 = 24;
-const ONE_EVERY: Duration = Duration::from_millis(500);
+const BURST: u32 = 8;
+const ONE_EVERY: Duration = Duration::from_secs(8);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// A token bucket, kept as the time at which it will be full.
@@ -45,5 +45,5 @@ fn only_what_is_spent_in_vain_runs_out() {
         budget.refund(1);
     }
     let taken = |at| (0..1000).filter(|_| budget.try_take(at)).count();
-    assert_eq!([taken(now), taken(now + Duration::from_secs(1))], [24, 2]);
+    assert_eq!([taken(now), taken(now + 2 * ONE_EVERY)], [8, 2]);
 }

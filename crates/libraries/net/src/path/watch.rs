@@ -146,12 +146,20 @@ impl Watch {
     }
 }
 
+/// A dial that hangs is kept, since it ends as soon as the cut does, and each new one costs the network something.
 async fn way_back(connector: &Connector, address: &str, stay: Duration) -> Connection {
     sleep(stay).await;
+    let (mut patience, mut pause) = (4 * STAY_MIN, STAY_MIN);
     loop {
-        if let Ok(Ok(connection)) = timeout(RETURN_TIME_MAX, Box::pin(connector.direct(address))).await {
-            return connection;
+        let began = Instant::now();
+        match timeout(patience, Box::pin(connector.direct(address))).await {
+            Ok(Ok(connection)) if began.elapsed() <= RETURN_TIME_MAX => return connection,
+            Ok(too_slow) => {
+                drop(too_slow);
+                sleep(pause).await;
+                pause = STAY_MAX.min(2 * pause);
+            }
+            Err(_) => patience = STAY_MAX.min(2 * patience),
         }
-        sleep(STAY_MIN).await;
     }
 }
