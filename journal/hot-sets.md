@@ -71,6 +71,7 @@ These are single runs of the defaults as they ended, with the optimized test bui
 | the same on a34308e | 65 to 102 | 4,657 / 5,370 | 4,538 / 5,820 | 5,534 / 6,423 | 251–285, 60–63, 336–431 |
 
 The first row's new users ran beside another cluster's start. A session uploads 1 to 5 MB in two or three PUTs, where a34308e uploads 0.5 MB in one. Wakes that read one row took 6.7 requests and 1.9 MB. 50 GB was not run.
+At 12 GB with every request taking 500 ms, which a busy machine disturbs less, the median of ten first pages was 1.5 rounds for a returning user and 7.5 for a new one.
 
 ## What is left
 
