@@ -3,7 +3,32 @@
 **Problem.** The only hot writer that had been measured sent five large blobs a commit. `tidewell-load hot` sends small rows to a table with a unique index on a random UUID. Each row
 dirties a leaf of its own, and at a34308e each byte of rows became 10 on log disks and 10 in the store, for about ten times a blob's CPU.
 
-Unless said otherwise, figures are single runs on a 32-core virtual machine with a load average of 40 to 200. The bytes repeat to a few percent. The CPU varies by a fifth, and is mostly time spent waiting for memory.
+Outside the next section, figures are single runs on a 32-core virtual machine with a load average of 40 to 200. The bytes repeat to a few percent. The CPU varies by a fifth, and much of it seems to be waiting for memory.
+
+## Result
+
+Medians of three runs of each commit, in turn, on an otherwise idle 32-core AMD EPYC virtual machine. Five clusters ran side by side on five to eight cores each, and shared one disk. Both builds lacked link-time optimization.
+Costs were counted for 50 s (blobs for 25), which is only about two checkpoints. The later commit has other work in it too.
+
+| for each MB or byte of rows | a34308e | 64660e7 | its range |
+| --- | --- | --- | --- |
+| CPU ms, three databases | 305 (compute 116, page servers 135, log nodes 35) | 201 (90, 72, 19) | 197 to 212 |
+| the same with the final suspend | 344 | 255 | 254 to 258 |
+| with half of each index cached | 545 | 340 | 335 to 350 |
+| with updates and deletes | 284 | 204 | 199 to 206 |
+| bytes on log disks | 10.4 | 2.53 | 2.53 |
+| bytes uploaded | 10.7 | 3.07 | 2.97 to 3.16 |
+| the same with the final suspend, which also pays for the warm-up's backlog | 11.4 | 4.11 | 3.92 to 4.32 |
+| one database flat out, MB/s | 9.95 | 13.6 | 13.2 to 14.3 |
+| commit p99 from 15 s after a cold start, ms | 27 | 21 | 19 to 22 |
+| the same with updates and deletes, whose old rows come from the store | 157 | 159 | 119 to 162 |
+| blobs, CPU ms | 26.9 | 28.5 | 28.1 to 29.0 |
+| a cold read through the index afterwards: rounds, requests, MB | 2, 10.7, 1.8 | 2, 8, 2.3 | |
+
+The goal was half of the CPU, and 15 ms for blobs. Neither was reached. A cold start was slow at a34308e only on a busy machine.
+
+In the same runs one client's p50 for one-row commits went from 0.80 to 0.83 ms, and 256 clients on 500 databases from 31,000 commits a second to 30,000. Sixteen clients on one database fell from 9,450 to 8,030
+(7,870 to 9,100), and from 4,890 for each core-second to 3,840. Which change did that has not been found.
 
 ## Where the bytes went
 
