@@ -56,7 +56,7 @@ With every node on four shared cores and 8,000 wakes offered in 5 s, which took 
 - **Comparing on every doubt.** A node that doubts a peer tries eight others. With 1,000 nodes on a starved machine, those pings were late too and set off more: 1,708 changes of a link's condition in one start.
   Only a link that real work uses sets off a comparison now, and the next start had 15.
 - **A generous budget for detours.** Behind a relay that stalls all traffic for about 70 ms at each new connection, one cut made every link look silent, and the searches for detours kept it so: in four cuts of six the cluster served almost nothing.
-  With 24 vain connections for each process and then one every 3 s, and a way back that keeps its dial, all six failed on a busier machine. With 8 and then one every 8 s, none did. The price is that a paused peer can use up the budget, and
+  With 24 vain connections for each process and then one every 3 s, and a way back that keeps its dial, all six failed on a busier machine. With 8 and then one every 8 s, none did in cuts of 24 s, and one in cuts of 60 s, for a cause that was not found. The price is that a paused peer can use up the budget, and
   a cut in the next minute may then be mended by moving work. Where the relay's stall was several times longer, the cluster still stopped.
 
 ## What is not settled
