@@ -19,6 +19,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [How large a head and a group should be](head-and-group-sizes.md)
 - [Overflow chains in the layout](overflow-chains.md)
 - [What a wake costs](wake-cost.md)
+- [Hot sets: a first page in one to three rounds](hot-sets.md)
 - [Databases share parsed schemas](shared-connections.md)
 - [What a session costs](session-cost.md)
 - [Few peers for each node, however large the fleet](few-peers.md)
@@ -82,10 +83,15 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Revoking a team, and sharing its quota](leases-and-reservations.md)
 - [Is an idle database's memory a cache or a leak?](idle-memory.md)
 
+## Machines that half fail
+
+- [Health by links, and a leader that the fleet doesn't load](link-health.md)
+- [Going round a fault without a verdict](detours.md)
+
 ## Checking and measuring
 
 - [The baseline: e808f55](baseline.md)
-- [What the simulator runs, and what it found](simulator.md)
+- [What the simulators run, and what they found](simulator.md)
 - [The fault run, and what it found](fault-run.md)
 - [What the differential test found](differential-test.md)
 - [A load generator that can be believed](load-generator.md)
