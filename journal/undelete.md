@@ -20,3 +20,8 @@ Counting the trash against a quota would have broken "delete a database to make 
 
 It is in the catalog, since a log in the store would lose a gateway's last batch, and would need a listing for each page. Recording a call before it runs costs it one Raft round, and is the only order in which
 a crash leaves no action unrecorded. Entries don't set off a backup by themselves, so a call that changes nothing asks nothing of the store.
+
+## An erasure that meets an undelete
+
+Erasing from the trash first proposed the plain `Delete`, having read that the row was there. A review showed that an undelete could come in between, and both would succeed. `Erase` now carries the row's version.
+It could have required the row to be in the trash, but a rebuild that has lost the `Trash` before it must still apply it.

@@ -214,6 +214,11 @@ pub enum Command {
         name: String,
     },
     Audit(Box<AuditEntry>),
+    /// As `Delete`, for a database in the trash. Superseded if it has been brought back since the row's `version`.
+    Erase {
+        database: DatabaseId,
+        version: u64,
+    },
 }
 
 /// Several `Switch`es, of different databases, answered in order. An error speaks for all of them.

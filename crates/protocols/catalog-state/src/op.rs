@@ -171,6 +171,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::Create { row, branch_of } => self.create(*row, branch_of),
             Command::Delete { database } => self.delete(database),
             Command::Trash { database, version } => self.trash(database, version),
+            Command::Erase { database, version } => self.erase(database, version),
             Command::Undelete { database, trashed_at, name } => self.undelete(database, trashed_at, name),
             Command::Audit(entry) => {
                 audit::record(self.table, self.now, *entry);

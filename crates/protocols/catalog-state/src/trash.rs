@@ -78,6 +78,11 @@ impl<T: TableMut> Machine<'_, T> {
         Ok(())
     }
 
+    pub fn erase(&mut self, id: DatabaseId, version: u64) -> Verdict {
+        self.edit(id, |_, entry| require(version >= entry.configured || entry.require_live().is_err()))?;
+        self.delete(id)
+    }
+
     pub fn undelete(&mut self, id: DatabaseId, trashed_at: Timestamp, name: String) -> Verdict {
         self.edit(id, |machine, entry| {
             let Some(Grave::Trashed { at, .. }) = entry.grave else {

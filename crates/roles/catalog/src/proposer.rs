@@ -74,6 +74,7 @@ fn lane(op: &Op) -> Lane {
         | Command::Purge { .. } => Lane::Heads,
         Command::RemoveReplica { .. }
         | Command::Delete { .. }
+        | Command::Erase { .. }
         | Command::Trash { .. }
         | Command::Undelete { .. }
         | Command::RevokeTokens { .. }

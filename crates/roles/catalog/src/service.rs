@@ -128,7 +128,7 @@ async fn command(leader: Arc<Leader>, command: Command) -> Answer<Applied> {
     if let Command::Retire { node, disk } = &command {
         remove_member(&leader, node, *disk).await?;
     }
-    let deleting = matches!(command, Command::Delete { .. });
+    let deleting = matches!(command, Command::Delete { .. } | Command::Erase { .. });
     let crashed = matches!(command, Command::Crashed { .. });
     let proposer = &leader.member.proposer;
     let mut applied = match leader.is_precaution(&command) {

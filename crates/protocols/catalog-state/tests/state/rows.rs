@@ -169,3 +169,24 @@ fn lists_go_by_prefix_and_page() {
     assert_eq!(list("", Some("b-2"), 9), ["c"]);
     assert!(list("a", Some("b"), 9).is_empty());
 }
+
+#[test]
+fn a_late_erasure_spares_a_database_that_has_been_undeleted() {
+    let mut catalog = Catalog::at(0);
+    let trash = |catalog: &mut Catalog| {
+        catalog.ok(Command::Trash { database: DB, version: catalog.row(DB).version });
+        read::trashed(&catalog.table, DB).unwrap()
+    };
+    let first = trash(&mut catalog);
+    let late = Command::Erase { database: DB, version: first.row.version };
+    catalog.ok(Command::Undelete { database: DB, trashed_at: first.at, name: "db".into() });
+    assert_eq!(catalog.run(late.clone()), Err(Refusal::Superseded));
+    assert!(read::lookup(&catalog.table, "db").is_some());
+
+    let second = trash(&mut catalog);
+    assert_eq!(catalog.run(late), Err(Refusal::Superseded));
+    for _ in 0..2 {
+        catalog.ok(Command::Erase { database: DB, version: second.row.version });
+        assert!(catalog.row(DB).deleted);
+    }
+}

@@ -79,11 +79,16 @@ pub async fn restore(store: &Store, keys: &[String]) -> anyhow::Result<Restored>
 
 /// Whether an op ends somebody's access to data, or takes a deletion back. Those mean the same whatever came before them.
 fn takes_away(op: &Op) -> bool {
-    use Command::{Delete, RevokeTeamTokens, RevokeTokens, Trash, Undelete};
+    use Command::{Delete, Erase, RevokeTeamTokens, RevokeTokens, Trash, Undelete};
     matches!(
         op,
         Op::Command(
-            Delete { .. } | Trash { .. } | Undelete { .. } | RevokeTokens { .. } | RevokeTeamTokens { .. }
+            Delete { .. }
+                | Erase { .. }
+                | Trash { .. }
+                | Undelete { .. }
+                | RevokeTokens { .. }
+                | RevokeTeamTokens { .. }
         )
     )
 }

@@ -46,7 +46,7 @@ pub async fn delete(
             row => row?,
         };
         if erase == Some(true) || row.settings.history_ms == 0 {
-            gateway.erase(row).await?;
+            gateway.erase(Command::Delete { database: row.id }, row).await?;
         } else {
             gateway.trash(row).await?;
         }
@@ -57,10 +57,10 @@ pub async fn delete(
 }
 
 impl Gateway {
-    async fn erase(&self, row: Row) -> Result<()> {
+    async fn erase(&self, command: Command, row: Row) -> Result<()> {
         // Its computes can report nothing afterwards.
         let row = self.read_meters(row).await?;
-        let applied = self.propose(&Command::Delete { database: row.id }).await?;
+        let applied = self.propose(&command).await?;
         if applied.row.as_ref().is_some_and(|after| !after.deleted) {
             applied.verdict?;
         }
@@ -189,7 +189,9 @@ pub async fn erase(
 ) -> Result<StatusCode> {
     let erasure = async {
         match gateway.trashed(&grant, &id).await {
-            Ok(trashed) => gateway.erase(trashed.row).await.map(Ok),
+            Ok(Trashed { row, .. }) => {
+                gateway.erase(Command::Erase { database: row.id, version: row.version }, row).await.map(Ok)
+            }
             Err(absent) if absent.status == StatusCode::NOT_FOUND => Ok(Err(absent)),
             Err(failure) => Err(failure),
         }
