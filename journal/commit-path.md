@@ -62,3 +62,12 @@ The runtime itself made them.
 
 **Not tried.** Sending to the third log node only every few milliseconds would save up to a third of the log's CPU, and would
 give up the tail latency that waiting for any two of three buys.
+
+## A loss that is not explained
+
+Three separate quiet comparisons with a34308e found one busy database slower: by about 15% with 16 clients, and by 18 to 25% with 256. One client's p50 rose by 3 to 6%, and 256 clients on 500 databases lost 3%.
+
+With 16 clients and folders in memory, two runs each gave 30,200 and 30,300 commits a second at a34308e, 24,600 and 23,700 at 9ba5c5d, and 20,600 and 23,000 with everything up to detours and request ids.
+So more than half may lie before 9ba5c5d, where tokens began to be checked during a request and transactions were tied to their gateways. A third run, under the profiler, gave 26,200, 25,800 and 21,800, which would put it after.
+
+The profiles of the compute and the gateway are flat, and polling blurs them. One database's commits run on one thread, so many small costs on that thread would be enough. Bisecting with `versus --cases update256` on a quiet machine is the next step.
