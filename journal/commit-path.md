@@ -67,7 +67,17 @@ give up the tail latency that waiting for any two of three buys.
 
 Three separate quiet comparisons with a34308e found one busy database slower: by about 15% with 16 clients, and by 18 to 25% with 256. One client's p50 rose by 3 to 6%, and 256 clients on 500 databases lost 3%.
 
-With 16 clients and folders in memory, two runs each gave 30,200 and 30,300 commits a second at a34308e, 24,600 and 23,700 at 9ba5c5d, and 20,600 and 23,000 with everything up to detours and request ids.
-So more than half may lie before 9ba5c5d, where tokens began to be checked during a request and transactions were tied to their gateways. A third run, under the profiler, gave 26,200, 25,800 and 21,800, which would put it after.
+The loss lies between a34308e and 9ba5c5d. These are three runs each of `writers --databases 1 --clients 256 --seconds 2`, in turn, with folders in memory, while tests ran on the same machine:
 
-The profiles of the compute and the gateway are flat, and polling blurs them. One database's commits run on one thread, so many small costs on that thread would be enough. Bisecting with `versus --cases update256` on a quiet machine is the next step.
+| commit | thousands of commits a second | the compute's CPU for each, µs |
+| --- | --- | --- |
+| a34308e | 66, 68, 72 | 26 |
+| 9ba5c5d | 37, 49, 54 | 40 |
+| 926797b, with differences, replays, link health and detours | 45, 51, 52 | 38 |
+| with statements' costs and teams' turns | 31, 47, 48 | 41 |
+| 1a5ddb2, with request ids | 41, 45, 51 | 43 |
+
+The later rows can't be told apart. The first guess was the new search for differences, and was wrong.
+
+The compute's profile is flat. But in one run each, its busiest thread had 41% of the samples at a34308e and 27% at 9ba5c5d. So a database's [line](lines.md) may now change threads more often, and pay for cold memory.
+Bisecting that range is the next step.
