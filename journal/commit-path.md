@@ -80,4 +80,5 @@ The loss lies between a34308e and 9ba5c5d. These are three runs each of `writers
 The later rows can't be told apart. The first guess was the new search for differences, and was wrong.
 
 The compute's profile is flat. But in one run each, its busiest thread had 41% of the samples at a34308e and 27% at 9ba5c5d. So a database's [line](lines.md) may now change threads more often, and pay for cold memory.
-Bisecting that range is the next step.
+A second such set gave medians of 56 thousand at a34308e, 43 at e76e8e1, and 40 to 42 at three commits after it. So the loss is in the 37 commits up to e76e8e1. Those that touch a commit's path
+include a7a6d00, e5e246e and e76e8e1 itself. Bisecting them is the next step.
