@@ -24,7 +24,7 @@ pub mod team;
 pub mod trash;
 
 /// Raised whenever a message's encoding changes. Nodes of different versions refuse each other.
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 5;
 
 /// Anything that can travel between nodes.
 pub trait Message: Serialize + DeserializeOwned + Send + 'static {}

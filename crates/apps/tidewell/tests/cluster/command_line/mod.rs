@@ -1,0 +1,1 @@
+//! The shell, imports and checks do what they say.

@@ -1,0 +1,1 @@
+//! Damaged, slow and full log nodes, and orderly stops.

@@ -1,0 +1,1 @@
+//! Bad bytes, bad answers and slowness from scratch disks and the store.
