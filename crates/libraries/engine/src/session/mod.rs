@@ -10,6 +10,7 @@ mod references;
 mod replay;
 mod request;
 mod room;
+mod run;
 mod schema;
 mod statement;
 mod transcript;

@@ -10,12 +10,13 @@
 
 use std::sync::Arc;
 
-use tidewell_hrana::{Error, Stmt, StmtResult, code};
+use tidewell_hrana::{DescribeResult, Error, Stmt, StmtResult, code};
 
 use super::cursor::Cursor;
 use super::request::Request;
 use super::room::Room;
-use super::statement::{LIMIT_CODES, Run};
+use super::run::{Run, describe};
+use super::statement::LIMIT_CODES;
 use super::transcript::{Answer, Entry, Transcript};
 use super::{Access, Stream};
 use crate::connection::Connection;
@@ -94,6 +95,13 @@ impl Request<'_> {
 }
 
 impl Stream {
+    /// Describes one statement, on the stream's connection.
+    pub(super) fn describe(&mut self, sql: &str, kind: Kind) -> Result<DescribeResult, Error> {
+        let described = describe(self.held(), sql, kind);
+        self.held().end_statement();
+        described
+    }
+
     fn held(&mut self) -> &mut Connection {
         self.connection.as_mut().expect("a running statement has a connection")
     }

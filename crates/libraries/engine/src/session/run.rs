@@ -1,0 +1,199 @@
+//! One try at a statement: preparing it, stepping it and gathering its answer.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use tidewell_hrana::{DescribeParam, DescribeResult, Error, Stmt, StmtResult};
+
+use super::cursor::{CHUNK_BYTES, Cursor};
+use super::replay::stale;
+use super::room::{Room, too_large};
+use super::transcript::Answer;
+use super::{alter, rebuild};
+use crate::Database;
+use crate::connection::{Connection, Prepared};
+use crate::ffi::{SqliteError, fiber, sys};
+use crate::rowids::{Draw, Lease, Numbering, Plan, Reserved};
+use crate::sql::{self, Kind, Mode, only_statement};
+
+/// One try at a statement, on one snapshot.
+pub(super) struct Run<'a, 'b> {
+    pub connection: &'a mut Connection,
+    pub database: &'a Database,
+    pub lease: &'a mut Option<Lease>,
+    pub room: &'a mut Room,
+    pub cursor: Option<&'a mut Cursor<'b>>,
+    /// Its request has no other statement.
+    pub is_alone: bool,
+    /// Present if the answer is for a transcript, or is to be compared with one.
+    pub answer: Option<&'a mut Answer>,
+    /// The rowids that it had before, if this is a replay. Its rows then go only to `answer`.
+    pub replayed: Option<&'a Reserved>,
+    /// The rowids that it has now.
+    pub reserved: Reserved,
+}
+
+impl Run<'_, '_> {
+    pub fn attempt(&mut self, text: &str, kind: Kind, stmt: &Stmt) -> Result<StmtResult, Error> {
+        let (connection, rowids) = (&mut *self.connection, self.database.rowids());
+        let may_add_rows = matches!(kind, Kind::Insert | Kind::UpdateOrDelete);
+        let lease =
+            (may_add_rows && rowids.is_used()).then(|| &*self.lease.get_or_insert_with(|| rowids.lease()));
+        connection.begin_statement()?;
+        let is_autocommit = connection.handle().is_autocommit();
+        connection.plans.expect(kind, is_autocommit);
+        let Some(lease) = lease else {
+            if may_add_rows {
+                rowids.note_unwatched(connection.file().snapshot().position());
+            }
+            return self.execute(text, kind, stmt);
+        };
+
+        let plan = Plan::of(connection, text, kind)?;
+        if matches!(plan.numbering, Numbering::Natural) {
+            connection.file().may_write_tentatively = false;
+            if connection.file().is_tentative() {
+                return Err(stale());
+            }
+        }
+        if !Draw::begin(connection, rowids, lease, &plan, self.replayed)? {
+            return Err(stale());
+        }
+        let sql = if let Numbering::Reserved { sql, .. } = &plan.numbering { sql } else { text };
+        let result = self.execute(sql, kind, stmt);
+        self.reserved = Draw::end(self.connection).ok_or_else(stale)?;
+        result
+    }
+
+    fn execute(&mut self, text: &str, kind: Kind, stmt: &Stmt) -> Result<StmtResult, Error> {
+        let (connection, keys_off) = (&mut *self.connection, self.database.keys_off());
+        if kind == Kind::AlterColumn {
+            connection.forget_source();
+            let altered = alter::alter_column(connection, only_statement(text)?);
+            return connection.file().check().and(altered).map(|()| StmtResult::default());
+        }
+        let mut prepared = connection.prepared(text, kind)?;
+        let was_autocommit = connection.handle().is_autocommit();
+        let has_keys = matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete);
+        if has_keys && connection.file().expects_misses() {
+            let routes = prepared.routes(connection, text, stmt);
+            // Even listing a program makes SQLite roll back if memory runs out.
+            if connection.handle().is_autocommit() != was_autocommit {
+                let (extended_code, message) = (sys::SQLITE_NOMEM, "out of memory".to_owned());
+                return Err(connection.explain(SqliteError { extended_code, message, has_offset: false }));
+            }
+            let mut file = connection.file();
+            // Those who wait for a lock learn from its holder's watch that they should scout.
+            file.needs_no_scout = self.is_alone && prepared.is_one_row() && !file.holds_write_lock();
+            file.routes = routes;
+            file.read_ahead.expect_whole(prepared.whole_trees());
+        }
+        if prepared.matches_patterns {
+            fiber::expect_patterns();
+        }
+        if prepared.checks_integrity {
+            connection.refresh_text_indexes()?;
+            connection.file().reads_everything = true;
+        }
+        let ignores_keys = rebuild::before(connection, keys_off, kind, text)?;
+        if ignores_keys {
+            connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);
+        }
+        connection.hooks().policy.mode.set(if kind == Kind::Vacuum { Mode::Vacuum } else { Mode::User });
+        let result = sql::bind(&mut prepared.statement, stmt)
+            .and_then(|()| self.step(&mut prepared, stmt.want_rows != Some(false)));
+        self.connection.hooks().policy.mode.set(Mode::User);
+        if ignores_keys {
+            self.connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, true);
+        }
+        let (steps, has_sorted) = prepared.statement.take_steps();
+        if let Some(lookout) = &self.connection.file().lookout {
+            // A loop's first row takes no step, and sorted rows take a second one.
+            let again =
+                result.as_ref().ok().filter(|_| has_sorted).map_or(0, |it| it.rows_read.saturating_sub(1));
+            lookout.watch.rows_scanned.store((steps + u64::from(steps > 0)).saturating_sub(again), Relaxed);
+        }
+        self.connection.put_back(prepared);
+        if result.is_ok() {
+            rebuild::after(self.connection, keys_off, kind, text, was_autocommit)?;
+        }
+        result
+    }
+
+    /// Steps to the end, since only then is it known that an autocommit write has committed.
+    fn step(
+        &mut self,
+        Prepared { statement, kind, .. }: &mut Prepared,
+        want_rows: bool,
+    ) -> Result<StmtResult, Error> {
+        let connection = &*self.connection;
+        let handle = connection.handle();
+        let counts_changes = matches!(kind, Kind::Insert | Kind::UpdateOrDelete);
+        let total_before = handle.total_changes();
+        let first = statement.step();
+        if counts_changes {
+            connection.hooks().note_counted();
+        }
+        let mut has_row = connection.stepped(first)?;
+        // A change of schema makes SQLite prepare the statement again in its first step.
+        let mut result = StmtResult { cols: statement.columns(), ..StmtResult::default() };
+        // A client takes a write's first row for its success, so a write's rows wait for its end.
+        let mut cursor = self.cursor.as_deref_mut().filter(|_| statement.is_readonly());
+        let mut fits = self.room.take_for(&result.cols);
+        self.answer.iter_mut().for_each(|answer| answer.add_cols(&result.cols));
+        while has_row && fits.is_ok() {
+            result.rows_read += 1;
+            if want_rows {
+                fits =
+                    statement.row(self.room.free_bytes()).ok_or_else(too_large).and_then(|(row, bytes)| {
+                        self.answer.iter_mut().for_each(|answer| answer.add_row(&row));
+                        if self.replayed.is_some() {
+                            return Ok(());
+                        }
+                        self.room.take(bytes).map(|()| result.rows.push(row))
+                    });
+                if fits.is_err() || self.answer.as_ref().is_some_and(|it| it.cut_at == Some(it.rows)) {
+                    break;
+                }
+                if let Some(cursor) = cursor.as_mut().filter(|_| self.room.used_bytes() >= CHUNK_BYTES) {
+                    let seen = connection.file().report.seen;
+                    cursor.send_rows(&mut result, self.room.hand_over(), seen)?;
+                }
+            }
+            has_row = connection.stepped(statement.step())?;
+        }
+        if let Err(error) = fits {
+            if statement.is_readonly() {
+                return Err(error);
+            }
+            if has_row {
+                // Merely resetting a write would commit it.
+                handle.interrupt();
+                while statement.step().is_ok_and(|has_row| has_row) {}
+                return Err(error);
+            }
+            // The write is done, and must not be reported as failed.
+            result.cols.clear();
+        }
+        result.rows_written = (handle.total_changes() - total_before) as u64;
+        result.affected_row_count = if counts_changes { handle.changes() as u64 } else { 0 };
+        result.last_insert_rowid = (*kind == Kind::Insert).then(|| handle.last_insert_rowid());
+        Ok(result)
+    }
+}
+
+/// The statement is left for the caller to end.
+pub(super) fn describe(connection: &mut Connection, sql: &str, kind: Kind) -> Result<DescribeResult, Error> {
+    connection.begin_statement()?;
+    connection.hooks().policy.mode.set(Mode::Describe);
+    // It is prepared afresh, since a kept statement learns of a new schema only when it runs.
+    let prepared = connection.prepare(sql, sql, kind).map_err(|error| connection.explain(error));
+    connection.hooks().policy.mode.set(Mode::User);
+    let statement = prepared?.statement;
+    let param = |index| DescribeParam { name: statement.parameter_name(index) };
+    Ok(DescribeResult {
+        params: (0..statement.parameter_count()).map(param).collect(),
+        cols: statement.columns(),
+        is_explain: statement.is_explain(),
+        is_readonly: statement.is_readonly(),
+    })
+}
