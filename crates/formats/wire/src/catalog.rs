@@ -341,6 +341,7 @@ pub struct Placement {
     pub page_server: NodeName,
     /// What is left of the team's quota of stored bytes, if it has one.
     pub storage_room: Option<u64>,
+    pub naming: crate::names::Naming,
 }
 
 /// Like a replica's [`Route`], for one that is busy: names a compute that has no replica of it yet, if any.

@@ -16,6 +16,22 @@ pub struct Target {
     /// Fresh from the catalog: wake it or take it over if need be. Without one, a compute that doesn't hold the
     /// database answers `NotHere`. So does a primary, if the row has no owner and it isn't the writer of the next term.
     pub placement: Option<Box<Placement>>,
+    /// The name that a client's request came by, and when the database got it. If it has had another since, or has
+    /// given this one up for a while, the answer is `NotHere`.
+    pub name: Option<(String, Timestamp)>,
+}
+
+impl Target {
+    /// The database that `placement` is for, under the name that it had then.
+    pub fn placed(placement: Placement, replica: bool) -> Self {
+        let (database, name) = (placement.row.id, Some((placement.row.name.clone(), placement.naming.at)));
+        Self { database, replica, placement: Some(Box::new(placement)), name }
+    }
+
+    /// A database that is awake there, under whatever name.
+    pub fn awake(database: DatabaseId, replica: bool) -> Self {
+        Self { database, replica, placement: None, name: None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ pub mod crashes;
 pub mod fleet;
 pub mod links;
 pub mod log;
+pub mod names;
 pub mod page;
 pub mod rebuild;
 pub mod ring;

@@ -153,10 +153,16 @@ impl Entry {
         duties.chain(self.due().map(|at| keys::due(at, id))).chain(self.trash_keys()).collect()
     }
 
+    /// The name that leads to it, if any does.
+    pub fn name(&self) -> Option<&str> {
+        let has_name =
+            !self.row.deleted && !matches!(self.grave, Some(Grave::Trashed { has_name: false, .. }));
+        has_name.then_some(&self.row.name)
+    }
+
     fn name_keys(&self) -> BTreeSet<Vec<u8>> {
-        let Row { name, team, deleted, .. } = &self.row;
-        let has_name = !deleted && !matches!(self.grave, Some(Grave::Trashed { has_name: false, .. }));
-        [None, team.as_deref()].into_iter().filter(|_| has_name).map(|team| keys::name(team, name)).collect()
+        let teams = [None, self.row.team.as_deref()];
+        teams.into_iter().filter_map(|team| Some(keys::name(team, self.name()?))).collect()
     }
 }
 
@@ -172,6 +178,6 @@ pub(crate) fn store(table: &mut impl TableMut, before: Option<&Entry>, after: Op
     reindex(Entry::name_keys, &id.0.to_be_bytes());
     match after {
         Some(entry) => table.put(&keys::row(id), &entry.encode()),
-        None => [keys::row(id), keys::crashes(id)].iter().for_each(|key| table.delete(key)),
+        None => [keys::row(id), keys::crashes(id), keys::named(id)].iter().for_each(|key| table.delete(key)),
     }
 }

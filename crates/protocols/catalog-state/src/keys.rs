@@ -5,6 +5,7 @@
 //! | `r` database | [`crate::Entry`] |
 //! | `r` database `u` hour | its usage, beside the row so that one page on disk takes both changes |
 //! | `k` database | the computes that it has crashed |
+//! | `w` database | when an undelete last gave it a name |
 //! | `x` database | nothing: the id is spent |
 //! | `n` name | database |
 //! | `t` team, name | database |
@@ -68,6 +69,10 @@ pub fn row(database: DatabaseId) -> Vec<u8> {
 
 pub fn crashes(database: DatabaseId) -> Vec<u8> {
     with_id(b"k", database)
+}
+
+pub fn named(database: DatabaseId) -> Vec<u8> {
+    with_id(b"w", database)
 }
 
 pub fn spent(database: DatabaseId) -> Vec<u8> {

@@ -47,6 +47,21 @@ pub fn lookup(table: &impl Table, name: &str) -> Option<Entry> {
     Some(entry.expect("this catalog member's disk is damaged: a name leads to the wrong row"))
 }
 
+/// When a database got its name: as its creation began, unless it was undeleted since.
+pub fn named_at(table: &impl Table, id: DatabaseId) -> Timestamp {
+    let time = |bytes: Vec<u8>| Timestamp(u64::from_be_bytes(bytes.try_into().expect("it is a u64")));
+    table.get(&keys::named(id)).map_or(id.time(), time)
+}
+
+/// All of a team's databases, with those in its trash.
+pub fn owned(table: &impl Table, team: &str) -> Vec<DatabaseId> {
+    let mut ids = collect(table, &keys::name(Some(team), ""), |_, id| keys::last_id(id));
+    ids.extend(collect(table, &keys::trash_named(Some(team), None), |key, _| keys::last_id(key)));
+    ids.sort_unstable();
+    ids.dedup();
+    ids
+}
+
 pub fn list(table: &impl Table, request: &List) -> Vec<Row> {
     let team = request.team.as_deref();
     let from = request.after.as_ref().map(|after| keys::after(keys::name(team, after))).unwrap_or_default();

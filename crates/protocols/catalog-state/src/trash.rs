@@ -93,11 +93,16 @@ impl<T: TableMut> Machine<'_, T> {
             if read::lookup(machine.table, &name).is_some_and(|other| other.row.id != id) {
                 return Err(Refusal::NameTaken);
             }
+            let has_kept_name = entry.name() == Some(&name);
             (entry.grave, entry.row.name) = (None, name);
             entry.row.version += 1;
             // So that a late copy of the deletion is refused.
             entry.configured = entry.row.version;
-            ledger::admit_database(machine.table, entry)
+            ledger::admit_database(machine.table, entry)?;
+            if !has_kept_name {
+                machine.table.put(&keys::named(id), &machine.now.0.to_be_bytes());
+            }
+            Ok(())
         })
     }
 }

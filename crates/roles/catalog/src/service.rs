@@ -17,6 +17,7 @@ use tidewell_wire::catalog::{
 use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, Role, Suspect};
 use tidewell_wire::log::PollRows;
+use tidewell_wire::names::{ListOwned, ReadOusted, Resolve};
 use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
@@ -93,6 +94,12 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             backup::catch_up(&leader.member).await.map(|()| era == leader.era)
         })
         .call(|leader, request| async move { leader.leave_page_server(request).await })
+        .call(|leader, Resolve(name)| async move {
+            leader.member.barrier.pass().await.map(|_| leader.resolve(&name))
+        })
+        .call(|leader, ReadOusted(id)| async move {
+            leader.member.barrier.pass().await.map(|_| leader.ousted(id))
+        })
         .call(poll_rows)
         .call(|leader, ListNodes| async move { Ok(leader.list_nodes().await) })
         .call(|leader, join: Join| async move {
@@ -109,6 +116,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(|table, request: ReadAudit| read::audit(table, &request))
         .read(|table, Lookup(name)| read::lookup(table, &name).map(|entry| entry.row))
         .read(|table, list: List| read::list(table, &list))
+        .read(|table, ListOwned(team)| read::owned(table, &team))
         .read(|table, ReadTeam(name)| read::team(table, &name))
         .read(|table, list: ListTeams| read::teams(table, &list))
         .read(|table, ReadTotals| read::totals(table))

@@ -4,7 +4,9 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewell_wire::compute::ComputeError;
+use tidewell_core::Timestamp;
+use tidewell_wire::catalog::Placement;
+use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::row::{Row, Usage};
 
 use crate::activity::Activity;
@@ -29,6 +31,8 @@ pub struct Database {
     /// Its team's, among the executor's tasks.
     pub group: Option<u32>,
     pub activity: Mutex<Activity>,
+    /// When it got its name, and the version of the row that came with that.
+    named: Mutex<(Timestamp, u64)>,
 }
 
 impl Database {
@@ -47,6 +51,7 @@ impl Database {
             engine: tidewell_engine::Database::sharing(context.spares.clone(), team.as_deref(), storage),
             streams: Streams::new(context, position),
             activity: Mutex::new(Activity::new()),
+            named: Mutex::default(),
         })
     }
 
@@ -83,6 +88,24 @@ impl Database {
     /// Passes a copy of the row, which may be stale, to the claim. The supervisor hands it on to the log.
     pub fn observe(&self, row: &Row) {
         self.claim().observe(row);
+    }
+
+    pub fn note_naming(&self, Placement { row, naming, .. }: &Placement) {
+        let mut named = self.named.lock();
+        if row.version >= named.1 {
+            *named = (naming.at, row.version);
+        }
+    }
+
+    /// Refuses a request that came by a name which the database has given up since its gateway looked.
+    pub fn check_name(&self, target: &Target) -> Result<(), ComputeError> {
+        target.placement.as_deref().inspect(|placement| self.note_naming(placement));
+        match &target.name {
+            Some((name, at)) if *at != self.named.lock().0 || *name != self.claim().row().name => {
+                Err(ComputeError::NotHere)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Admits a request, which keeps the database awake. `stream` is the held one that it continues, if any.

@@ -73,6 +73,7 @@ impl Host {
         stream: Option<u64>,
     ) -> Result<Visit, ComputeError> {
         let (database, is_confirmed) = self.reach(target).await?;
+        database.check_name(target)?;
         match database.enter(stream, is_confirmed) {
             Err(ComputeError::NotHere) => {
                 Box::pin(until_gone(&database)).await.and(Err(ComputeError::NotHere))
@@ -186,7 +187,7 @@ impl Host {
     async fn keep(self: Arc<Self>, key: Key, start: Arc<Start>, placement: Box<Placement>) {
         let (started, metrics) = (Instant::now(), &self.context.metrics);
         let side =
-            Box::pin(wake::finish(&self.context, start.ownership.clone(), start.writer.clone(), placement))
+            Box::pin(wake::finish(&self.context, start.ownership.clone(), start.writer.clone(), &placement))
                 .await;
         self.waking.fetch_sub(1, Relaxed);
         let database = match side {
@@ -203,6 +204,8 @@ impl Host {
                 return;
             }
         };
+        database.note_naming(&placement);
+        drop(placement);
         {
             // Under one lock, so that no request finds it before a revocation that came meanwhile.
             let mut slots = self.slots.write();
@@ -276,7 +279,7 @@ impl Host {
     }
 
     pub async fn quota_set(self: &Arc<Self>, database: DatabaseId) {
-        if let Ok(database) = self.find(&Target { database, replica: false, placement: None }).await {
+        if let Ok(database) = self.find(&Target::awake(database, false)).await {
             database.primary().inspect(|primary| primary.expect_quota());
         }
     }
@@ -314,7 +317,8 @@ impl Host {
             } else if let Some(page_server) = row.page_server.clone() {
                 // Clients may come before it leaves again, and its team may have a quota.
                 let storage_room = row.team.as_ref().map(|_| 0);
-                let placement = Placement { row, compute: node.info.name.clone(), page_server, storage_room };
+                let (compute, naming) = (node.info.name.clone(), Default::default());
+                let placement = Placement { row, compute, page_server, storage_room, naming };
                 host.recover(placement).await.ok();
             }
         });

@@ -83,11 +83,11 @@ pub async fn finish(
     context: &Arc<Context>,
     ownership: Arc<Ownership>,
     writer: Option<Writer>,
-    placement: Box<Placement>,
+    placement: &Placement,
 ) -> Result<Side, ComputeError> {
     match writer {
-        Some(writer) => primary(context, ownership, writer, &placement).await.map(Side::Primary),
-        None => replica(context, ownership, *placement).await.map(Side::Replica),
+        Some(writer) => primary(context, ownership, writer, placement).await.map(Side::Primary),
+        None => replica(context, ownership, placement.clone()).await.map(Side::Replica),
     }
 }
 

@@ -160,7 +160,7 @@ impl Leader {
         for (process, replica) in primary.chain(row.replicas.iter().map(|replica| (&replica.process, true))) {
             if self.is(process, Standing::Leaving) || entry.is_trashed() && !self.is(process, Standing::Gone)
             {
-                let target = Target { database: row.id, replica, placement: None };
+                let target = Target::awake(row.id, replica);
                 self.call(&process.node, CALL_TIME, Suspend(target)).await??;
             }
         }

@@ -12,6 +12,7 @@ mod fleet;
 mod health;
 mod late_reads;
 mod notify;
+mod recent;
 mod set_aside;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -27,6 +28,9 @@ use tidewell_catalog_state::leader::{Chore, Liveness, Placer, Want, lost_by, sti
 use tidewell_catalog_state::{Entry, Op, Outcome, read};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::{Answer, CatalogError, Change, Command, Placement};
+use tidewell_wire::fleet::Role;
+use tidewell_wire::names::Naming;
+use tidewell_wire::row::Row;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -55,6 +59,7 @@ pub struct Leader {
 struct Desk {
     fleet: Liveness,
     placer: Placer,
+    recent: recent::Recent,
     running: HashSet<(DatabaseId, Chore)>,
     /// The rows that are short of copies, and the nodes that lost them.
     short: HashMap<DatabaseId, Vec<NodeName>>,
@@ -115,6 +120,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
         let mut desk = Desk {
             fleet: Liveness::new(era, read::nodes(table)),
             placer: Placer::new(read::duty_counts(table)),
+            recent: recent::Recent::new(tokio::time::Instant::now()),
             running: HashSet::new(),
             short: HashMap::new(),
             to_scan: BTreeSet::new(),
@@ -227,7 +233,25 @@ impl Leader {
         let compute = placer.compute(fleet, &entry, want, gateway).ok_or_else(|| none("compute"))?;
         let page_server = entry.row.page_server.clone().or_else(|| placer.page_server(fleet, &entry));
         let page_server = page_server.ok_or_else(|| none("page server"))?;
-        Ok(Placement { row: entry.row, compute, page_server, storage_room })
+        let naming = self.naming(desk, entry.row.id);
+        Ok(Placement { row: entry.row, compute, page_server, storage_room, naming })
+    }
+
+    pub fn resolve(&self, name: &str) -> Option<(Row, Naming)> {
+        let desk = self.desk.lock();
+        let row = self.member.state.read(|table| read::lookup(table, name))?.row;
+        let naming = self.naming(&desk, row.id);
+        Some((row, naming))
+    }
+
+    fn naming(&self, desk: &Desk, id: DatabaseId) -> Naming {
+        let at = self.member.state.read(|table| read::named_at(table, id));
+        desk.recent.naming(id, at, Timestamp::now(), tokio::time::Instant::now())
+    }
+
+    pub fn ousted(&self, id: DatabaseId) -> Vec<(NodeName, Duration)> {
+        let computes = self.nodes(Role::Compute).into_iter().filter(|node| !node.is_removed());
+        self.desk.lock().recent.ousted(id, computes.map(|node| node.info.name), tokio::time::Instant::now())
     }
 }
 
@@ -241,6 +265,7 @@ impl Watcher for Leader {
             for change in &outcome.rows {
                 self.member.metrics.backup_behind.inc();
                 desk.placer.row_changed(change);
+                desk.recent.note(change, tokio::time::Instant::now());
                 if let Some(after) = &change.after {
                     self.announce(desk, change.before.as_ref().map(|before| &before.row), &after.row);
                     self.review(desk, after);

@@ -20,7 +20,7 @@ impl Leader {
         let replicas = row.replicas.iter().map(|replica| (&replica.process, true));
         for (process, replica) in primary.chain(replicas).filter(|_| is_set_aside) {
             let (leader, node) = (self.clone(), process.node.clone());
-            let suspend = Suspend(Target { database: row.id, replica, placement: None });
+            let suspend = Suspend(Target::awake(row.id, replica));
             self.spawn(async move { _ = leader.call(&node, CALL_TIME, suspend).await });
         }
     }

@@ -84,7 +84,7 @@ pub async fn inspect(host: Arc<Host>, target: Target) -> Result<Inspection, Comp
 }
 
 pub async fn vouch(host: Arc<Host>, database: DatabaseId) -> Result<(Position, Row), ComputeError> {
-    let database = host.find(&Target { database, replica: false, placement: None }).await?;
+    let database = host.find(&Target::awake(database, false)).await?;
     Ok((confirmed_tip(&database).await?.position, Row::clone(&database.claim().row())))
 }
 

@@ -19,7 +19,6 @@ use super::extract::{Caller, Query, Time, page_length, read_body, rfc3339};
 use crate::auth::{Grant, bearer};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::routing::Meant;
 
 const TEXT_BYTES_MAX: usize = 256;
 
@@ -29,7 +28,6 @@ fn start_of(text: &str) -> String {
 
 /// Records each call that changes something, and each export.
 pub async fn record(State(gateway): Shared, mut request: Request, next: Next) -> Result<Response> {
-    request.extensions_mut().insert(Meant::now());
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let segments: Vec<_> = uri.path().split('/').skip(3).collect();
     let is_file = matches!(segments[..], ["databases", _, "file"]);

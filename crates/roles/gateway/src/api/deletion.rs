@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
+use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
 use tidewell_wire::trash::{ListTrash, ReadTrashed, Trashed};
@@ -65,26 +66,39 @@ impl Gateway {
             applied.verdict?;
         }
         self.routes.forget_database(&row.name);
-        self.announce(&row, applied.row).await;
-        Ok(())
+        self.announce(&row, applied.row.clone()).await;
+        self.silence(row.id, applied.row).await
     }
 
     async fn trash(&self, row: Row) -> Result<()> {
         let (id, name) = (row.id, row.name);
-        let mut row = self.command(&Command::Trash { database: id, version: row.version }).await?;
-        let backoff = Backoff::new(self.hold_time());
-        // The catalog's leader has its computes stopped, and it can't wake again. If its time in the trash ends
-        // meanwhile, it keeps its compute until its log is sealed.
-        while row.as_ref().is_some_and(|row| !row.deleted && computes_of(row).next().is_some()) {
-            let unknown =
-                || Failure::outcome_unknown("the database will be deleted once its compute has stopped");
-            if !backoff.pause().await {
-                return Err(unknown());
-            }
-            row = self.node.catalog.row(id).await.map_err(|_| unknown())?;
-        }
+        let row = self.command(&Command::Trash { database: id, version: row.version }).await?;
+        let unknown =
+            |_| Failure::outcome_unknown("the database will be deleted once its compute has stopped");
+        let row = self.until_stopped(row).await.map_err(unknown)?;
         self.routes.forget_database(&name);
-        Ok(())
+        self.silence(id, row).await
+    }
+
+    /// Waits until a row in the trash names no compute. The catalog's leader has them stopped, and it can't wake again.
+    /// If its time in the trash ends meanwhile, it keeps its compute until its log is sealed.
+    async fn until_stopped(&self, mut row: Option<Row>) -> Result<Option<Row>> {
+        let backoff = Backoff::new(self.hold_time());
+        while let Some(awake) = row.as_ref().filter(|row| !row.deleted && computes_of(row).next().is_some()) {
+            if !backoff.pause().await {
+                return Err(Failure::unavailable("the deleted database's compute has yet to stop"));
+            }
+            row = self.node.catalog.row(awake.id).await?;
+        }
+        Ok(row)
+    }
+
+    /// Returns once no compute answers reads of a database that has been deleted.
+    async fn silence(&self, id: DatabaseId, row: Option<Row>) -> Result<()> {
+        let told = self.tell_readers(row.unwrap_or_else(|| Row::tombstone(id, Timestamp::now()))).await;
+        told.map_err(|_| {
+            Failure::outcome_unknown("the database is deleted, but a replica may not have heard")
+        })
     }
 
     async fn trashed(&self, grant: &Grant, id: &str) -> Result<Trashed> {
@@ -174,6 +188,13 @@ pub async fn undelete(
     let Trashed { row, at, .. } = gateway.trashed(&grant, &id).await?;
     let name = name.unwrap_or_else(|| row.name.clone());
     check_name(&name)?;
+    if name != row.name {
+        // A compute serves a database under one name, for as long as it has it.
+        gateway
+            .silence(row.id, gateway.until_stopped(Some(row.clone())).await?)
+            .await
+            .map_err(|_| Failure::unavailable("the deleted database's replicas may not have stopped"))?;
+    }
     // A rebuild that lacked this would erase the database later, with whatever had been committed since.
     let command = Command::Undelete { database: row.id, trashed_at: at, name };
     let row = gateway.durably(gateway.command(&command)).await?.unwrap_or(row);

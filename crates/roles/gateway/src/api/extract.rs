@@ -75,7 +75,7 @@ impl<S: Sync + Send> FromRequestParts<S> for Name {
     }
 }
 
-/// It must be taken before anything that can wait, so the audit log leaves it in the request.
+/// It must be taken before anything that can wait, so the server leaves it in the request.
 impl<S: Sync + Send> FromRequestParts<S> for Meant {
     type Rejection = Failure;
 

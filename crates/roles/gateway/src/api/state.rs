@@ -1,5 +1,6 @@
 //! A database's present state: its row, and what its compute knows beyond that. Nothing here wakes it.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -7,6 +8,7 @@ use serde::Serialize;
 use tidewell_core::NodeName;
 use tidewell_wire::catalog::{Command, RowsChanged};
 use tidewell_wire::compute::{Inspect, Inspection, Target};
+use tidewell_wire::names::{READ_LEASE, ReadOusted};
 use tidewell_wire::row::{Row, Usage};
 use tokio::time::{timeout, timeout_at};
 use utoipa::ToSchema;
@@ -80,7 +82,7 @@ impl Gateway {
 
     /// Asks a compute once, and doesn't wait for a hand-over.
     async fn ask(&self, row: &Row, compute: &NodeName, replica: bool) -> Option<Inspection> {
-        let inspect = Inspect(Target { database: row.id, replica, placement: None });
+        let inspect = Inspect(Target::awake(row.id, replica));
         timeout(ASKING_TIME, self.peers.call(compute, &inspect)).await.ok()?.ok()?.ok()
     }
 
@@ -116,7 +118,7 @@ impl Gateway {
     async fn inspect(&self, mut row: Row, patience: Duration) -> Result<Present> {
         let backoff = Backoff::new(patience);
         while let Some(owner) = &row.owner {
-            let inspect = Inspect(Target { database: row.id, replica: false, placement: None });
+            let inspect = Inspect(Target::awake(row.id, false));
             let reply = timeout_at(backoff.deadline, self.peers.call(&owner.process.node, &inspect)).await;
             if let Ok(Ok(Ok(inspection))) = reply {
                 return Ok(Present { activity: Activity::Active, inspection, confirmed: true, row });
@@ -129,8 +131,8 @@ impl Gateway {
         Ok(row.into())
     }
 
-    /// Returns once no primary can serve under an older row than this.
-    pub(super) async fn tell_primary(&self, mut row: Row) -> Result<()> {
+    /// Returns once no primary can begin a request under an older row than this, with the newest that it saw.
+    pub(super) async fn tell_primary(&self, mut row: Row) -> Result<Row> {
         let backoff = Backoff::new(self.hold_time());
         while let Some(owner) = &row.owner {
             // Until a take-over has ended, the compute that it replaces may still be serving.
@@ -148,6 +150,26 @@ impl Gateway {
             }
             row = self.reread(&row).await?;
         }
+        Ok(row)
+    }
+
+    /// Returns once every replica, and every compute that has lost the database unawares, has heard of this row or has
+    /// run out of its lease. Its primary, if it has one, must have heard already.
+    pub(super) async fn tell_readers(&self, row: Row) -> Result<()> {
+        let mut leases = HashMap::new();
+        let replicas = row.replicas.iter().map(|replica| (replica.process.node.clone(), READ_LEASE));
+        for (node, left) in self.node.catalog.call(&ReadOusted(row.id)).await?.into_iter().chain(replicas) {
+            leases.entry(node).and_modify(|known| *known = left.max(*known)).or_insert(left);
+        }
+        let news = &RowsChanged(vec![row]);
+        let tell = async |node: NodeName, left: Duration| {
+            // The margin is for clocks that run at different rates.
+            let backoff = Backoff::new(left + READ_LEASE / 50);
+            let told =
+                async { while self.peers.call(&node, news).await.is_err() && backoff.pause().await {} };
+            timeout_at(backoff.deadline, told).await.ok();
+        };
+        join_all(leases.into_iter().map(|(node, left)| tell(node, left))).await;
         Ok(())
     }
 

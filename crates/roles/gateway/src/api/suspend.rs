@@ -66,7 +66,7 @@ impl Gateway {
         let backoff = Backoff::new(self.hold_time());
         while computes_of(&row).next().is_some() {
             let calls = computes_of(&row).map(|(compute, replica)| {
-                let suspend = Halt(Target { database: row.id, replica, placement: None });
+                let suspend = Halt(Target::awake(row.id, replica));
                 async move { matches!(self.peers.call(compute, &suspend).await, Ok(Ok(()))) }
             });
             let replies = timeout_at(backoff.deadline, join_all(calls)).await;

@@ -7,7 +7,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
-use tidewell_wire::catalog::{Command, List, Refusal};
+use tidewell_wire::catalog::{Command, ReadRows, Refusal};
+use tidewell_wire::names::ListOwned;
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{self, ListTeams, QuotaSet, ReadTeam, ReadTotals, Team};
 use tokio::time::timeout;
@@ -125,19 +126,18 @@ impl Gateway {
         })
     }
 
-    /// Calls `visit` for each of a team's databases. One that fails doesn't spare the others.
+    /// Calls `visit` for each of a team's databases, those in its trash too. One that fails doesn't spare the others.
     pub(super) async fn for_each_database<F: Future<Output = Result<()>>>(
         &self,
         team: &str,
         visit: impl Fn(Row) -> F,
     ) -> Result<()> {
-        let mut list =
-            List { team: Some(team.into()), prefix: String::new(), after: None, limit: PAGE_LENGTH_MAX };
+        // Not page by page, where one that is deleted or undeleted meanwhile could be missed.
+        let ids = self.node.catalog.call(&ListOwned(team.into())).await?;
         let mut outcome = Ok(());
-        loop {
-            let rows = self.node.catalog.call(&list).await?;
-            let Some(last) = rows.last() else { return outcome };
-            list.after = Some(last.name.clone());
+        for ids in ids.chunks(PAGE_LENGTH_MAX as usize) {
+            let rows = self.node.catalog.call(&ReadRows(ids.to_vec())).await?;
+            let rows: Vec<_> = rows.into_iter().flatten().filter(|row| !row.deleted).collect();
             let mut visits = futures::stream::iter(rows).map(&visit).buffer_unordered(VISITS_AT_ONCE);
             while let Some(visited) = visits.next().await {
                 // It may have been deleted meanwhile.
@@ -146,6 +146,7 @@ impl Gateway {
                 }
             }
         }
+        outcome
     }
 
     /// A primary whose team had no quota would grow unasked until its next look. One that isn't reached still does.

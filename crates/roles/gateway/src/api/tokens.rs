@@ -68,7 +68,7 @@ pub async fn issue(
 
 /// Revoke all of a database's tokens
 ///
-/// It holds on the primary when the call returns, and within 10 seconds on a replica that is cut off.
+/// It holds everywhere when the call returns, which takes up to 10 seconds if a compute is cut off.
 #[utoipa::path(delete, path = "/api/v1/databases/{name}/tokens", params(("name" = String, Path)),
     responses((status = 204)))]
 pub async fn revoke(State(gateway): Shared, Database { row, .. }: Database) -> Result<StatusCode> {
@@ -129,8 +129,8 @@ impl Gateway {
             return Err(applied.verdict.err().unwrap_or(Refusal::Superseded).into());
         };
         self.routes.forget_database(&row.name);
-        self.announce(&row, Some(after.clone())).await;
-        // A replica that wasn't reached goes by its lease. A primary has none, since commits must not need the catalog.
-        self.tell_primary(after).await.map_err(|_| unfinished("the database's compute may not have heard"))
+        // A primary has no lease to outwait, since commits must not need the catalog.
+        let told = async { self.tell_readers(self.tell_primary(after).await?).await };
+        told.await.map_err(|_| unfinished("the database's computes may not have heard"))
     }
 }

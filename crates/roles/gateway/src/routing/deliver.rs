@@ -161,7 +161,7 @@ impl Gateway {
         self.node.network.executor().note_request(route.tenancy.database.0 as u64);
         let seat = route.seat();
         let compute = self.holder(to, errand).unwrap_or(seat.compute());
-        let target = Target { database: route.tenancy.database, replica: to.replica, placement: None };
+        let target = route.target(to);
         let mut attempt = self.attempt(compute, errand, errand.call(target, false)).await;
         if attempt.is_err() && Box::pin(self.is_superseded(to, errand, route, &attempt)).await {
             attempt = Err(Miss::Moved);
@@ -181,7 +181,7 @@ impl Gateway {
     ) -> Attempt<E::Answer> {
         let (placement, route) = flight.found();
         if let Some(holder) = self.holder(to, errand).filter(|holder| **holder != placement.compute) {
-            let target = Target { database: route.tenancy.database, replica: to.replica, placement: None };
+            let target = route.target(to);
             match self.attempt(holder, errand, errand.call(target, resent)).await {
                 Err(Miss::Moved | Miss::Unsent(_)) => {}
                 attempt if self.is_superseded(to, errand, route, &attempt).await => {
@@ -254,11 +254,11 @@ impl Gateway {
     fn spread(self: &Arc<Self>, to: Destination, busy: Arc<Route>) {
         let (gateway, name) = (self.clone(), to.name.to_owned());
         tokio::spawn(async move {
-            let spread = Spread(name.clone());
+            let (spread, asked) = (Spread(name.clone()), std::time::Instant::now());
             let Ok(Some(placement)) = gateway.node.catalog.call(&spread).await else { return };
-            let route = gateway.routes.route(&placement, true);
+            let route = gateway.routes.route(&placement, true, asked);
             let (compute, database) = (placement.compute.clone(), placement.row.id);
-            let target = Target { database, replica: true, placement: Some(Box::new(placement)) };
+            let target = Target::placed(placement, true);
             if route.breadth() <= busy.breadth() {
                 return;
             }

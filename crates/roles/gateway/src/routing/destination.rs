@@ -1,8 +1,9 @@
 //! Which database a request means, since a name can pass from one to another while the request is held up.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tidewell_core::{DatabaseId, Timestamp};
+use tidewell_wire::names::Naming;
 
 use crate::auth::{Grant, Tenancy};
 use crate::failure::{Failure, Result};
@@ -22,7 +23,7 @@ pub struct Destination<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Meant {
     Exactly(DatabaseId),
-    /// Not one whose creation began after the request arrived. That is an instant and not a time, since a gateway that has
+    /// Not one that got the name after the request arrived. That is an instant and not a time, since a gateway that has
     /// just started may learn the cluster's time while it holds the request.
     AsOf(Instant),
 }
@@ -31,59 +32,84 @@ impl Meant {
     pub fn now() -> Self {
         Self::AsOf(Instant::now())
     }
+}
 
-    fn admits(self, database: DatabaseId) -> bool {
-        match self {
-            Self::Exactly(id) => id == database,
-            Self::AsOf(arrived) => !began_within(database, arrived.elapsed(), Timestamp::now),
+/// When a database got its name, as closely as this gateway knows.
+#[derive(Clone, Copy, Debug)]
+pub struct Tenure {
+    pub at: Timestamp,
+    earliest: Option<Instant>,
+    latest: Option<Instant>,
+}
+
+impl Tenure {
+    /// From an answer that has just come, to a question sent at `asked`.
+    pub fn new(Naming { at, age_min, is_exact }: Naming, asked: Instant) -> Self {
+        let earliest = asked.checked_sub(age_min).filter(|_| is_exact);
+        Self { at, earliest, latest: Instant::now().checked_sub(age_min) }
+    }
+
+    /// Whether it began after a request `arrived`, or `None` if it seems so. The cluster's clock can be set back,
+    /// so it only raises that doubt, where the catalog's leader is too new or its answer too slow to tell.
+    fn began_after(&self, arrived: Instant, now: impl FnOnce() -> Timestamp) -> Option<bool> {
+        if self.latest.is_none_or(|latest| latest <= arrived) {
+            Some(false)
+        } else if self.earliest.is_some_and(|earliest| earliest > arrived) {
+            Some(true)
+        } else {
+            // A time that is still to come is no time at all: the id is an old, random one, or a clock was wrong.
+            let age = (now().0 + CLOCK_MARGIN_MS).checked_sub(self.at.0);
+            let held_ms = arrived.elapsed().as_millis() as u64;
+            (!age.is_some_and(|age| (1..held_ms).contains(&age))).then_some(false)
         }
     }
 }
 
-/// A time that is still to come is no time at all: the id is an old, random one, or a clock was wrong.
-fn began_within(database: DatabaseId, held: Duration, now: impl FnOnce() -> Timestamp) -> bool {
-    let held_ms = held.as_millis() as u64;
-    held_ms > 0
-        && (now().0 + CLOCK_MARGIN_MS)
-            .checked_sub(database.time().0)
-            .is_some_and(|age| (1..held_ms).contains(&age))
-}
-
 impl Destination<'_> {
     /// Whether the request may go to the database that now has its name.
-    pub fn check(&self, tenancy: &Tenancy) -> Result<()> {
-        self.grant.check(self.name, tenancy)?;
-        if self.meant.admits(tenancy.database) {
-            return Ok(());
-        }
+    pub fn check(&self, tenancy: &Tenancy, tenure: &Tenure) -> Result<()> {
         let name = self.name;
-        // Where clocks disagree, the cluster's time may have gone back to when this very database was made.
-        let clocks_disagree = Timestamp::now().0.abs_diff(Timestamp::on_this_machine().0) > CLOCK_MARGIN_MS;
-        if clocks_disagree && matches!(self.meant, Meant::AsOf(_)) {
-            return Err(Failure::unavailable(format_args!(
+        self.grant.check(name, tenancy)?;
+        let is_another = match self.meant {
+            Meant::Exactly(id) => Some(id != tenancy.database),
+            Meant::AsOf(arrived) => tenure.began_after(arrived, Timestamp::now),
+        };
+        match is_another {
+            Some(false) => Ok(()),
+            Some(true) => Err(Failure::not_found(format_args!(
+                "the database that this request meant is gone, and another is now named `{name}`"
+            ))),
+            None => Err(Failure::unavailable(format_args!(
                 "`{name}` may have become another database while this request was held"
-            )));
+            ))),
         }
-        Err(Failure::not_found(format_args!(
-            "the database that this request meant is gone, and another is now named `{name}`"
-        )))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
+    /// For a request that has been held for 4 s, when the cluster's clock reads 9 s.
+    fn began_after(at_ms: u64, age_s: u64, is_exact: bool) -> Option<bool> {
+        let now = Instant::now();
+        let naming = Naming { at: Timestamp(at_ms), age_min: Duration::from_secs(age_s), is_exact };
+        Tenure::new(naming, now).began_after(now - Duration::from_secs(4), || Timestamp(9000))
+    }
+
     #[test]
-    fn only_a_database_begun_while_a_request_was_held_is_refused() {
-        let admits = |begun, now| {
-            let held = Duration::from_millis(now - 5000);
-            !began_within(DatabaseId::drawn_at(Timestamp(begun)), held, || Timestamp(now))
-        };
-        assert_eq!(
-            [0, 5050, 5200, 9050, 60_000].map(|begun| admits(begun, 9000)),
-            [true, true, false, false, true]
-        );
-        assert!((4000..6000).all(|begun| admits(begun, 5000)), "a request that wasn't held goes by no clock");
+    fn the_leaders_timing_decides_whatever_the_clock_says() {
+        for at_ms in [0, 7000, 60_000] {
+            assert_eq!(began_after(at_ms, 2, true), Some(true));
+            assert_eq!([true, false].map(|is_exact| began_after(at_ms, 30, is_exact)), [Some(false); 2]);
+        }
+    }
+
+    #[test]
+    fn the_clock_alone_never_says_that_a_database_is_gone() {
+        let verdicts = [0, 7000, 9050, 60_000].map(|at_ms| began_after(at_ms, 1, false));
+        assert_eq!(verdicts, [Some(false), None, None, Some(false)]);
     }
 }

@@ -1,6 +1,6 @@
 //! Where databases are: a bounded cache in front of the catalog, and one lookup for all who ask at once.
 //!
-//! A cached route is only a guess. The compute checks it, by database id, and a wrong one costs a round trip.
+//! A cached route is only a guess. The compute checks it, by id and by name, and a wrong one costs a round trip.
 //! Requests that miss the cache share a *flight*, which lasts until the compute's first answer. So a burst of
 //! requests for an idle database takes one place in the wake queue, and all go to the same compute.
 
@@ -9,16 +9,20 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tidewell_core::NodeName;
 use tidewell_node::Node;
-use tidewell_wire::catalog::{self, Lookup, Placement};
+use tidewell_wire::catalog::{self, Answer, CatalogError, Placement};
+use tidewell_wire::compute::Target;
+use tidewell_wire::names::Resolve;
 use tidewell_wire::row::Row;
 use tokio::sync::OnceCell;
 
 use super::Destination;
 use super::admission::{Turn, WakeQueue, pace};
+use super::destination::Tenure;
 use super::peeks::Peeks;
 use crate::Options;
 use crate::auth::Tenancy;
@@ -34,8 +38,13 @@ const BUSY_REQUESTS: u32 = 8;
 const SLOW_ROUTE_LASTS: Duration = Duration::from_millis(250);
 const SPREAD_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Whether it is a replica, and the database's name.
-type Key = (bool, String);
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Key {
+    name: String,
+    replica: bool,
+    /// Only requests that the catalog has let in may join it.
+    is_vetted: bool,
+}
 
 pub struct Routes {
     node: Arc<Node>,
@@ -49,6 +58,7 @@ pub struct Routes {
 
 pub struct Route {
     pub tenancy: Tenancy,
+    tenure: Tenure,
     /// The primary, or each replica, with the number of requests that it has in hand.
     computes: Vec<(NodeName, AtomicU32)>,
     found: Instant,
@@ -62,7 +72,8 @@ pub struct Flight {
     routes: Arc<Routes>,
     key: Key,
     started: Instant,
-    found: OnceCell<(Placement, Arc<Route>)>,
+    /// `None` if the request that asked was turned away.
+    found: OnceCell<Option<(Placement, Arc<Route>)>>,
     /// Held while it wakes a database.
     turn: Mutex<Option<Turn>>,
     /// It has had a turn, and no answer yet.
@@ -90,7 +101,7 @@ impl Routes {
 
     /// A route that refuses the grant may be an earlier database's, so only the catalog's word refuses a request.
     pub fn cached(&self, to: Destination) -> Option<Arc<Route>> {
-        let route = self.cache(to.replica).get(to.name).filter(|route| to.check(&route.tenancy).is_ok())?;
+        let route = self.cache(to.replica).get(to.name).filter(|route| route.admits(to))?;
         let is_slow = self.node.view().has_slow_link_to(&route.computes[0].0);
         (!is_slow || route.found.elapsed() < SLOW_ROUTE_LASTS).then_some(route)
     }
@@ -111,16 +122,33 @@ impl Routes {
     /// Asks the catalog, and waits in the queue if the database is idle.
     ///
     /// Only a success is shared: a "not found" from a lookup that began before this request could be out of date.
-    /// If the request that is asking is dropped, the next in line takes over.
+    /// If the request that is asking is dropped, the next in line takes over. If it is turned away, each of the others
+    /// asks about itself, so that none waits in a line of refusals.
     pub async fn find(self: &Arc<Self>, to: Destination<'_>) -> Result<Arc<Flight>> {
+        let mut is_vetted = false;
         loop {
-            let flight = self.flight((to.replica, to.name.to_owned()));
-            let (_, route) = flight.found.get_or_try_init(|| self.place(to, &flight)).await?;
-            if to.check(&route.tenancy).is_ok() {
+            let flight = self.flight(Key { name: to.name.to_owned(), replica: to.replica, is_vetted });
+            let mut refusal = None;
+            let place = async || match self.place(to, &flight).await {
+                Err(failure)
+                    if matches!(failure.status, StatusCode::UNAUTHORIZED | StatusCode::NOT_FOUND) =>
+                {
+                    refusal = Some(failure);
+                    flight.land();
+                    Ok(None)
+                }
+                placed => placed.map(Some),
+            };
+            if flight.found.get_or_try_init(place).await?.as_ref().is_some_and(|(_, route)| route.admits(to))
+            {
                 return Ok(flight);
             }
+            refusal.map_or(Ok(()), Err)?;
+            // Held weakly, so that a request which is about to be refused keeps no turn.
+            let flight = Arc::downgrade(&{ flight });
             self.row(to).await?;
-            flight.land();
+            flight.upgrade().inspect(|flight| flight.land());
+            is_vetted = true;
         }
     }
 
@@ -147,7 +175,7 @@ impl Routes {
         if turn.is_none() {
             // A database that is already awake must not wait behind a storm.
             let guess = self.peeks.row(to.name).await?;
-            let row = match guess.filter(|row| to.check(&row.into()).is_ok()) {
+            let row = match guess.filter(|row| to.grant.check(to.name, &row.into()).is_ok()) {
                 Some(row) => row,
                 None => self.row(to).await?,
             };
@@ -155,35 +183,48 @@ impl Routes {
                 turn = Some(self.queue.enter(row.team).await?);
             }
         }
-        let placement = self.ask(to).await?;
-        if to.check(&(&placement.row).into()).is_err() {
+        let (placement, route) = match self.ask(to).await {
+            Ok(placed) => placed.ok_or_else(|| Failure::no_database(to.name))?,
+            Err(error @ (CatalogError::NotLeader { .. } | CatalogError::Overloaded)) => {
+                return Err(error.into());
+            }
+            // It tells of the database or its team, so only a request that may reach them hears it.
+            Err(refusal) => return self.row(to).await.and(Err(refusal.into())),
+        };
+        if !route.admits(to) {
             // A leader that has just been replaced may have answered, so only a confirmed read refuses.
             self.row(to).await?;
             return Err(Failure::unavailable("the catalog's leader is changing"));
         }
         *flight.turn.lock() =
             turn.filter(|_| is_idle(&placement.row)).map(|turn| turn.assigned_to(&placement.row.team));
-        let route = self.route(&placement, to.replica);
         Ok((placement, route))
     }
 
     /// Where the catalog would have it run. The grant isn't checked.
-    pub(super) async fn ask(&self, to: Destination<'_>) -> Result<Placement> {
+    pub(super) async fn ask(&self, to: Destination<'_>) -> Answer<Option<(Placement, Arc<Route>)>> {
         self.metrics.lookups.inc();
         let gateway = Some(self.node.info.name.clone());
         let route = catalog::Route { name: to.name.to_owned(), replica: to.replica, gateway };
-        self.node.catalog.call(&route).await?.ok_or_else(|| Failure::no_database(to.name))
+        let asked = Instant::now();
+        let placement = self.node.catalog.call(&route).await?;
+        Ok(placement.map(|placement| {
+            let route = self.route(&placement, to.replica, asked);
+            (placement, route)
+        }))
     }
 
     /// Reads the row, if the grant opens it.
     pub async fn row(&self, to: Destination<'_>) -> Result<Row> {
-        let row = self.node.catalog.call(&Lookup(to.name.to_owned())).await?;
-        let row = row.ok_or_else(|| Failure::no_database(to.name))?;
-        to.check(&(&row).into())?;
+        let asked = Instant::now();
+        let found = self.node.catalog.call(&Resolve(to.name.to_owned())).await?;
+        let (row, naming) = found.ok_or_else(|| Failure::no_database(to.name))?;
+        to.check(&(&row).into(), &Tenure::new(naming, asked))?;
         Ok(row)
     }
 
-    pub fn route(&self, placement: &Placement, replica: bool) -> Arc<Route> {
+    /// For a placement that has just come, and was `asked` for then.
+    pub fn route(&self, placement: &Placement, replica: bool, asked: Instant) -> Arc<Route> {
         let fleet = self.node.fleet();
         let others = placement.row.replicas.iter().map(|replica| &replica.process.node).filter(|node| {
             replica && **node != placement.compute && fleet.nodes.get(*node).is_some_and(|it| it.takes_work())
@@ -192,6 +233,7 @@ impl Routes {
         let tenancy = (&placement.row).into();
         Arc::new(Route {
             tenancy,
+            tenure: Tenure::new(placement.naming, asked),
             computes: computes.collect(),
             found: Instant::now(),
             spread: Mutex::new(Instant::now()),
@@ -200,6 +242,16 @@ impl Routes {
 }
 
 impl Route {
+    fn admits(&self, to: Destination) -> bool {
+        to.check(&self.tenancy, &self.tenure).is_ok()
+    }
+
+    /// For a compute that is thought to hold the database.
+    pub fn target(&self, to: Destination) -> Target {
+        let name = Some((to.name.to_owned(), self.tenure.at));
+        Target { name, ..Target::awake(self.tenancy.database, to.replica) }
+    }
+
     /// The first compute that isn't busy, so that the later replicas go back to sleep when the load falls.
     pub fn seat(&self) -> Seat<'_> {
         let load = |compute: &&(NodeName, AtomicU32)| compute.1.load(Relaxed).max(BUSY_REQUESTS - 1);
@@ -240,7 +292,10 @@ impl Drop for Seat<'_> {
 
 impl Flight {
     pub fn found(&self) -> &(Placement, Arc<Route>) {
-        self.found.get().expect("a flight is handed out once it has found its compute")
+        self.found
+            .get()
+            .and_then(Option::as_ref)
+            .expect("a flight is handed out once it has found its compute")
     }
 
     /// Records a wake's first answer, less the time that the tenant's SQL took.

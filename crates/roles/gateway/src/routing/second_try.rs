@@ -33,12 +33,11 @@ impl Gateway {
         resent: bool,
     ) -> (Attempt<E::Answer>, Option<Arc<Route>>) {
         let attempt = async |placement: &Placement| {
-            let (database, boxed) = (placement.row.id, Some(Box::new(placement.clone())));
-            let target = Target { database, replica: to.replica, placement: boxed };
+            let target = Target::placed(placement.clone(), to.replica);
             self.attempt(&placement.compute, errand, errand.call(target, resent)).await
         };
         let mut first = pin!(attempt(placement));
-        let other = tokio::select! {
+        let (other, route) = tokio::select! {
             biased;
             outcome = &mut first => return (outcome, None),
             other = self.elsewhere(to, placement), if !to.replica && placement.row.owner.is_none() => other,
@@ -49,21 +48,29 @@ impl Gateway {
             Either::Right((sooner, later)) => settle(sooner, later).await,
         };
         let has_moved = outcome.as_ref().is_ok_and(|(_, compute)| *compute == other.compute);
-        (outcome, has_moved.then(|| self.routes.route(&other, false)))
+        (outcome, has_moved.then_some(route))
     }
 
     /// Waits until the compute is silent, and the catalog would now have another wake the database from the same term.
-    async fn elsewhere(&self, to: Destination<'_>, first: &Placement) -> Placement {
+    async fn elsewhere(&self, to: Destination<'_>, first: &Placement) -> (Placement, Arc<Route>) {
         sleep(FIRST_LOOK_AFTER).await;
         let mut gap = LOOK_EVERY;
         loop {
             if self.peers.is_silent(&first.compute) || !self.peers.is_alive(&first.compute) {
                 match Box::pin(self.routes.ask(to)).await {
-                    Ok(other) if (other.row.id, other.row.term) != (first.row.id, first.row.term) => {
+                    Ok(Some((other, _)))
+                        if (other.row.id, other.row.term) != (first.row.id, first.row.term) =>
+                    {
                         // It has woken, and only a take-over can move it.
                         return std::future::pending().await;
                     }
-                    Ok(other) if other.compute != first.compute && other.row.owner.is_none() => return other,
+                    Ok(Some((other, route)))
+                        if other.compute != first.compute
+                            && other.row.owner.is_none()
+                            && other.naming.at == first.naming.at =>
+                    {
+                        return (other, route);
+                    }
                     _ => gap = ASK_GAP_MAX.min(2 * gap),
                 }
             }

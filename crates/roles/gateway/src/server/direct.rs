@@ -5,6 +5,7 @@
 //! request, or one that arrives slowly, hyper takes the connection over for good, with what has been read of it.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::future::{pending, poll_fn};
 use std::io::Write;
 use std::mem::{self, MaybeUninit};
@@ -25,6 +26,7 @@ use super::plain::{self, Plain, Sorted};
 use super::{IDLE_TIME_MAX, Place};
 use crate::body::SMALL_BYTES;
 use crate::gateway::Gateway;
+use crate::routing::Meant;
 use crate::sql;
 
 const READ_BYTES: usize = 16 << 10;
@@ -38,12 +40,18 @@ pub struct Direct<'a, S> {
     place: &'a Place,
     socket: &'a mut S,
     received: Vec<u8>,
+    /// When each stretch of `received` came, and where it ends.
+    reads: VecDeque<(Instant, usize)>,
 }
 
 impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
-    /// Gives the start of the first request that isn't plain.
-    pub async fn serve(gateway: &'a Arc<Gateway>, place: &'a Place, socket: &'a mut S) -> Option<Vec<u8>> {
-        let mut this = Self { gateway, place, socket, received: Vec::new() };
+    /// Gives the start of the first request that isn't plain, and what that means by a name.
+    pub async fn serve(
+        gateway: &'a Arc<Gateway>,
+        place: &'a Place,
+        socket: &'a mut S,
+    ) -> Option<(Vec<u8>, Meant)> {
+        let mut this = Self { gateway, place, socket, received: Vec::new(), reads: VecDeque::new() };
         // A token of its own, since each look at one takes its lock.
         let stopping = gateway.stopping.child_token();
         let (mut stopped, mut idle) = (pin!(stopping.cancelled()), pin!(sleep(IDLE_TIME_MAX)));
@@ -56,20 +64,21 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
                     () = &mut idle => break,
                 }
             }
-            let mut deadline = None;
-            let request = loop {
+            let (mut deadline, meant) = (None, Meant::AsOf(this.reads[0].0.into_std()));
+            let mut request = loop {
                 match plain::sort(&this.received, gateway.options.domain.as_deref()) {
                     Sorted::Plain(request) => break request,
-                    Sorted::Other => return Some(this.received),
+                    Sorted::Other => return Some((this.received, meant)),
                     Sorted::Unfinished => {
                         let deadline = *deadline.get_or_insert_with(|| Instant::now() + PATIENCE);
                         match timeout_at(deadline, this.receive()).await {
                             Ok(received) => received?,
-                            Err(_) => return Some(this.received),
+                            Err(_) => return Some((this.received, meant)),
                         }
                     }
                 }
             };
+            request.address.meant = meant;
             if !this.answer(request, || stopping.is_cancelled()).await? {
                 break;
             }
@@ -86,6 +95,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
             let mut buffer = ReadBuf::uninit(&mut room);
             let read = ready!(Pin::new(&mut *self.socket).poll_read(task, &mut buffer));
             self.received.extend_from_slice(buffer.filled());
+            self.reads.push_back((Instant::now(), self.received.len()));
             Poll::Ready(read.ok().filter(|()| !buffer.filled().is_empty()))
         })
     }
@@ -104,6 +114,10 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
     async fn answer(&mut self, request: Plain, is_stopping: impl Fn() -> bool) -> Option<bool> {
         let Plain { address, endpoint, min_position, token, body } = request;
         let next = self.received.split_off(body.end);
+        self.reads.retain_mut(|(_, end)| {
+            *end = end.saturating_sub(body.end);
+            *end > 0
+        });
         let bytes = Bytes::from(mem::replace(&mut self.received, next));
         let (gateway, place) = (self.gateway, self.place);
         let token = str::from_utf8(&bytes[token]).expect("it was read as text");

@@ -36,6 +36,7 @@ use crate::auth::bearer;
 use crate::body::Lingering;
 use crate::failure::Failure;
 use crate::gateway::Gateway;
+use crate::routing::Meant;
 use crate::{Options, api, sql};
 
 /// Longer than any client's pool keeps a connection, so that a request never races with a close.
@@ -117,15 +118,20 @@ impl Site {
     }
 
     async fn serve(&self, mut socket: impl Duplex, place: &Arc<Place>) {
-        if let Some(received) = Direct::serve(&self.gateway, place, &mut socket).await {
+        if let Some((received, meant)) = Direct::serve(&self.gateway, place, &mut socket).await {
             let (reader, writer) = tokio::io::split(socket);
             let socket = tokio::io::join(Cursor::new(received).chain(reader), writer);
-            Box::pin(self.serve_with_hyper(socket, place)).await;
+            Box::pin(self.serve_with_hyper(socket, place, meant)).await;
         }
     }
 
-    async fn serve_with_hyper(&self, socket: impl Duplex, place: &Arc<Place>) {
-        let service = service_fn(|request| self.answer(request, place));
+    /// `first` dates the request that has begun to arrive already.
+    async fn serve_with_hyper(&self, socket: impl Duplex, place: &Arc<Place>, first: Meant) {
+        let first = parking_lot::Mutex::new(Some(first));
+        let service = service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(first.lock().take().unwrap_or_else(Meant::now));
+            self.answer(request, place)
+        });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIME_MAX)

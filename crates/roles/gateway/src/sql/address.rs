@@ -44,14 +44,15 @@ pub struct Address {
     pub name: Option<String>,
     pub replica: bool,
     pub endpoint: Endpoint,
-    /// As of when the request's head was read.
-    meant: Meant,
+    /// As of when the request began to arrive.
+    pub meant: Meant,
 }
 
 impl Address {
     /// Gives `None` for a request that isn't for SQL.
     pub fn of<B>(request: &Request<B>) -> Option<Self> {
-        let address = Self::parse(request.uri().path());
+        let mut address = Self::parse(request.uri().path());
+        address.meant = request.extensions().get().copied().unwrap_or(address.meant);
         let is_ours = match address.endpoint {
             _ if address.name.is_some() => true,
             Endpoint::Base => request.headers().contains_key(header::UPGRADE),
