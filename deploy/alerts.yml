@@ -13,6 +13,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} found damaged frames. Unless it has just lost power, replace its disk."
+      - alert: TidewellCommitsMayBeLost
+        expr: tidewell_doubtful_take_overs_total > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} took over a database whose last commits two bad disks may have lost. Its log names it."
       - alert: TidewellUploadsFailing
         expr: sum(rate(tidewell_page_upload_failures_total[5m])) > 0.1
         for: 10m

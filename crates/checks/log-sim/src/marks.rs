@@ -24,6 +24,8 @@ marks! {
     TakeOverOfTakeOver,
     UntrustedSealAnswer,
     SealAnswerWithGap,
+ /// A take-over could not tell a torn record from one that two disks had lost.
+ DoubtReported,
     /// A command was refused because an earlier copy of it had taken effect.
     RepeatedSwitch,
     /// A writer appended or read after a later term had begun to serve.
@@ -46,6 +48,8 @@ marks! {
     FileRewritten,
     ReadFromDisk,
     SegmentCopied,
+ /// A log node found that it lacked records, and copied them unasked.
+ SegmentMended,
     AbandonedReported,
     FollowerSkipped,
     ReplicaRead,

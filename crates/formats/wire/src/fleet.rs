@@ -49,6 +49,8 @@ pub struct NodeInfo {
 pub struct Vitals {
     /// It has recovered and caught up, and can take work.
     pub ready: bool,
+    /// A log node that the rows count as a copy, but that lacks records or can't sync them.
+    pub is_unsound: bool,
     pub databases: u64,
     /// How full its tightest budget is, in thousandths.
     pub pressure: u16,
@@ -159,8 +161,10 @@ pub struct ListNodes;
 pub struct NodeReport {
     pub state: NodeState,
     pub vitals: Vitals,
-    /// Alive, not to blame for any bad link, and nothing that it lost is still short of copies.
+    /// Alive, sound, not to blame for any bad link, and nothing that it lost is still short of copies.
     pub healthy: bool,
+    /// Something that it lost is still short of copies, or the leader can't tell yet.
+    pub is_unrepaired: bool,
     /// Whichever end has found them.
     pub links: BadLinks,
     pub measure: Option<Measure>,

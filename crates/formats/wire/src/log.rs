@@ -27,6 +27,8 @@ pub enum Request {
     Open { database: DatabaseId, term: Term, first: Position, recovering_to: Option<Position> },
     /// Answered by `Synced` once it is on disk (a repeat too), or by `Behind`, `Busy` or `Rejected`.
     Append { handle: Handle, position: Position, commit: Position, record: Bytes },
+    /// Asks after the append at `position`. Answered as a repeat of it would be, or by `Behind` if it never came.
+    Probe { handle: Handle, position: Position },
     /// Announces the commit point. No answer.
     Commit { handle: Handle, commit: Position },
     /// Answered by `Confirmed` or `Rejected`, without waiting for the disk.
@@ -80,9 +82,9 @@ pub enum Reply {
     Busy {
         next: Position,
     },
-    /// Comes with the answer to a `Want` that has to wait, if something else has taken the node's disk. Uploads may
-    /// never cure that, so the writer goes by its other two nodes, and leaves this one if it then falls behind. It also
-    /// comes before `Opened`, if the node has little room left, and the writer then prefers another.
+    /// Comes with `Busy`, or with the answer to a `Want` that has to wait, if something else has taken the node's disk
+    /// or a sync is overdue. Uploads may never cure that, so the writer goes by its other two nodes, and soon leaves
+    /// this one. It also comes before `Opened`, and the writer then prefers another.
     Cramped,
     /// The handle is sealed or unknown, for good.
     Rejected,
@@ -112,6 +114,12 @@ pub struct SealAnswer {
     pub trusted: bool,
     pub disk: DiskId,
     pub held: Vec<RangeInclusive<Position>>,
+    /// The part of `held` that is on its disk.
+    pub synced: Vec<RangeInclusive<Position>>,
+    /// Records whose frames it found damaged, or torn by a crash.
+    pub unreadable: Vec<Position>,
+    /// It also found such frames with no header left to say whose they were.
+    pub has_nameless_damage: bool,
     /// The highest commit point that it heard.
     pub commit: Position,
 }

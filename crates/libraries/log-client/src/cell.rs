@@ -133,6 +133,11 @@ impl<M: Watched> Cell<M> {
                 }
             }
             Output::Propose { ticket, command } => self.shared.propose(Proposal { tag, ticket, command }),
+            Output::Doubt { position, nodes } => {
+                self.shared.doubts.inc();
+                let nodes = nodes.iter().map(|node| node.as_str()).collect::<Vec<_>>().join(", ");
+                tracing::error!(%database, %position, nodes, "commits from here on may be lost: two of their disks failed");
+            }
             Output::ReadRow { ticket } => {
                 let shared = self.shared.clone();
                 tokio::spawn(async move {

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewell_core::{NodeName, Position};
 use tidewell_net::{Link, Router};
 use tidewell_node::Node;
+use tidewell_node::metrics::Counter;
 use tidewell_wire::fleet::Role;
 use tidewell_wire::log::FromLog;
 use tidewell_wire::row::Row;
@@ -40,6 +41,7 @@ pub struct Shared {
     cells: Vec<Part>,
     pub machines: AtomicU64,
     pub timers: Timers,
+    pub doubts: Counter,
     pub proposals: Batcher<Proposal>,
     down: Mutex<BTreeSet<NodeName>>,
     went_down: Notify,
@@ -51,7 +53,10 @@ impl LogClient {
         let (machines, down, went_down) = Default::default();
         let cells = (0..PARTS).map(|_| Part::default()).collect();
         let (timers, proposals) = (Timers::new(), Batcher::new(COMMANDS_A_CALL_MAX));
-        let shared = Arc::new(Shared { node, cells, machines, timers, proposals, down, went_down });
+        let doubts = node
+            .metrics
+            .counter("doubtful_take_overs", "Take-overs that may have lost a commit to two bad disks");
+        let shared = Arc::new(Shared { node, cells, machines, timers, doubts, proposals, down, went_down });
         shared.node.network.executor().spawn_patient(shared.clone().send_proposals());
         tokio::spawn(shared.clone().tick());
         tokio::spawn(shared.clone().sweep());

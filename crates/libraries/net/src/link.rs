@@ -68,6 +68,7 @@ struct Shared {
     is_closed: AtomicBool,
     closing: Notify,
     reads: AtomicU64,
+    received_bytes: AtomicU64,
 }
 
 /// What a link has carried so far.
@@ -128,8 +129,18 @@ struct Sink {
 impl Link {
     pub(crate) fn new(dialed: Option<String>, flusher: Arc<Flusher>) -> Self {
         let state = Mutex::new(State { scheduled: true, ..State::default() });
-        let (peer, sink, is_closed, closing, reads) = Default::default();
-        Self(Arc::new(Shared { dialed, peer, flusher, state, sink, is_closed, closing, reads }))
+        let (peer, sink, is_closed, closing, reads, received_bytes) = Default::default();
+        Self(Arc::new(Shared {
+            dialed,
+            peer,
+            flusher,
+            state,
+            sink,
+            is_closed,
+            closing,
+            reads,
+            received_bytes,
+        }))
     }
 
     /// The address that this end dialed, if it did.
@@ -223,6 +234,10 @@ impl Link {
     /// The bytes that wait to be written.
     pub fn queued_bytes(&self) -> usize {
         self.0.state.lock().outbox.bytes()
+    }
+
+    pub fn received_bytes(&self) -> u64 {
+        self.0.received_bytes.load(Relaxed)
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -333,11 +348,13 @@ impl Link {
             if decoder.received.capacity() - decoder.received.len() < room / 4 {
                 decoder.received.reserve(room);
             }
-            match reader.read_buf(&mut decoder.received).await? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                // A quiet link keeps a small buffer, since a large fleet has many of them.
-                read => room = (read * 4).clamp(4096, 4 * PIECE_BYTES),
+            let read = reader.read_buf(&mut decoder.received).await?;
+            if read == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            // A quiet link keeps a small buffer, since a large fleet has many of them.
+            room = (read * 4).clamp(4096, 4 * PIECE_BYTES);
+            self.0.received_bytes.fetch_add(read as u64, Relaxed);
             self.0.reads.fetch_add(1, Relaxed);
             while let Some((header, payload)) = decoder.next()? {
                 self.dispatch(header, payload, router).map_err(io::Error::other)?;

@@ -77,7 +77,9 @@ async fn until_changed(node: &Node, was: &Vitals, since: Instant) {
     loop {
         sleep(HEARTBEAT_INTERVAL).await;
         let is = node.vitals();
-        if is.ready != was.ready || since.elapsed() >= gap && load(&is) != load(was) {
+        if (is.ready, is.is_unsound) != (was.ready, was.is_unsound)
+            || since.elapsed() >= gap && load(&is) != load(was)
+        {
             break;
         }
     }

@@ -313,7 +313,11 @@ impl Files {
     pub fn file_to_uncache(&self) -> Option<u64> {
         let (&file, recent) =
             self.recent.first_key_value().filter(|_| self.cache_bytes > self.config.cache_bytes_max)?;
-        (recent[0].extent(file).end() <= self.files[&file].synced).then_some(file)
+        self.is_synced(recent[0].extent(file)).then_some(file)
+    }
+
+    pub fn is_synced(&self, extent: Extent) -> bool {
+        extent.end() <= self.files[&extent.file].synced
     }
 
     /// Forgets a file's oldest recent record, which the caller must uncache.

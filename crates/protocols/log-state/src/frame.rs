@@ -53,6 +53,16 @@ impl Frame {
 
     /// Decodes the frame at the start of `bytes`. Its record shares their memory.
     pub fn decode(bytes: &Bytes, salt: u64) -> Result<Self, FormatError> {
+        let (frame, length, sum) = Self::decode_header(bytes, salt)?;
+        let span = HEADER_BYTES..HEADER_BYTES + length;
+        if checksum(bytes.get(span.clone()).ok_or(FormatError::Length(NAME))?) != sum {
+            return Err(FormatError::Checksum(NAME));
+        }
+        Ok(Self { record: bytes.slice(span), ..frame })
+    }
+
+    /// Gives the frame without its record, and the record's length and checksum.
+    fn decode_header(bytes: &[u8], salt: u64) -> Result<(Self, usize, u32), FormatError> {
         let header = bytes.get(..HEADER_BYTES).ok_or(FormatError::Length(NAME))?;
         let (mut fields, mut stored) = header.split_at(HEADER_BYTES - 4);
         if checksum(fields) != stored.get_u32_le() {
@@ -68,11 +78,8 @@ impl Frame {
         let (database, segment) = (DatabaseId(fields.get_u128_le()), SegmentId(fields.get_u128_le()));
         let term = Term(fields.get_u64_le());
         let (position, commit) = (Position(fields.get_u64_le()), Position(fields.get_u64_le()));
-        let span = HEADER_BYTES..HEADER_BYTES + fields.get_u32_le() as usize;
-        if checksum(bytes.get(span.clone()).ok_or(FormatError::Length(NAME))?) != fields.get_u32_le() {
-            return Err(FormatError::Checksum(NAME));
-        }
-        Ok(Self { database, segment, term, position, commit, record: bytes.slice(span) })
+        let frame = Self { database, segment, term, position, commit, record: Bytes::new() };
+        Ok((frame, fields.get_u32_le() as usize, fields.get_u32_le()))
     }
 }
 
@@ -83,6 +90,10 @@ pub struct Scan {
     pub frames: Vec<(u32, Frame)>,
     /// Stretches that should have been frames and were not: damage, or a write that a crash tore.
     pub skipped: u64,
+    /// The frames among those whose headers are sound, without their records.
+    pub unreadable: Vec<Frame>,
+    /// Some of those stretches have no sound header.
+    pub has_nameless_damage: bool,
 }
 
 impl Scan {
@@ -99,18 +110,31 @@ pub fn scan(file: &Bytes, salt: u64) -> Result<Scan, FormatError> {
     let finder = memchr::memmem::Finder::new(&marker);
     let mut scan = Scan::default();
     let (mut from, mut skipping) = (0, false);
+    // Where the last sound header says that the next frame starts.
+    let mut expected = 0;
     while let Some(distance) = finder.find(&file[from..]) {
         let offset = from + distance;
         let decoded = Frame::decode(&file.slice(offset..), salt);
         scan.skipped += u64::from(!skipping && (distance > 0 || decoded.is_err()));
         skipping = decoded.is_err();
+        scan.has_nameless_damage |= offset != expected;
         match decoded {
             Ok(frame) => {
                 from = offset + frame.bytes() as usize;
+                expected = from;
                 scan.frames.push((offset as u32, frame));
             }
             Err(error @ FormatError::Version(..)) => return Err(error),
-            Err(_) => from = offset + 1,
+            Err(_) => {
+                match Frame::decode_header(&file[offset..], salt) {
+                    Ok((frame, length, _)) => {
+                        expected = offset + HEADER_BYTES + length;
+                        scan.unreadable.push(frame);
+                    }
+                    Err(_) => scan.has_nameless_damage = true,
+                }
+                from = offset + 1;
+            }
         }
     }
     Ok(scan)

@@ -100,6 +100,19 @@ impl Index {
         self.0.into_iter().flat_map(|run| run.records)
     }
 
+    pub fn holds(&self, positions: RangeInclusive<Position>) -> bool {
+        let covers =
+            |held: &RangeInclusive<_>| held.contains(positions.start()) && held.contains(positions.end());
+        positions.is_empty() || self.ranges().iter().any(covers)
+    }
+
+    /// The positions whose records pass a test.
+    pub fn ranges_where(&self, test: impl Fn(Extent) -> bool) -> Vec<RangeInclusive<Position>> {
+        let passing = self.from(Position(0)).filter(|(_, stored)| test(stored.extent));
+        let positions: Vec<_> = passing.map(|(position, _)| position).collect();
+        positions.chunk_by(|low, high| low.next() == *high).map(|run| run[0]..=run[run.len() - 1]).collect()
+    }
+
     pub fn ranges(&self) -> Vec<RangeInclusive<Position>> {
         let unbroken = self.0.chunk_by(|low, high| low.next() == high.first);
         unbroken.map(|runs| runs[0].first..=runs[runs.len() - 1].next().previous()).collect()

@@ -10,7 +10,7 @@
 //! | `files` | which file each record goes to, the space that takes, and which records stay in memory |
 //! | `index` | where each of a segment's records is |
 //! | `admission` | how fast each database may write |
-//! | `node` | the writer's requests and seals; its children serve reads, and give space back |
+//! | `node` | the writer's requests and seals; its children serve reads, give space back, and make up for missing records |
 
 mod admission;
 mod config;

@@ -5,6 +5,7 @@
 
 mod read;
 mod reclaim;
+mod repair;
 #[cfg(test)]
 mod tests;
 
@@ -32,6 +33,10 @@ use crate::segment::{Ack, Address, Database, Grant, Segment, Want};
 const WANT_LASTS: Duration = Duration::from_secs(10);
 /// How often waiting writers' credit is looked at.
 const GRANT_EVERY: Duration = Duration::from_millis(5);
+/// Writers are told to prefer other nodes once a sync has taken this long.
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
+/// And after this long the node is unsound.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 /// What the driver is to do. `P` is whatever it needs to answer a peer.
 pub enum Output<P> {
@@ -60,6 +65,9 @@ pub struct Stats {
     pub busy_appends: u64,
     pub rewritten_bytes: u64,
     pub damaged_frames: u64,
+    /// Segments of which it should hold more than it does.
+    pub short_segments: u64,
+    pub is_stalled: bool,
 }
 
 pub struct LogNode<P> {
@@ -75,6 +83,12 @@ pub struct LogNode<P> {
     dirty: Vec<SegmentId>,
     /// Segments whose writers wait for an allowance.
     wanting: BTreeSet<SegmentId>,
+    /// Segments with records that are `unreadable` or `due`.
+    short: BTreeSet<SegmentId>,
+    /// It found bad frames at start-up that could be any segment's.
+    has_nameless_damage: bool,
+    /// Since when frames have waited for the disk with no sync ending.
+    syncing_since: Option<Duration>,
     /// When each long poll ends.
     read_deadlines: BTreeSet<(Duration, SegmentId)>,
     grant_at: Duration,
@@ -100,6 +114,9 @@ impl<P: Clone + PartialEq> LogNode<P> {
             databases: FxHashMap::default(),
             dirty: Vec::new(),
             wanting: BTreeSet::new(),
+            short: BTreeSet::new(),
+            has_nameless_damage: false,
+            syncing_since: None,
             read_deadlines: BTreeSet::new(),
             grant_at: Duration::ZERO,
             sweep: reclaim::Sweep::default(),
@@ -122,6 +139,11 @@ impl<P: Clone + PartialEq> LogNode<P> {
             self.files.hold(extent);
             self.index(frame.segment, frame.position, Stored { extent, cached: None });
         }
+        self.has_nameless_damage |= scan.has_nameless_damage;
+        for frame in &scan.unreadable {
+            self.segment_entry(Duration::ZERO, frame.segment, frame.database, frame.term);
+            self.note_unreadable(frame.segment, frame.position);
+        }
         self.files.free_if_empty(file.number);
     }
 
@@ -130,16 +152,23 @@ impl<P: Clone + PartialEq> LogNode<P> {
         std::mem::take(&mut self.outputs)
     }
 
-    /// Seals every segment, and lists them without their stamps.
+    /// Seals every segment, and lists them.
     pub fn seal_all(&mut self) -> Vec<HeldSegment> {
         let ids: Vec<_> = self.segments.keys().copied().collect();
-        let seal = |id| {
-            self.stop_appends(id);
-            let Segment { database, term, commit, ref grant, ref records, .. } = self.segments[&id];
+        ids.into_iter().for_each(|id| self.stop_appends(id));
+        // A rebuild that loses uploads gives their positions out again, and those commits must not be trimmed.
+        self.databases.values_mut().for_each(|database| database.uploaded = Position(0));
+        self.list_segments()
+    }
+
+    /// Every segment, without its stamps.
+    pub fn list_segments(&self) -> Vec<HeldSegment> {
+        let list = |(&id, segment): (&SegmentId, &Segment<P>)| {
+            let Segment { database, term, commit, ref grant, ref records, .. } = *segment;
             let handle = grant.as_ref().map(|grant| grant.handle);
             HeldSegment { database, id, term, handle, commit, held: records.ranges(), stamps: Vec::new() }
         };
-        ids.into_iter().map(seal).collect()
+        self.segments.iter().map(list).collect()
     }
 
     pub fn stats(&self) -> Stats {
@@ -153,6 +182,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
             cache_bytes: self.files.cache_bytes,
             fill: self.files.fill(),
             waiting_writers: self.wanting.len() as u64,
+            short_segments: self.short.len() as u64,
             ..self.counts
         }
     }
@@ -181,7 +211,9 @@ impl<P: Clone + PartialEq> LogNode<P> {
                         want: None,
                     });
                 }
-                if self.files.is_cramped() && self.files.fill() >= SLOW_FROM {
+                if self.files.is_cramped() && self.files.fill() >= SLOW_FROM
+                    || self.has_synced_nothing_for(OVERDUE_AFTER, now)
+                {
                     self.reply(sender.clone(), id, Reply::Cramped);
                 }
                 Some(self.opened(now, id))
@@ -190,6 +222,13 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 if self.hear_writer(now, id, handle, &sender) {
                     self.hear_commit(id, commit);
                     self.append(now, id, position, record)
+                } else {
+                    Some(Reply::Rejected)
+                }
+            }
+            Request::Probe { handle, position } => {
+                if self.hear_writer(now, id, handle, &sender) {
+                    self.fate(now, id, position)
                 } else {
                     Some(Reply::Rejected)
                 }
@@ -247,6 +286,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// The batch is durable: acknowledges its appends.
     pub fn synced(&mut self, now: Duration, batch: &Batch) {
         self.files.synced(&batch.ops);
+        self.syncing_since = (self.files.unsynced_bytes > 0).then_some(now);
         while let Some(file) = self.files.file_to_uncache() {
             self.uncache_oldest(file);
         }
@@ -288,6 +328,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
 
     pub fn tick(&mut self, now: Duration) {
         self.expire_reads(now);
+        self.counts.is_stalled = self.has_synced_nothing_for(STALLED_AFTER, now);
         if now >= self.grant_at {
             self.grant_at = now + GRANT_EVERY;
             self.grant_wants(now);
@@ -322,15 +363,32 @@ impl<P: Clone + PartialEq> LogNode<P> {
         true
     }
 
-    fn append(&mut self, now: Duration, id: SegmentId, position: Position, record: Bytes) -> Option<Reply> {
-        let Segment { database, term, commit, ref grant, .. } = self.segments[&id];
-        let Grant { next, synced, recovering_to, .. } = *grant.as_ref().expect("the handle is open");
-        if position > next {
+    fn has_synced_nothing_for(&self, time: Duration, now: Duration) -> bool {
+        self.syncing_since.is_some_and(|since| since + time <= now)
+    }
+
+    /// Tells a writer that has been refused if the cause is this node's own disk, and not a lag of uploads.
+    fn tell_if_cramped(&mut self, now: Duration, id: SegmentId) {
+        if self.files.is_cramped() || self.has_synced_nothing_for(OVERDUE_AFTER, now) {
+            let writer = self.grant_mut(id).expect("the handle is open").writer.clone();
+            self.reply(writer, id, Reply::Cramped);
+        }
+    }
+
+    /// What became of the append at a position. One that is still on its way to the disk is answered by that sync.
+    fn fate(&mut self, now: Duration, id: SegmentId, position: Position) -> Option<Reply> {
+        let Grant { next, synced, .. } = *self.grant_mut(id).expect("the handle is open");
+        if position >= next {
             return Some(Reply::Behind { next });
         }
-        if position < next {
-            // A repeat of one that is still on its way to the disk is answered by that sync.
-            return (position <= synced).then(|| self.progress(now, id));
+        (position <= synced).then(|| self.progress(now, id))
+    }
+
+    fn append(&mut self, now: Duration, id: SegmentId, position: Position, record: Bytes) -> Option<Reply> {
+        let Segment { database, term, commit, ref grant, .. } = self.segments[&id];
+        let Grant { next, recovering_to, .. } = *grant.as_ref().expect("the handle is open");
+        if position != next {
+            return self.fate(now, id, position);
         }
         let bytes = record.len() as u64;
         let claim = if Some(position) <= recovering_to {
@@ -346,6 +404,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         let frame_bytes = frame.bytes();
         if self.files.unsynced_bytes >= queue_bytes_max || !self.store(now, frame, claim) {
             self.counts.busy_appends += 1;
+            self.tell_if_cramped(now, id);
             return Some(Reply::Busy { next });
         }
         self.counts.appends += 1;
@@ -373,6 +432,11 @@ impl<P: Clone + PartialEq> LogNode<P> {
             trusted: grant.is_some_and(|grant| grant.handle == handle),
             disk: self.disk,
             held: segment.map(|segment| segment.records.ranges()).unwrap_or_default(),
+            synced: segment
+                .map(|segment| segment.records.ranges_where(|extent| self.files.is_synced(extent)))
+                .unwrap_or_default(),
+            unreadable: segment.map(|segment| segment.unreadable.clone()).unwrap_or_default(),
+            has_nameless_damage: self.has_nameless_damage && grant.is_none(),
             commit: segment.map_or(Position(0), |segment| segment.commit),
         }
     }
@@ -390,10 +454,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
             Some(Want { bytes, expires: now + WANT_LASTS, granted: false });
         if !self.try_grant(now, id) {
             self.wanting.insert(id);
-            if self.files.is_cramped() {
-                let writer = self.grant_mut(id).expect("the handle is open").writer.clone();
-                self.reply(writer, id, Reply::Cramped);
-            }
+            self.tell_if_cramped(now, id);
         }
         self.progress(now, id)
     }
@@ -454,6 +515,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         let (id, position) = (frame.segment, frame.position);
         let Some(stored) = self.files.append(frame, claim, &mut self.rng) else { return false };
         self.written_at = now;
+        self.syncing_since.get_or_insert(now);
         self.index(id, position, stored);
         true
     }
@@ -499,6 +561,8 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 records: Index::default(),
                 commit: Position(0),
                 closed: false,
+                unreadable: Vec::new(),
+                due: None,
                 heard_at: now,
                 waiters: Vec::new(),
             }

@@ -1,5 +1,6 @@
 //! What a log node keeps in memory for a segment and for a database.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewell_core::{DatabaseId, Handle, Position, SegmentId, Term};
@@ -24,6 +25,10 @@ pub(crate) struct Segment<P> {
     pub commit: Position,
     /// The row shows it closed.
     pub closed: bool,
+    /// Records that it found damaged or torn, and that may still be needed.
+    pub unreadable: Vec<Position>,
+    /// Positions of a closed segment that the catalog counts on it for, while it lacks some of them.
+    pub due: Option<RangeInclusive<Position>>,
     /// When it was made, or its writer last spoke.
     pub heard_at: Duration,
     /// Readers that wait for the commit point to rise.

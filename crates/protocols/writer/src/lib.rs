@@ -9,6 +9,7 @@
 mod follower;
 mod machine;
 mod opening;
+mod patience;
 mod placement;
 mod recovery;
 mod replication;

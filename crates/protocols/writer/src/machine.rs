@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewell_core::{NodeName, SegmentId};
+use tidewell_core::{NodeName, Position, SegmentId};
 use tidewell_wire::catalog::{Answer, Applied, Command};
 use tidewell_wire::fleet::Fleet;
 use tidewell_wire::log::{Reply, Request};
@@ -54,6 +54,11 @@ pub enum Output {
     /// Reads the machine's row, linearizably.
     ReadRow {
         ticket: u64,
+    },
+    /// A take-over goes on without a record at `position`, though these nodes may have acknowledged and then lost it.
+    Doubt {
+        position: Position,
+        nodes: Vec<NodeName>,
     },
 }
 

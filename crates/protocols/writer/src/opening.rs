@@ -1,7 +1,7 @@
 //! Opens a new segment on three log nodes, on three machines.
 //!
 //! It asks the best three, and then spares whenever one is slow. The first three to answer are the members. A node
-//! whose disk something else has filled says so, and is taken only if no other will do.
+//! whose disk is stalled, or has been filled by something else, says so, and is taken only if no other will do.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -30,6 +30,7 @@ pub struct Opening {
     asked: usize,
     opened: Vec<Opened>,
     cramped: Vec<NodeName>,
+    is_optional: bool,
     rounds: u32,
     retry_at: Duration,
     give_up_at: Duration,
@@ -48,6 +49,8 @@ pub struct Plan {
     pub term: Term,
     pub first: Position,
     pub recovering_to: Option<Position>,
+    /// The present segment works, so no segment is better than one with a cramped node.
+    pub is_optional: bool,
 }
 
 impl Opening {
@@ -57,7 +60,7 @@ impl Opening {
         if a.machine == b.machine || a.machine == c.machine || b.machine == c.machine {
             return None;
         }
-        let Plan { id, database, term, first, recovering_to } = plan;
+        let Plan { id, database, term, first, recovering_to, is_optional } = plan;
         let mut opening = Self {
             id,
             first,
@@ -67,6 +70,7 @@ impl Opening {
             asked: 0,
             opened: Vec::new(),
             cramped: Vec::new(),
+            is_optional,
             rounds: 0,
             retry_at: cx.now,
             give_up_at: cx.now + GIVE_UP_AFTER,
@@ -137,9 +141,11 @@ impl Opening {
     /// If it turns out not to, the node is asked again, and gives the same answer.
     fn can_do_without(&self, node: &NodeName) -> bool {
         let roomy = || self.candidates.iter().filter(|other| !self.cramped.contains(&other.name));
-        self.cramped.contains(node)
-            && self.rounds <= CHOOSY_ROUNDS
-            && roomy().map(|other| &other.machine).collect::<BTreeSet<_>>().len() >= 3
+        let has_choice = || {
+            self.rounds <= CHOOSY_ROUNDS
+                && roomy().map(|other| &other.machine).collect::<BTreeSet<_>>().len() >= 3
+        };
+        self.cramped.contains(node) && (self.is_optional || has_choice())
     }
 
     /// Lets every node that was asked, except `members`, forget the segment.

@@ -16,6 +16,7 @@ use crate::writer::End;
 const RESEAL_AFTER: Duration = Duration::from_millis(50);
 const RESEALS_PER_LOOK: u32 = 8;
 const FETCH_TIME: Duration = Duration::from_millis(300);
+const FETCH_TIME_MAX: Duration = Duration::from_secs(30);
 const FETCH_BYTES_MAX: u32 = 4 << 20;
 
 pub struct Recovery {
@@ -25,13 +26,15 @@ pub struct Recovery {
     term: Term,
     /// Numbers catalog requests and seals, so that a late answer can't pass for a fresh one.
     round: u64,
+    /// Fetches that got no answer in time. Each gives the next twice as long, whatever the round.
+    late_fetches: u32,
     stage: Stage,
 }
 
 enum Stage {
-    Raising(Asking),
+    Raising(Box<Asking>),
     Sealing(Sealing),
-    Rereading(Answers, Asking),
+    Rereading(Answers, Box<Asking>),
     Fetching(Fetching),
 }
 
@@ -53,6 +56,7 @@ struct Fetching {
     tail: Tail,
     /// How many holders of the next record have been tried.
     tried: usize,
+    is_unanswered: bool,
     give_up_at: Duration,
 }
 
@@ -69,8 +73,8 @@ type Outcome = Option<Result<Recovered, End>>;
 impl Recovery {
     pub fn start(row: Row, owner: Owner, first_ticket: u64, cx: &mut Context<'_>) -> Self {
         let command = Command::RaiseTerm { database: row.id, term: row.term, owner: owner.clone() };
-        let stage = Stage::Raising(Asking::start(first_ticket, Some(command), cx));
-        Self { term: row.term.next(), row, owner, round: first_ticket, stage }
+        let stage = Stage::Raising(Asking::start(first_ticket, Some(command), cx).into());
+        Self { term: row.term.next(), row, owner, round: first_ticket, late_fetches: 0, stage }
     }
 
     pub fn step(&mut self, input: Input, cx: &mut Context<'_>) -> Outcome {
@@ -130,7 +134,7 @@ impl Recovery {
                 // The row is read after the answers, so that its uploaded position covers whatever they had trimmed.
                 self.round += 1;
                 let answers = std::mem::take(&mut sealing.answers);
-                self.stage = Stage::Rereading(answers, Asking::start(self.round, None, cx));
+                self.stage = Stage::Rereading(answers, Asking::start(self.round, None, cx).into());
             }
             Stage::Sealing(sealing) => sealing.tick(segment?, self.round, cx),
             Stage::Fetching(fetching) if fetching.tail.end() == fetching.end => {
@@ -138,7 +142,9 @@ impl Recovery {
                 return Some(Ok(Recovered { row: self.row.clone(), committed: fetching.committed, tail }));
             }
             Stage::Fetching(fetching) => {
-                if fetching.give_up_at <= cx.now && !fetching.ask(segment?, cx) {
+                let is_due = fetching.give_up_at <= cx.now;
+                self.late_fetches += u32::from(is_due && fetching.is_unanswered);
+                if is_due && !fetching.ask(segment?, self.late_fetches, cx) {
                     self.seal(false, cx);
                     return self.advance(cx);
                 }
@@ -160,9 +166,10 @@ impl Recovery {
     }
 
     /// Finds C, up to which everything is known to be committed, and E, up to which anything may be.
-    fn decide(&mut self, answers: Answers, cx: &Context<'_>) {
+    fn decide(&mut self, answers: Answers, cx: &mut Context<'_>) {
         let heard = answers.iter().flatten().map(|answer| answer.commit);
-        let committed = heard.fold(open(&self.row).first.previous().max(self.row.uploaded()), Position::max);
+        let known = heard.fold(open(&self.row).first.previous().max(self.row.uploaded()), Position::max);
+        let committed = synced_on_two(open(&self.row), &answers, known, cx);
         let mut held: Vec<_> = answers.iter().flatten().flat_map(|answer| &answer.held).collect();
         held.sort_by_key(|range| range.start());
         let mut end = committed;
@@ -178,9 +185,19 @@ impl Recovery {
         if gap && members.any(|(member, answer)| answer.is_none() && !is_retired(member, cx)) {
             return self.seal(true, cx);
         }
+        if let Some(nodes) = may_have_lost(open(&self.row), &answers, end.next(), cx) {
+            cx.out.push(Output::Doubt { position: end.next(), nodes });
+        }
         let tail = Tail::after(committed);
-        self.stage =
-            Stage::Fetching(Fetching { answers, committed, end, tail, tried: 0, give_up_at: cx.now });
+        self.stage = Stage::Fetching(Fetching {
+            answers,
+            committed,
+            end,
+            tail,
+            tried: 0,
+            is_unanswered: false,
+            give_up_at: cx.now,
+        });
     }
 
     pub fn deadline(&self) -> Option<Duration> {
@@ -213,6 +230,48 @@ fn is_retired(member: &Member, cx: &Context<'_>) -> bool {
     cx.fleet.nodes.get(&member.node).is_some_and(|node| node.retired_disks.contains(&member.disk))
 }
 
+/// Whether the member's own disk is out of the take-over's reach for good.
+fn is_gone(member: &Member, answer: Option<&SealAnswer>, cx: &Context<'_>) -> bool {
+    answer.map_or(is_retired(member, cx), |answer| answer.disk != member.disk)
+}
+
+/// The end of the unbroken run after `known` whose records two members have each synced to their own disks. Those are
+/// as safe as any commit, so they needn't be written again, for which there may be no room.
+fn synced_on_two(segment: &Segment, answers: &Answers, known: Position, cx: &Context<'_>) -> Position {
+    let own =
+        |(member, answer): &(&Member, &SealAnswer)| answer.disk == member.disk && !is_retired(member, cx);
+    let answered =
+        segment.members.iter().zip(answers).filter_map(|(member, it)| Some((member, it.as_ref()?)));
+    let ranges: Vec<_> = answered.filter(own).flat_map(|(_, answer)| &answer.synced).collect();
+    let mut end = known;
+    while ranges.iter().filter(|range| range.contains(&end.next())).count() >= 2 {
+        end = end.next();
+    }
+    end
+}
+
+/// The members that may have acknowledged a record that none now holds, if they are enough to have committed it.
+///
+/// A frame that a crash tore looks like a damaged one, and one torn frame beside one lost disk loses nothing. So this is
+/// a reason to report, and not to refuse. Bad frames with no header are left by most power cuts, and count only beside
+/// better evidence.
+fn may_have_lost(
+    segment: &Segment,
+    answers: &Answers,
+    position: Position,
+    cx: &Context<'_>,
+) -> Option<Vec<NodeName>> {
+    let (mut nodes, mut has_evidence) = (Vec::new(), false);
+    for (member, answer) in segment.members.iter().zip(answers.each_ref().map(Option::as_ref)) {
+        let lost = is_gone(member, answer, cx) || answer.is_some_and(|it| it.unreadable.contains(&position));
+        if lost || answer.is_some_and(|answer| answer.has_nameless_damage) {
+            nodes.push(member.node.clone());
+        }
+        has_evidence |= lost;
+    }
+    (has_evidence && nodes.len() >= 2).then_some(nodes)
+}
+
 impl Sealing {
     fn tick(&mut self, segment: &Segment, nonce: u64, cx: &mut Context<'_>) {
         if self.retry_at > cx.now {
@@ -242,8 +301,7 @@ impl Sealing {
         if !self.needs_all && names(&|_, answer| answer.is_some_and(|answer| answer.trusted)).len() >= 2 {
             return None;
         }
-        let gone =
-            names(&|member, answer| answer.map_or(retired(member), |answer| answer.disk != member.disk));
+        let gone = names(&|member, answer| is_gone(member, answer, cx));
         if gone.len() >= 2 {
             let gone = gone.join(" and ");
             return Some(format!("the disks of {gone} are changed or retired, so a commit may be missing"));
@@ -260,7 +318,7 @@ impl Sealing {
 
 impl Fetching {
     /// Asks the next holder of the next record. Gives false if there is none left.
-    fn ask(&mut self, segment: &Segment, cx: &mut Context<'_>) -> bool {
+    fn ask(&mut self, segment: &Segment, late_fetches: u32, cx: &mut Context<'_>) -> bool {
         let from = self.tail.end().next();
         let holds = |answer: &SealAnswer| answer.held.iter().any(|range| range.contains(&from));
         let holders = segment
@@ -268,11 +326,12 @@ impl Fetching {
             .iter()
             .zip(&self.answers)
             .filter(|(_, answer)| answer.as_ref().is_some_and(holds));
-        // Twice around, the second time with patience for a large record.
+        // Twice around, since a large record takes longer than the first tries allow.
         let Some((member, _)) = holders.clone().chain(holders).nth(self.tried) else { return false };
         let read = Request::Read { from, until: Until::End(self.end), bytes_max: FETCH_BYTES_MAX, nonce: 0 };
         cx.send(&member.node, segment.id, read);
-        self.give_up_at = cx.now + backoff(FETCH_TIME, self.tried as u32, 4 * FETCH_TIME);
+        self.give_up_at = cx.now + backoff(FETCH_TIME, late_fetches, FETCH_TIME_MAX);
+        self.is_unanswered = true;
         self.tried += 1;
         true
     }
@@ -282,6 +341,6 @@ impl Fetching {
             self.tail.push(record);
             self.tried = 0;
         }
-        self.give_up_at = now;
+        (self.give_up_at, self.is_unanswered) = (now, false);
     }
 }

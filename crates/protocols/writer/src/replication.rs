@@ -8,6 +8,7 @@ use tidewell_wire::log::{Reply, Request};
 use tidewell_wire::row::{Member, Segment};
 
 use crate::machine::{Context, backoff, earliest};
+use crate::patience::{Patience, SILENT_AFTER};
 use crate::tail::Tail;
 
 /// A commit point that no append has carried is sent alone after this long, if a reader waits for it.
@@ -19,10 +20,8 @@ const RESEND_AFTER_MAX: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(20);
 /// A member that owes an answer and says nothing for this long no longer limits the allowance.
 const QUIET_AFTER: Duration = Duration::from_millis(40);
-/// A member that owes an answer and says nothing for this long is given up, if the segment needs it.
-const SILENT_AFTER: Duration = Duration::from_secs(1);
-/// A member that stays this far behind its peers is replaced.
-const SLOW_AFTER: Duration = Duration::from_secs(3);
+/// A member that the segment can do without is replaced once it has lagged this much beyond its time.
+const SLOW_BY: Duration = Duration::from_secs(2);
 /// Committed records aren't kept for a slow member beyond this.
 const LAG_BYTES_MAX: u64 = 32 << 20;
 
@@ -32,6 +31,7 @@ pub struct Goal<'a> {
     pub commit: Position,
     /// The latest round of confirmation.
     pub nonce: u64,
+    pub patience: Patience,
 }
 
 /// Why a segment should be replaced, least pressing first.
@@ -73,9 +73,17 @@ struct Progress {
     resend_at: Option<Duration>,
     resends: u32,
     silent_since: Option<Duration>,
+    /// Since when it has owed a sync, and has neither finished one nor refused a record.
+    syncing_since: Option<Duration>,
+    /// How long its last sync took to be answered.
+    sync_time: Duration,
+    /// How long it may take over what it owes.
+    time_max: Duration,
+    /// Since when it has had no room, with nothing synced meanwhile.
+    refusing_since: Option<Duration>,
     quiet: bool,
     owes_allowance: bool,
-    /// Something else has taken its disk.
+    /// Something else has taken its disk, or the disk has stalled.
     cramped: bool,
     /// A commit point that it had not reached, and when.
     behind: Option<(Position, Duration)>,
@@ -89,6 +97,7 @@ impl Replication {
             synced: start,
             announced: start,
             allowance_bytes,
+            time_max: SILENT_AFTER,
             ..Progress::default()
         });
         Self { segment, record_bytes_max, members, unannounced_since: None }
@@ -100,6 +109,10 @@ impl Replication {
 
     pub fn confirmed(&self) -> u64 {
         self.of_two(|member| member.nonce_confirmed)
+    }
+
+    pub fn sync_time(&self) -> Duration {
+        self.of_two(|member| member.sync_time)
     }
 
     /// The least that an answering member allows. One that is paused or cramped must not hold up the other two.
@@ -126,6 +139,8 @@ impl Replication {
             Reply::Synced { synced, allowance_bytes } if (member.synced..=end).contains(&synced) => {
                 if synced > member.synced {
                     member.answered();
+                    member.sync_time = now - member.syncing_since.take().unwrap_or(now);
+                    member.refusing_since = None;
                 }
                 if allowance_bytes > member.allowance_bytes {
                     member.paused_until = None;
@@ -145,8 +160,15 @@ impl Replication {
                 member.sent = next.previous().clamp(member.synced, member.sent);
                 // Every append behind the dropped one is refused too, and one resend serves them all.
                 member.paused_until.get_or_insert(now + backoff(PAUSE, member.resends, RESEND_AFTER));
+                if matches!(reply, Reply::Busy { .. }) {
+                    member.syncing_since = None;
+                    member.refusing_since.get_or_insert(now);
+                }
             }
-            Reply::Cramped => member.cramped = true,
+            Reply::Cramped => {
+                member.cramped = true;
+                member.refusing_since.get_or_insert(now);
+            }
             Reply::Rejected => member.lost = true,
             // It says nothing of the node's disk, so it doesn't end a silence.
             Reply::Awaited { position } => return member.awaited = member.awaited.max(position),
@@ -185,8 +207,10 @@ impl Replication {
             let (handle, now) = (address.handle, cx.now);
             let mut send = |request| cx.send(&address.node, self.segment.id, request);
             if member.resend_at.take_if(|at| *at <= now).is_some() {
-                // The last record alone is enough: a node that lacks earlier ones answers `Behind`.
-                member.sent = member.sent.previous().max(member.synced);
+                // The records may still be on their way. A node that has missed one answers `Behind`.
+                if member.sent > member.synced {
+                    send(Request::Probe { handle, position: member.sent });
+                }
                 member.nonce_sent = member.nonce_confirmed;
                 member.resends += 1;
             }
@@ -243,24 +267,40 @@ impl Replication {
         }
     }
 
+    /// Whether a member has long had no room for a reason of its own. Where uploads lag, all nodes are alike.
+    fn refuses(&self, member: &Progress, cx: &Context<'_>) -> bool {
+        cx.is_due(member.refusing_since.map(|since| since + member.time_max))
+            && (member.cramped || self.members.iter().any(|peer| peer.synced > member.synced))
+    }
+
     pub fn trouble(&self, cx: &Context<'_>) -> Option<Trouble> {
+        // If none of the three has room, others are unlikely to, and there is no hurry to try them.
+        let has_room = self.members.iter().any(|member| member.refusing_since.is_none());
         let useless = |(member, address): &(&Progress, &Member)| {
             let dead = || cx.fleet.nodes.get(&address.node).is_some_and(|node| !node.alive);
-            member.lost || member.is_silent(cx) || member.quiet && dead()
+            member.lost
+                || member.is_silent(cx)
+                || member.quiet && dead()
+                || has_room && self.refuses(member, cx)
         };
         if self.members.iter().zip(&self.segment.members).filter(useless).count() >= 2 {
             Some(Trouble::Stuck)
         } else if (0..3).any(|index| self.is_unfit(index, cx)) {
             Some(Trouble::Weak)
         } else {
-            self.members.iter().any(|member| member.is_slow(cx)).then_some(Trouble::Slow)
+            self.members
+                .iter()
+                .any(|member| member.is_slow(cx) || self.refuses(member, cx))
+                .then_some(Trouble::Slow)
         }
     }
 
     /// The members that the next segment should do without, if it can.
     pub fn laggards(&self, cx: &Context<'_>) -> Vec<NodeName> {
         let members = self.members.iter().zip(&self.segment.members);
-        let lagging = members.filter(|(member, _)| member.behind.is_some() || member.is_silent(cx));
+        let lagging = members.filter(|(member, _)| {
+            member.behind.is_some() || member.is_silent(cx) || self.refuses(member, cx)
+        });
         lagging.map(|(_, member)| member.node.clone()).collect()
     }
 
@@ -291,6 +331,14 @@ impl Progress {
             self.answered();
             self.silent_since = self.owes_allowance.then(|| self.silent_since.unwrap_or(now));
         }
+        if self.synced < goal.tail.end() {
+            self.syncing_since.get_or_insert(now);
+            self.time_max = goal.patience.for_record(goal.tail.get(self.synced.next()).len() as u64);
+        } else if self.refusing_since.is_some() {
+            self.time_max = goal.patience.for_record(0);
+        } else {
+            self.time_max = SILENT_AFTER;
+        }
         self.quiet = self.silent_since.is_some_and(|since| since + QUIET_AFTER <= now);
         self.behind.take_if(|(position, _)| *position <= self.synced);
         if self.synced < goal.commit {
@@ -299,13 +347,13 @@ impl Progress {
     }
 
     fn is_silent(&self, cx: &Context<'_>) -> bool {
-        cx.is_due(self.silent_since.map(|since| since + SILENT_AFTER))
+        cx.is_due(earliest([self.silent_since, self.syncing_since]).map(|since| since + self.time_max))
     }
 
     fn is_slow(&self, cx: &Context<'_>) -> bool {
         cx.is_due(
             earliest([self.behind.map(|(_, since)| since), self.silent_since])
-                .map(|since| since + SLOW_AFTER),
+                .map(|since| since + self.time_max + SLOW_BY),
         )
     }
 }

@@ -17,6 +17,7 @@ use tidewell_wire::row::{Owner, Process, Row, Usage};
 
 use crate::machine::{Asking, Context, Input, Machine, earliest};
 use crate::opening::Opening;
+use crate::patience::Patience;
 use crate::recovery::{Recovered, Recovery};
 use crate::replication::{Goal, Replication, Trouble};
 use crate::tail::Tail;
@@ -82,9 +83,11 @@ pub struct Writer {
     /// Openings that have failed in a row, and the nodes that held up the last.
     failures: u32,
     avoid: Vec<NodeName>,
-    /// The view of the fleet in which more zones were last out of reach, or were tried for. One try for each view
-    /// keeps a node that only this compute can't use from causing roll-overs without end.
+    patience: Patience,
+    /// The view of the fleet in which more zones were last out of reach, or were tried for.
     zones_tried: Option<FleetVersion>,
+    /// When to try again in the same view, since a node that is slow for a while never changes it.
+    zones_retry_at: Option<Duration>,
     reannounce_at: Option<Duration>,
 }
 
@@ -122,7 +125,9 @@ impl Writer {
             suspend: None,
             failures: 0,
             avoid: Vec::new(),
+            patience: Patience::default(),
             zones_tried: None,
+            zones_retry_at: None,
             reannounce_at: None,
             row,
         }
@@ -237,6 +242,7 @@ impl Writer {
         self.phase = Phase::Steady;
         self.current = None;
         self.reannounce_at = None;
+        self.zones_retry_at = None;
         self.suspend = None;
     }
 
@@ -277,7 +283,8 @@ impl Writer {
         if self.nonce_confirmed == self.nonce_sent {
             self.nonce_sent = self.nonce_wanted;
         }
-        let goal = Goal { tail: &self.tail, commit: self.commit, nonce: self.nonce_sent };
+        let goal =
+            Goal { tail: &self.tail, commit: self.commit, nonce: self.nonce_sent, patience: self.patience };
         let mut needless = self.commit;
         for replication in segments(&mut self.current, &mut self.phase) {
             if cx.is_due(self.reannounce_at) {
@@ -302,6 +309,8 @@ impl Writer {
         let confirmed = self.segments().map(|replication| replication.confirmed()).min().unwrap_or_default();
         if synced > self.commit {
             self.commit = synced;
+            let sync_time = self.segments().map(|replication| replication.sync_time()).max();
+            self.patience.committed(sync_time.unwrap_or_default());
             self.reannounce_at = Some(cx.now + REANNOUNCE_AFTER);
         }
         self.nonce_confirmed = self.nonce_confirmed.max(confirmed.min(self.nonce_sent));
@@ -359,6 +368,11 @@ impl Machine for Writer {
             }
             Phase::Closing(asking) => asking.deadline(),
         };
-        earliest([phase, self.current.as_ref().and_then(Replication::deadline), self.reannounce_at])
+        earliest([
+            phase,
+            self.current.as_ref().and_then(Replication::deadline),
+            self.reannounce_at,
+            self.zones_retry_at,
+        ])
     }
 }

@@ -8,18 +8,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewell_core::{NodeName, Position, Record, SegmentId};
 use tidewell_net::Link;
 use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog, Until};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::server::Server;
 
 const COPIES_RUNNING_MAX: usize = 32;
 const COPIES_WAITING_MAX: usize = 16_384;
 const FETCH_BYTES_MAX: u32 = 1 << 20;
-const FETCH_TIME_MAX: Duration = Duration::from_secs(3);
+/// A fetch is given up when its link brings less than this in that time, which is more than its pings take.
+const MOVING_BYTES_MIN: u64 = 4 << 10;
+const MOVING_TIME: Duration = Duration::from_secs(3);
+const OWN_COPIES_RUNNING_MAX: usize = 8;
 
 pub struct Copier {
     server: Arc<Server>,
@@ -42,6 +46,17 @@ impl Copier {
         }
     }
 
+    /// Copies the segments that the node has itself found short. One that fails comes up again at a later poll.
+    pub async fn mend(self: Arc<Self>, mut short: mpsc::Receiver<CopySegment>) {
+        let copy = async |request: CopySegment| {
+            let database = request.database;
+            if let Err(error) = self.clone().copy(request).await {
+                tracing::warn!(%database, error, "a segment can't be copied again yet");
+            }
+        };
+        stream::poll_fn(|task| short.poll_recv(task)).for_each_concurrent(OWN_COPIES_RUNNING_MAX, copy).await
+    }
+
     pub async fn copy(self: Arc<Self>, request: CopySegment) -> Result<(), String> {
         let CopySegment { database, segment, uploaded } = request;
         let end = segment.end.ok_or("the segment is still open")?;
@@ -55,7 +70,7 @@ impl Copier {
 
         let mut next = segment.first.max(uploaded.next());
         while next <= end {
-            let mut records = Vec::new();
+            let (mut records, mut is_own) = (Vec::new(), false);
             for holder in &holders {
                 let fetched =
                     (next.0..).map(Position).zip(self.fetch(node.link(holder), segment.id, next, end).await);
@@ -63,6 +78,7 @@ impl Copier {
                     .take_while(|(position, bytes)| Record::decode(bytes, database, *position).is_ok());
                 records.extend(sound.map(|(_, bytes)| bytes));
                 if !records.is_empty() {
+                    is_own = **holder == node.info.name;
                     break;
                 }
             }
@@ -71,6 +87,9 @@ impl Copier {
             }
             let from = next;
             next.0 += records.len() as u64;
+            if is_own {
+                records.clear();
+            }
             let stored =
                 self.server.update(|state, now| state.store_copy(now, database, &segment, from, records));
             stored.map_err(|_| format!("{} has no room", node.info.name))?;
@@ -86,9 +105,20 @@ impl Copier {
         link.notify(&ToLog { tag: nonce, segment, request });
         let records = tokio::select! {
             records = records => records.unwrap_or_default(),
-            _ = tokio::time::timeout(FETCH_TIME_MAX, link.closed()) => Vec::new(),
+            () = link.closed() => Vec::new(),
+            () = stands_still(&link) => Vec::new(),
         };
         self.fetches.lock().remove(&nonce);
         records
+    }
+}
+
+async fn stands_still(link: &Link) {
+    loop {
+        let before = link.received_bytes();
+        tokio::time::sleep(MOVING_TIME).await;
+        if link.received_bytes() < before + MOVING_BYTES_MIN {
+            return;
+        }
     }
 }

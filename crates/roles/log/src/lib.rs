@@ -14,7 +14,8 @@ mod upkeep;
 use std::sync::Arc;
 
 use anyhow::Context;
-use tidewell_log_state::{Config, LogNode, frame};
+use tidewell_log_state::frame::{self, Frame};
+use tidewell_log_state::{Config, LogNode};
 use tidewell_net::{Link, Router};
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::fleet::Role;
@@ -24,6 +25,8 @@ use tidewell_wire::rebuild::SealAll;
 use crate::copy::Copier;
 use crate::disk::Folder;
 use crate::server::Server;
+
+const SHORT_SEGMENTS_QUEUED_MAX: usize = 4096;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -41,8 +44,10 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let mut state = LogNode::new(config, node.info.disk, node.info.incarnation, rand::random());
     recover(&folder, &mut state).with_context(|| format!("can't recover the log in {folder}"))?;
 
-    let server = Server::start(node.clone(), folder, state)?;
+    let (short, to_mend) = tokio::sync::mpsc::channel(SHORT_SEGMENTS_QUEUED_MAX);
+    let server = Server::start(node.clone(), folder, state, short)?;
     let copier = Arc::new(Copier::new(server.clone()));
+    tokio::spawn(copier.clone().mend(to_mend));
     let (requests, trims, reads, replies) = (server.clone(), server.clone(), server.clone(), copier.clone());
     let (listed, reader) = (server.clone(), copier.clone());
     node.serve(
@@ -73,6 +78,9 @@ fn recover(folder: &Folder, state: &mut LogNode<Link>) -> anyhow::Result<()> {
         let scan = frame::scan(&bytes, file.salt).with_context(|| file.to_string())?;
         if scan.skipped > 0 {
             tracing::warn!(%file, stretches = scan.skipped, "skipped damaged or torn frames");
+        }
+        for Frame { database, position, .. } in &scan.unreadable {
+            tracing::warn!(%file, %database, %position, "a record is damaged or torn");
         }
         state.recover(file, bytes.len() as u64, &scan);
     }

@@ -13,9 +13,10 @@ const DISK_MARGIN_BYTES: u64 = 64 << 20;
 
 type Figure = (&'static str, &'static str, fn(&Stats) -> u64);
 
-const GAUGES: [Figure; 8] = [
+const GAUGES: [Figure; 9] = [
     ("log_databases", "Databases with a segment here", |stats| stats.databases),
     ("log_segments", "Segments known", |stats| stats.segments),
+    ("log_short_segments", "Segments of which it lacks records", |stats| stats.short_segments),
     ("log_live_bytes", "Frames not yet uploaded", |stats| stats.live_bytes),
     ("log_allocated_bytes", "The size of the log's files", |stats| stats.allocated_bytes),
     ("log_unsynced_bytes", "Frames that wait for the disk", |stats| stats.unsynced_bytes),
@@ -46,7 +47,15 @@ pub async fn report(server: Arc<Server>) -> anyhow::Result<()> {
     server.node.report(move || {
         let stats = *source.lock();
         let (databases, pressure) = (stats.databases, permille(&stats) as u16);
-        Vitals { ready: true, databases, pressure, backlog_bytes: stats.live_bytes, ..Vitals::default() }
+        let is_unsound = stats.short_segments > 0 || stats.is_stalled;
+        Vitals {
+            ready: true,
+            is_unsound,
+            databases,
+            pressure,
+            backlog_bytes: stats.live_bytes,
+            ..Vitals::default()
+        }
     });
     loop {
         let free_bytes = server.folder.free_bytes()?.saturating_sub(DISK_MARGIN_BYTES);

@@ -10,7 +10,8 @@ use tidewell_log_state::{DiskRead, LogNode, Output};
 use tidewell_net::Link;
 use tidewell_node::Node;
 use tidewell_node::metrics::Histogram;
-use tokio::sync::{Notify, Semaphore, watch};
+use tidewell_wire::log::CopySegment;
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use crate::disk::{Disk, Folder};
 use crate::upkeep;
@@ -69,10 +70,17 @@ pub struct Server {
     reads_waiting: Arc<Semaphore>,
     /// Held while the catalog is being asked, so that a slow one gets no second question.
     pub polling: Arc<Semaphore>,
+    /// Segments that the node lacks records of, for the copier.
+    pub short: mpsc::Sender<CopySegment>,
 }
 
 impl Server {
-    pub fn start(node: Arc<Node>, folder: Folder, state: LogNode<Link>) -> io::Result<Arc<Self>> {
+    pub fn start(
+        node: Arc<Node>,
+        folder: Folder,
+        state: LogNode<Link>,
+        short: mpsc::Sender<CopySegment>,
+    ) -> io::Result<Arc<Self>> {
         let disk = Disk::open(folder.clone())?;
         let server = Arc::new(Self {
             sync_seconds: node.metrics.seconds("log_sync_seconds", "The time to make one batch durable"),
@@ -95,6 +103,7 @@ impl Server {
             reads_running: Semaphore::new(READS_RUNNING_MAX),
             reads_waiting: Arc::new(Semaphore::new(READS_WAITING_MAX)),
             polling: Arc::new(Semaphore::new(1)),
+            short,
         });
         let (writer, runtime) = (server.clone(), tokio::runtime::Handle::current());
         std::thread::Builder::new().name("log-disk".into()).spawn(move || {

@@ -13,7 +13,7 @@ use crate::start;
 const LIMIT_MB: u64 = 8;
 
 /// A database with three log nodes, and a store that takes no uploads.
-async fn unuploaded(flags: &[&str]) -> (Cluster, Database) {
+pub async fn unuploaded(flags: &[&str]) -> (Cluster, Database) {
     let cluster = start(&[&["--log-nodes", "3"], flags].concat()).await;
     let database = cluster.api().create("shop").await;
     database.run("CREATE TABLE t (id INTEGER PRIMARY KEY, filler BLOB)").await;
@@ -21,7 +21,7 @@ async fn unuploaded(flags: &[&str]) -> (Cluster, Database) {
     (cluster, database)
 }
 
-async fn insert(database: &Database, rows: std::ops::Range<u64>) {
+pub async fn insert(database: &Database, rows: std::ops::Range<u64>) {
     for id in rows {
         database.run(&format!("INSERT INTO t VALUES ({id}, randomblob(300))")).await;
     }
@@ -36,7 +36,7 @@ fn log_files(folder: &Path) -> Vec<PathBuf> {
 }
 
 /// Changes the written part of the node's newest file.
-fn spoil(cluster: &Cluster, node: &str, change: impl FnOnce(&mut [u8])) {
+pub fn spoil(cluster: &Cluster, node: &str, change: impl FnOnce(&mut [u8])) {
     let path = log_files(&cluster.node(node).data_dir).pop().unwrap();
     let mut bytes = fs::read(&path).unwrap();
     let written = bytes.iter().rposition(|byte| *byte != 0).unwrap() + 1;
@@ -45,7 +45,7 @@ fn spoil(cluster: &Cluster, node: &str, change: impl FnOnce(&mut [u8])) {
 }
 
 /// Waits until every log node has synced all that any has, so that any one of them may be the only one left.
-async fn wait_for_three_copies(cluster: &Cluster) {
+pub async fn wait_for_three_copies(cluster: &Cluster) {
     eventually("the log nodes to agree", async || {
         let mut figures = Vec::new();
         for node in cluster.names("log") {
@@ -58,7 +58,7 @@ async fn wait_for_three_copies(cluster: &Cluster) {
 }
 
 /// Kills everything that has the records in memory. Then `harm` has its way with the log's folders.
-async fn restart_after(cluster: &mut Cluster, harm: impl AsyncFnOnce(&Cluster)) {
+pub async fn restart_after(cluster: &mut Cluster, harm: impl AsyncFnOnce(&Cluster)) {
     let nodes = [cluster.names("compute"), cluster.names("page"), cluster.names("log")].concat();
     for node in nodes.iter().filter(|node| cluster.is_running(node)) {
         cluster.kill(node).await;
@@ -70,7 +70,7 @@ async fn restart_after(cluster: &mut Cluster, harm: impl AsyncFnOnce(&Cluster)) 
 }
 
 /// The rows are there now, and again from the store alone, and then the log nodes hold nothing.
-async fn holds_rows(cluster: &Cluster, database: &Database, count: u64) {
+pub async fn holds_rows(cluster: &Cluster, database: &Database, count: u64) {
     let query = "SELECT count(*), coalesce(max(id) + 1, 0) FROM t";
     eventually("an answer", async || database.execute(query, &[]).await.is_ok()).await;
     assert_eq!(database.rows(query).await, json!([[count, count]]));

@@ -37,6 +37,7 @@ impl<M: Machine> Cell<M> {
                 Output::Propose { ticket, command } => {
                     io.ask(self.database, Asker::Proposer { tag, ticket }, Question::apply(command));
                 }
+                Output::Doubt { .. } => io.env.mark(Mark::DoubtReported, true),
                 Output::ReadRow { ticket } => {
                     io.ask(self.database, Asker::Reader { tag, ticket }, Question::ReadRow);
                 }

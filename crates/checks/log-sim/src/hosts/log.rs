@@ -45,6 +45,7 @@ struct Copying {
     next: Position,
     /// Holders asked for `next` so far, itself first.
     asked: usize,
+    is_for_catalog: bool,
 }
 
 impl LogHost {
@@ -131,15 +132,20 @@ impl Host for LogHost {
                     if concern.abandoned {
                         io.send(CATALOG, Message::Abandoned(call.database));
                     }
+                    for request in concern.copies {
+                        io.env.mark(Mark::SegmentMended, true);
+                        process.copy(io, request, false);
+                    }
                 }
             }
             Message::Copy(request) => {
                 self.touched.insert((request.database, request.segment.id, request.segment.term));
-                let (id, next) = (request.segment.id, request.segment.first.max(request.uploaded.next()));
-                process.copies.entry(id).or_insert(Copying { request: *request, next, asked: 0 }).ask(io);
+                process.copy(io, *request, true);
             }
-            Message::FromLog(FromLog { segment, reply: Reply::Records { from, records, .. }, .. }) => {
-                process.take_copy(io, segment, from, records);
+            Message::FromLog(FromLog {
+                segment, reply: Reply::Records { from: first, records, .. }, ..
+            }) => {
+                process.take_copy(io, segment, first, records, from == io.id);
             }
             Message::Synced => {
                 let batch = process.writing.take().expect("a batch was under way");
@@ -195,7 +201,9 @@ impl Process {
         }
         if self.writing.is_none() {
             for (id, copying) in self.copies.extract_if(.., |_, copying| copying.is_complete()) {
-                io.send(CATALOG, Message::Copied(copying.request.database, id, io.process()));
+                if copying.is_for_catalog {
+                    io.send(CATALOG, Message::Copied(copying.request.database, id, io.process()));
+                }
             }
         }
         let deadline = self.state.deadline();
@@ -217,12 +225,29 @@ impl Process {
         }
     }
 
-    fn take_copy(&mut self, io: &mut Io<'_>, id: SegmentId, from: Position, records: Vec<Bytes>) {
+    fn copy(&mut self, io: &mut Io<'_>, request: CopySegment, is_for_catalog: bool) {
+        let (id, next) = (request.segment.id, request.segment.first.max(request.uploaded.next()));
+        let copying = self.copies.entry(id).or_insert(Copying { request, next, asked: 0, is_for_catalog });
+        copying.is_for_catalog |= is_for_catalog;
+        copying.ask(io);
+    }
+
+    fn take_copy(
+        &mut self,
+        io: &mut Io<'_>,
+        id: SegmentId,
+        from: Position,
+        mut records: Vec<Bytes>,
+        is_own: bool,
+    ) {
         let Some(copying) = self.copies.get_mut(&id).filter(|copying| copying.next == from) else { return };
         let CopySegment { database, segment, .. } = &copying.request;
         let count = records.len() as u64;
         if count > 0 {
             (copying.next, copying.asked) = (Position(from.0 + count), 0);
+        }
+        if is_own {
+            records.clear();
         }
         let full = count > 0 && self.state.store_copy(io.env.now, *database, segment, from, records).is_err();
         if full || copying.asked > segment.holders().count() {

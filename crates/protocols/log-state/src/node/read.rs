@@ -223,8 +223,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         if let Some(grant) = grant {
             self.reply(grant.writer, damage.segment, Reply::Rejected);
         }
-        // The segment is now short of a copy, and the poll has it uploaded.
-        self.database_mut(database).polls = 0;
+        self.note_unreadable(damage.segment, damage.position);
         true
     }
 }

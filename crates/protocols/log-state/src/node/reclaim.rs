@@ -1,5 +1,4 @@
 //! Giving space back: trimming, forgetting, asking the catalog about stale segments, and emptying sparse files.
-//! Also the copies that a repair brings.
 //!
 //! Every fact used here stays true once it is true (uploaded, closed, superseded), so a late one does no harm.
 
@@ -8,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::{DatabaseId, Position, SegmentId};
+use tidewell_wire::log::CopySegment;
 use tidewell_wire::rebuild::LEAP;
 use tidewell_wire::row::{self, Row};
 
@@ -47,12 +47,14 @@ pub(super) struct Sweep {
 pub struct Full;
 
 /// What the driver should pass on about a row that it polled.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default)]
 pub struct Concern {
     /// Ask its page server to upload it.
     pub upload: bool,
     /// Its open segment has long been sealed or lost here, and nobody has replaced it: have it taken over.
     pub abandoned: bool,
+    /// Closed segments that lack records here. Copy each from its other holders.
+    pub copies: Vec<CopySegment>,
 }
 
 impl<P: Clone + PartialEq> LogNode<P> {
@@ -78,6 +80,10 @@ impl<P: Clone + PartialEq> LogNode<P> {
         self.stop_appends(id);
         let Some(segment) = self.segments.get_mut(&id) else { return };
         segment.closed = true;
+        segment.unreadable.retain(|position| *position <= end);
+        if let Some(grant) = &segment.grant {
+            segment.due.get_or_insert(grant.next..=end);
+        }
         let (database, beyond) = (
             segment.database,
             segment.records.remove(Position(end.0.saturating_add(1))..=Position(u64::MAX)),
@@ -88,14 +94,16 @@ impl<P: Clone + PartialEq> LogNode<P> {
 
     /// Forgets an empty segment that no take-over needs a trusted answer about, or can get one.
     fn forget_if_spent(&mut self, id: SegmentId) {
+        let is_short = self.review_shortage(id);
         let segment = &self.segments[&id];
-        if segment.records.is_empty() && (segment.closed || segment.grant.is_none()) {
+        if !is_short && segment.records.is_empty() && (segment.closed || segment.grant.is_none()) {
             self.forget(id);
         }
     }
 
     fn forget(&mut self, id: SegmentId) {
         self.stop_appends(id);
+        self.short.remove(&id);
         let Some(segment) = self.segments.remove(&id) else { return };
         self.release(segment.database, segment.records.into_records());
         let segments = &mut self.database_mut(segment.database).segments;
@@ -122,17 +130,22 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 |row: &Row| row.deleted || (1..LEAP).contains(&row.term.0.saturating_sub(segment.term.0));
             // Upload cures a lost copy, and frees the node of a segment whose upload is overdue.
             match row.iter().flat_map(|row| &row.segments).find(|listed| listed.id == id) {
-                Some(row::Segment { end: Some(end), .. }) => {
-                    concern.upload |= silent;
+                Some(listed @ row::Segment { end: Some(end), .. }) => {
+                    self.note_due(listed, *end);
                     self.close(id, Some(*end));
+                    concern.upload |= silent;
+                    if self.short.contains(&id) {
+                        concern.upload = true;
+                        let uploaded = self.databases[&database].uploaded;
+                        concern.copies.push(CopySegment { database, segment: listed.clone(), uploaded });
+                    }
                 }
-                Some(_) if silent && !segment.is_open() => {
-                    concern = Concern { upload: true, abandoned: true }
-                }
+                Some(_) if silent && !segment.is_open() => (concern.upload, concern.abandoned) = (true, true),
                 Some(_) => {}
                 // In its own term it may yet be listed: a roll-over or a take-over fills it first.
                 None if row.is_some_and(is_superseded) => self.forget(id),
                 None if silent && segment.records.is_empty() => self.forget(id),
+                None if silent => self.excuse(id),
                 None => {}
             }
         }
@@ -164,7 +177,10 @@ impl<P: Clone + PartialEq> LogNode<P> {
             let stale = |id: &SegmentId| {
                 let segment = &self.segments[id];
                 let is_unwritten = segment.is_open() && segment.records.is_empty() && database.polls > 0;
-                now >= segment.heard_at + stale_after * if is_unwritten { UNWRITTEN_POLL_FACTOR } else { 1 }
+                self.short.contains(id)
+                    || now
+                        >= segment.heard_at
+                            + stale_after * if is_unwritten { UNWRITTEN_POLL_FACTOR } else { 1 }
             };
             if self.is_urgent(database.live_bytes) {
                 sweep.urgent.push((Reverse(database.live_bytes), *id));
@@ -259,26 +275,5 @@ impl<P: Clone + PartialEq> LogNode<P> {
             lost.extend(left.map(|(position, stored)| Damage { segment, position, extent: stored.extent }));
         }
         lost.into_iter().filter(|damage| self.damaged(*damage)).count()
-    }
-
-    /// Takes consecutive records of a closed segment that another node gave. They are durable once the next
-    /// batch is synced.
-    pub fn store_copy(
-        &mut self,
-        now: Duration,
-        database: DatabaseId,
-        segment: &row::Segment,
-        from: Position,
-        records: Vec<Bytes>,
-    ) -> Result<(), Full> {
-        let (id, term) = (segment.id, segment.term);
-        let end = segment.end.expect("only closed segments are copied");
-        self.segment_entry(now, id, database, term);
-        let stored = (from.0..=end.0).map(Position).zip(records).all(|(position, record)| {
-            let frame = Frame { database, segment: id, term, position, commit: end, record };
-            self.segments[&id].records.extent(position).is_some() || self.store(now, frame, Claim::Repair)
-        });
-        self.close(id, Some(end));
-        if stored { Ok(()) } else { Err(Full) }
     }
 }

@@ -19,6 +19,8 @@ use crate::replication::Trouble;
 
 /// Leaving a slow node loads the others, which can make them slow, so that happens rarely.
 const SLOW_SPREAD: Duration = Duration::from_secs(10);
+/// A segment that has left a zone, or failed to return to it, tries again after this long and a spread.
+const ZONES_RETRY_AFTER: Duration = Duration::from_secs(4);
 
 impl Writer {
     /// Moves the change of segments, or the suspend, one step on.
@@ -31,6 +33,9 @@ impl Writer {
             self.drop_next(cx);
             let change = Change::Suspend { replaces: self.replaces(), end: self.commit, page_count, usage };
             self.phase = Phase::Closing(self.propose(self.term, change, cx));
+        }
+        if self.zones_retry_at.take_if(|at| *at <= cx.now).is_some() {
+            self.zones_tried = None;
         }
         if matches!(self.phase, Phase::Steady | Phase::Due(..)) {
             self.schedule(cx);
@@ -46,6 +51,7 @@ impl Writer {
                     self.switch(cx);
                 } else if matches!(next.trouble(cx), Some(Trouble::Stuck | Trouble::Slow)) {
                     self.avoid = next.laggards(cx);
+                    self.patience.gave_up();
                     self.start_again(cx);
                 }
             }
@@ -94,8 +100,10 @@ impl Writer {
             term: self.term,
             first: self.commit.next(),
             recovering_to: (self.tail.end() > self.commit).then_some(self.tail.end()),
+            is_optional: trouble == Trouble::Crowded,
         };
         self.zones_tried = (trouble <= Trouble::Slow).then_some(cx.fleet.version);
+        self.zones_retry_at = self.zones_tried.map(|_| cx.now + ZONES_RETRY_AFTER);
         // Nothing waits for a roll-over that only adds a zone, so it takes the best three or none.
         let (avoid, most) = if trouble == Trouble::Crowded { (Vec::new(), 3) } else { (avoid, usize::MAX) };
         let mut candidates = candidates(cx.fleet, &self.owner.process.node, self.row.id, &avoid);
@@ -193,6 +201,9 @@ impl Writer {
             Phase::Joint(next, Some(_)) if mine && open == Some(next.segment.id) => {
                 let end = next.segment.first.previous();
                 if let Some(old) = self.current.replace(*next) {
+                    if old.trouble(cx) == Some(Trouble::Stuck) {
+                        self.patience.gave_up();
+                    }
                     old.close(Some(end), cx);
                 }
                 self.failures = 0;

@@ -187,11 +187,13 @@ impl Leader {
             let present =
                 peer.judged && peer.state.alive && seated && answering.get(name) == Some(incarnation);
             let is_hampered = peer.measure > Some(Measure::PassedOver);
+            let is_unrepaired = unrepaired.contains(name) || *role == Role::Log && !peer.judged;
             NodeReport {
                 state: peer.state.clone(),
                 vitals: peer.vitals.clone(),
                 changed: peer.changed,
-                healthy: present && !unrepaired.contains(name) && !is_hampered,
+                healthy: present && !is_unrepaired && !is_hampered && !peer.vitals.is_unsound,
+                is_unrepaired,
                 links: links.remove(name).unwrap_or_default(),
                 measure: peer.measure,
             }

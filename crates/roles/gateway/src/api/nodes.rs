@@ -25,7 +25,8 @@ pub struct Node {
     address: String,
     machine: String,
     zone: Option<String>,
-    /// It answers, has caught up, hasn't had its work moved for bad links, and nothing that it lost is still short of copies.
+    /// It answers, has caught up, and hasn't had its work moved for bad links. A log node also holds and syncs its
+    /// records, and nothing that it lost is still short of copies.
     healthy: bool,
     alive: bool,
     draining: bool,
@@ -104,11 +105,11 @@ impl Gateway {
 
 /// List the nodes
 ///
-/// One that has been retired and has stopped is left out.
+/// One that has been retired and has stopped is left out, once the copies that it held have been made again.
 #[utoipa::path(get, path = "/api/v1/nodes", responses((status = 200, body = NodeList)))]
 pub async fn list_nodes(State(gateway): Shared, _: Admin) -> Result<Json<NodeList>> {
     let nodes = gateway.node.catalog.call(&ListNodes).await?;
-    let listed = nodes.into_iter().filter(|node| !node.state.is_removed());
+    let listed = nodes.into_iter().filter(|node| !node.state.is_removed() || node.is_unrepaired);
     Ok(Json(NodeList { nodes: listed.map(Into::into).collect() }))
 }
 

@@ -1,0 +1,37 @@
+//! How long a writer waits for a log node's sync before it leaves for other nodes.
+//!
+//! Where every disk or link is slow, leaving helps nothing, and a fixed time would keep the writer leaving for ever. So
+//! the time grows with the record, doubles with each segment that is given up, and shrinks once syncs are quick again.
+
+use std::time::Duration;
+
+/// What a node has for any answer that needs no disk, and at first for a sync.
+pub const SILENT_AFTER: Duration = Duration::from_secs(1);
+const PATIENCE_MAX: Duration = Duration::from_secs(64);
+/// A record is given the time that it would take to reach one node at this rate.
+const SLOW_BYTES_PER_S: f64 = (4 << 20) as f64;
+/// A sync may wait for the one before it, and the next may be slower.
+const SYNC_MARGIN: u32 = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Patience(Duration);
+
+impl Default for Patience {
+    fn default() -> Self {
+        Self(SILENT_AFTER)
+    }
+}
+
+impl Patience {
+    pub fn for_record(self, bytes: u64) -> Duration {
+        self.0 + Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_S)
+    }
+
+    pub fn gave_up(&mut self) {
+        self.0 = PATIENCE_MAX.min(2 * self.0);
+    }
+
+    pub fn committed(&mut self, sync_time: Duration) {
+        self.0 = (SYNC_MARGIN * sync_time).clamp(SILENT_AFTER, self.0);
+    }
+}
