@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::Generation;
@@ -9,6 +10,7 @@ use tidewell_layer_format::{Extent, ObjectId, Result};
 use tidewell_layer_reader::{Store, joined};
 use tidewell_store_client::Part;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::multipart::{begin_parts, end_parts, put_part};
 
@@ -16,6 +18,11 @@ use crate::multipart::{begin_parts, end_parts, put_part};
 const PART_BYTES: usize = 8 << 20;
 /// Bulk loads make objects this large, so that a copy of the database takes few calls.
 const LARGE_OBJECT_BYTES: u32 = 1 << 30;
+
+/// Uploads share the store's bandwidth, and too many at once would each seem silent. So there is one at first, two more
+/// for each that is quick, and half as many after one that is slow.
+const QUICK: Duration = Duration::from_secs(4);
+const SLOW: Duration = Duration::from_secs(10);
 
 type Uploaded = Option<(usize, Part)>;
 
@@ -31,7 +38,9 @@ pub(crate) struct Packer {
     /// The multipart upload of `object`, if it has begun, and how many parts have been sent.
     multipart: Option<(Arc<String>, usize)>,
     parts: BTreeMap<usize, Part>,
-    uploads: JoinSet<Result<Uploaded>>,
+    /// Each gives how long it took.
+    uploads: JoinSet<Result<(Uploaded, Duration)>>,
+    uploads_max: usize,
     lengths: BTreeMap<ObjectId, u64>,
 }
 
@@ -48,6 +57,7 @@ impl Packer {
             multipart: None,
             parts: BTreeMap::new(),
             uploads: JoinSet::new(),
+            uploads_max: 1,
             lengths: BTreeMap::new(),
         }
     }
@@ -104,9 +114,8 @@ impl Packer {
             None => (Arc::new(begin_parts(&store, &key).await?), 0),
         };
         self.multipart = Some((upload.clone(), number + 1));
-        self.uploads
-            .spawn(async move { Ok(Some((number, put_part(&store, &key, &upload, number, part).await?))) });
-        self.wait_until(self.store.packs_in_flight - 1).await
+        self.start(async move { Ok(Some((number, put_part(&store, &key, &upload, number, part).await?))) })
+            .await
     }
 
     async fn end_object(&mut self) -> Result<()> {
@@ -117,18 +126,33 @@ impl Packer {
         if let Some((upload, _)) = self.multipart.take() {
             self.wait_until(0).await?;
             let parts = std::mem::take(&mut self.parts).into_values().collect();
-            self.uploads.spawn(async move { end_parts(&store, &key, &upload, parts).await.map(|()| None) });
+            self.start(async move { end_parts(&store, &key, &upload, parts).await.map(|()| None) }).await?;
         } else {
-            self.uploads.spawn(async move { store.put_pieces(&key, pieces).await.map(|()| None) });
+            self.start(async move { store.put_pieces(&key, pieces).await.map(|()| None) }).await?;
         }
         self.lengths.insert(self.object, self.offset.into());
         (self.object, self.offset) = (ObjectId::new(self.object.generation), 0);
-        self.wait_until(self.store.packs_in_flight - 1).await
+        Ok(())
+    }
+
+    async fn start(&mut self, upload: impl Future<Output = Result<Uploaded>> + Send + 'static) -> Result<()> {
+        while self.uploads.len() >= self.uploads_max {
+            self.wait_until(self.uploads.len() - 1).await?;
+        }
+        let began = Instant::now();
+        self.uploads.spawn(async move { Ok((upload.await?, began.elapsed())) });
+        Ok(())
     }
 
     async fn wait_until(&mut self, in_flight: usize) -> Result<()> {
         while self.uploads.len() > in_flight {
-            self.parts.extend(joined(self.uploads.join_next().await.expect("the set isn't empty"))?);
+            let (part, took) = joined(self.uploads.join_next().await.expect("the set isn't empty"))?;
+            self.parts.extend(part);
+            if took < QUICK {
+                self.uploads_max = self.store.packs_in_flight.min(self.uploads_max + 2);
+            } else if took > SLOW {
+                self.uploads_max = self.uploads_max.div_ceil(2);
+            }
         }
         Ok(())
     }

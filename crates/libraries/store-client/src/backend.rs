@@ -2,6 +2,8 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -62,7 +64,10 @@ impl From<&Fault> for Error {
 
 /// The store's receipt for one part of a multipart upload.
 #[derive(Clone, Debug)]
-pub struct Part(pub(crate) String);
+pub struct Part {
+    pub(crate) tag: String,
+    pub(crate) length: u64,
+}
 
 /// Where a page of a listing starts.
 #[derive(Clone)]
@@ -81,16 +86,19 @@ pub(crate) struct Page {
     pub next: Option<Cursor>,
 }
 
-/// What a write sends, with room for a hash that all its attempts share.
+/// What a write sends, with room for the hashes that all its attempts share.
 #[derive(Default)]
 pub(crate) struct Payload {
     pub pieces: Vec<Bytes>,
-    pub hash: OnceCell<[u8; 32]>,
+    pub md5: OnceCell<Vec<u8>>,
+    pub sha256: OnceCell<Vec<u8>>,
+    /// Grows as its bytes leave.
+    pub sent: Arc<AtomicU64>,
 }
 
 impl Payload {
     pub fn new(pieces: Vec<Bytes>) -> Self {
-        Self { pieces, hash: OnceCell::new() }
+        Self { pieces, ..Self::default() }
     }
 
     pub fn length(&self) -> u64 {
@@ -103,7 +111,7 @@ impl Payload {
 pub(crate) trait Backend: Send + Sync {
     /// Returns as soon as the answer begins.
     async fn get(&self, key: &str, range: Option<Range<u64>>, patience: Duration) -> Attempt<Box<dyn Body>>;
-    async fn head(&self, key: &str, patience: Duration) -> Attempt<u64>;
+    async fn length(&self, key: &str, patience: Duration) -> Attempt<u64>;
     async fn put(&self, key: &str, payload: &Payload, patience: Duration) -> Attempt<()>;
     async fn create_multipart(&self, key: &str, patience: Duration) -> Attempt<String>;
     async fn put_part(

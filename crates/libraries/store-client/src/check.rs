@@ -40,7 +40,7 @@ struct Check<'a> {
 }
 
 impl Client {
-    /// Works in a new folder under `prefix`, and empties it. It takes six requests in series.
+    /// Works in a new folder under `prefix`, and empties it. It takes seven requests in series.
     pub async fn check_calls(&self, prefix: &str) -> Checked {
         let folder = format!("{prefix}{:016x}/", rand::random::<u64>());
         let check = Check { client: self, folder, payload: Payload::new(vec![Bytes::from_static(CONTENT)]) };
@@ -72,8 +72,14 @@ impl Check<'_> {
     }
 
     async fn list(&self, cursor: Cursor) -> Checked<Vec<String>> {
-        let list = |patience| self.client.backend.list(&self.folder, &cursor, patience);
-        Ok(self.call("ListObjectsV2", list).await?.keys)
+        let (mut keys, mut next) = (Vec::new(), Some(cursor));
+        while let Some(cursor) = next {
+            let list = |patience| self.client.backend.list(&self.folder, &cursor, patience);
+            let page = self.call("ListObjectsV2", list).await?;
+            keys.extend(page.keys);
+            next = page.next;
+        }
+        Ok(keys)
     }
 
     async fn whole(&self, key: &str, copy: &str) -> Checked {
@@ -85,8 +91,9 @@ impl Check<'_> {
             expect(CALL, found.bytes == CONTENT[3..9], "it gave other bytes")
         };
         let length = async {
-            let length = self.call("HeadObject", |patience| backend.head(key, patience)).await?;
-            expect("HeadObject", length == CONTENT.len() as u64, "it gave another length")
+            const CALL: &str = "GetObject with a Content-Range";
+            let length = self.call(CALL, |patience| backend.length(key, patience)).await?;
+            expect(CALL, length == CONTENT.len() as u64, "it gave another length")
         };
         let copied = self.call("CopyObject", |patience| backend.copy(key, copy, patience));
         let (read, range, length, copied) =

@@ -136,22 +136,36 @@ impl Client {
 
     /// Gives the object's length.
     pub async fn head(&self, key: &str) -> Result<u64> {
-        self.call(Access::Read, "HeadObject", key, |patience| self.backend.head(key, patience)).await
+        self.call(Access::Read, "GetObject", key, |patience| self.backend.length(key, patience)).await
     }
 
     /// Whether one request for `key`, which needn't exist, is answered in time.
     pub async fn probe(&self, key: &str, patience: Duration) -> bool {
-        let attempt = tokio::time::timeout(patience, self.backend.head(key, patience)).await;
+        let attempt = tokio::time::timeout(patience, self.backend.length(key, patience)).await;
         attempt.is_ok_and(|outcome| outcome.err().is_none_or(|fault| fault.is_in_reach()))
     }
 
     /// Writes the pieces, end to end, as one object. [`Error::Missing`] means that there is no such bucket.
     pub async fn put(&self, key: &str, pieces: Vec<Bytes>) -> Result<()> {
-        let payload = &Payload::new(pieces);
-        self.call(Access::Write, "PutObject", key, |patience| self.backend.put(key, payload, patience))
-            .await?;
+        self.upload("PutObject", key, pieces, |payload, patience| async move {
+            self.backend.put(key, &payload, patience).await
+        })
+        .await
+    }
+
+    async fn upload<T, F: Future<Output = Attempt<T>>>(
+        &self,
+        name: &str,
+        key: &str,
+        pieces: Vec<Bytes>,
+        attempt: impl Fn(Arc<Payload>, Duration) -> F,
+    ) -> Result<T> {
+        let payload = Arc::new(Payload { sent: self.counters().bytes_sent.clone(), ..Payload::new(pieces) });
+        let _owed = self.pace.owe(payload.length());
+        let answer =
+            self.call(Access::Write, name, key, |patience| attempt(payload.clone(), patience)).await?;
         self.counters().bytes_written.fetch_add(payload.length(), Relaxed);
-        Ok(())
+        Ok(answer)
     }
 
     /// Starts a multipart upload, and gives its id. No listing shows it until it is complete.
@@ -162,20 +176,26 @@ impl Client {
 
     /// Parts count from 0. All but the last must have one length, of at least 5 MiB, and the last may not be longer.
     pub async fn put_part(&self, key: &str, upload: &str, index: usize, pieces: Vec<Bytes>) -> Result<Part> {
-        let payload = &Payload::new(pieces);
-        let put = |patience| self.backend.put_part(key, upload, index, payload, patience);
-        let part = self.call(Access::Write, "UploadPart", key, put).await?;
-        self.counters().bytes_written.fetch_add(payload.length(), Relaxed);
-        Ok(part)
+        self.upload("UploadPart", key, pieces, |payload, patience| async move {
+            self.backend.put_part(key, upload, index, &payload, patience).await
+        })
+        .await
     }
 
+    /// The object itself decides. An attempt that seemed to fail may have completed the upload, and a part's receipt
+    /// may not have been the store's.
     pub(crate) async fn complete(&self, key: &str, upload: &str, parts: &[Part]) -> Attempt<()> {
         let complete = |patience| self.backend.complete_multipart(key, upload, parts, patience);
-        let Err(fault) = self.pace.retry(Access::Write, complete).await else { return Ok(()) };
-        // An attempt that seemed to fail may have completed the upload.
-        match self.pace.retry(Access::Read, |patience| self.backend.head(key, patience)).await {
-            Ok(_) => Ok(()),
-            Err(Fault::Missing) => Err(fault),
+        let answer = self.pace.retry(Access::Write, complete).await;
+        match self.pace.retry(Access::Read, |patience| self.backend.length(key, patience)).await {
+            Ok(length) if length == parts.iter().map(|part| part.length).sum::<u64>() => Ok(()),
+            Ok(_) | Err(Fault::Missing) => match answer {
+                // Nothing that the caller had stored is gone, and it can upload again.
+                Ok(()) | Err(Fault::Missing) => {
+                    Err(Fault::Failed("it lacks the upload's whole object".into()))
+                }
+                Err(fault) => Err(fault),
+            },
             Err(doubt) => Err(doubt),
         }
     }

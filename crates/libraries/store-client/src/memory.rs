@@ -43,12 +43,12 @@ impl<S: ObjectStore + MultipartStore> Backend for Memory<S> {
         let start = range.as_ref().map(|range| range.start);
         match self.0.get_opts(&key.into(), GetOptions::new().with_range(range)).await.map_err(Fault::from) {
             Ok(answer) => Ok(Box::new(answer)),
-            Err(Fault::Failed(_)) if Some(self.head(key, patience).await?) <= start => Err(Fault::CutShort),
+            Err(Fault::Failed(_)) if Some(self.length(key, patience).await?) <= start => Err(Fault::CutShort),
             Err(fault) => Err(fault),
         }
     }
 
-    async fn head(&self, key: &str, _: Duration) -> Attempt<u64> {
+    async fn length(&self, key: &str, _: Duration) -> Attempt<u64> {
         Ok(self.0.head(&key.into()).await?.size)
     }
 
@@ -68,11 +68,12 @@ impl<S: ObjectStore + MultipartStore> Backend for Memory<S> {
         payload: &Payload,
         _: Duration,
     ) -> Attempt<Part> {
-        Ok(Part(self.0.put_part(&key.into(), &upload.into(), index, bytes(payload)).await?.content_id))
+        let part = self.0.put_part(&key.into(), &upload.into(), index, bytes(payload)).await?;
+        Ok(Part { tag: part.content_id, length: payload.length() })
     }
 
     async fn complete_multipart(&self, key: &str, upload: &str, parts: &[Part], _: Duration) -> Attempt<()> {
-        let parts = parts.iter().map(|part| PartId { content_id: part.0.clone() }).collect();
+        let parts = parts.iter().map(|part| PartId { content_id: part.tag.clone() }).collect();
         Ok(self.0.complete_multipart(&key.into(), &upload.into(), parts).await.map(drop)?)
     }
 

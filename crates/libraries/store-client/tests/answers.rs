@@ -10,7 +10,8 @@ use tokio::net::TcpListener;
 
 type Answer = (u16, String);
 
-/// Gives its answers in turn, and then the last again and again. Keeps each request's first line.
+/// Gives its answers in turn, and then the last again and again. Keeps each request's head. A body may start with
+/// headers, and an empty line.
 async fn store(answers: impl IntoIterator<Item = Answer>) -> (Client, Arc<Mutex<Vec<String>>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let urls = &[format!("http://{}", listener.local_addr().unwrap())];
@@ -23,12 +24,13 @@ async fn store(answers: impl IntoIterator<Item = Answer>) -> (Client, Arc<Mutex<
             while socket.read_line(&mut head).await.unwrap() > 2 {}
             let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
             socket.read_exact(&mut vec![0; length.unwrap_or(0)]).await.unwrap();
-            lines.lock().extend(head.lines().next().map(String::from));
+            lines.lock().push(head);
             let (status, body) =
                 if answers.len() > 1 { answers.pop_front().unwrap() } else { answers[0].clone() };
-            let length = body.len();
-            let answer =
-                format!("HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}");
+            let (headers, body) = body.split_at(body.find("\r\n\r\n").map_or(0, |at| at + 2));
+            let body = body.strip_prefix("\r\n").unwrap_or(body);
+            let framing = format!("connection: close\r\ncontent-length: {}", body.len());
+            let answer = format!("HTTP/1.1 {status} \r\n{headers}{framing}\r\n\r\n{body}");
             socket.write_all(answer.as_bytes()).await.unwrap();
         }
     });
@@ -117,4 +119,62 @@ async fn only_a_missing_key_is_missing_and_only_the_range_asked_for_is_taken() {
         assert_eq!(outcome.unwrap_err(), expected, "{answer:?}");
     };
     futures::future::join_all(cases.map(check)).await;
+}
+
+fn tagged(status: u16, tag: &str, body: &str) -> Answer {
+    (status, format!("etag: \"{tag}\"\r\n\r\n{body}"))
+}
+
+/// The store's answer to a question about an object's length.
+fn of_length(length: u64) -> Answer {
+    (206, format!("content-range: bytes 0-0/{length}\r\n\r\nx"))
+}
+
+#[tokio::test]
+async fn a_proxys_own_page_is_an_outage_whatever_its_status() {
+    let pages =
+        [(404, "404 page not found".into()), tagged(200, "5f1-264", "<html>"), tagged(200, "5f1-0", "")];
+    let check = async |page: Answer| {
+        let client = store([page.clone()]).await.0;
+        let outcomes = tokio::join!(
+            client.get("a", Urgency::Background),
+            client.get_range("a", 0..100, Urgency::Background),
+            client.head("a"),
+            client.put("a", vec!["bytes".into()]),
+            client.copy("a", "b"),
+        );
+        let errors =
+            [outcomes.0.err(), outcomes.1.err(), outcomes.2.err(), outcomes.3.err(), outcomes.4.err()];
+        assert_eq!(errors, [Some(Error::Unavailable); 5], "{page:?}");
+    };
+    futures::future::join_all(pages.map(check)).await;
+}
+
+#[tokio::test]
+async fn an_upload_carries_its_md5_and_counts_only_if_the_store_shows_that_it_has_it() {
+    const MD5: &str = "900150983cd24fb0d6963f7d28e17f72";
+    let put = async |answers: Vec<Answer>| {
+        let (client, asked) = store(answers).await;
+        let outcome = client.put("a", vec!["a".into(), "bc".into()]).await;
+        assert!(asked.lock()[0].contains("content-md5: kAFQmDzST7DWlj99KOF/cg==\r\n"));
+        outcome
+    };
+    assert_eq!(put(vec![tagged(200, MD5, ""), error(500, "InternalError")]).await, Ok(()));
+    assert_eq!(put(vec![tagged(200, "encrypted", ""), of_length(3)]).await, Ok(()));
+    let emptied = tagged(200, "d41d8cd98f00b204e9800998ecf8427e", "");
+    assert_eq!(put(vec![emptied]).await, Err(Error::Unavailable));
+}
+
+#[tokio::test]
+async fn a_multipart_upload_is_complete_only_if_its_object_has_every_parts_bytes() {
+    let complete = async |answers: Vec<Answer>| {
+        let client = store([tagged(200, "part", "")].into_iter().chain(answers)).await.0;
+        let part = client.put_part("a", "upload", 0, vec!["abc".into()]).await.unwrap();
+        client.complete_multipart("a", "upload", vec![part]).await
+    };
+    let done = || (200, "<CompleteMultipartUploadResult/>".to_owned());
+    assert_eq!(complete(vec![tagged(200, "5f1-264", "<b>")]).await, Err(Error::Unavailable));
+    assert_eq!(complete(vec![done(), of_length(2)]).await, Err(Error::Unavailable));
+    assert_eq!(complete(vec![done(), of_length(3)]).await, Ok(()));
+    assert_eq!(complete(vec![error(404, "NoSuchUpload"), of_length(3)]).await, Ok(()));
 }

@@ -2,7 +2,6 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewell_core::Position;
@@ -125,8 +124,7 @@ pub async fn is_working(server: Arc<Server>, IsWorking(id): IsWorking) -> bool {
     if backlog.checkpoint_waiting.is_none() {
         return backlog.settled && timeline.head().is_some_and(|head| wants_survey(&head));
     }
-    let counters = server.store.counters();
-    let moved = || counters.bytes_read.load(Relaxed) + counters.bytes_written.load(Relaxed);
+    let moved = || server.store.counters().progress();
     let before = moved();
     let moving = async {
         while moved() == before {

@@ -36,6 +36,8 @@ pub struct Faults {
     pub lacks: Option<String>,
     /// A listing that starts after a key without its prefix is empty.
     pub lists_as_seaweedfs: bool,
+    /// A listing's pages are no longer than this.
+    pub listed_keys_max: Option<usize>,
 }
 
 impl Default for Faults {
@@ -53,6 +55,7 @@ impl Default for Faults {
             writes_per_s: None,
             lacks: None,
             lists_as_seaweedfs: false,
+            listed_keys_max: None,
         }
     }
 }

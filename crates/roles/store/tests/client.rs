@@ -43,7 +43,7 @@ async fn the_check_names_the_call_that_a_store_lacks() {
             "{lacked}: {outcome:?}"
         );
     };
-    let whole = ["GetObject", "HeadObject", "PutObject", "CopyObject", "ListObjectsV2", "DeleteObjects"];
+    let whole = ["GetObject", "PutObject", "CopyObject", "ListObjectsV2", "DeleteObjects"];
     let parts = ["CreateMultipartUpload", "UploadPart", "CompleteMultipartUpload", "AbortMultipartUpload"];
     futures::future::join_all(whole.into_iter().chain(parts).map(named)).await;
 }
@@ -57,6 +57,12 @@ async fn the_check_passes_a_flaky_store_and_leaves_nothing_and_an_outage_is_no_l
     assert_eq!(store.total("objects").await, 0);
     let store = Fixture::start(Faults { put_error_rate: 1.0, ..Faults::default() }).await;
     assert!(matches!(store.client.check_calls("check/").await, Err(CheckError::Failed { .. })));
+}
+
+#[tokio::test]
+async fn the_check_passes_a_store_whose_listings_have_short_pages() {
+    let store = Fixture::start(Faults { listed_keys_max: Some(1), ..Faults::default() }).await;
+    store.client.check_calls("check/").await.unwrap();
 }
 
 #[tokio::test]

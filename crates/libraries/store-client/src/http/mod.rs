@@ -11,6 +11,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -24,7 +25,7 @@ use tokio::time::timeout;
 
 use self::pool::Connection;
 pub(crate) use self::pool::Pool;
-use crate::backend::{Attempt, Body, Fault};
+use crate::backend::{Attempt, Body, Fault, Payload};
 
 /// No object is nearly so long.
 const BODY_BYTES_MAX: usize = 4 << 30;
@@ -45,6 +46,8 @@ pub(crate) struct Answer {
     pub content_length: Option<usize>,
     /// Where the bytes of a `Content-Range` start.
     pub range_start: Option<u64>,
+    /// The whole object's length, as a `Content-Range` gives it.
+    pub range_of: Option<u64>,
     is_chunked: bool,
     body: Incoming,
     pool: Arc<Pool>,
@@ -79,17 +82,24 @@ impl Connection {
 pub(crate) async fn send(
     pool: &Arc<Pool>,
     request: http::Request<()>,
-    body: &[Bytes],
+    payload: Option<&Payload>,
     patience: Duration,
 ) -> Attempt<Answer> {
     let mut connection = pool.take(patience).await?;
     let moved = Arc::new(Notify::new());
-    let pieces = body.iter().flat_map(|whole| whole.chunks(PIECE_BYTES_MAX).map(|it| whole.slice_ref(it)));
-    let (pieces, noting) = (pieces.collect::<Vec<_>>(), moved.clone());
-    let body = match pieces.is_empty() {
-        true => Outgoing::Left(Default::default()),
-        false => {
-            let frames = stream::iter(pieces).inspect(move |_| noting.notify_one()).map(Frame::data).map(Ok);
+    let body = payload.map(|payload| {
+        let pieces = payload.pieces.iter();
+        let pieces = pieces.flat_map(|whole| whole.chunks(PIECE_BYTES_MAX).map(|it| whole.slice_ref(it)));
+        (pieces.collect::<Vec<_>>(), payload.sent.clone(), moved.clone())
+    });
+    let body = match body.filter(|(pieces, ..)| !pieces.is_empty()) {
+        None => Outgoing::Left(Default::default()),
+        Some((pieces, sent, moved)) => {
+            let note = move |piece: &Bytes| {
+                sent.fetch_add(piece.len() as u64, Relaxed);
+                moved.notify_one();
+            };
+            let frames = stream::iter(pieces).inspect(note).map(Frame::data).map(Ok);
             Outgoing::Right(StreamBody::new(frames.boxed()))
         }
     };
@@ -108,6 +118,7 @@ pub(crate) async fn send(
         content_length: header("content-length").filter(|_| !is_chunked).and_then(|it| it.parse().ok()),
         range_start: header("content-range")
             .and_then(|range| range.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()),
+        range_of: header("content-range").and_then(|range| range.rsplit_once('/')?.1.parse().ok()),
         is_chunked,
         body,
         pool: pool.clone(),

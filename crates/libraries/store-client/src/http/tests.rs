@@ -25,7 +25,7 @@ async fn answer(socket: &mut TcpStream, pieces: impl IntoIterator<Item = &[u8]>,
 }
 
 async fn fetch(pool: &Arc<Pool>) -> Attempt<Vec<u8>> {
-    send(pool, http::Request::default(), &[], PATIENCE).await?.bytes().await
+    send(pool, http::Request::default(), None, PATIENCE).await?.bytes().await
 }
 
 #[tokio::test]
@@ -91,7 +91,7 @@ async fn a_discarded_body_leaves_its_connection_fit_for_the_next_request() {
         socket
     };
     let ask = async {
-        Box::new(send(&pool, http::Request::default(), &[], PATIENCE).await.unwrap()).discard().await;
+        Box::new(send(&pool, http::Request::default(), None, PATIENCE).await.unwrap()).discard().await;
         fetch(&pool).await.unwrap()
     };
     assert_eq!(tokio::join!(ask, serve).0, b"next");

@@ -4,8 +4,11 @@ mod budget;
 mod congestion;
 mod latency;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+
+use tokio::time::Instant;
 
 use self::budget::{Budget, Held};
 use self::congestion::Congestion;
@@ -18,6 +21,9 @@ const ATTEMPTS: u32 = 8;
 const BACKOFF: Duration = Duration::from_millis(10);
 /// The least that an attempt may be silent. It is doubled once, and then the call fails.
 const PATIENCE_MIN: Duration = Duration::from_secs(30);
+/// Megabytes of each upload lie unseen in buffers on the way. So a write's second attempt is also given the time that a
+/// store this slow would need for all the uploads under way.
+const SLOWEST_BYTES_PER_S: u64 = 256 << 10;
 
 /// Totals since the start. Retries and both copies of a hedged read count.
 #[derive(Default)]
@@ -29,6 +35,35 @@ pub struct Counters {
     /// What callers were given, which leaves out a hedge's loser.
     pub bytes_read: AtomicU64,
     pub bytes_written: AtomicU64,
+    /// Of uploads, as their bytes leave.
+    pub(crate) bytes_sent: Arc<AtomicU64>,
+}
+
+impl Counters {
+    /// Changes for as long as any transfer is getting on.
+    pub fn progress(&self) -> u64 {
+        self.bytes_read.load(Relaxed) + self.bytes_sent.load(Relaxed) + self.bytes_written.load(Relaxed)
+    }
+
+    /// Returns once no transfer has got on for about this long.
+    pub async fn until_still(&self, time: Duration) {
+        let (mut seen, mut since) = (self.progress(), Instant::now());
+        while since.elapsed() < time {
+            tokio::time::sleep(time / 20).await;
+            if self.progress() != seen {
+                (seen, since) = (self.progress(), Instant::now());
+            }
+        }
+    }
+}
+
+/// An upload's part of [`Pace::owed_bytes`].
+pub(crate) struct Owed<'a>(&'a Pace, u64);
+
+impl Drop for Owed<'_> {
+    fn drop(&mut self) {
+        self.0.owed_bytes.fetch_sub(self.1, Relaxed);
+    }
 }
 
 /// Stores limit reads and writes apart, and often fail only one of the two.
@@ -45,9 +80,16 @@ pub(crate) struct Pace {
     pub latencies: Latencies,
     pub congestion: Congestion,
     budgets: [Budget; 2],
+    /// The size of the uploads under way.
+    owed_bytes: AtomicU64,
 }
 
 impl Pace {
+    pub fn owe(&self, bytes: u64) -> Owed<'_> {
+        self.owed_bytes.fetch_add(bytes, Relaxed);
+        Owed(self, bytes)
+    }
+
     /// When to send the second copy of a read that somebody waits for, if at all.
     pub fn hedge_delay(&self) -> Option<Duration> {
         self.latencies.timing().hedge.filter(|_| !self.is_strained())
@@ -102,7 +144,14 @@ impl<'a> Tries<'a> {
     }
 
     pub fn patience(&self) -> Duration {
-        PATIENCE_MIN.max(4 * self.pace.latencies.timing().overdue) * (1 + u32::from(self.was_silent))
+        let first = PATIENCE_MIN.max(4 * self.pace.latencies.timing().overdue);
+        match (self.was_silent, self.access) {
+            (false, _) => first,
+            (true, Access::Read) => 2 * first,
+            (true, Access::Write) => {
+                2 * first + Duration::from_secs(self.pace.owed_bytes.load(Relaxed) / SLOWEST_BYTES_PER_S)
+            }
+        }
     }
 
     fn budget(&self) -> &Budget {

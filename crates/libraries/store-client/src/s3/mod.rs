@@ -1,5 +1,8 @@
 //! S3's calls, in path style.
 //!
+//! A proxy in front of the store may answer anything with a page of its own, so no status is believed by itself. Each
+//! answer needs something that only the store would know or say.
+//!
 //! Databases can be spread over several stand-in stores, since one process can't play S3 for a large fleet. A request
 //! then goes to the endpoint that its database's id picks.
 
@@ -12,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use data_encoding::BASE64;
+use data_encoding::{BASE64, HEXLOWER};
 use futures::future::try_join_all;
 use md5::Md5;
 use object_store::aws::AwsAuthorizer;
@@ -21,6 +24,7 @@ use object_store::client::HttpRequestBody;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode as encode};
 use sha2::{Digest, Sha256};
 use tidewell_core::{DatabaseId, checksum};
+use tokio::sync::OnceCell;
 
 use self::endpoint::Endpoint;
 use self::xml::Document;
@@ -83,14 +87,20 @@ fn unsendable(error: impl std::fmt::Display) -> Fault {
     Fault::Refused(format!("the request can't be written: {error}"))
 }
 
-async fn hash(payload: &Payload) -> Attempt<&[u8]> {
+/// Whether an `ETag` has S3's form: 32 hexadecimal digits, and perhaps a count of parts. A web server's has another.
+fn is_objects_tag(tag: &str) -> bool {
+    let digits = tag.trim_matches('"').split('-').next().unwrap_or_default();
+    digits.len() == 32 && digits.bytes().all(|digit| digit.is_ascii_hexdigit())
+}
+
+async fn hash<'a, D: Digest>(payload: &Payload, kept: &'a OnceCell<Vec<u8>>) -> Attempt<&'a [u8]> {
     let pieces = payload.pieces.clone();
-    let hash = move || pieces.iter().fold(Sha256::new(), Digest::chain_update).finalize().into();
+    let hash = move || pieces.iter().fold(D::new(), Digest::chain_update).finalize().to_vec();
     let hash = async || match payload.length() {
         ..=HASH_IN_PLACE_BYTES_MAX => Ok(hash()),
         _ => tokio::task::spawn_blocking(hash).await.map_err(|error| Fault::Failed(error.to_string())),
     };
-    Ok(payload.hash.get_or_try_init(hash).await?)
+    Ok(kept.get_or_try_init(hash).await?)
 }
 
 impl S3 {
@@ -127,19 +137,26 @@ impl S3 {
             );
         }
         let length = matches!(method, "PUT" | "POST").then(|| payload.map_or(0, Payload::length).to_string());
+        // Without Content-MD5, SeaweedFS stores a request that breaks off before its body as an empty object.
+        let (md5, sha256) = match payload {
+            Some(payload) if endpoint.signs_uploads => {
+                let both = (hash::<Md5>(payload, &payload.md5), hash::<Sha256>(payload, &payload.sha256));
+                tokio::try_join!(both.0, both.1).map(|(md5, sha256)| (Some(md5), Some(sha256)))?
+            }
+            Some(payload) => (Some(hash::<Md5>(payload, &payload.md5).await?), None),
+            None => (None, None),
+        };
+        let md5 = md5.map(|md5| BASE64.encode(md5));
         let headers = [("host", &*endpoint.host), ("user-agent", USER_AGENT)].into_iter().chain(header);
+        let headers = headers.chain(md5.as_deref().map(|md5| ("content-md5", md5)));
         let headers = headers.chain(length.as_deref().map(|length| ("content-length", length)));
         let blank = ::http::Request::builder().method(method).uri(url);
         let unsigned = headers.fold(blank, |request, (name, value)| request.header(name, value));
         let mut request = unsigned.body(HttpRequestBody::empty()).map_err(unsendable)?;
-        let hash = match payload.filter(|_| endpoint.signs_uploads) {
-            Some(payload) => Some(hash(payload).await?),
-            None => None,
-        };
         let host = request.headers()["host"].clone();
         AwsAuthorizer::new(&(self.keys)(), "s3", &self.region)
             .with_sign_payload(payload.is_none() || endpoint.signs_uploads)
-            .try_authorize(&mut request, hash)
+            .try_authorize(&mut request, sha256)
             .map_err(unsendable)?;
         // Signing takes the host from the URL, and sending takes it from the header.
         request.headers_mut().insert("host", host);
@@ -151,24 +168,17 @@ impl S3 {
     async fn send(&self, request: Request<'_>, patience: Duration) -> Attempt<Answer> {
         let Request { method, key, shard, header, payload, .. } = request;
         let endpoint = &self.endpoints[if key.is_empty() { shard } else { self.shard(key) }];
-        let is_read = matches!(method, "GET" | "HEAD") && !key.is_empty();
+        let is_read = method == "GET" && !key.is_empty();
         if !is_read {
             self.guard.pass().await?;
         }
-        let body = payload.map_or(&[][..], |payload| &payload.pieces);
         let signed = self.signed(endpoint, &request).await?;
-        let answer = http::send(&endpoint.pool, signed, body, patience).await?;
+        let answer = http::send(&endpoint.pool, signed, payload, patience).await?;
         let status = answer.status;
         if status < 300 {
             return Ok(answer);
         }
-        let body = if method == "HEAD" {
-            answer.end();
-            Ok(Vec::new())
-        } else {
-            answer.bytes().await
-        };
-        let error = match body.ok().as_deref().and_then(Document::parse) {
+        let error = match answer.bytes().await.ok().as_deref().and_then(Document::parse) {
             Some(Document::Error(error)) => error,
             _ => xml::Error::default(),
         };
@@ -191,23 +201,42 @@ impl S3 {
         }
     }
 
-    /// Gives the tag of what was written.
-    async fn write(&self, request: Request<'_>, patience: Duration) -> Attempt<String> {
+    /// Makes a call that the store answers with no body, and gives the `ETag`.
+    async fn write(&self, request: Request<'_>, patience: Duration) -> Attempt<Option<String>> {
         let mut answer = self.send(request, patience).await?;
-        let tag = answer.etag.take().ok_or_else(|| lacks("an ETag"));
-        Box::new(answer).discard().await;
-        tag
+        let tag = answer.etag.take();
+        match answer.bytes().await?.trim_ascii() {
+            [] => Ok(tag),
+            _ => Err(Fault::Failed("it answered with success, but with a page that isn't S3's".into())),
+        }
+    }
+
+    /// Reads from `start`, up to `end` if that is given. Always as a range, since no proxy's page comes as one.
+    async fn read(&self, key: &str, start: u64, end: Option<u64>, patience: Duration) -> Attempt<Answer> {
+        let bytes = format!("bytes={start}-{}", end.map_or(String::new(), |end| (end - 1).to_string()));
+        let request = Request { method: "GET", key, header: Some(("range", &bytes)), ..Request::default() };
+        let mut answer = self.send(request, patience).await?;
+        // A store may answer so when the range takes in the whole object.
+        if answer.status == 200 && answer.etag.as_deref().is_some_and(is_objects_tag) {
+            (answer.range_start, answer.range_of) = (Some(0), answer.content_length.map(|it| it as u64));
+        }
+        let is_too_long = end.zip(answer.content_length).is_some_and(|(end, it)| it as u64 > end - start);
+        if answer.range_start != Some(start) || is_too_long {
+            return Err(lacks("the range that was asked for"));
+        }
+        if !answer.is_framed() {
+            return Err(lacks("a length"));
+        }
+        Ok(answer)
     }
 
     async fn delete_in_one_place(&self, keys: Vec<&String>, patience: Duration) -> Attempt<()> {
         let xml = xml::deletion(&keys);
-        let digest = BASE64.encode(&Md5::digest(&xml));
         let payload = Some(&Payload::new(vec![xml.into()]));
         let request = Request {
             method: "POST",
             shard: self.shard(keys[0]),
             query: &[("delete", "")],
-            header: Some(("content-md5", &digest)),
             payload,
             ..Request::default()
         };
@@ -219,35 +248,52 @@ impl S3 {
     }
 }
 
+/// The body of an empty object, which has no range to give.
+struct Nothing;
+
+#[async_trait]
+impl Body for Nothing {
+    async fn append_to(self: Box<Self>, _: &mut Vec<u8>) -> Attempt<()> {
+        Ok(())
+    }
+
+    async fn discard(self: Box<Self>) {}
+}
+
 #[async_trait]
 impl Backend for S3 {
     async fn get(&self, key: &str, range: Option<Range<u64>>, patience: Duration) -> Attempt<Box<dyn Body>> {
-        let bytes = range.as_ref().map(|range| format!("bytes={}-{}", range.start, range.end - 1));
-        let header = bytes.as_deref().map(|bytes| ("range", bytes));
-        let request = Request { method: "GET", key, header, ..Request::default() };
-        let answer = self.send(request, patience).await?;
-        let Range { start, end } = range.unwrap_or(0..u64::MAX);
-        let starts_at = if answer.status == 200 { Some(0) } else { answer.range_start };
-        if starts_at != Some(start) || answer.content_length.is_some_and(|length| length as u64 > end - start)
-        {
-            return Err(lacks("the range that was asked for"));
+        let (start, end) = range.map_or((0, None), |range| (range.start, Some(range.end)));
+        match self.read(key, start, end, patience).await {
+            Err(Fault::CutShort) if end.is_none() => Ok(Box::new(Nothing)),
+            answer => Ok(Box::new(answer?)),
         }
-        if !answer.is_framed() {
-            return Err(lacks("a length"));
-        }
-        Ok(Box::new(answer))
     }
 
-    async fn head(&self, key: &str, patience: Duration) -> Attempt<u64> {
-        let answer = self.send(Request { method: "HEAD", key, ..Request::default() }, patience).await?;
-        let length = answer.content_length.ok_or_else(|| lacks("a length"))?;
-        answer.end();
-        Ok(length as u64)
+    /// Not by `HeadObject`, whose answers have nothing to tell them from a proxy's.
+    async fn length(&self, key: &str, patience: Duration) -> Attempt<u64> {
+        let answer = match self.read(key, 0, Some(1), patience).await {
+            Err(Fault::CutShort) => return Ok(0),
+            answer => answer?,
+        };
+        let length = answer.range_of.ok_or_else(|| lacks("the object's length"));
+        Box::new(answer).discard().await;
+        length
     }
 
     async fn put(&self, key: &str, payload: &Payload, patience: Duration) -> Attempt<()> {
         let request = Request { method: "PUT", key, payload: Some(payload), ..Request::default() };
-        self.write(request, patience).await.map(drop)
+        let tag = self.write(request, patience).await?.ok_or_else(|| lacks("an ETag"))?;
+        let md5 = HEXLOWER.encode(hash::<Md5>(payload, &payload.md5).await?);
+        if tag.trim_matches('"').eq_ignore_ascii_case(&md5) {
+            return Ok(());
+        }
+        // A store that encrypts with a key service gives other tags.
+        match self.length(key, patience).await {
+            Ok(length) if length == payload.length() => Ok(()),
+            Ok(_) | Err(Fault::Missing) => Err(lacks("having stored the object")),
+            Err(doubt) => Err(doubt),
+        }
     }
 
     async fn create_multipart(&self, key: &str, patience: Duration) -> Attempt<String> {
@@ -268,7 +314,8 @@ impl Backend for S3 {
     ) -> Attempt<Part> {
         let query = &[("partNumber", &*(index + 1).to_string()), ("uploadId", upload)];
         let request = Request { method: "PUT", key, query, payload: Some(payload), ..Request::default() };
-        self.write(request, patience).await.map(Part)
+        let tag = self.write(request, patience).await?.ok_or_else(|| lacks("an ETag"))?;
+        Ok(Part { tag, length: payload.length() })
     }
 
     async fn complete_multipart(
@@ -289,7 +336,7 @@ impl Backend for S3 {
 
     async fn abort_multipart(&self, key: &str, upload: &str, patience: Duration) -> Attempt<()> {
         let request = Request { method: "DELETE", key, query: &[("uploadId", upload)], ..Request::default() };
-        self.send(request, patience).await?.bytes().await.map(drop)
+        self.write(request, patience).await.map(drop)
     }
 
     async fn copy(&self, from: &str, to: &str, patience: Duration) -> Attempt<()> {

@@ -61,9 +61,10 @@ impl Error {
             (429, _) => Fault::Throttled,
             // MinIO has SlowDownRead and SlowDownWrite.
             (_, code) if code.starts_with("SlowDown") => Fault::Throttled,
-            (404, _) | (_, "NoSuchKey" | "NoSuchUpload") => Fault::Missing,
+            (_, "NoSuchKey" | "NoSuchUpload" | "NoSuchBucket") => Fault::Missing,
             (416, _) => Fault::CutShort,
-            (408, _) | (_, "RequestTimeout") => Fault::Failed(said),
+            // A proxy with no route to the store answers 404 too.
+            (404 | 408, _) | (_, "RequestTimeout") => Fault::Failed(said),
             (300..=499 | 501, _) => Fault::Refused(said),
             _ => Fault::Failed(said),
         }
@@ -71,7 +72,7 @@ impl Error {
 }
 
 pub(super) fn completion(parts: &[Part]) -> String {
-    let part = |(number, Part(tag)): (u32, &Part)| {
+    let part = |(number, Part { tag, .. }): (u32, &Part)| {
         format!("<Part><PartNumber>{number}</PartNumber><ETag>{}</ETag></Part>", escape(tag))
     };
     document("CompleteMultipartUpload", (1..).zip(parts).map(part).collect())

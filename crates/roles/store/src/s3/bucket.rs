@@ -50,7 +50,8 @@ impl Call<'_> {
         let mut after = full(request.parameter("continuation-token").or(request.parameter("start-after")));
         let delimiter = request.parameter("delimiter").filter(|delimiter| !delimiter.is_empty());
         let limit = request.parameter("max-keys").and_then(|limit| limit.parse().ok());
-        let limit = limit.unwrap_or(KEYS_MAX).min(KEYS_MAX);
+        let limit =
+            limit.into_iter().chain(self.store.injector.current().listed_keys_max).fold(KEYS_MAX, Ord::min);
         let shown = |key: &str| escape(&key[bucket.len() + 1..]).into_owned();
 
         let (mut contents, mut folders, mut count) = (String::new(), String::new(), 0);

@@ -9,8 +9,9 @@ use std::fmt::Write as _;
 use std::ops::Range;
 
 use anyhow::Result;
-use data_encoding::HEXLOWER;
+use data_encoding::{BASE64, HEXLOWER};
 use jiff::Timestamp;
+use md5::Md5;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use percent_encoding::percent_decode_str;
 use sha2::{Digest, Sha256};
@@ -120,9 +121,10 @@ impl<'a> Call<'a> {
             Kind::Get => self.get(&path).await,
             Kind::List => self.list(bucket).await,
             Kind::Put => {
-                let upload = self.receive().await?;
+                let (upload, md5) = self.receive().await?;
                 let tag = self.publish(path, upload).await?;
-                self.send_tag(&tag).await
+                // A sender that has hashed its upload expects S3's own tag, which takes too long to make for the rest.
+                self.send_tag(&md5.map_or(tag, |md5| format!("\"{}\"", HEXLOWER.encode(&md5)))).await
             }
             Kind::Multipart => self.multipart(path).await,
             Kind::Copy(mut from) => {
@@ -238,11 +240,13 @@ impl<'a> Call<'a> {
         Ok(())
     }
 
-    /// Receives an object's or a part's bytes.
-    async fn receive(&mut self) -> Result<Upload> {
+    /// Receives an object's or a part's bytes. Also gives their MD5, if the request has one to check.
+    async fn receive(&mut self) -> Result<(Upload, Option<Vec<u8>>)> {
         self.request.header("content-length").ok_or(Refusal(411, "MissingContentLength"))?;
         let promised = self.request.header("x-amz-content-sha256").filter(|hash| *hash != "UNSIGNED-PAYLOAD");
         let mut hash = promised.map(|_| Sha256::new());
+        let promised_md5 = self.request.header("content-md5");
+        let mut md5 = promised_md5.map(|_| Md5::new());
         let mut upload = Upload::start(&self.store.objects, self.connection.unread_bytes)?;
         let started = Instant::now();
         let mut paced = started;
@@ -251,13 +255,18 @@ impl<'a> Call<'a> {
             self.store.injector.pace(Direction::Put, &mut paced, piece.len()).await;
             self.store.counters.bytes_in.inc_by(piece.len() as u64);
             hash.iter_mut().for_each(|hash| hash.update(&piece));
+            md5.iter_mut().for_each(|md5| md5.update(&piece));
             upload = upload.append(piece).await?;
         }
         self.due += paced - started;
         if hash.map(|hash| HEXLOWER.encode(&hash.finalize())).as_deref() != promised {
             return Err(Refusal(400, "XAmzContentSHA256Mismatch").into());
         }
-        Ok(upload)
+        let md5 = md5.map(|md5| md5.finalize().to_vec());
+        if md5.as_ref().map(|md5| BASE64.encode(md5)).as_deref() != promised_md5 {
+            return Err(Refusal(400, "BadDigest").into());
+        }
+        Ok((upload, md5))
     }
 
     /// Makes an upload the key's object, and gives its tag.
@@ -290,7 +299,7 @@ impl<'a> Call<'a> {
         };
         match request.method.as_str() {
             "PUT" => {
-                let part = self.receive().await?;
+                let (part, _) = self.receive().await?;
                 let tag = part.tag();
                 self.await_outcome().await?;
                 store.multiparts.add(id, part)?;
