@@ -1,6 +1,6 @@
 //! The ways in which a database starts with pages: an import, a copy and a branch.
 //!
-//! Each gives a head for the new row. If that row is never made, [`crate::delete_database`] clears up.
+//! Each gives a head for the new row. If that row is never made, a page server clears up.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -92,7 +92,7 @@ pub(crate) async fn to_spool(
     size: PageSize,
     shape: Option<TreeShape>,
 ) -> Result<Arc<Spool>> {
-    let spool = Arc::new(Spool::new(folder, size, shape)?);
+    let spool = Arc::new(Spool::new(folder, size, shape));
     let batches: Vec<Vec<_>> = manifest
         .blocks
         .chunks(BLOCKS_A_FETCH)

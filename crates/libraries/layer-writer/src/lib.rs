@@ -16,6 +16,7 @@ mod merge;
 mod multipart;
 mod pack;
 mod scan;
+mod scratch;
 mod signposts;
 mod spool;
 mod survey;

@@ -19,7 +19,7 @@ const READS_IN_FLIGHT: usize = 16;
 /// Copies every page to a spool, from which they can be read in order. It goes past the cache.
 pub async fn to_spool(view: &View, folder: impl AsRef<Path>) -> Result<Arc<Spool>> {
     view.reader.load_parts().await?;
-    let spool = Arc::new(Spool::new(folder, view.page_size(), None)?);
+    let spool = Arc::new(Spool::new(folder, view.page_size(), None));
     let (size, point, records) = (view.page_size(), view.point, view.records());
     let stored_pages = view.reader.snapshot.outline.page_count;
     let mut batches = vec![Batch::default()];

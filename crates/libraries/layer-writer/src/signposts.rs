@@ -1,7 +1,5 @@
 //! Writes a table of signposts.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -13,6 +11,7 @@ use tidewell_layer_format::{ObjectId, Result, prefix, word};
 use tidewell_layer_reader::{Store, blocking};
 
 use crate::pack::Packer;
+use crate::scratch::Scratch;
 
 /// Of 679. One signpost in 30,000 then finds its bucket full, and is left out.
 const POSTS_A_BUCKET: u64 = 610;
@@ -26,8 +25,7 @@ const SCRATCH_POST_BYTES: usize = 12;
 
 /// Gathers signposts in any order, in bounded memory.
 pub struct SignpostWriter {
-    scratch: Arc<File>,
-    scratch_bytes: u64,
+    scratch: Arc<Scratch>,
     parts: Vec<Part>,
     count: u64,
     classes: u8,
@@ -41,11 +39,9 @@ struct Part {
 }
 
 impl Part {
-    fn sorted(mut self, scratch: &File) -> Result<Vec<(Clue, PageNo)>> {
-        let mut run = vec![0; RUN_POSTS * SCRATCH_POST_BYTES];
+    fn sorted(mut self, scratch: &Scratch) -> Result<Vec<(Clue, PageNo)>> {
         for offset in self.runs {
-            scratch.read_exact_at(&mut run, offset)?;
-            self.unwritten.extend_from_slice(&run);
+            self.unwritten.extend(scratch.read(offset, RUN_POSTS * SCRATCH_POST_BYTES)?);
         }
         let post = |bytes: &[u8; SCRATCH_POST_BYTES]| {
             (Clue(u64::from(word(bytes, 0)) | u64::from(word(bytes, 4)) << 32), PageNo(word(bytes, 8)))
@@ -59,9 +55,9 @@ impl Part {
 }
 
 impl SignpostWriter {
-    pub fn new(folder: &Path) -> Result<Self> {
-        let scratch = Arc::new(tempfile::tempfile_in(folder)?);
-        Ok(Self { scratch, scratch_bytes: 0, parts: vec![Part::default(); PARTS], count: 0, classes: 0 })
+    pub fn new(folder: &Path) -> Self {
+        let scratch = Arc::new(Scratch::new(folder));
+        Self { scratch, parts: vec![Part::default(); PARTS], count: 0, classes: 0 }
     }
 
     /// `page` should be one for which [`crate::Trees::is_above_groups`] is first false on the way down. It blocks.
@@ -70,9 +66,7 @@ impl SignpostWriter {
         part.unwritten.extend_from_slice(&clue.0.to_le_bytes());
         part.unwritten.extend_from_slice(&page.0.to_le_bytes());
         if part.unwritten.len() == RUN_POSTS * SCRATCH_POST_BYTES {
-            self.scratch.write_all_at(&part.unwritten, self.scratch_bytes)?;
-            part.runs.push(self.scratch_bytes);
-            self.scratch_bytes += part.unwritten.len() as u64;
+            part.runs.extend(self.scratch.append(std::slice::from_ref(&part.unwritten))?);
             part.unwritten.clear();
         }
         self.count += 1;

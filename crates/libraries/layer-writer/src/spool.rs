@@ -8,10 +8,7 @@
 //! ```
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -19,6 +16,7 @@ use tidewell_core::{PageNo, PageSize, TreeShape};
 use tidewell_layer_format::{Entry, Error, Result, word};
 
 use crate::layout::Links;
+use crate::scratch::Scratch;
 
 const HEADER_BYTES: usize = 5;
 const LENGTH_BITS: u32 = 17;
@@ -26,8 +24,7 @@ const SPARE_NAMES: usize = 8 << 20;
 
 /// Its calls block, and several threads may make them at once. The file has no name, so it goes with the process.
 pub struct Spool {
-    file: File,
-    end: AtomicU64,
+    file: Scratch,
     size: PageSize,
     shape: Option<TreeShape>,
     index: RwLock<Index>,
@@ -46,9 +43,8 @@ struct Index {
 
 impl Spool {
     /// With no shape, a database made from the spool is laid out in page-number order.
-    pub fn new(folder: impl AsRef<Path>, size: PageSize, shape: Option<TreeShape>) -> Result<Self> {
-        let file = tempfile::tempfile_in(folder)?;
-        Ok(Self { file, end: AtomicU64::new(0), size, shape, index: RwLock::default() })
+    pub fn new(folder: impl AsRef<Path>, size: PageSize, shape: Option<TreeShape>) -> Self {
+        Self { file: Scratch::new(folder.as_ref()), size, shape, index: RwLock::default() }
     }
 
     pub fn page_size(&self) -> PageSize {
@@ -68,26 +64,23 @@ impl Spool {
     }
 
     pub(crate) fn write_entries(&self, images: impl Iterator<Item = (PageNo, Entry)>) -> Result<()> {
-        let (mut bytes, mut written) = (Vec::new(), Vec::new());
+        let (mut pages, mut pieces) = (Vec::new(), Vec::new());
         let mut links = Links::default();
         for (page, entry) in images {
             if let Some(shape) = &self.shape {
                 links.note(shape, page, &entry.page(self.size).map_err(Error::in_page(page))?);
             }
             let entry = entry.pack();
-            written.push((page, bytes.len() as u64, (HEADER_BYTES + entry.bytes.len()) as u64));
-            bytes.push(entry.tag());
-            bytes.extend_from_slice(&entry.checksum.to_le_bytes());
-            bytes.extend_from_slice(&entry.bytes);
+            pages.push(page);
+            pieces.push([&[entry.tag()][..], &entry.checksum.to_le_bytes(), &entry.bytes].concat());
         }
-        let start = self.end.fetch_add(bytes.len() as u64, Relaxed);
-        self.file.write_all_at(&bytes, start)?;
+        let offsets = self.file.append(&pieces)?;
         let mut index = self.index.write();
-        for (page, offset, length) in written {
+        for ((page, piece), offset) in pages.into_iter().zip(pieces).zip(offsets) {
             if index.places.len() <= page.0 as usize {
                 index.places.resize(page.0 as usize + 1, 0);
             }
-            let place = (start + offset) << LENGTH_BITS | length;
+            let place = offset << LENGTH_BITS | piece.len() as u64;
             if std::mem::replace(&mut index.places[page.0 as usize], place) != 0 {
                 index.rewritten.insert(page);
             }
@@ -118,8 +111,7 @@ impl Spool {
 
     pub(crate) fn entry(&self, page: PageNo) -> Result<Option<Entry>> {
         let Some((offset, length)) = self.place(page) else { return Ok(None) };
-        let mut bytes = vec![0; length];
-        self.file.read_exact_at(&mut bytes, offset)?;
+        let bytes = self.file.read(offset, length)?;
         let (tag, checksum) = (bytes[0], word(&bytes, 1));
         let entry = Entry::tagged(tag, checksum, Bytes::from(bytes).slice(HEADER_BYTES..));
         entry.map(Some).map_err(Error::in_page(page))

@@ -158,7 +158,7 @@ impl World {
         for _ in 0..4 {
             self.chain(count).into_iter().for_each(|(page, image)| pages[page - 1] = image);
         }
-        let spool = Spool::new(std::env::temp_dir(), size(), Some(SHAPE)).unwrap();
+        let spool = Spool::new(std::env::temp_dir(), size(), Some(SHAPE));
         spool.write(PageNo(1), &pages.concat()).unwrap();
         let roots = (1..=count as u32).step_by(2).map(PageNo).collect();
         let head =

@@ -126,7 +126,7 @@ async fn reads_all_over_a_database_have_only_so_many_bytes_on_their_way() {
     let (mut shop, folder) = (Shop::new(4096, None, true), tempfile::tempdir().unwrap());
     let mut file = vec![0; 128 << 20];
     shop.rng.fill_bytes(&mut file);
-    let spool = Spool::new(folder.path(), PageSize::DEFAULT, None).unwrap();
+    let spool = Spool::new(folder.path(), PageSize::DEFAULT, None);
     spool.write(PageNo(1), &file).unwrap();
     let import = Import::begin(&shop.store, ID, spool.into(), Vec::new()).await.unwrap();
     let store = shop.store.with_own_cache();

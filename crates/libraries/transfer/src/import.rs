@@ -28,7 +28,7 @@ pub struct Imported {
 
 /// Stores a SQLite file as `database`'s layers and head, at position 0.
 ///
-/// If it fails, or is dropped, whatever it has uploaded is deleted.
+/// If it fails, or is dropped, whatever it has uploaded is left for a page server to delete.
 pub async fn import(
     store: &Store,
     database: DatabaseId,
@@ -48,31 +48,11 @@ pub async fn import(
         (verified, doubts) = walk(&spool, spool.page_count()).await?;
     }
     resolve(&spool, doubts, temp_dir).await?;
-    let roots = verified.roots;
 
-    // A task of its own, so that a caller who gives up can't stop it between its uploads and their removal.
-    let (reply, outcome) = tokio::sync::oneshot::channel();
-    let (store, temp_dir) = (store.clone(), temp_dir.to_owned());
-    tokio::spawn(async move {
-        let remove = async || {
-            if let Err(error) = tidewell_layer_writer::delete_database(&store, database).await {
-                tracing::warn!(%database, %error, "an unfinished import's objects were not deleted");
-            }
-        };
-        let upload = async {
-            let import = Import::begin(&store, database, spool, roots).await?;
-            let (trees, generation) = import.trees();
-            Ok::<_, Error>(import.finish(survey(trees, generation, &temp_dir).await?).await?)
-        };
-        let head = upload.await;
-        if head.is_err() {
-            remove().await;
-        }
-        if let Err(Ok(_)) = reply.send(head) {
-            remove().await;
-        }
-    });
-    Ok(Imported { head: outcome.await.expect("the upload doesn't panic")?, page_size, vector_indexes })
+    let import = Import::begin(store, database, spool, verified.roots).await?;
+    let (trees, generation) = import.trees();
+    let head = import.finish(survey(trees, generation, temp_dir).await?).await?;
+    Ok(Imported { head, page_size, vector_indexes })
 }
 
 async fn receive(
@@ -92,7 +72,7 @@ async fn receive(
     }
 
     let shape = TREE_SHAPE.reserving((page_size.bytes() - usable_bytes) as u8);
-    let spool = Arc::new(Spool::new(temp_dir, page_size, Some(shape))?);
+    let spool = Arc::new(Spool::new(temp_dir, page_size, Some(shape)));
     let mut writes = JoinSet::new();
     let mut received = 0;
     while !buffer.is_empty() {

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use anyhow::Context as _;
 use parking_lot::Mutex;
 use tidewell_core::NodeName;
 use tidewell_engine::{Config, Spares};
@@ -49,13 +48,10 @@ pub struct Context {
 
 impl Context {
     pub fn new(node: Arc<Node>, options: Options) -> anyhow::Result<Arc<Self>> {
-        let spill_dir = node.args.data_dir.join("spill");
-        std::fs::create_dir_all(&spill_dir)
-            .with_context(|| format!("can't create {}", spill_dir.display()))?;
         let engine = Config {
             process_memory_bytes_max: options.sql_memory_mb << 20,
             prefetch_meter: Some(Arc::new(Meter::new(&node.metrics))),
-            ..Config::new(spill_dir)
+            ..Config::new(&node.args.data_dir)
         };
         let wakes = Executor::start_giving_way(node.args.thread_count()?.get())?;
         let wakes = node.network.sibling(wakes);

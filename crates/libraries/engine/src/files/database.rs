@@ -530,6 +530,12 @@ impl File for DatabaseFile {
 }
 
 fn spill_error(error: io::Error) -> Error {
+    if super::spill::is_damage(&error) {
+        return Error::new(
+            "SQLITE_IOERR",
+            format!("disk I/O error: this transaction's pages are lost ({error})"),
+        );
+    }
     Error::new(
         code::SQLITE_FULL,
         format!("database or disk is full: no room for this transaction's pages ({error})"),

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use super::spill::SpillFile;
+use super::spill::{SpillFile, is_damage};
 use super::{File, Outcome};
 use crate::budget::{Budget, Reservation};
 use crate::ffi::{fiber, sys};
@@ -28,6 +28,10 @@ fn swap_warm(capacity: usize, mut buffer: Vec<u8>) -> Vec<u8> {
     buffer.clear();
     let slot = [FIRST_CAPACITY, SECOND_CAPACITY].iter().position(|&size| size == capacity);
     slot.and_then(|slot| WARM.try_with(|warm| warm[slot].replace(buffer)).ok()).unwrap_or_default()
+}
+
+fn write_failure(error: std::io::Error) -> std::ffi::c_int {
+    if is_damage(&error) { sys::SQLITE_IOERR_WRITE } else { sys::SQLITE_FULL }
 }
 
 pub(crate) struct ScratchFile {
@@ -73,7 +77,7 @@ impl ScratchFile {
     fn flush(&mut self) -> Outcome {
         if let Some(disk) = self.disk.as_mut().filter(|_| !self.memory.is_empty()) {
             let start = self.length - self.memory.len() as u64;
-            disk.write(start, &self.memory, self.length).map_err(|_| sys::SQLITE_FULL)?;
+            disk.write(start, &self.memory, self.length).map_err(write_failure)?;
             self.memory.clear();
         }
         Ok(())
@@ -116,7 +120,7 @@ impl File for ScratchFile {
         }
         match &mut self.disk {
             Some(disk) if !appends || bytes.len() > TAIL_BYTES => {
-                disk.write(offset, bytes, end).map_err(|_| sys::SQLITE_FULL)?;
+                disk.write(offset, bytes, end).map_err(write_failure)?;
             }
             Some(_) => self.memory.extend_from_slice(bytes),
             None if appends => self.memory.extend_from_slice(bytes),

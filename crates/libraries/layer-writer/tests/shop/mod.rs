@@ -96,7 +96,7 @@ impl Shop {
 
     pub async fn import(&mut self) {
         self.reread();
-        let spool = Spool::new(self.folder.path(), self.size, self.shape).unwrap();
+        let spool = Spool::new(self.folder.path(), self.size, self.shape);
         spool.write(PageNo(1), &self.file).unwrap();
         let mut roots = self.sql.prepare("SELECT 1 UNION SELECT rootpage FROM sqlite_schema").unwrap();
         let roots = roots.query_map([], |row| row.get(0).map(PageNo)).unwrap().map(Result::unwrap).collect();

@@ -49,7 +49,7 @@ pub async fn survey(
             Ok(tables.filter_map(|table| indexes::of_table(schema, &rows, table).ok()?).collect::<Vec<_>>())
         })
     });
-    let writer = Arc::new(Mutex::new(SignpostWriter::new(scratch)?));
+    let writer = Arc::new(Mutex::new(SignpostWriter::new(scratch)));
     for Table { root, key_fields, indexes } in tables.await? {
         let table = Arc::new(walker.groups(root, key_fields).await?);
         // A table that is one page travels with the head.
@@ -80,7 +80,7 @@ pub async fn survey(
             done.try_collect::<()>().await?;
         }
     }
-    let writer = std::mem::replace(&mut *writer.lock(), SignpostWriter::new(scratch)?);
+    let writer = std::mem::replace(&mut *writer.lock(), SignpostWriter::new(scratch));
     Ok(walker.trees.store(writer, generation).await?)
 }
 
