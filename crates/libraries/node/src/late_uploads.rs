@@ -15,6 +15,10 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// For a request that was abandoned on its way to the store.
 const LANDING_MS: u64 = 5000;
 
+fn look_again(database: DatabaseId) -> Command {
+    Command::Purge { database, generation: Generation(0), again_ms: LANDING_MS }
+}
+
 /// To be dropped once no more objects are sent for its database.
 pub struct Uploading(Catalog, DatabaseId);
 
@@ -29,17 +33,23 @@ impl Catalog {
         Uploading(self.clone(), database)
     }
 
+    /// Has a page server delete the objects of a database that was being made. The catalog refuses if it was made after
+    /// all, and otherwise never makes it. Returns at once: if this is lost, its intention lapses by itself.
+    pub fn give_up(&self, database: DatabaseId) {
+        let catalog = self.clone();
+        tokio::spawn(async move { catalog.call(&look_again(database)).await });
+    }
+
     /// Returns at once.
     pub fn uploads_ended(&self, database: DatabaseId) {
         let catalog = self.clone();
         tokio::spawn(async move {
-            let look_again = Command::Purge { database, generation: Generation(0), again_ms: LANDING_MS };
             loop {
                 match catalog.row(database).await {
                     // The listing that is under way may be the last.
                     Ok(Some(row)) if row.deleted && row.page_server.is_some() => {}
                     Ok(Some(_)) => break,
-                    Ok(None) if catalog.call(&look_again).await.is_ok() => break,
+                    Ok(None) if catalog.call(&look_again(database)).await.is_ok() => break,
                     Ok(None) | Err(_) => {}
                 }
                 sleep(PAUSE).await;

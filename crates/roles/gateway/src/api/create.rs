@@ -1,4 +1,6 @@
 //! New databases: empty ones, branches and copies. The row comes last, so a failure leaves nothing to be seen.
+//!
+//! A gateway deletes no object, since it can't tell from a refusal that no earlier copy of its command took effect.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,11 +9,10 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
-use tidewell_core::{DatabaseId, Generation, HeadRef, Loans, Position, Timestamp};
-use tidewell_hrana::code;
+use tidewell_core::{DatabaseId, HeadRef, Loans, Position, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::copy_to;
-use tidewell_node::Uploading;
+use tidewell_node::{Catalog, Uploading};
 use tidewell_wire::catalog::{Command, Lookup, Refusal};
 use tidewell_wire::page::Branch;
 use tidewell_wire::row::Row;
@@ -97,12 +98,25 @@ pub fn with_head(row: Row, head: HeadRef) -> Row {
     Row { position: head.position, page_count: head.page_count, head: Some(head), ..row }
 }
 
-/// A database whose objects are being written.
+/// A database whose objects are being written. It is given up when this is dropped, unless it has been fulfilled.
 pub(super) struct Intention {
+    unmade: Option<(Catalog, DatabaseId)>,
     /// For a branch: the head that its pins were made on.
     parent_head: Option<HeadRef>,
     _renewals: AbortOnDropHandle<()>,
     _uploading: Uploading,
+}
+
+impl Intention {
+    pub fn fulfil(mut self) {
+        self.unmade = None;
+    }
+}
+
+impl Drop for Intention {
+    fn drop(&mut self) {
+        self.unmade.take().inspect(|(catalog, database)| catalog.give_up(*database));
+    }
 }
 
 impl Gateway {
@@ -156,9 +170,9 @@ impl Gateway {
             }
         };
         let read = Row { head: Some(head.clone()), ..parent.clone() };
-        let (head, loans) =
-            self.read_stored(&read, make).await.inspect_err(|_| self.abandon_objects(row.id))?;
+        let (head, loans) = self.read_stored(&read, make).await?;
         let row = self.record(grant, with_head(row, head), branch_of).await?;
+        intended.fulfil();
         if !copy {
             // If this is lost, the branch holds more than it needs until a page server next tidies it.
             self.node.catalog.call(&Command::BorrowOnly { branch: row.id, loans }).await.ok();
@@ -166,7 +180,7 @@ impl Gateway {
         Ok(row)
     }
 
-    /// Has the catalog see to the deletion of an id's objects, unless it gets a row. Dropping the result starts the wait.
+    /// Has the catalog see to the deletion of an id's objects, unless it gets a row.
     pub(super) async fn intend(
         &self,
         database: DatabaseId,
@@ -189,50 +203,28 @@ impl Gateway {
             }
         });
         Ok(Intention {
+            unmade: Some((self.node.catalog.clone(), database)),
             parent_head: applied.row.and_then(|row| row.head),
             _renewals: AbortOnDropHandle::new(renewals),
             _uploading: self.node.catalog.uploading(database),
         })
     }
 
-    /// Adds the row. If the catalog certainly hasn't, its objects are deleted.
+    /// Adds the row.
     pub(super) async fn record(
         &self,
         grant: &Grant,
         row: Row,
         branch_of: Option<(DatabaseId, Position)>,
     ) -> Result<Row> {
-        let (id, name, has_objects) = (row.id, row.name.clone(), row.head.is_some());
-        let create = async {
-            self.authority.check(grant).await?;
-            self.propose(&Command::Create { row: Box::new(row), branch_of }).await
-        };
-        let failure = match create.await {
-            // Whatever the verdict: a copy sent again finds the row that the first one made.
-            Ok(applied) => match (applied.row.filter(|row| row.id == id), applied.verdict) {
-                (Some(row), _) => return Ok(row),
-                (None, Err(Refusal::NameTaken)) => name_taken(&name),
-                (None, verdict) => refusal_of_new(verdict.err().unwrap_or(Refusal::Superseded)),
-            },
-            Err(failure) => failure,
-        };
-        if has_objects && failure.code != code::OUTCOME_UNKNOWN {
-            self.abandon_objects(id);
+        let (id, name) = (row.id, row.name.clone());
+        self.authority.check(grant).await?;
+        let applied = self.propose(&Command::Create { row: Box::new(row), branch_of }).await?;
+        // Whatever the verdict: a copy sent again finds the row that the first one made.
+        match (applied.row.filter(|row| row.id == id), applied.verdict) {
+            (Some(row), _) => Ok(row),
+            (None, Err(Refusal::NameTaken)) => Err(name_taken(&name)),
+            (None, verdict) => Err(refusal_of_new(verdict.err().unwrap_or(Refusal::Superseded))),
         }
-        Err(failure)
-    }
-
-    fn abandon_objects(&self, database: DatabaseId) {
-        let (store, catalog) = (self.transfers.store(), self.node.catalog.clone());
-        // This frees a branch's pins now, and leaves the tombstone its visit.
-        let purge = Command::Purge { database, generation: Generation(0), again_ms: self.options.abandon_ms };
-        self.tasks.spawn(async move {
-            match tidewell_layer_writer::delete_database(&store, database).await {
-                Ok(_) => drop(catalog.call(&purge).await),
-                Err(error) => {
-                    tracing::warn!(%database, %error, "the objects of a database that was never created remain");
-                }
-            }
-        });
     }
 }

@@ -168,7 +168,7 @@ impl Gateway {
             Ok(chunk.map(|chunk| (chunk, (body, pace))))
         });
         let (store, spool_dir) = (self.transfers.store(), &self.transfers.spool_dir);
-        let _intended = self.intend(row.id, None).await?;
+        let intended = self.intend(row.id, None).await?;
         let chunks = self.while_granted(grant.clone(), chunks);
         let imported = transfer::import(&store, row.id, chunks, bytes_max, spool_dir).await;
         match imported {
@@ -180,6 +180,7 @@ impl Gateway {
         let row = self
             .record(&grant, with_head(Row { page_size: imported.page_size, ..row }, imported.head), None)
             .await?;
+        intended.fulfil();
         let note = |index| {
             format!(
                 "the vector index {index} was left out, since there is no vector search here; its table keeps every row"
