@@ -20,7 +20,7 @@ pub use ids::*;
 pub use loans::{Lent, Loans};
 pub use object::{Clue, HeadRef, ObjectRef, Signposts};
 pub use read_class::ReadClass;
-pub use record::{Body, Content, PageChange, Record};
+pub use record::{Body, Content, PageChange, Record, UndatedRecord};
 pub use shape::{CellShape, Chain, OverflowShape, PageShare, TreeShape};
 
 /// Takes a reader's route past a page, and gives the pages that the reader will need next.

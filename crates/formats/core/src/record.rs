@@ -129,11 +129,39 @@ impl Format for EncodedV1 {
     const VERSION: u16 = 1;
 }
 
+/// A record that is encoded but for its time, which is known only when it goes to the log.
+pub struct UndatedRecord(Encoded);
+
+impl UndatedRecord {
+    pub fn position(&self) -> Position {
+        self.0.position
+    }
+
+    pub fn page_count(&self) -> u32 {
+        self.0.page_count
+    }
+
+    /// It will be no longer than this.
+    pub fn bytes_max(&self) -> usize {
+        Bytes::len(&self.0.body) + 80
+    }
+
+    pub fn dated(self, timestamp: Timestamp) -> Bytes {
+        let capacity = self.bytes_max();
+        Encoded { timestamp, ..self.0 }.encode_in(capacity).into()
+    }
+}
+
 impl Record {
     /// The most that a record may hold, compressed or not. A log node's budget may set a lower limit.
     pub const BYTES_MAX: usize = 64 << 20;
 
     pub fn encode(&self) -> Bytes {
+        self.undated().dated(self.timestamp)
+    }
+
+    /// Does the slow part of encoding it.
+    pub fn undated(&self) -> UndatedRecord {
         let Self { database, term, position, timestamp, page_count, .. } = *self;
         let plain = append_postcard(&self.body, Vec::with_capacity(self.body.bytes_max()));
         let packed = (plain.len() >= COMPRESS_FROM_BYTES).then(|| compression::compress(&plain)).flatten();
@@ -141,10 +169,7 @@ impl Record {
             Some(packed) => (Some(plain.len() as u32), packed),
             None => (None, plain.into()),
         };
-        let capacity = Bytes::len(&body) + 80;
-        Encoded { database, term, position, timestamp, page_count, expanded_bytes, body }
-            .encode_in(capacity)
-            .into()
+        UndatedRecord(Encoded { database, term, position, timestamp, page_count, expanded_bytes, body })
     }
 
     /// Decodes the record that should be `database`'s at `position`, and refuses any other.

@@ -172,7 +172,7 @@ async fn give_up(database: &Database) -> bool {
     primary.writer.row_changed(Row::clone(&claim.row()));
     // Even when the row has gone, this is what ends the writer and so releases the requests that wait for it.
     let end = tokio::select! {
-        end = primary.writer.suspend(page_count, database.usage()) => end,
+        end = primary.writer.suspend(page_count, primary.with_last_writes(database.usage())) => end,
         () = follow_log(database) => Err(primary.writer.ended().await),
     };
     primary.catch_up();

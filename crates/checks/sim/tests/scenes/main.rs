@@ -9,6 +9,7 @@ mod lagging_survivor;
 mod links;
 mod long_waits;
 mod snapshots;
+mod stalled_storage;
 mod zombies;
 
 use futures::TryStreamExt;

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tidewell_core::{Body, Content, PageChange, PageNo, Record};
+use tidewell_core::{Body, Content, PageChange, PageNo, Record, UndatedRecord};
 use tidewell_engine::crash::carry_blame;
 use tidewell_engine::{ChangedPage, Commit, Snapshot, WriteLock};
 use tidewell_hrana::Error;
 use tidewell_wire::compute::ComputeError;
 
-use super::Turn;
+use super::{Effect, Turn};
 use crate::failure;
 
 /// A larger transaction is encoded on another thread, so that this one can serve other databases. This much takes about a
@@ -24,7 +24,7 @@ const IN_MEMORY_BYTES_MAX: u64 = 128 << 20;
 const CHANGES_BYTES_MAX: usize = Record::BYTES_MAX * 3 / 4;
 
 struct Encoded {
-    bytes: Bytes,
+    record: UndatedRecord,
     images: Vec<(PageNo, Bytes)>,
 }
 
@@ -59,14 +59,14 @@ impl Turn {
             _ => None,
         };
         let writer = &self.primary.writer;
-        let fits = |it: &Encoded| it.bytes.len() as u64 <= writer.record_bytes_max() || writer.has_ended();
-        let Some(Encoded { bytes, images }) = encoded.filter(fits) else {
+        let fits =
+            |it: &Encoded| it.record.bytes_max() as u64 <= writer.record_bytes_max() || writer.has_ended();
+        let Some(Encoded { record, images }) = encoded.filter(fits) else {
             return Box::pin(self.publish_large(blank, commit)).await;
         };
         drop(commit);
-        self.admit(bytes.len()).await?;
-        let tip = self.queue(&blank, bytes, 0)?;
-        pages.versions().push(tip, images.into_iter().map(|(page, image)| (page, Some(image))));
+        self.admit(record.bytes_max()).await?;
+        self.queue(record, Effect::Images(images))?;
         Ok(pages.snapshot())
     }
 }
@@ -98,7 +98,7 @@ fn encode(mut record: Record, old_page_count: u32, commit: &mut Commit) -> io::R
         "a record holds every page that it adds"
     );
     record.body = Body::Pages(changes);
-    Ok(Some(Encoded { bytes: record.encode(), images }))
+    Ok(Some(Encoded { record: record.undated(), images }))
 }
 
 pub(super) async fn off_thread<T: Send + 'static>(

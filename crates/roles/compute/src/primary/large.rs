@@ -14,21 +14,22 @@ use futures::future::BoxFuture;
 use tidewell_core::{Body, ObjectRef, PageNo, PinId, Position, ReadClass, Record};
 use tidewell_engine::{ChangedPage, Commit};
 use tidewell_hrana::Error;
+use tidewell_layer_reader::Store;
 use tidewell_layer_writer::LargeWriter;
 use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::compute::{ComputeError, OUTSIDE_HISTORY};
 use tidewell_wire::row::{Pin, PinPurpose};
 use tokio::time::timeout;
 
-use super::Turn;
 use super::commit::off_thread;
+use super::{Effect, Turn};
 use crate::claim::Claim;
 use crate::failure;
 use crate::pages::{Pages, Snapshot};
 use crate::requests::DURABLE_WAIT_MAX;
 
-/// An upload that makes no progress for this long is stuck.
-const STEP_TIME_MAX: Duration = Duration::from_secs(20);
+/// An upload is stuck if no bytes move for this long.
+const STILL_TIME_MAX: Duration = Duration::from_secs(20);
 const BATCH_PAGES: usize = 512;
 
 impl Turn {
@@ -47,7 +48,7 @@ impl Turn {
         let writer = LargeWriter::new(&context.store, record.database, pin.id, pages.page_size);
         let mut changed = (bytes <= context.cache.budget().bytes_max() as u64 / 2).then(Vec::new);
         let (manifest, commit) = tokio::select! {
-            uploaded = upload(writer, commit, changed.as_mut()) => uploaded?,
+            uploaded = upload(&context.store, writer, commit, changed.as_mut()) => uploaded?,
             () = pages.claim.ended() => return Err(ComputeError::NotHere),
         };
         record.body = Body::Stored { manifest, pin: pin.id };
@@ -64,21 +65,17 @@ impl Turn {
         stored_bytes: u64,
         known: Option<(Vec<PageNo>, Commit)>,
     ) -> Result<Arc<dyn tidewell_engine::Snapshot>, ComputeError> {
-        let encoded = record.encode();
-        self.admit(encoded.len()).await?;
-        let tip = self.queue(record, encoded, stored_bytes)?;
+        let (record, (changed, commit)) = (record.undated(), known.unzip());
+        self.admit(record.bytes_max()).await?;
+        let tip = self.queue(record, Effect::Pointer { changed, stored_bytes })?;
         pin.keep();
         let primary = self.primary.clone();
         // In a task of its own, so that the lock outlives a caller that gives up.
         let landed = tokio::spawn(async move {
-            self.primary.writer.committed(tip.position).await.ok()?;
-            let pages = self.primary.pages.clone();
-            match known {
-                None => pages.versions().jump(tip),
-                Some((changed, commit)) => {
-                    pages.versions().step_over(tip, &changed);
-                    off_thread(move || keep(&pages, tip.position, commit)).await.ok();
-                }
+            self.primary.durable(tip.position).await.ok()?;
+            if let Some(commit) = commit {
+                let pages = self.primary.pages.clone();
+                off_thread(move || keep(&pages, tip.position, commit)).await.ok();
             }
             let snapshot = self.primary.pages.snapshot();
             drop(self);
@@ -96,6 +93,7 @@ impl Turn {
 
 /// Gives the manifest, and adds the pages' numbers to `changed`.
 async fn upload(
+    store: &Store,
     mut writer: LargeWriter,
     mut commit: Commit,
     mut changed: Option<&mut Vec<PageNo>>,
@@ -106,13 +104,13 @@ async fn upload(
             off_thread(move || Ok((commit.by_ref().take(BATCH_PAGES).collect::<io::Result<_>>()?, commit)))
                 .await?;
         if batch.is_empty() {
-            return Ok((unless_stuck(writer.finish()).await?, commit));
+            return Ok((unless_stuck(store, writer.finish()).await?, commit));
         }
         if let Some(changed) = &mut changed {
             changed.extend(batch.iter().map(|it| it.page));
         }
         for ChangedPage { page, new, .. } in batch {
-            unless_stuck(writer.push(page, new)).await?;
+            unless_stuck(store, writer.push(page, new)).await?;
         }
     }
 }
@@ -124,12 +122,16 @@ fn keep(pages: &Pages, position: Position, mut commit: Commit) -> io::Result<()>
 }
 
 async fn unless_stuck<T>(
+    store: &Store,
     step: impl Future<Output = tidewell_layer_format::Result<T>>,
 ) -> Result<T, ComputeError> {
-    let why = match timeout(STEP_TIME_MAX, step).await {
-        Ok(Ok(value)) => return Ok(value),
-        Ok(Err(error)) => format!("which failed: {error}"),
-        Err(_) => "and uploads are stuck".to_owned(),
+    let why = tokio::select! {
+        biased;
+        outcome = step => match outcome {
+            Ok(value) => return Ok(value),
+            Err(error) => format!("which failed: {error}"),
+        },
+        () = store.counters().until_still(STILL_TIME_MAX) => "and uploads are stuck".to_owned(),
     };
     Err(failure::unavailable(format_args!("a transaction this large goes to the store, {why}")))
 }

@@ -2,12 +2,16 @@
 //!
 //! Commits are pipelined. The lock is released as soon as a record is queued, and the next transaction builds on
 //! it, so whatever saw that record must wait in [`Primary::durable`] before it answers.
+//!
+//! Replicas learn of a commit from the log, whatever this compute's tasks are doing. So every reader here first brings
+//! the versions up to the log's commit point, and none can be shown less than a replica has shown.
 
 mod commit;
 mod large;
 mod line;
 mod quota;
 mod restore;
+mod tally;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -16,8 +20,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
-use tidewell_core::{Body, PageSize, Position, Record, Term, Timestamp};
+use parking_lot::{Mutex, MutexGuard};
+use tidewell_core::{Body, PageNo, PageSize, Position, Record, Term, Timestamp, UndatedRecord};
 use tidewell_engine::{Storage, WriteLock};
 use tidewell_hrana::{Error, code};
 use tidewell_log_client::Writer;
@@ -27,6 +31,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use self::line::{Denial, Line};
+use self::tally::Tally;
 use crate::failure;
 use crate::pages::{Pages, Snapshot};
 
@@ -47,12 +52,21 @@ pub struct Primary {
     tail: Mutex<Tail>,
 }
 
-/// What has been queued for the log.
+/// What has been queued for the log. It is locked before the writer and the versions.
 struct Tail {
     page_count: u32,
     timestamp: Timestamp,
-    commits: u64,
-    bytes: u64,
+    tally: Tally,
+    /// A pointer record that the versions don't have yet, and the pages that it changes if they are known.
+    pointer: Option<(Snapshot, Option<Vec<PageNo>>)>,
+}
+
+/// How a record changes the versions.
+enum Effect {
+    /// At once, with these pages.
+    Images(Vec<(PageNo, Bytes)>),
+    /// When it has committed. The cache is emptied, unless all the pages that it changes are known.
+    Pointer { changed: Option<Vec<PageNo>>, stored_bytes: u64 },
 }
 
 impl Primary {
@@ -65,7 +79,7 @@ impl Primary {
             line: Line::new(),
             quota: quota::Quota::default(),
             overdue: AtomicU64::new(0),
-            tail: Mutex::new(Tail { page_count, timestamp, commits: 0, bytes: 0 }),
+            tail: Mutex::new(Tail { page_count, timestamp, tally: Tally::default(), pointer: None }),
         })
     }
 
@@ -80,27 +94,40 @@ impl Primary {
     /// Waits until `position` is committed and new snapshots see it. After an error its outcome is unknown.
     pub async fn durable(&self, position: Position) -> Result<(), ComputeError> {
         self.writer.committed(position).await.map_err(|_| ComputeError::NotHere)?;
-        let mut versions = self.pages.versions();
-        if position > versions.tip().position {
-            return Err(ComputeError::NotHere);
-        }
-        versions.commit(position);
-        Ok(())
+        if self.catch_up() >= position { Ok(()) } else { Err(ComputeError::NotHere) }
     }
 
-    /// Notes the commits that no request is waiting for any longer, and gives the newest.
-    pub fn catch_up(&self) -> Position {
+    /// Brings the versions and the tally up to the log's commit point.
+    fn current_tail(&self) -> MutexGuard<'_, Tail> {
+        let mut tail = self.tail.lock();
         let committed = self.writer.commit_point();
         let mut versions = self.pages.versions();
-        let committed = committed.min(versions.tip().position);
-        versions.commit(committed);
-        committed
+        match tail.pointer.take_if(|(tip, _)| tip.position <= committed) {
+            Some((tip, Some(changed))) => versions.step_over(tip, &changed),
+            Some((tip, None)) => versions.jump(tip),
+            None => {
+                let known = committed.min(versions.tip().position);
+                versions.commit(known);
+            }
+        }
+        tail.tally.commit(committed);
+        tail
     }
 
-    /// Adds what this term has written.
+    /// Notes every commit so far, and gives the newest.
+    pub fn catch_up(&self) -> Position {
+        let _tail = self.current_tail();
+        self.pages.versions().committed()
+    }
+
+    /// Adds what this term has committed.
     pub fn with_writes(&self, usage: Usage) -> Usage {
-        let tail = self.tail.lock();
-        Usage { commits: tail.commits, bytes_written: tail.bytes, ..usage }
+        self.current_tail().tally.add_to(usage)
+    }
+
+    /// Adds all that this term has queued, for a suspend, which is recorded only once that has committed.
+    pub fn with_last_writes(&self, usage: Usage) -> Usage {
+        self.tail.lock().tally.add_all_to(usage)
     }
 
     /// Turns away the writers that wait, once the claim has ended. Gives the last page count: no record follows it.
@@ -138,17 +165,16 @@ struct Turn {
 }
 
 impl Turn {
-    /// The next record, with no changes yet.
+    /// The next record, with no changes yet. It gets its time when it is queued.
     fn blank_record(&self, page_count: u32) -> Record {
         let primary = &self.primary;
         let position = primary.pages.versions().tip().position.next();
-        let timestamp = Timestamp::now().max(primary.tail.lock().timestamp);
         let database = primary.pages.claim.database();
         Record {
             database,
             term: primary.term,
             position,
-            timestamp,
+            timestamp: Timestamp(0),
             page_count,
             body: Body::Pages(Vec::new()),
         }
@@ -179,22 +205,31 @@ impl Turn {
             .unwrap_or_else(|_| Err(failure::overloaded(writer.waiting_for())))
     }
 
-    /// Hands an encoded record to the log. After an error it was not sent, and never will be.
-    fn queue(&self, record: &Record, encoded: Bytes, stored_bytes: u64) -> Result<Snapshot, ComputeError> {
+    /// Dates a record, and hands it to the log. After an error it was not sent, and never will be.
+    fn queue(&self, record: UndatedRecord, effect: Effect) -> Result<Snapshot, ComputeError> {
         let Primary { pages, writer, tail, .. } = &*self.primary;
+        let tip = Snapshot { position: record.position(), page_count: record.page_count() };
+        let timestamp = Timestamp::now().max(tail.lock().timestamp);
+        let encoded = record.dated(timestamp);
+        let mut bytes = encoded.len() as u64;
+        // Held until the versions know of the record, which may commit at once.
         let mut tail = tail.lock();
-        let bytes = tail.bytes + encoded.len() as u64 + stored_bytes;
-        if pages.claim.has_ended() || writer.append(record.position, encoded).is_err() {
+        if pages.claim.has_ended() || writer.append(tip.position, encoded).is_err() {
             return Err(ComputeError::NotHere);
         }
-        *tail = Tail {
-            page_count: record.page_count,
-            timestamp: record.timestamp,
-            commits: tail.commits + 1,
-            bytes,
-        };
+        match effect {
+            Effect::Images(images) => {
+                pages.versions().push(tip, images.into_iter().map(|(page, image)| (page, Some(image))));
+            }
+            Effect::Pointer { changed, stored_bytes } => {
+                tail.pointer = Some((tip, changed));
+                bytes += stored_bytes;
+            }
+        }
+        (tail.page_count, tail.timestamp) = (tip.page_count, timestamp);
+        tail.tally.queue(tip.position, bytes);
         pages.claim.context.metrics.commits.inc();
-        Ok(Snapshot { position: record.position, page_count: record.page_count })
+        Ok(tip)
     }
 }
 
@@ -206,6 +241,7 @@ impl Storage for PrimaryStorage {
     }
 
     fn snapshot(&self) -> Result<Arc<dyn tidewell_engine::Snapshot>, Error> {
+        self.0.catch_up();
         let snapshot = self.0.pages.snapshot();
         if snapshot.position().0 < self.0.overdue.load(Relaxed) {
             return Err(failure::for_statement(failure::unavailable(self.0.writer.waiting_for())));

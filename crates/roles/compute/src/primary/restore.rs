@@ -22,7 +22,7 @@ impl Primary {
         let mut record = turn.blank_record(page_count);
         record.body = Body::Restore { target, pin: pin.id };
         turn.publish_pointer(&record, pin, 0, None).await?;
-        let landed = self.pages.versions().committed() >= record.position;
+        let landed = self.catch_up() >= record.position;
         if landed { Ok(record.position) } else { Err(ComputeError::OutcomeUnknown) }
     }
 }

@@ -89,6 +89,7 @@ pub async fn vouch(host: Arc<Host>, database: DatabaseId) -> Result<(Position, R
 }
 
 pub async fn confirmed_tip(database: &Database) -> Result<Snapshot, ComputeError> {
+    database.primary().inspect(|primary| _ = primary.catch_up());
     let tip = database.pages.versions().tip();
     if let Some(primary) = database.primary() {
         let confirmed = primary.writer.confirm();

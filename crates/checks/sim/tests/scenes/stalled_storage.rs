@@ -1,0 +1,71 @@
+//! The store, the log's disks or the catalog's answers are slow for longer than any timer.
+
+use serde_json::json;
+use tidewell_faults::sleep_ms;
+use tidewell_testkit::eventually;
+
+use crate::{api, play, play_with};
+
+#[test]
+fn a_copy_whose_gateway_hears_late_that_it_was_made_keeps_its_objects_though_it_is_deleted() {
+    play(async |scene| {
+        let (lab, near, far) = (&scene.lab, api(&scene.lab, 0), api(&scene.lab, 1));
+        far.create("shop").await.run("CREATE TABLE t AS SELECT 7 AS x, randomblob(500000)").await;
+        far.suspend("shop").await;
+        lab.store_faults(json!({"latency_ms": [200, 200], "error_rate": 0.0})).await;
+        let copies = lab.store_total("copy").await;
+        let copy = near.call(
+            "POST",
+            "databases",
+            json!({"name": "copy", "from": {"database": "shop", "copy": true}}),
+        );
+        let meanwhile = async {
+            eventually("the copy has begun", async || lab.store_total("copy").await > copies).await;
+            lab.network.cut_one_way(&lab.role("catalog"), &[scene.near_gateway()]);
+            lab.store_faults(json!({"latency_ms": [0, 0]})).await;
+            let show = async || far.call("GET", "databases/copy", json!(null)).await;
+            eventually("it is made", async || show().await.is_ok()).await;
+            let id = show().await.unwrap()["id"].take();
+            far.delete("copy").await;
+            sleep_ms(7000).await;
+            lab.network.heal();
+            id
+        };
+        let id = tokio::join!(copy, meanwhile).1;
+        sleep_ms(20_000).await;
+        far.post(&format!("deleted/{}/undelete", id.as_str().unwrap()), json!({})).await;
+        assert_eq!(far.database("copy").value("SELECT x FROM t").await, 7);
+    });
+}
+
+#[test]
+fn a_commit_that_is_lost_before_it_is_acknowledged_is_not_in_the_usage() {
+    play_with(&["compute=--idle-timeout-ms=600000"], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let shop = api.create("shop").await;
+        shop.run("CREATE TABLE t (x)").await;
+        let compute = lab.named(&api.compute_of("shop").await).unwrap();
+        lab.network.cut(&[compute], &lab.role("log"));
+        lab.role("compute").into_iter().filter(|it| *it != compute).for_each(|it| lab.pause(it));
+        shop.script("INSERT INTO t VALUES (1)").await.unwrap_err();
+        // The compute reports its usage within a minute.
+        sleep_ms(40_000).await;
+        lab.kill(compute);
+        lab.network.reset(compute);
+        scene.heal().await;
+        assert_eq!(shop.value("SELECT count(*) FROM t").await, 0);
+        assert!(api.get("databases/shop/usage").await["commits"].as_u64().unwrap() <= 1);
+    });
+}
+
+#[test]
+fn a_store_that_is_slow_takes_a_large_commit_and_then_its_checkpoint() {
+    play(async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let shop = api.create("shop").await;
+        shop.run("CREATE TABLE t (x)").await;
+        lab.store_faults(json!({"put_bytes_per_s": 1_000_000, "error_rate": 0.0})).await;
+        let position = shop.run("INSERT INTO t VALUES (randomblob(50000000))").await;
+        eventually("it is uploaded", async || api.show("shop").await["uploaded_position"] == position).await;
+    });
+}
