@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::PrefetchMeter;
+use crate::budget::Budget;
+use crate::ffi::fiber;
 
 const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
@@ -32,7 +34,7 @@ pub struct Config {
     pub threads_max: NonZeroUsize,
     /// SQLite's memory for all the streams of one database.
     pub database_memory_bytes_max: u64,
-    /// Once SQLite holds this much in the whole process, only databases that hold little get more.
+    /// For the whole process. Once a team holds as much as is left of it, only its databases that hold little get more.
     pub process_memory_bytes_max: u64,
     /// The longest text, blob or row.
     pub value_bytes_max: u32,
@@ -48,6 +50,11 @@ impl Config {
     /// Lets one database use all of a host's `threads`.
     pub fn with_threads(self, threads: NonZeroUsize) -> Self {
         Self { threads_max: threads.max(THREADS_MIN), ..self }
+    }
+
+    /// Holds plain SQLite connections, which `work` opens and closes on this thread, to the limits on memory.
+    pub fn confine<T>(self, work: impl FnOnce() -> T) -> T {
+        fiber::run_alone(&Budget::new(self.into()).into(), work)
     }
 
     pub fn new(spill_dir: impl Into<PathBuf>) -> Self {

@@ -31,7 +31,7 @@ impl Database {
 
     /// One that has the spares' `Config`, and shares connections with the others of its team.
     pub fn sharing(spares: Arc<Spares>, team: Option<&str>, storage: Arc<dyn Storage>) -> Self {
-        let budget = Arc::new(Budget::new(spares.config().clone()));
+        let budget = Arc::new(spares.budget_for(team));
         Self(Arc::new(Shared {
             pool: Pool::new(storage.clone(), budget.clone(), spares, team),
             storage,

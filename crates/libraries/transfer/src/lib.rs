@@ -14,6 +14,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use tidewell_core::PageNo;
+use tidewell_engine::crash::carry_blame;
 use tidewell_layer_writer::Spool;
 use tokio::runtime::Handle;
 
@@ -54,8 +55,18 @@ pub fn start_threads() {
 /// Runs CPU-bound work on the transfers' own threads, so that it holds up no request.
 async fn work<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
     let (reply, result) = tokio::sync::oneshot::channel();
-    POOL.spawn(tidewell_engine::crash::carry_blame(move || _ = reply.send(job())));
+    POOL.spawn(carry_blame(move || _ = reply.send(job())));
     result.await.expect("a job doesn't panic")
+}
+
+/// Runs work whose length a tenant decides on a thread of its own, so that it holds up no other transfer.
+async fn work_alone<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(carry_blame(job)).await.expect("a job doesn't panic")
+}
+
+/// For the parts of such work that the transfers' threads can share.
+fn in_parallel<T: Send>(job: impl FnOnce() -> T + Send) -> T {
+    POOL.install(carry_blame(job))
 }
 
 impl file::Pages for Spool {
@@ -66,7 +77,7 @@ impl file::Pages for Spool {
 
 async fn walk(spool: &Arc<Spool>, page_count: u32) -> Result<(Verified, Vec<Doubts>), Error> {
     let spool = spool.clone();
-    work(move || file::verify(&*spool, page_count)).await
+    work_alone(move || file::verify(&*spool, page_count)).await
 }
 
 async fn resolve(spool: &Arc<Spool>, doubts: Vec<Doubts>, temp_dir: &Path) -> Result<(), Error> {
@@ -79,5 +90,5 @@ async fn resolve(spool: &Arc<Spool>, doubts: Vec<Doubts>, temp_dir: &Path) -> Re
 
 /// On a thread of its own, since one tenant's SQL must not hold up the others' transfers.
 async fn run_sql(sql: impl Future<Output = Result<(), Error>> + Send + 'static) -> Result<(), Error> {
-    tokio::task::spawn_blocking(move || Handle::current().block_on(sql)).await.expect("SQL doesn't panic")
+    work_alone(move || Handle::current().block_on(sql)).await
 }

@@ -10,6 +10,7 @@ mod claim;
 mod context;
 mod database;
 mod failure;
+mod hog;
 mod host;
 mod insight;
 mod lease;
@@ -83,6 +84,7 @@ pub async fn run(
     crash::watch()?;
     let host = Host::new(Context::new(node.clone(), options)?);
     node.serve(host.context.log.routes(routes(&host)))?;
+    tokio::spawn(hog::watch(host.clone()));
     let (reporter, context) = (host.clone(), host.context.clone());
     node.report(move || reporter.vitals());
     tokio::spawn(async move { context.cache.run_clock().await });

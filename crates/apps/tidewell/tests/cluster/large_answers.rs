@@ -65,10 +65,11 @@ async fn a_refusal_quotes_only_the_start_of_a_bad_value() {
 
 #[tokio::test]
 async fn unread_answers_count_against_their_databases_memory() {
-    let cluster = start(&["--node-option", "compute=--sql-memory-mb=64"]).await;
+    let cluster = start(&["--node-option", "compute=--sql-memory-mb=256"]).await;
     let api = cluster.api();
     let (shop, neighbour) = (api.create("shop").await, api.create("neighbour").await);
-    let large = "SELECT length(randomblob(20000000))";
+    // Either fits in the half that one database can have, but not both.
+    let large = "SELECT length(randomblob(70000000))";
     let stmt = json!({"sql": "SELECT CAST(zeroblob(12000000) AS TEXT)"});
     for (endpoint, body) in [
         ("pipeline", json!({"requests": [{"type": "execute", "stmt": stmt}]}).to_string()),

@@ -6,6 +6,7 @@
 //!
 //! Each turn takes one of its database's seats. However many statements a database has, only that many are running
 //! or queued for a thread, so a flood of long ones waits behind itself and not in front of its neighbours.
+//! A heavy turn also takes one of its team's seats, since it has a thread to itself.
 //!
 //! A fiber is *urgent* while it holds a lock that another writer waits for. It then needs no seat, and its slice grows
 //! with the time that it spends queued. Otherwise every wait for a thread would also be a wait of each writer in line.
@@ -24,7 +25,7 @@ use std::{future, io, mem, ptr};
 
 use corosensei::stack::{DefaultStack, Stack};
 use corosensei::{Coroutine, Yielder};
-use futures::future::OptionFuture;
+
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 
@@ -196,8 +197,12 @@ struct Fiber<'a> {
 unsafe impl Send for Fiber<'_> {}
 
 impl<'a> Fiber<'a> {
-    fn seat(&self) -> OptionFuture<impl Future<Output = SemaphorePermit<'a>> + use<'a>> {
-        (!self.is_urgent).then(|| self.budget.seat()).into()
+    fn seat(&self) -> impl Future<Output = [Option<SemaphorePermit<'a>>; 2]> + use<'a> {
+        let (budget, is_heavy, is_urgent) = (self.budget, self.weight == Weight::Heavy, self.is_urgent);
+        async move {
+            let teams = if is_heavy { budget.share.heavy_seats.acquire().await.ok() } else { None };
+            [teams, if is_urgent { None } else { Some(budget.seat().await) }]
+        }
     }
 
     fn resume(&mut self, waker: Option<&Waker>) -> Stop {
@@ -227,6 +232,9 @@ impl<'a> Fiber<'a> {
         self.budget.cpu_ns.fetch_add(used.as_nanos() as u64, Relaxed);
         (self.yielder, self.weight, self.time, self.is_urgent) =
             (turn.yielder.get(), turn.weight.get(), turn.time.get(), turn.is_urgent.get());
+        if used > 2 * HEAVY_SLICE {
+            self.weight = Weight::Heavy;
+        }
         let Some(done) = self.coroutine.take_if(|coroutine| coroutine.done()) else {
             return if turn.gave_way.get() { Stop::GaveWay } else { Stop::Waits };
         };
@@ -287,6 +295,7 @@ pub async fn run_as<T: Send>(
     cpu: &mut Duration,
     work: impl FnOnce() -> T + Send,
 ) -> io::Result<T> {
+    let _leave = budget.share.take_stack(is_urgent).ok_or(io::ErrorKind::QuotaExceeded)?;
     let stack = take_stack()?;
     let mut result = None;
     let work: Box<dyn FnOnce() + Send + '_> = Box::new(|| result = Some(work()));
@@ -333,6 +342,11 @@ pub async fn run_as<T: Send>(
 /// Runs `work` here and now, under `budget`. Its waits fail.
 pub fn run_cancelled<T>(budget: &Arc<Budget>, work: impl FnOnce() -> T) -> T {
     Turn::new(budget).take(work)
+}
+
+/// As [`run_cancelled`], on a thread that has nothing else to do.
+pub fn run_alone<T>(budget: &Arc<Budget>, work: impl FnOnce() -> T) -> T {
+    Turn { weight: Weight::Heavy.into(), ..Turn::new(budget) }.take(work)
 }
 
 /// Parks the fiber until `future` is ready.
@@ -436,11 +450,16 @@ pub fn expect_patterns() {
 /// Whether a block may grow to `bytes`. A cancelled fiber has no seat, so it mustn't begin heavy work.
 /// SQLite makes no heavy allocation under a global mutex.
 pub(super) fn may_allocate(bytes: i64) -> bool {
-    let becomes_heavy = |turn: &Turn<'_>| {
-        (bytes >= HEAVY_BYTES || turn.weight.get() == Weight::MatchesPatterns)
-            && turn.weight.replace(Weight::Heavy) != Weight::Heavy
-    };
-    bytes < HEAVY_PATTERN_BYTES || with_turn(becomes_heavy) != Some(true) || give_way().is_ok()
+    let matches_patterns = |turn: &Turn<'_>| turn.weight.get() == Weight::MatchesPatterns;
+    bytes < HEAVY_PATTERN_BYTES
+        || bytes < HEAVY_BYTES && with_turn(matches_patterns) != Some(true)
+        || become_heavy().is_ok()
+}
+
+/// Due before work that may keep the thread for long.
+pub(super) fn become_heavy() -> Result<(), Cancelled> {
+    let was_light = with_turn(|turn| turn.weight.replace(Weight::Heavy) != Weight::Heavy);
+    if was_light == Some(true) { give_way() } else { Ok(()) }
 }
 
 /// The memory that this work has taken since it last asked, less what it has given back.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use tidewell_hrana::{Col, Value};
 
 use super::{Handle, SqliteError, lossy, slice_of, string_of, sys};
+use crate::budget::Size;
 
 pub struct Statement {
     raw: NonNull<sys::sqlite3_stmt>,
@@ -139,10 +140,10 @@ impl Statement {
     }
 
     /// The current row, and its size in memory. `None` if that would pass `bytes_max` or SQLite's memory limit.
-    pub fn row(&mut self, bytes_max: usize) -> Option<(Vec<Value>, usize)> {
+    pub fn row(&mut self, bytes_max: usize) -> Option<(Vec<Value>, Size)> {
         let count = self.column_count();
         let mut row = Vec::with_capacity(count as usize);
-        let mut bytes = size_of::<Vec<Value>>() + row.capacity() * size_of::<Value>();
+        let mut size = Size::from(size_of::<Vec<Value>>() + row.capacity() * size_of::<Value>());
         for index in 0..count {
             // SAFETY: the statement is live, and without mutexes its values may be read directly. The pointer is
             // taken before the length, as SQLite asks, and the bytes are copied before the next call.
@@ -160,17 +161,26 @@ impl Statement {
                             sys::sqlite3_value_blob(value)
                         };
                         let length = sys::sqlite3_value_bytes(value);
-                        bytes += length as usize;
-                        if bytes > bytes_max || start.is_null() && (is_text || length > 0) {
+                        if size.bytes + length as usize > bytes_max
+                            || start.is_null() && (is_text || length > 0)
+                        {
                             return None;
                         }
                         let content = slice_of(start, length);
-                        if is_text { Value::Text(lossy(content)) } else { Value::Blob(content.to_vec()) }
+                        if is_text {
+                            // What isn't UTF-8 grows as it is replaced.
+                            let text = lossy(content);
+                            size = size.and_text(text.as_bytes());
+                            Value::Text(text)
+                        } else {
+                            size.bytes += content.len();
+                            Value::Blob(content.to_vec())
+                        }
                     }
                 }
             });
         }
-        (bytes <= bytes_max).then_some((row, bytes))
+        (size.bytes <= bytes_max).then_some((row, size))
     }
 }
 

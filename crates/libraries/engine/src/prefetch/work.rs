@@ -27,6 +27,7 @@ impl<'a> Work<'a> {
             Self::Pipeline(requests) => {
                 match requests.iter().find(|it| !matches!(it, StreamRequest::StoreSql { .. }))? {
                     StreamRequest::Execute { stmt } => return stmt.sql.as_deref(),
+                    StreamRequest::Sequence { sql, .. } => return sql::statements(sql.as_deref()?).next(),
                     StreamRequest::Batch { batch } => batch,
                     _ => return None,
                 }

@@ -17,6 +17,7 @@ mod rebuilds;
 mod routes;
 mod sandbox;
 mod serial;
+mod shares;
 mod spares;
 mod storage;
 mod streams;

@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use rusqlite::Connection;
-use tidewell_engine::fields;
-use tidewell_engine::tokens;
+use parking_lot::Mutex;
+use rusqlite::{Connection, ErrorCode};
+use tidewell_engine::{Config, fields, tokens};
 
 use super::index::{Rules, rules};
 use super::{Header, damaged};
@@ -14,6 +14,11 @@ use crate::Error;
 
 /// A compute must load the schema within a statement's time limit. Parsing can take the square of the text's length.
 const LOAD_TIME_MAX: Duration = Duration::from_secs(60);
+/// A parsed schema can take fifty times its text. This is room for thousands of tables, and any number may load at once.
+const USUAL_BYTES_MAX: u64 = 32 << 20;
+/// As much as a compute lets one connection take. Such schemas load one at a time.
+const LARGE_BYTES_MAX: u64 = 576 << 20;
+static LARGE_TURN: Mutex<()> = Mutex::new(());
 /// How SQLite says that the schema's rows don't fit together.
 const CONTRADICTIONS: [&str; 4] = ["invalid rootpage", "orphan index", "already", "no such table"];
 
@@ -66,12 +71,12 @@ pub fn load(rows: &[SchemaRow], header: &Header) -> Result<HashMap<String, Rules
     Ok(all)
 }
 
-/// Loads a schema for `ask` to look into.
+/// Loads a schema for `ask` to look into. It may keep its thread for minutes.
 ///
 /// SQLite sees only the rows' text. They are put in a blank database, with blank pages for their roots.
 pub fn with_schema<T>(
     rows: &[SchemaRow],
-    ask: impl FnOnce(&Connection) -> rusqlite::Result<T>,
+    ask: impl Fn(&Connection) -> rusqlite::Result<T>,
 ) -> Result<T, Error> {
     let load = || {
         let blank = Connection::open_in_memory()?;
@@ -96,12 +101,29 @@ pub fn with_schema<T>(
         blank.prepare("SELECT name FROM sqlite_schema")?;
         ask(&blank)
     };
-    load().map_err(|error| refusal(rows, &error))
+    let load_within = |database_memory_bytes_max| {
+        // The time is the interrupter's to keep.
+        let (statement_time_max, process_memory_bytes_max) = (Duration::MAX, u64::MAX);
+        Config { database_memory_bytes_max, process_memory_bytes_max, statement_time_max, ..Config::new("") }
+            .confine(load)
+    };
+    let loaded = load_within(USUAL_BYTES_MAX).or_else(|error| match error.sqlite_error_code() {
+        Some(ErrorCode::OutOfMemory) => {
+            let _turn = LARGE_TURN.lock();
+            load_within(LARGE_BYTES_MAX)
+        }
+        _ => Err(error),
+    });
+    loaded.map_err(|error| refusal(rows, &error))
 }
 
 /// A definition that SQLite refuses may be sound in the program that wrote it. Rows that contradict each other are not.
 fn refusal(rows: &[SchemaRow], error: &rusqlite::Error) -> Error {
-    if error.sqlite_error_code() == Some(rusqlite::ErrorCode::OperationInterrupted) {
+    if error.sqlite_error_code() == Some(ErrorCode::OutOfMemory) {
+        let mib = LARGE_BYTES_MAX >> 20;
+        return Error::Invalid(format!("the database's schema takes over {mib} MiB of memory to load"));
+    }
+    if error.sqlite_error_code() == Some(ErrorCode::OperationInterrupted) {
         return Error::Invalid(format!("the database's schema takes over {LOAD_TIME_MAX:?} to load"));
     }
     let message = error.to_string();

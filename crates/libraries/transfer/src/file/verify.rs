@@ -18,7 +18,7 @@ use super::schema::{self, SchemaRow};
 use super::tree_page::{Payload, TreePage};
 use super::vector::is_vector_index;
 use super::{Header, damaged, u32_at};
-use crate::Error;
+use crate::{Error, in_parallel};
 
 /// SQLite's own limit.
 const DEPTH_MAX: u32 = 20;
@@ -78,7 +78,7 @@ struct Walk<'a> {
     schema_bytes: AtomicU64,
 }
 
-/// Also gives what only SQL can resolve.
+/// Also gives what only SQL can resolve. The schema is loaded on the caller's thread.
 pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<(Verified, Vec<Doubts>), Error> {
     let header = Header::parse(&pages.read(PageNo(1))?)?;
     if header.page_count.is_some_and(|stated| stated != page_count) {
@@ -93,13 +93,19 @@ pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<(Verified, Vec<Doubt
         schema: Mutex::default(),
         schema_bytes: AtomicU64::new(0),
     };
-    walk.tree(
-        1,
-        &Rules::default(),
-        Expected { in_schema: true, by_rowid: Some(true), ..Expected::default() },
-    )?;
-    let mut schema: Vec<_> = std::mem::take(&mut *walk.schema.lock()).into_values().collect();
+    let top = Expected { in_schema: true, by_rowid: Some(true), ..Expected::default() };
+    in_parallel(|| walk.tree(1, &Rules::default(), top))?;
+    let schema: Vec<_> = std::mem::take(&mut *walk.schema.lock()).into_values().collect();
     let rules = schema::load(&schema, &header)?;
+    in_parallel(|| verify_trees(&walk, schema, rules))
+}
+
+fn verify_trees(
+    walk: &Walk,
+    mut schema: Vec<SchemaRow>,
+    rules: HashMap<String, Rules>,
+) -> Result<(Verified, Vec<Doubts>), Error> {
+    let header = walk.header;
     let mut doubts: Vec<_> = schema.iter().filter_map(Doubts::of_virtual_table).collect();
     schema.retain(|row| row.root != 0);
     schema.sort_by_key(|row| row.root);

@@ -1,6 +1,8 @@
 //! A request reaches only the database that it means, and one team can't use up a node.
 
+mod compute_shares;
 mod names;
+mod schemas;
 mod tokens;
 
 use serde_json::{Value, json};
@@ -33,4 +35,22 @@ async fn send_head(api: &Api, call: &str, body_bytes: usize) -> TcpStream {
     );
     socket.write_all(head.as_bytes()).await.unwrap();
     socket
+}
+
+/// A node's peak of memory so far.
+fn peak_mib(cluster: &Cluster, node: &str) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node(node).pid)).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+}
+
+/// The start of a statement that has the rows `n(i)`, from 1.
+fn series(count: u64) -> String {
+    format!("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {count})")
+}
+
+/// A node's CPU time in user mode, in hundredths of a second.
+fn cpu_ticks(cluster: &Cluster, node: &str) -> u64 {
+    let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.node(node).pid)).unwrap();
+    stat.split(' ').nth(13).unwrap().parse().unwrap()
 }

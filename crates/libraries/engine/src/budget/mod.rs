@@ -1,5 +1,8 @@
 //! The threads, memory and spill space that one database's streams hold between them.
 
+mod share;
+mod size;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
@@ -7,10 +10,14 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use nix::sys::statvfs::statvfs;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
+pub(crate) use self::share::Share;
+pub(crate) use self::size::Size;
 use crate::Config;
 
-/// A database that holds less than this gets memory even when the process is at its limit.
+/// A database that holds less than this gets memory even when the process or its team is at its limit.
 const LIGHT_BYTES: i64 = 16 << 20;
+/// The same, once such databases have let a team hold as much as the whole process may.
+const SLIGHT_BYTES: i64 = 4 << 20;
 /// `VACUUM` holds a new copy, a journal, a write buffer and its sorts.
 const SPILL_PER_DATABASE_BYTE: u64 = 4;
 /// The disk's free space is looked at after each such step, so a database that holds less is never refused for it.
@@ -27,6 +34,9 @@ pub fn process_memory_bytes() -> u64 {
 
 pub(crate) struct Budget {
     pub config: Arc<Config>,
+    pub share: Arc<Share>,
+    /// The last refusal of memory was for what other databases hold.
+    pub is_crowded: AtomicBool,
     seats: Arc<Semaphore>,
     /// No more CPU time is to be had.
     pub is_stopped: AtomicBool,
@@ -43,10 +53,17 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
+    /// One that is a team by itself.
     pub fn new(config: Arc<Config>) -> Self {
+        Self::within(Share::new(&config), config)
+    }
+
+    pub fn within(share: Arc<Share>, config: Arc<Config>) -> Self {
         let seats = Arc::new(Semaphore::new(config.threads_max.get()));
         Self {
             config,
+            share,
+            is_crowded: false.into(),
             seats,
             is_stopped: false.into(),
             is_halting: false.into(),
@@ -61,7 +78,7 @@ impl Budget {
 
     /// A budget with its own memory and spill space, whose work takes this one's seats.
     pub fn beside(&self, config: Config) -> Self {
-        let mut budget = Self::new(Arc::new(config));
+        let mut budget = Self::within(self.share.clone(), Arc::new(config));
         budget.seats = self.seats.clone();
         budget
     }
@@ -77,14 +94,21 @@ impl Budget {
 
     pub fn has_memory(&self, more_bytes: i64) -> bool {
         let wanted = self.memory_bytes.load(Relaxed) + more_bytes;
-        let process_has_room =
-            process_memory_bytes() + more_bytes as u64 <= self.config.process_memory_bytes_max;
-        wanted <= self.config.database_memory_bytes_max as i64 && (wanted < LIGHT_BYTES || process_has_room)
+        let teams = (self.share.memory_bytes.load(Relaxed) + more_bytes).max(0) as u64;
+        let all_max = self.config.process_memory_bytes_max;
+        let is_light = wanted < if teams <= all_max { LIGHT_BYTES } else { SLIGHT_BYTES };
+        let fits_alone = wanted <= self.config.database_memory_bytes_max as i64;
+        let fits = fits_alone && (is_light || teams + process_memory_bytes() + more_bytes as u64 <= all_max);
+        if !fits {
+            self.is_crowded.store(fits_alone && 2 * wanted as u64 <= all_max, Relaxed);
+        }
+        fits
     }
 
     pub fn add_memory(&self, bytes: i64) {
         if bytes != 0 {
             self.memory_bytes.fetch_add(bytes, Relaxed);
+            self.share.memory_bytes.fetch_add(bytes, Relaxed);
             PROCESS_MEMORY_BYTES.fetch_add(bytes, Relaxed);
         }
     }

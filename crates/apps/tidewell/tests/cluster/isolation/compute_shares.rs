@@ -1,0 +1,96 @@
+//! What one team's databases can take of a compute between them.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewell_testkit::{Api, Cluster, eventually};
+
+use super::{series, team};
+use crate::start;
+
+async fn one_compute(sql_memory_mb: u64) -> Cluster {
+    let memory = format!("--node-option=compute=--sql-memory-mb={sql_memory_mb}");
+    start(&["--computes", "1", "--idle-timeout-ms", "600000", "--node-option=compute=--threads=2", &memory])
+        .await
+}
+
+async fn running(api: &Api, name: &str) -> usize {
+    api.get(&format!("databases/{name}/running")).await["running"].as_array().unwrap().len()
+}
+
+#[tokio::test]
+async fn text_counts_for_its_length_as_json() {
+    let cluster = one_compute(128).await;
+    let shop = team(&cluster, "red").await.create("shop").await;
+    let rows_of =
+        async |value| shop.execute(&format!("{} SELECT {value} FROM n", series(20)), &[]).await.map(drop);
+    rows_of("hex(zeroblob(500000))").await.unwrap();
+    assert_eq!(rows_of("CAST(zeroblob(1000000) AS TEXT)").await.unwrap_err().code, "SQLITE_NOMEM");
+}
+
+#[tokio::test]
+async fn a_teams_idle_transactions_leave_memory_for_another_team() {
+    let cluster = one_compute(256).await;
+    let (red, blue) = (team(&cluster, "red").await, team(&cluster, "blue").await.create("blue").await);
+    let mut idle = Vec::new();
+    for (number, rows) in [300; 8].into_iter().chain([100; 3]).enumerate() {
+        let mut stream = red.create(&format!("red-{number}")).await.stream();
+        stream.rows("BEGIN").await;
+        let fill = format!("CREATE TABLE t AS {} SELECT zeroblob(100000) FROM n", series(rows));
+        stream.execute(&fill, &[]).await.ok();
+        idle.push(stream);
+    }
+    blue.run("CREATE TABLE t AS SELECT randomblob(10000000)").await;
+}
+
+#[tokio::test]
+async fn a_teams_heavy_statements_do_not_get_a_thread_each() {
+    const DATABASES: usize = 32;
+    let cluster = one_compute(8192).await;
+    let red = team(&cluster, "red").await;
+    let threads =
+        || std::fs::read_dir(format!("/proc/{}/task", cluster.node("compute-1").pid)).unwrap().count();
+    let names: Vec<_> = (0..DATABASES).map(|number| format!("red-{number}")).collect();
+    for name in &names {
+        red.create(name).await.run("SELECT 1").await;
+    }
+    let before = threads();
+    let heavy =
+        format!("{} SELECT count(*) FROM n WHERE i > length(randomblob(1048576 * (i = 1)))", series(1 << 40));
+    let load = join_all(names.iter().chain(&names).map(async |name| red.database(name).script(&heavy).await));
+    let look = async {
+        for name in &names {
+            eventually("its statements run", async || running(&red, name).await == 2).await;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        threads()
+    };
+    tokio::select! {
+        ended = load => panic!("{ended:?}"),
+        after = look => assert!(after < before + DATABASES, "from {before} threads to {after}"),
+    }
+}
+
+/// No test may exhaust its machine, so this changes the note's count of kills where the kernel would change its own.
+#[tokio::test]
+async fn a_database_for_whose_memory_computes_are_killed_is_set_aside() {
+    let mut cluster = one_compute(8192).await;
+    let (api, note) = (cluster.api(), cluster.node("compute-1").data_dir.join("hog"));
+    let hog = api.create("hog").await;
+    for (round, is_for_memory) in [false, true, true].into_iter().enumerate() {
+        assert!(api.show("hog").await["set_aside_at"].is_null(), "before round {round}");
+        let mut stream = hog.stream();
+        stream.rows("BEGIN").await;
+        stream.rows(&format!("CREATE TABLE t AS {} SELECT zeroblob(100000) FROM n", series(1100))).await;
+        eventually("the compute notes it", async || std::fs::metadata(&note).is_ok_and(|it| it.len() > 0))
+            .await;
+        cluster.kill("compute-1").await;
+        let noted = std::fs::read_to_string(&note).unwrap();
+        if is_for_memory {
+            std::fs::write(&note, format!("{} 999999999\n", noted.rsplit_once(' ').unwrap().0)).unwrap();
+        }
+        cluster.restart("compute-1").await;
+        eventually("the note is read", async || !note.exists()).await;
+    }
+    eventually("it is set aside", async || api.show("hog").await["set_aside_at"].is_string()).await;
+}
