@@ -13,6 +13,7 @@ mod json;
 mod pipeline;
 pub mod protobuf;
 mod socket;
+mod standing;
 mod stmt;
 mod value;
 
@@ -22,5 +23,6 @@ pub use error::{Error, code};
 pub use json::{from_json, to_json, write_json_line};
 pub use pipeline::{PipelineRequest, PipelineResponse, StreamRequest, StreamResponse, StreamResult};
 pub use socket::{ClientMessage, ServerMessage, SocketRequest, SocketResponse};
+pub use standing::{Manner, Remains, Ruling, Standing, Verb, refuse_to_close};
 pub use stmt::{Col, DescribeParam, DescribeResult, NamedArg, Stmt, StmtResult};
 pub use value::Value;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, Position};
+use tidewell_hrana::{Error, Standing, code};
 
 use crate::row::Process;
 use crate::signed::Signer;
@@ -24,23 +25,13 @@ pub struct Baton {
     pub position: Position,
     /// The connection that the next request needs. Without one, any compute can carry on from `session`.
     pub held_by: Option<Process>,
-    pub transaction: Transaction,
+    pub standing: Standing,
     /// It has temporary objects, which are lost with its connection.
     pub temporary: bool,
     /// It was issued to a token that may write, so a read-only token can't reach its connection.
     pub writable: bool,
     /// PRAGMAs, stored SQL and the last rowid, which only computes read.
     pub session: Bytes,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Transaction {
-    None,
-    /// One is open, or a cursor that is still running may open one. If the connection is gone, it was rolled back,
-    /// or else committed by a request whose answer was lost.
-    Open,
-    /// The server rolled it back. Statements fail until the client ends it.
-    Aborted,
 }
 
 impl Format for Baton {
@@ -53,11 +44,18 @@ impl Baton {
     /// Whether the client believes that it is in a transaction. If so, failures must reach it as errors of single
     /// statements under status 200, with a baton, and an unanswered request must not be sent again.
     pub fn in_transaction(&self) -> bool {
-        self.transaction != Transaction::None
+        self.standing.in_transaction()
     }
 
-    /// The baton to hand back when a request failed as a whole. It never leads to the old connection, where that
-    /// request may have run, and even committed.
+    /// The baton to hand back when a request failed as a whole, and so left its stream at `standing`. It leads to the
+    /// old connection only if that has no transaction, and the request is known not to have run there.
+    #[must_use]
+    pub fn after(self, error: &Error, standing: Standing) -> Self {
+        let is_intact = !self.in_transaction() && error.code != code::OUTCOME_UNKNOWN;
+        Self { standing, ..if is_intact { self } else { self.abandoned() } }
+    }
+
+    /// The same stream, without its connection.
     #[must_use]
     pub fn abandoned(self) -> Self {
         Self { held_by: None, ..self }
@@ -126,7 +124,7 @@ mod tests {
             sequence: 2,
             position: Position(4),
             held_by: Some(Process { node: "compute-1".into(), incarnation: Incarnation(3) }),
-            transaction: Transaction::Open,
+            standing: Standing::Open,
             temporary: false,
             writable: true,
             session: session.into(),

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::activity::{RequestId, Spent};
 use tidewell_core::{DatabaseId, Generation, HeadRef, Position, Signposts, Timestamp};
+use tidewell_hrana::Manner;
 
 use crate::catalog::Placement;
 use crate::row::Row;
@@ -65,6 +66,7 @@ pub struct Sql {
     pub request: RequestId,
     pub target: Target,
     pub endpoint: Endpoint,
+    pub manner: Manner,
     pub body: Bytes,
     /// The token allows no writes.
     pub read_only: bool,

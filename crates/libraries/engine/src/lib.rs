@@ -39,7 +39,7 @@ pub use prefetch::{
     KEY_COLUMNS_MAX, KeyPart, Predictor, PrefetchMeter, clue, clues, fields, follow_route, is_preamble,
     key_parts, read_varint,
 };
-pub use session::{Access, CommitMark, CursorChunk, Report, Session};
+pub use session::{Access, CommitMark, CursorChunk, Outcome, Report, Session, script_verb, verb};
 pub use sql::{Token, quoted, tokens};
 pub use state::SessionState;
 pub use storage::{Snapshot, Storage, WriteLock};

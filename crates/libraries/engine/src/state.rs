@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tidewell_hrana::{Error, StreamRequest, code};
 
 use crate::sql::{self, Kind};
@@ -21,13 +21,18 @@ pub struct SessionState {
     pub(crate) in_transaction: bool,
     pub(crate) has_temp_objects: bool,
     /// For `PRAGMA data_version`. Too few only show a change that wasn't another's, but too many would hide one.
-    #[serde(deserialize_with = "zero_if_absent")]
+    #[serde(deserialize_with = "default_if_absent")]
     pub(crate) own_commits: u64,
+    /// Its open transaction has begun to write.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub(crate) is_writing: bool,
 }
 
-/// Clients keep their batons through an upgrade, and those of earlier releases end before this field.
-fn zero_if_absent<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
-    Ok(u64::deserialize(from).unwrap_or(0))
+/// Clients keep their batons through an upgrade, and those of earlier releases end before the last fields.
+fn default_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 /// What SQL's functions of the same names give.
@@ -44,34 +49,25 @@ impl SessionState {
         self.in_transaction
     }
 
-    /// For a baton that is issued before its statements have run.
-    pub fn assume_transaction(&mut self) {
-        self.in_transaction = true;
-    }
-
     /// A session made from such a state has lost them, and fails every statement.
     pub fn has_temp_objects(&self) -> bool {
         self.has_temp_objects
     }
 
-    /// Whether the first thing that `requests` would do is to roll the whole transaction back.
-    pub fn starts_with_rollback(&self, requests: &[StreamRequest]) -> bool {
-        self.kinds(requests).first() == Some(&Kind::Rollback)
-    }
-
-    /// Whether `requests` hold statements, and none that could commit an open transaction.
-    pub fn only_continues(&self, requests: &[StreamRequest]) -> bool {
-        let kinds = self.kinds(requests);
-        !kinds.is_empty() && !kinds.iter().any(|kind| matches!(kind, Kind::Commit | Kind::Savepoint))
-    }
-
-    /// The kind of each statement that `requests` would run or describe, whatever its condition.
-    fn kinds(&self, requests: &[StreamRequest]) -> Vec<Kind> {
-        let (mut stored, mut kinds) = (self.stored_sql.clone(), Vec::new());
+    /// Whether the open transaction has only read, and `requests` hold statements, none of which could end it.
+    pub fn is_merely_continued_by(&self, requests: &[StreamRequest]) -> bool {
+        let ends = |text: &str| {
+            sql::statements(text)
+                .map(Kind::of)
+                .any(|it| matches!(it, Kind::Commit | Kind::Rollback | Kind::Savepoint))
+        };
+        let mut stored: BTreeMap<_, _> = self.stored_sql.iter().map(|(id, text)| (*id, ends(text))).collect();
+        let (mut has_any, mut may_end) = (false, false);
         for request in requests {
             let mut add = |text: &Option<String>, id: &Option<i32>| {
-                let text = text.as_deref().or_else(|| Some(stored.get(id.as_ref()?)?));
-                kinds.extend(sql::statements(text.unwrap_or_default()).map(Kind::of));
+                has_any = true;
+                may_end |=
+                    text.as_deref().map_or_else(|| id.is_some_and(|id| stored.get(&id) == Some(&true)), ends);
             };
             match request {
                 StreamRequest::Execute { stmt } => add(&stmt.sql, &stmt.sql_id),
@@ -81,11 +77,11 @@ impl SessionState {
                 StreamRequest::Sequence { sql, sql_id } | StreamRequest::Describe { sql, sql_id } => {
                     add(sql, sql_id)
                 }
-                StreamRequest::StoreSql { sql_id, sql } => drop(stored.insert(*sql_id, sql.as_str().into())),
+                StreamRequest::StoreSql { sql_id, sql } => _ = stored.insert(*sql_id, ends(sql)),
                 _ => {}
             }
         }
-        kinds
+        !self.is_writing && has_any && !may_end
     }
 
     pub(crate) fn store_sql(&mut self, id: i32, sql: &str) -> Result<(), Error> {

@@ -2,11 +2,12 @@
 //!
 //! A request can outlive its token by minutes: in a line, in a long batch, or as a cursor that is read slowly. It has
 //! two ways to matter, a commit and an answer, and each asks the permit at the last moment. Besides, work under a
-//! permit that has lapsed is cut off, so that it can't keep the write lock or a thread.
+//! permit that has lapsed is cut off, so that it can't keep the write lock or a thread. So is a transaction that
+//! waits for its next request.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,6 +19,9 @@ use tokio::time::{Instant, sleep};
 use crate::database::{Database, Side};
 use crate::failure;
 use crate::lease::LEASE;
+use crate::streams::Lineage;
+
+pub const TOKEN_ENDED: &str = "its token expired or was revoked";
 
 /// How often running work is looked at. Once its token has lapsed it gets this long again to end by itself.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -33,14 +37,70 @@ pub struct Permit {
     /// When the primary last knew that it had not been replaced, and so would hear of a revocation.
     vouched: Mutex<Instant>,
     has_allowed_commit: AtomicBool,
+    lineage: OnceLock<Lineage>,
 }
 
 /// The last check before a record of the running request goes to the log.
 pub async fn allow_commit() -> Result<(), ComputeError> {
     let permit = RUNNING.with(Arc::clone);
     permit.check().await?;
+    // Noted now, since the request may be cut off at any moment after its record is queued.
+    if let Some(lineage) = permit.lineage.get() {
+        let position = permit.database.pages.versions().tip().position.next();
+        permit.database.streams.note_commit(*lineage, position, !permit.has_allowed_commit.load(Relaxed))?;
+    }
     permit.has_allowed_commit.store(true, Relaxed);
     Ok(())
+}
+
+/// Whether a request under the token `next` may continue a transaction whose last request came under `last`.
+pub async fn may_take_over(next: &Token, last: &Token, database: &Database) -> bool {
+    match (next, last) {
+        // The gateway has just checked it, and the catalog needn't be asked again.
+        (Token::Team { id, epoch, .. }, Token::Team { id: was, epoch: had, .. })
+            if (id, epoch) == (was, had) =>
+        {
+            true
+        }
+        _ => check(last, database).await.is_ok(),
+    }
+}
+
+/// For as long as a stream is held, aborts its transaction if its token ends between two requests.
+pub fn watch_parked(database: &Arc<Database>, stream: u64) {
+    let watched = Arc::downgrade(database);
+    database.context().spawn(async move {
+        loop {
+            sleep(LOOK_EVERY).await;
+            let Some(database) = watched.upgrade() else { return };
+            let Some(idle) = database.streams.idle_transaction(stream) else { return };
+            if let Some((ticket, token)) = idle
+                && let Err(ComputeError::Invalid { .. }) = check(&token, &database).await
+            {
+                database.streams.abort_parked(ticket, TOKEN_ENDED);
+            }
+        }
+    });
+}
+
+fn check_epoch(token: &Token, database: &Database) -> Result<(), ComputeError> {
+    match token {
+        Token::Database { epoch, .. } if *epoch < database.claim().token_epoch() => Err(revoked()),
+        _ => Ok(()),
+    }
+}
+
+async fn check(token: &Token, database: &Database) -> Result<(), ComputeError> {
+    match token {
+        Token::Database { expires: Some(expires), .. } if *expires <= Timestamp::now() => {
+            Err(failure::invalid(401, code::AUTH_JWT_EXPIRED, "the token has expired"))
+        }
+        Token::Team { name, id, epoch, good_until } if *good_until <= Timestamp::now() => {
+            let current = Box::pin(database.context().teams.leased(name, *id)).await;
+            if *epoch < current.map_err(failure::unavailable)? { Err(revoked()) } else { Ok(()) }
+        }
+        _ => check_epoch(token, database),
+    }
 }
 
 fn revoked() -> ComputeError {
@@ -54,28 +114,26 @@ impl Permit {
             database,
             vouched: Mutex::new(Instant::now()),
             has_allowed_commit: false.into(),
+            lineage: OnceLock::new(),
         })
+    }
+
+    pub fn token(&self) -> &Token {
+        &self.token
+    }
+
+    /// Names the stream whose transaction the request continues.
+    pub fn commits_for(&self, lineage: Lineage) {
+        self.lineage.get_or_init(|| lineage);
     }
 
     /// The one check that the gateway can't have made before it sent the request.
     pub fn check_epoch(&self) -> Result<(), ComputeError> {
-        match self.token {
-            Token::Database { epoch, .. } if epoch < self.database.claim().token_epoch() => Err(revoked()),
-            _ => Ok(()),
-        }
+        check_epoch(&self.token, &self.database)
     }
 
     async fn check(&self) -> Result<(), ComputeError> {
-        match &self.token {
-            Token::Database { expires: Some(expires), .. } if *expires <= Timestamp::now() => {
-                Err(failure::invalid(401, code::AUTH_JWT_EXPIRED, "the token has expired"))
-            }
-            Token::Team { name, id, epoch, good_until } if *good_until <= Timestamp::now() => {
-                let current = Box::pin(self.database.context().teams.leased(name, *id)).await;
-                if *epoch < current.map_err(failure::unavailable)? { Err(revoked()) } else { Ok(()) }
-            }
-            _ => self.check_epoch(),
-        }
+        check(&self.token, &self.database).await
     }
 
     /// The last check before results leave. A compute that is cut off hears of no revocation, so it stops answering.

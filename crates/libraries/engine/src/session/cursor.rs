@@ -3,15 +3,26 @@
 use std::mem;
 
 use tidewell_core::Position;
-use tidewell_hrana::{Col, CursorEntry, Error, StmtResult, Value, code};
+use tidewell_hrana::{Col, CursorEntry, Error, Standing, StmtResult, Value, code};
 use tokio::sync::mpsc;
 
 use super::room::Room;
+use crate::SessionState;
 use crate::ffi::fiber;
 
 pub(super) const CHUNK_BYTES: usize = 64 << 10;
 
+/// The stream as a batch leaves it. That is known as soon as only queries are left to run.
+pub struct Outcome {
+    pub state: SessionState,
+    pub standing: Standing,
+    pub needs_connection: bool,
+    pub holds_write_lock: bool,
+}
+
 pub struct CursorChunk {
+    /// It comes with the first.
+    pub outcome: Option<Box<Outcome>>,
     pub entries: Vec<CursorEntry>,
     /// The entries may leave once this is durable.
     pub seen: Position,
@@ -26,11 +37,27 @@ pub(super) struct Cursor<'a> {
     pub step: u32,
     has_begun_step: bool,
     pub has_sent: bool,
+    /// Entries may leave before the batch has ended.
+    pub streams: bool,
+    outcome: Option<Box<Outcome>>,
 }
 
 impl<'a> Cursor<'a> {
     pub fn new(chunks: &'a mpsc::Sender<CursorChunk>) -> Self {
-        Self { chunks, entries: Vec::new(), bytes: 0, step: 0, has_begun_step: false, has_sent: false }
+        Self {
+            chunks,
+            entries: Vec::new(),
+            bytes: 0,
+            step: 0,
+            has_begun_step: false,
+            has_sent: false,
+            streams: false,
+            outcome: None,
+        }
+    }
+
+    pub fn start_streaming(&mut self, outcome: Outcome) {
+        (self.streams, self.outcome) = (true, Some(outcome.into()));
     }
 
     /// Sends some rows of a step that is still running.
@@ -42,7 +69,7 @@ impl<'a> Cursor<'a> {
     pub fn end_step(
         &mut self,
         result: Result<StmtResult, Error>,
-        room: Room,
+        room: &mut Room,
         seen: Position,
     ) -> Result<(), Error> {
         let end = match result {
@@ -54,6 +81,10 @@ impl<'a> Cursor<'a> {
         };
         self.entries.push(end);
         self.has_begun_step = false;
+        if !self.streams {
+            return Ok(());
+        }
+        let room = room.hand_over();
         self.bytes += room.used_bytes();
         if self.bytes >= CHUNK_BYTES { self.send(room, seen) } else { Ok(()) }
     }
@@ -75,7 +106,12 @@ impl<'a> Cursor<'a> {
 
     fn send(&mut self, room: Room, seen: Position) -> Result<(), Error> {
         (self.bytes, self.has_sent) = (0, true);
-        let chunk = CursorChunk { entries: mem::take(&mut self.entries), seen, _room: room };
+        let chunk = CursorChunk {
+            outcome: self.outcome.take(),
+            entries: mem::take(&mut self.entries),
+            seen,
+            _room: room,
+        };
         let sent = fiber::block_on(self.chunks.send(chunk))?;
         sent.map_err(|_| Error::new(code::CURSOR_NOT_OPEN, "the cursor's reader has gone"))
     }

@@ -12,6 +12,7 @@ mod request;
 mod room;
 mod run;
 mod schema;
+mod standing;
 mod statement;
 mod transcript;
 
@@ -23,13 +24,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cursor::Cursor;
-pub use cursor::CursorChunk;
+pub use cursor::{CursorChunk, Outcome};
 pub(crate) use rebuild::{Drops, KeysOff};
 pub(crate) use replay::stale;
 use request::Request;
+pub use standing::{script_verb, verb};
 use tidewell_core::Position;
 use tidewell_core::activity::{RequestId, Spent};
-use tidewell_hrana::{Batch, CursorEntry, Error, StreamRequest, StreamResult, code};
+use tidewell_hrana::{Batch, CursorEntry, Error, Manner, Standing, StreamRequest, StreamResult, code};
 use tokio::sync::mpsc;
 use transcript::Transcript;
 
@@ -89,8 +91,11 @@ struct Stream {
     database: Database,
     state: SessionState,
     connection: Option<Connection>,
-    /// Why the server rolled back the transaction that the client has yet to end.
-    aborted: Option<String>,
+    /// Never `Open`, which only the connection can tell.
+    standing: Standing,
+    /// The failure that led to `standing`, if it is known.
+    reason: String,
+    manner: Manner,
     has_lost_temp_objects: bool,
     is_readonly_transaction: bool,
     /// Present while the open transaction could still be replayed, and may need to be.
@@ -112,9 +117,9 @@ impl Session {
         let lookout = Arc::<Lookout>::default();
         let stream = Stream {
             tracker: Tracker::new(database.monitor().clone(), lookout.clone()),
-            aborted: state
-                .in_transaction
-                .then(|| "it timed out, lost a request, or its database was suspended or moved".to_owned()),
+            standing: if state.in_transaction { Standing::Aborted } else { Standing::Autocommit },
+            reason: String::new(),
+            manner: Manner::default(),
             has_lost_temp_objects: state.has_temp_objects,
             database,
             state,
@@ -132,6 +137,20 @@ impl Session {
         Self { stream, cpu: Duration::ZERO }
     }
 
+    /// Gives a new session the standing in its baton, which a gateway may have changed since a compute wrote the state.
+    pub fn inherit(&mut self, standing: Standing) {
+        self.stream.stand(if standing == Standing::Open { Standing::Aborted } else { standing }, "");
+    }
+
+    /// Says what is known of the next request's client.
+    pub fn expect(&mut self, manner: Manner) {
+        self.stream.manner = manner;
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.stream.standing()
+    }
+
     /// Runs a validated pipeline's requests. An `Err` speaks for the whole request: nothing was committed, no
     /// transaction was open before or is now, and the stream's state is as it was.
     pub async fn pipeline(
@@ -142,8 +161,8 @@ impl Session {
         self.serve(Work::Pipeline(requests), access, |request| request.pipeline(requests)).await
     }
 
-    /// Runs a validated batch. Entries go to `chunks` each time that about 64 KiB have gathered, and the last of
-    /// them are returned, so a small result never uses the channel. `Err` is as for `pipeline`, with nothing sent.
+    /// Runs a validated batch. Once only queries are left, entries go to `chunks` each time that about 64 KiB have
+    /// gathered. The last of them are returned. `Err` is as for `pipeline`, with nothing sent.
     pub async fn cursor(
         &mut self,
         batch: &Batch,
@@ -161,10 +180,12 @@ impl Session {
     ) -> Result<T, Error> {
         (self.cpu, self.stream.report, self.stream.is_closed) = Default::default();
         self.stream.commit_marks.clear();
+        self.stream.standing = self.stream.standing.for_request(self.stream.manner);
         (self.stream.is_single, self.stream.may_commit) = (work.is_single(), OnceCell::new());
         self.stream.lookout.begin_request();
         // Writers queue before they have a fiber, so that they all use the same warm stack in turn.
-        let is_fresh = self.stream.connection.is_none() && self.stream.aborted.is_none();
+        let is_fresh = self.stream.connection.is_none()
+            && !matches!(self.stream.standing, Standing::Aborted | Standing::Forfeited);
         let locks_first = is_fresh
             && access == Access::ReadWrite
             && work.first().is_some_and(|sql| {
@@ -268,9 +289,10 @@ impl Session {
         self.stream.connection.as_ref().is_some_and(|connection| !connection.file().is_unlocked())
     }
 
-    /// Whether the open transaction is concurrent, and has yet to take the write lock.
-    pub fn is_concurrent(&self) -> bool {
-        self.stream.transcript.as_ref().is_some_and(|transcript| transcript.is_concurrent)
+    /// The position of that snapshot.
+    pub fn snapshot_position(&self) -> Option<Position> {
+        let connection = self.stream.connection.as_ref().filter(|_| self.holds_snapshot())?;
+        Some(connection.file().snapshot().position())
     }
 
     /// Whether the last pipeline ended with `close`.
@@ -301,7 +323,7 @@ impl Stream {
 
     /// As the client must see it: an aborted transaction is still open.
     fn is_autocommit(&self) -> bool {
-        self.aborted.is_none() && !self.has_live_transaction()
+        !self.standing().in_transaction()
     }
 
     /// Whether the database's setting makes `text` a `BEGIN CONCURRENT`. A transaction sent whole needs no help.
@@ -316,9 +338,7 @@ impl Stream {
     }
 
     fn abort(&mut self, reason: &str) {
-        self.roll_back();
-        self.aborted = Some(reason.to_owned());
-        self.state.in_transaction = true;
+        self.stand(Standing::Aborted, reason);
     }
 
     fn roll_back(&mut self) {

@@ -3,19 +3,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tidewell_core::Position;
 use tidewell_hrana::{
     Batch, BatchResult, CursorEntry, Error, Stmt, StmtResult, StreamRequest, StreamResponse, StreamResult,
-    code,
+    code, refuse_to_close,
 };
 
-use super::cursor::Cursor;
+use super::cursor::{Cursor, Outcome};
 use super::room::Room;
-use super::{Access, Stream, maybe_committed};
+use super::{Access, CommitMark, Stream, maybe_committed};
 use crate::connection::Connection;
 use crate::ffi::fiber::{self, Cancelled};
 use crate::prefetch::Work;
 use crate::sql::{self, Kind};
-use crate::{SessionState, WriteLock};
+use crate::{Snapshot, WriteLock};
 
 pub(super) struct Request<'a> {
     pub stream: &'a mut Stream,
@@ -24,11 +25,17 @@ pub(super) struct Request<'a> {
     /// The write lock, if the first statement has already waited for it.
     pub early_lock: Option<Result<Box<dyn WriteLock>, Error>>,
     pub room: Room,
+    /// The snapshot that all its statements read, outside a transaction that has one.
+    pub pinned: Option<Arc<dyn Snapshot>>,
     /// Where it has got to: the index in the pipeline, and in the batch there.
     pub index: u32,
     pub step: u32,
     /// Whether the request has so far left nothing that the client would need to hear about.
     is_refusable: bool,
+    /// It arrived in a transaction, which none of its statements has succeeded in ending.
+    pub continues_transaction: bool,
+    /// The first failure in that transaction, unless it has committed nonetheless.
+    pub setback: Option<Error>,
 }
 
 impl<'a> Request<'a> {
@@ -42,15 +49,27 @@ impl<'a> Request<'a> {
         if let Some(connection) = &stream.connection {
             connection.file().report = stream.report;
         }
-        let before = stream.state.clone();
+        let (before, standing) = (stream.state.clone(), stream.standing);
         let is_refusable = !before.in_transaction && !before.has_temp_objects;
         let room = Room::new(stream.database.budget().clone());
-        let mut request = Self { stream, work, access, early_lock, room, index: 0, step: 0, is_refusable };
+        let mut request = Self {
+            stream,
+            work,
+            access,
+            early_lock,
+            room,
+            pinned: None,
+            index: 0,
+            step: 0,
+            is_refusable,
+            continues_transaction: before.in_transaction,
+            setback: None,
+        };
         let answer = respond(&mut request);
         let stream = request.stream;
         if answer.is_err() && is_refusable {
             stream.drop_connection();
-            (stream.state, stream.aborted, stream.is_readonly_transaction) = (before, None, false);
+            (stream.state, stream.standing, stream.is_readonly_transaction) = (before, standing, false);
         } else {
             if fiber::is_cancelled() && stream.has_live_transaction() {
                 stream.abort("its request was cancelled");
@@ -71,6 +90,13 @@ impl<'a> Request<'a> {
             self.check_refusal(&response)?;
             results.push(response.map_err(|error| self.room.fit(error)).into());
         }
+        if let Some(error) = self.setback.take().filter(|_| self.asks_and_closes())
+            && self.stream.report().commits == 0
+        {
+            refuse_to_close(&mut results, &error);
+            self.stream.is_closed = false;
+            self.stream.abort(&error.message);
+        }
         Ok(results)
     }
 
@@ -80,11 +106,7 @@ impl<'a> Request<'a> {
             StreamRequest::Batch { batch } => StreamResponse::Batch { result: self.batch(batch)? },
             StreamRequest::Sequence { sql, sql_id } => {
                 let stored = self.stored_text(sql, *sql_id)?;
-                let discard = Stmt { want_rows: Some(false), ..Stmt::default() };
-                for (place, sql) in (0..).zip(sql::statements(text(sql, &stored))) {
-                    self.stream.lookout.reach(self.index, place);
-                    self.run(sql, &discard, None)?;
-                }
+                self.script(text(sql, &stored))?;
                 StreamResponse::Sequence
             }
             StreamRequest::Describe { sql, sql_id } => {
@@ -100,13 +122,49 @@ impl<'a> Request<'a> {
                 StreamResponse::CloseSql
             }
             StreamRequest::GetAutocommit => {
-                StreamResponse::GetAutocommit { is_autocommit: self.stream.is_autocommit() }
+                // The clients that ask on their way out keep the answer for their next stream.
+                let is_leaving = self.asks_and_closes()
+                    && matches!(self.work, Work::Pipeline(all) if all.len() == self.index as usize + 2);
+                StreamResponse::GetAutocommit { is_autocommit: is_leaving || self.stream.is_autocommit() }
             }
             StreamRequest::Close => {
                 self.stream.is_closed = true;
                 StreamResponse::Close
             }
         })
+    }
+
+    /// A script has one result, which must speak for all that it has committed and seen.
+    fn script(&mut self, script: &str) -> Result<(), Error> {
+        let (discard, marks) =
+            (Stmt { want_rows: Some(false), ..Stmt::default() }, self.stream.commit_marks.len());
+        let result = (0..).zip(sql::statements(script)).try_for_each(|(place, sql)| {
+            self.stream.lookout.reach(self.index, place);
+            self.run(sql, &discard, None).map(drop).map_err(|error| (place, error))
+        });
+        let Some(last) = self.stream.commit_marks[marks..].last().copied() else {
+            return result.map_err(|(_, error)| error);
+        };
+        let seen = self.stream.report().seen;
+        if seen > last.position {
+            self.mark_commit(seen);
+        }
+        result.map_err(|(place, error)| {
+            if ![code::OVERLOADED, code::UNAVAILABLE, code::TRANSACTION_ABORTED]
+                .contains(&error.code.as_str())
+            {
+                return error;
+            }
+            let (number, cause) = (place + 1, error.message);
+            let message =
+                format!("part of the script has committed, and its statement {number} then failed: {cause}");
+            Error::new(code::OUTCOME_UNKNOWN, message)
+        })
+    }
+
+    /// The running step's result stands only once `position` is durable.
+    pub fn mark_commit(&mut self, position: Position) {
+        self.stream.commit_marks.push(CommitMark { request: self.index, step: self.step, position });
     }
 
     fn batch(&mut self, batch: &Batch) -> Result<BatchResult, Error> {
@@ -136,26 +194,48 @@ impl<'a> Request<'a> {
         {
             return Err(maybe_committed());
         }
+        let queries_from = self.last_queries(batch)?;
         let mut succeeded = Vec::with_capacity(batch.steps.len());
         for (index, step) in batch.steps.iter().enumerate() {
+            if index == queries_from {
+                cursor.start_streaming(self.stream.record_state());
+                // A cursor's baton leaves first, with a position that no later replica may show less than.
+                let is_pinned = self.access == Access::ReadOnly && index + 1 < batch.steps.len();
+                self.pinned = is_pinned.then(|| self.stream.database.storage().snapshot().ok()).flatten();
+            }
             if step.condition.as_ref().is_some_and(|it| !it.holds(&succeeded, self.stream.is_autocommit())) {
                 succeeded.push(None);
                 continue;
             }
             (self.step, cursor.step) = (index as u32, index as u32);
 
-            let result = self.execute(&step.stmt, Some(&mut cursor));
+            let result = self.execute(&step.stmt, Some(&mut cursor).filter(|it| it.streams));
             self.is_refusable &= !cursor.has_sent;
             self.check_refusal(&result)?;
             succeeded.push(Some(result.is_ok()));
             let result = result.map_err(|error| self.room.fit(error));
-            if cursor.end_step(result, self.room.hand_over(), self.stream.report().seen).is_err()
+            if cursor.end_step(result, &mut self.room, self.stream.report().seen).is_err()
                 || cursor.is_abandoned()
             {
                 break;
             }
         }
         Ok(cursor.into_entries())
+    }
+
+    /// The step from which a batch holds only queries.
+    fn last_queries(&self, batch: &Batch) -> Result<usize, Error> {
+        for (index, stmt) in batch.steps.iter().map(|step| &step.stmt).enumerate().rev() {
+            fiber::share_thread()?;
+            let stored = self.stored_text(&stmt.sql, stmt.sql_id).unwrap_or_default();
+            if sql::statements(text(&stmt.sql, &stored))
+                .next()
+                .is_some_and(|sql| Kind::of(sql) != Kind::Query)
+            {
+                return Ok(index + 1);
+            }
+        }
+        Ok(0)
     }
 
     fn execute(&mut self, stmt: &Stmt, cursor: Option<&mut Cursor<'_>>) -> Result<StmtResult, Error> {
@@ -225,23 +305,33 @@ impl Stream {
         Ok(self.connection.as_mut().expect("it was just taken"))
     }
 
-    /// Brings `state` up to date after a request, and gives the connection back unless the stream needs it.
-    fn finish_request(&mut self) {
-        if self.is_closed {
-            self.roll_back();
-        }
-        self.report = self.report();
+    /// Brings `state` up to date.
+    fn record_state(&mut self) -> Outcome {
         if self.connection.as_mut().is_some_and(|connection| connection.record(&mut self.state).is_err()) {
             if self.has_live_transaction() {
                 self.abort("its connection failed");
             }
             self.drop_connection();
         }
-        if self.is_closed {
-            (self.state, self.aborted, self.has_lost_temp_objects) = (SessionState::default(), None, false);
-        }
+        let holds_write_lock = self.holds_write_lock();
         self.state.in_transaction = !self.is_autocommit();
-        let is_needed = self.has_live_transaction() || self.state.has_temp_objects;
+        self.state.is_writing =
+            holds_write_lock || self.connection.as_ref().is_some_and(|it| it.file().is_tentative());
+        let needs_connection =
+            self.has_live_transaction() || self.state.has_temp_objects && self.connection.is_some();
+        Outcome { state: self.state.clone(), standing: self.standing(), needs_connection, holds_write_lock }
+    }
+
+    /// Gives the connection back after a request, unless the stream needs it.
+    fn finish_request(&mut self) {
+        if self.is_closed {
+            self.roll_back();
+        }
+        self.report = self.report();
+        let is_needed = self.record_state().needs_connection && !self.is_closed;
+        if self.is_closed {
+            (self.state, self.standing, self.has_lost_temp_objects) = Default::default();
+        }
         if let Some(connection) = self.connection.take_if(|_| !is_needed) {
             self.database.pool().give_back(connection);
         }

@@ -1,15 +1,17 @@
-//! Running and describing one statement, and what its failure does to the transaction.
+//! Running and describing one statement.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use tidewell_core::activity::Cost;
-use tidewell_hrana::{DescribeResult, Error, Stmt, StmtResult, code};
+use tidewell_hrana::{DescribeResult, Error, Remains, Standing, Stmt, StmtResult, code};
 
 use super::cursor::Cursor;
 use super::replay::Setback;
 use super::request::Request;
-use super::{Access, CANCELLED, CommitMark, Report};
+use super::standing::Failed;
+use super::{Access, CANCELLED, Report};
+use crate::WriteLock;
 use crate::ffi::fiber;
 use crate::sql::{self, Kind, no_statement, only_statement};
 
@@ -38,11 +40,10 @@ impl Request<'_> {
             self.stream.abort(CANCELLED);
         }
         let mut result = self.run_unwatched(text, stmt, cursor);
-        // The statements that were sent behind a BEGIN would otherwise commit one by one.
-        let failed_to_begin = || result.is_err() && Kind::of(text).may_begin();
-        if watch.take_cancellation() && (self.stream.has_live_transaction() || failed_to_begin()) {
+        if watch.take_cancellation() && self.stream.has_live_transaction() {
             self.stream.abort(CANCELLED);
         }
+        self.note_outcome(text, &result);
         let scanned = watch.rows_scanned.swap(0, Relaxed);
         let (rows_read, rows_written) = result.as_mut().map_or((scanned, 0), |result| {
             result.rows_read = result.rows_read.max(scanned);
@@ -72,15 +73,25 @@ impl Request<'_> {
         self.check_temp_objects()?;
         // This also stops the rest of a cancelled request, which must not end the transaction that was aborted.
         fiber::share_thread()?;
-        if let Some(reason) = &self.stream.aborted {
-            let error = aborted_error(reason);
-            let kind = Kind::of(only_statement(text)?);
-            if matches!(kind, Kind::Rollback | Kind::Commit) {
-                self.stream.aborted = None;
-                self.stream.state.pragmas.remove("defer_foreign_keys");
-            }
-            return if kind == Kind::Rollback { Ok(StmtResult::default()) } else { Err(error) };
+        if let Some(answer) = self.rule_on(text) {
+            return answer;
         }
+        if self.hides_rollback(text, stmt) {
+            self.stream.abort("it was given ROLLBACK as one of its statements");
+            return Ok(StmtResult::default());
+        }
+        let before = self.stream.standing();
+        self.run_admitted(text, stmt, cursor, early_lock).or_else(|failed| self.fail(text, before, failed))
+    }
+
+    fn run_admitted(
+        &mut self,
+        text: &str,
+        stmt: &Stmt,
+        cursor: Option<&mut Cursor<'_>>,
+        early_lock: Option<Result<Box<dyn WriteLock>, Error>>,
+    ) -> Result<StmtResult, Failed> {
+        self.check_savepoint(text)?;
         let started = Instant::now();
         let access = if self.stream.is_readonly_transaction { Access::ReadOnly } else { self.access };
         let is_concurrent = access != Access::ReadOnly && self.stream.takes_for_concurrent(text, self.work);
@@ -101,18 +112,17 @@ impl Request<'_> {
             connection.file().lend_write_lock(lock);
         }
         let before = connection.file().report;
-        let was_in_transaction = !connection.handle().is_autocommit();
         connection.file().access = access;
+        connection.file().next_snapshot = self.pinned.clone();
 
         let result = match self.run_until_done((text, kind, stmt), cursor) {
             Ok(result) => result,
             Err(Setback::Refused(error)) => Err(error),
             Err(Setback::Lost(error)) => {
                 // As in SQLite, a COMMIT that is busy leaves its transaction for the client to roll back.
-                if kind != Kind::Commit || error.code == code::SQLITE_BUSY || fiber::is_cancelled() {
-                    self.stream.abort(&error.message);
-                }
-                return Err(error);
+                let is_ended = kind == Kind::Commit && error.code != code::SQLITE_BUSY;
+                let remains = if is_ended { Remains::Undone { is_heeded: true } } else { Remains::Lost };
+                return Err(Failed { error, remains });
             }
         };
         let connection = self.stream.connection.as_mut().expect("it has kept its connection");
@@ -127,11 +137,7 @@ impl Request<'_> {
             (report.seen, report.position) = (before.seen, before.position);
         }
         if commits > before.commits {
-            self.stream.commit_marks.push(CommitMark {
-                request: self.index,
-                step: self.step,
-                position: seen,
-            });
+            self.mark_commit(seen);
         }
         self.stream.is_readonly_transaction &= !is_autocommit;
         self.stream.is_readonly_transaction |= kind == Kind::BeginReadOnly && result.is_ok();
@@ -146,16 +152,16 @@ impl Request<'_> {
                 Ok(StmtResult { query_duration_ms: started.elapsed().as_secs_f64() * 1e3, ..result })
             }
             Err(error) => {
-                // Otherwise the rest of the transaction would commit without this part, or statement by statement.
-                let is_lost =
-                    if LIMIT_CODES.contains(&error.code.as_str()) { is_autocommit } else { host_failed };
-                // A failed COMMIT ends the transaction, unless the client will never hear of it.
-                let was_ending =
-                    is_autocommit && matches!(kind, Kind::Commit | Kind::Rollback) && !fiber::is_cancelled();
-                if was_in_transaction && is_lost && !was_ending {
-                    self.stream.abort(&error.message);
-                }
-                Err(error)
+                let is_own_doing =
+                    kind == Kind::Commit || error.code == code::SQLITE_CONSTRAINT && !host_failed;
+                let remains = match is_autocommit {
+                    true if is_own_doing => Remains::Undone { is_heeded: self.is_heeded() },
+                    true => Remains::Lost,
+                    // Otherwise the rest of the transaction would commit without this part.
+                    false if host_failed && !LIMIT_CODES.contains(&error.code.as_str()) => Remains::Lost,
+                    false => Remains::Whole,
+                };
+                Err(Failed { error, remains })
             }
         }
     }
@@ -166,10 +172,8 @@ impl Request<'_> {
         fiber::share_thread()?;
         let sql = sql::statements(text).next().ok_or_else(no_statement)?;
         let kind = Kind::of(sql);
-        if let Some(reason) =
-            self.stream.aborted.as_ref().filter(|_| !matches!(kind, Kind::Rollback | Kind::Commit))
-        {
-            return Err(aborted_error(reason));
+        if self.stream.standing == Standing::Aborted && !matches!(kind, Kind::Rollback | Kind::Commit) {
+            return Err(self.stream.objection());
         }
         if kind == Kind::AlterColumn {
             return Ok(DescribeResult::default());
@@ -196,10 +200,4 @@ impl Request<'_> {
         }
         Ok(())
     }
-}
-
-fn aborted_error(reason: &str) -> Error {
-    let message =
-        format!("the server rolled this transaction back ({reason}); send ROLLBACK, and run it again");
-    Error::new(code::TRANSACTION_ABORTED, message)
 }

@@ -157,10 +157,9 @@ async fn a_cursor_streams_reads_and_holds_back_writes() {
     );
     assert!(matches!(entries[100_002..], [CursorEntry::StepEnd { .. }]));
 
-    // A reader that leaves ends the batch, but not the transaction.
+    // A reader that leaves ends the queries, but not the transaction.
     stream.script("BEGIN; INSERT INTO p VALUES (1)").await;
-    let endless =
-        crate::host::batch(&[&format!("{} SELECT i FROM n", numbers(u64::MAX / 2)), "DELETE FROM p"]);
+    let endless = crate::host::batch(&[format!("{} SELECT i FROM n", numbers(u64::MAX / 2)).as_str(); 2]);
     let (unread, _) = mpsc::channel(1);
     stream.cursor(&endless, Access::ReadWrite, &unread).await.unwrap();
     stream.ok("COMMIT").await;

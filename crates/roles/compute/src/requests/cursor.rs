@@ -1,18 +1,17 @@
 //! Answers a cursor.
 //!
-//! A cursor's baton comes first, yet must describe the stream after the batch. So entries gather until the batch
-//! ends, and only a large result starts to leave before that. Its baton is exact if the batch holds only queries.
-//! Otherwise it says that a transaction may be open, and the stream stays in the table to tell the truth.
+//! A cursor's baton comes first, yet must describe the stream after the batch. So the engine holds entries back until
+//! only queries are left to run, and then says how the stream will be. Only a large result starts to leave that early.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::Position;
 use tidewell_engine::crash::blamed;
-use tidewell_engine::{CursorChunk, Session, SessionState};
+use tidewell_engine::{CursorChunk, Outcome, Session};
 use tidewell_hrana::{Batch, CursorEntry, CursorRequest, CursorResponse, write_json_line};
 use tidewell_net::Link;
-use tidewell_wire::baton::Transaction;
 use tidewell_wire::compute::{ComputeError, Sql};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -24,8 +23,11 @@ use crate::failure;
 use crate::host::Host;
 use crate::streams::{BLOCKING_IDLE_MAX, TRANSACTION_IDLE_MAX};
 
-/// What may gather while leaving early would cost something: an exact baton, or a request that waits its turn.
-const GATHERED_BYTES_MAX: usize = 16 << 20;
+/// What may gather unread for the sake of a request that waits its turn. A pipeline's answer may be as large.
+const GATHERED_BYTES_MAX: usize = 160 << 20;
+/// Past that, how long the request waits for the cursor's reader, who is most likely waiting for it.
+const STANDOFF_TIME_MAX: Duration = Duration::from_secs(2);
+const UNREAD: &str = "its cursor was not read to the end";
 
 pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
     let CursorRequest { baton, batch } = parse(sql.body.clone()).await?;
@@ -39,8 +41,7 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
         let response = Response {
             exchange,
             outlet: context.parts.outlet(first),
-            before: session.state().clone(),
-            only_queries: guess::only_queries(&batch),
+            outcome: None,
             unsent: Vec::new(),
             counted: None,
             step_ends: Vec::new(),
@@ -55,8 +56,7 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
 struct Response<'a> {
     exchange: Exchange,
     outlet: Outlet<'a>,
-    before: SessionState,
-    only_queries: bool,
+    outcome: Option<Box<Outcome>>,
     unsent: Vec<u8>,
     counted: Option<Box<dyn Send + Sync>>,
     /// Each finished step, and where its entries end in `unsent`. Kept only until the first part leaves.
@@ -69,7 +69,8 @@ struct Response<'a> {
 /// Why a response ended before its batch did.
 enum Stop {
     ClientGone,
-    ClientStalled,
+    /// With the reason for its transaction's end.
+    ClientStalled(&'static str),
     Failed(ComputeError),
 }
 
@@ -94,8 +95,11 @@ impl Response<'_> {
             Err(error) => return self.outlet.reply(Err(self.exchange.refuse(session, error))),
         };
         self.gather(&last_entries);
-        if matches!(streamed, Err(Stop::ClientStalled | Stop::Failed(_))) {
-            session.abort("its cursor was not read to the end");
+        drop(last_entries);
+        match streamed {
+            Err(Stop::ClientStalled(reason)) => session.abort(reason),
+            Err(Stop::Failed(_)) => session.abort(UNREAD),
+            _ => {}
         }
         let concluded = self.exchange.conclude(&mut session).await;
         self.outlet.spent = session.spent();
@@ -107,7 +111,7 @@ impl Response<'_> {
                 drop(session);
             }
             match (streamed, concluded) {
-                (Err(Stop::ClientGone | Stop::ClientStalled), _) => return,
+                (Err(Stop::ClientGone | Stop::ClientStalled(_)), _) => return,
                 (Ok(()), Ok(position)) => Ok((position, self.take(None))),
                 _ if committed => Err(ComputeError::OutcomeUnknown),
                 (Err(Stop::Failed(failure)), _) | (_, Err(Cut { failure, .. })) => Err(failure),
@@ -119,7 +123,7 @@ impl Response<'_> {
             })
         };
         match rest {
-            Ok((position, rest)) => self.outlet.finish(position, rest).await,
+            Ok((position, rest)) => _ = self.outlet.finish(position, rest).await,
             Err(failure) => self.fail(failure).await,
         }
     }
@@ -134,12 +138,12 @@ impl Response<'_> {
 
     /// Sends parts while the batch runs. Returning drops `chunks`, which stops the batch.
     async fn stream(&mut self, mut chunks: mpsc::Receiver<CursorChunk>) -> Result<(), Stop> {
-        while let Some(chunk) = chunks.recv().await {
+        while let Some(mut chunk) = chunks.recv().await {
+            self.outcome = self.outcome.take().or(chunk.outcome.take());
             let seen = chunk.seen;
             self.gather(&chunk.entries);
             drop(chunk);
-            let bytes_max = if self.started || self.only_queries { PART_BYTES } else { GATHERED_BYTES_MAX };
-            if self.unsent.len() < bytes_max || !self.demanded().await? {
+            if self.unsent.len() < PART_BYTES || !self.demanded().await? {
                 continue;
             }
             self.exchange.release(seen, false).await.map_err(Stop::Failed)?;
@@ -160,37 +164,42 @@ impl Response<'_> {
     /// on: then the batch should run to its end, if there is room.
     async fn demanded(&mut self) -> Result<bool, Stop> {
         let (database, since) = (&self.exchange.visit, Instant::now());
-        let may_block_writers = self.exchange.is_listed();
+        let holds_lock = self.outcome.as_ref().is_some_and(|outcome| outcome.holds_write_lock);
         let stalled = async {
             while since.elapsed() < TRANSACTION_IDLE_MAX {
                 sleep(BLOCKING_IDLE_MAX / 10).await;
-                if since.elapsed() >= BLOCKING_IDLE_MAX && may_block_writers && database.writer_waits() {
+                if since.elapsed() >= BLOCKING_IDLE_MAX && holds_lock && database.writer_waits() {
                     break;
                 }
             }
         };
         let has_room = self.unsent.len() < GATHERED_BYTES_MAX;
+        let awaited = async {
+            database.streams.awaited(self.exchange.ticket.stream).await;
+            if has_room {
+                return Ok(false);
+            }
+            sleep(STANDOFF_TIME_MAX).await;
+            Err(Stop::ClientStalled("a statement was sent while over 160 MiB of a cursor's rows were unread"))
+        };
         tokio::select! {
             biased;
             demanded = self.outlet.demanded() => if demanded { Ok(true) } else { Err(Stop::ClientGone) },
-            () = database.streams.awaited(self.exchange.ticket.stream), if has_room => Ok(false),
+            outcome = awaited => outcome,
             () = database.claim().ended() => Err(Stop::Failed(ComputeError::NotHere)),
             () = self.exchange.gateway_lost() => Err(Stop::ClientGone),
-            () = stalled => Err(Stop::ClientStalled),
+            () = stalled => Err(Stop::ClientStalled(UNREAD)),
         }
     }
 
     fn early_baton(&mut self, position: Position) -> Result<String, ComputeError> {
-        if !self.only_queries {
+        let outcome = self.outcome.as_ref().expect("it came with the first chunk");
+        if outcome.needs_connection {
             self.exchange.list()?;
+        } else {
+            self.exchange.unlist();
         }
-        let held = self.exchange.is_listed();
-        let transaction = match (self.before.in_transaction() || !self.only_queries, held) {
-            (false, _) => Transaction::None,
-            (true, true) => Transaction::Open,
-            (true, false) => Transaction::Aborted,
-        };
-        Ok(self.exchange.baton(&self.before, held, transaction, position))
+        Ok(self.exchange.baton(&outcome.state, outcome.needs_connection, outcome.standing, position))
     }
 
     fn gather(&mut self, entries: &[CursorEntry]) {

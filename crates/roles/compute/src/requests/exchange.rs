@@ -6,10 +6,10 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tidewell_core::Position;
 use tidewell_engine::{Access, CommitMark, Session, SessionState};
-use tidewell_hrana::{Error, code};
+use tidewell_hrana::{Error, Standing, code};
 use tidewell_log_client::End;
 use tidewell_net::Link;
-use tidewell_wire::baton::{Baton, Transaction};
+use tidewell_wire::baton::Baton;
 use tidewell_wire::compute::{ComputeError, Sql};
 use tokio::time::timeout;
 
@@ -18,8 +18,8 @@ use super::resume::{Resumed, resume};
 use crate::database::{Side, Visit};
 use crate::failure;
 use crate::host::Host;
-use crate::permit::Permit;
-use crate::streams::{GATEWAY_LOST, Ticket};
+use crate::permit::{self, Permit};
+use crate::streams::{GATEWAY_LOST, Lineage, Ticket};
 
 enum Confirmation {
     NotAsked,
@@ -66,7 +66,7 @@ impl Exchange {
         let baton = baton.map_err(|error| failure::invalid(400, code::STREAM_EXPIRED, error))?;
         // Even `COMMIT`, `ROLLBACK` or a PRAGMA would decide what becomes of a writer's transaction.
         let outranked = baton.as_ref().filter(|baton| baton.writable && sql.read_only);
-        if outranked.is_some_and(|baton| baton.held_by.is_some()) {
+        if outranked.is_some_and(|baton| baton.held_by.is_some() || baton.standing == Standing::Open) {
             let why = "a read-only token can't continue a stream that a read-write token holds open";
             return Err(failure::invalid(403, "FORBIDDEN", why));
         }
@@ -82,16 +82,19 @@ impl Exchange {
             permit.check_epoch()?;
         }
 
-        let Resumed { session, ticket, listed } = resume(&visit, sql, baton.as_ref(), &gateway).await?;
+        let Resumed { mut session, ticket, listed } = resume(&visit, sql, baton.as_ref(), &gateway).await?;
         session.begin_request(sql.request);
+        session.expect(sql.manner);
         let was_in_transaction = session.state().in_transaction();
+        if let Some(baton) = baton.as_ref().filter(|_| listed || was_in_transaction) {
+            let ticket = Ticket { stream: baton.stream, sequence: baton.sequence };
+            permit.commits_for(Lineage { ticket, lost_at: (!listed).then_some(baton.position) });
+        }
         let transaction_at = baton.filter(|_| was_in_transaction).map(|baton| baton.position);
+        let snapshot = session.snapshot_position().filter(|_| sql.target.replica);
         let confirmation = match visit.primary() {
             Some(_) if visit.is_confirmed => Confirmation::Given,
-            Some(_)
-                if (session.holds_snapshot() || session.is_concurrent())
-                    && visit.streams.may_inherit_confirmation(ticket.stream) =>
-            {
+            Some(_) if session.holds_snapshot() && visit.streams.may_inherit_confirmation(ticket.stream) => {
                 Confirmation::Inherited
             }
             Some(primary) if !likely_to_commit(was_in_transaction) => {
@@ -105,10 +108,13 @@ impl Exchange {
             (false, false) => Access::ReadWrite,
         };
         let writable = !sql.read_only;
-        Ok((
-            Self { visit, permit, access, writable, ticket, listed, transaction_at, confirmation, gateway },
-            session,
-        ))
+        let exchange =
+            Self { visit, permit, access, writable, ticket, listed, transaction_at, confirmation, gateway };
+        if let Some((at, wanted)) = snapshot.zip(sql.min_position).filter(|(at, wanted)| at < wanted) {
+            let why = format_args!("the open transaction reads position {at}, and can't move on to {wanted}");
+            return Err(failure::unavailable(why));
+        }
+        Ok((exchange, session))
     }
 
     /// Waits until results that saw `seen` may leave. `committed` says that the request made a commit by then.
@@ -144,12 +150,8 @@ impl Exchange {
             metrics.replays.inc_by(report.replays.into());
             metrics.conflicts.inc_by(report.conflicts.into());
         }
-        if self.listed && report.commits > 0 {
-            self.visit.streams.note_commit(self.ticket.stream, report.seen);
-        }
-        // A concurrent transaction needs only the commits that were acknowledged before its BEGIN. Any other must
-        // have taken no new snapshot, so that it shows nothing that the log nodes haven't vouched for.
-        let is_covered = report.position.is_none() || session.is_concurrent() && !report.began_concurrent;
+        // With no new snapshot or transaction, it shows nothing that the log nodes haven't vouched for.
+        let is_covered = report.position.is_none() && !report.began_concurrent;
         if matches!(self.confirmation, Confirmation::Inherited) && is_covered {
             self.confirmation = Confirmation::Given;
         }
@@ -204,7 +206,8 @@ impl Exchange {
     /// Puts the stream in the database's table, if it isn't there.
     pub fn list(&mut self) -> Result<(), ComputeError> {
         if !self.listed {
-            self.visit.streams.reserve(self.ticket, &self.gateway)?;
+            self.visit.streams.reserve(self.ticket, self.permit.token(), self.writable, &self.gateway)?;
+            permit::watch_parked(&self.visit, self.ticket.stream);
             self.listed = true;
         }
         Ok(())
@@ -236,12 +239,8 @@ impl Exchange {
             session.abort(&full.to_string());
         }
         let held = self.listed && session.holds_connection() && !session.is_closed();
-        let transaction = match (session.state().in_transaction(), held) {
-            (false, _) => Transaction::None,
-            (true, true) => Transaction::Open,
-            (true, false) => Transaction::Aborted,
-        };
-        let baton = (!session.is_closed()).then(|| self.baton(session.state(), held, transaction, position));
+        let baton =
+            (!session.is_closed()).then(|| self.baton(session.state(), held, session.standing(), position));
         if held {
             self.park(session);
         } else {
@@ -250,13 +249,7 @@ impl Exchange {
         Ok(baton)
     }
 
-    pub fn baton(
-        &self,
-        state: &SessionState,
-        held: bool,
-        transaction: Transaction,
-        position: Position,
-    ) -> String {
+    pub fn baton(&self, state: &SessionState, held: bool, standing: Standing, position: Position) -> String {
         let context = self.visit.context();
         context.batons.seal(&Baton {
             database: self.visit.claim().database(),
@@ -264,14 +257,14 @@ impl Exchange {
             sequence: self.ticket.sequence,
             position,
             held_by: held.then(|| context.node.process().clone()),
-            transaction,
+            standing,
             temporary: state.has_temp_objects(),
             writable: self.writable,
             session: tidewell_core::format::append_postcard(state, Vec::new()).into(),
         })
     }
 
-    fn unlist(&mut self) {
+    pub fn unlist(&mut self) {
         if std::mem::take(&mut self.listed) {
             self.visit.streams.discard(self.ticket.stream);
         }

@@ -1,6 +1,7 @@
 //! What a statement's first word says about it, before SQLite has seen it.
 
-use tidewell_hrana::{Batch, Stmt, StreamRequest};
+use tidewell_engine::verb;
+use tidewell_hrana::{Stmt, StreamRequest, Verb};
 
 const READS: [&str; 4] = ["select", "with", "pragma", "rollback"];
 
@@ -45,33 +46,14 @@ pub fn statements(requests: &[StreamRequest]) -> impl Iterator<Item = &Stmt> {
     })
 }
 
-/// True only if the batch can't change its stream's state.
-pub fn only_queries(batch: &Batch) -> bool {
-    batch.steps.iter().all(|step| is_query(&step.stmt))
-}
-
 /// True only if the requests can't commit or begin anything.
 pub fn leaves_nothing(requests: &[StreamRequest]) -> bool {
-    requests.iter().all(|request| match request {
-        StreamRequest::Execute { stmt } => is_query(stmt),
-        StreamRequest::Batch { batch } => only_queries(batch),
-        request => matches!(request, StreamRequest::GetAutocommit | StreamRequest::Close),
-    })
-}
-
-fn is_query(stmt: &Stmt) -> bool {
-    let could_write = || {
-        let sql = stmt.sql.as_deref().unwrap_or_default().to_ascii_lowercase();
-        let mut words = sql.split(|c: char| !c.is_ascii_alphabetic() && c != '_');
-        words.any(|word| ["insert", "update", "delete", "replace"].contains(&word))
-    };
-    starts_with_any(stmt, &["select", "values"]) || (starts_with_any(stmt, &["with"]) && !could_write())
+    !requests.iter().any(|request| matches!(request, StreamRequest::Sequence { .. }))
+        && statements(requests).all(|stmt| stmt.sql.as_deref().map(verb) == Some(Verb::Read))
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewell_hrana::Step;
-
     use super::*;
 
     #[test]
@@ -89,12 +71,11 @@ mod tests {
 
     #[test]
     fn takes_nothing_doubtful_for_a_query() {
-        let query =
-            |sql| only_queries(&Batch { steps: vec![Step { condition: None, stmt: Stmt::new(sql) }] });
+        let query = |sql| leaves_nothing(&[StreamRequest::Execute { stmt: Stmt::new(sql) }]);
         assert!(query("select*from t") && query("WITH c AS (SELECT updated_at FROM t) SELECT * FROM c"));
         for sql in [
             "BEGIN",
-            "PRAGMA foreign_keys=0",
+            "PRAGMA user_version=0",
             "/* select */ BEGIN",
             "WITH c AS (SELECT 1)INSERT INTO t SELECT 1",
         ] {

@@ -74,15 +74,16 @@ impl Outlet<'_> {
         }
     }
 
-    /// Sends all that is left of an answer, as fast as the client takes it.
-    pub async fn finish(mut self, position: Position, mut rest: Bytes) {
+    /// Sends all that is left of an answer, as fast as the client takes it. Gives whether it took it all.
+    pub async fn finish(mut self, position: Position, mut rest: Bytes) -> bool {
         let patience = crate::streams::TRANSACTION_IDLE_MAX;
         while tokio::time::timeout(patience, self.demanded()).await == Ok(true) {
             self.send(position, &mut rest, true);
             if rest.is_empty() {
-                break;
+                return true;
             }
         }
+        false
     }
 }
 

@@ -39,11 +39,14 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
     let (exchange, mut session) =
         Exchange::begin(host, &sql, gateway, request.baton.as_deref(), likely_to_commit).await?;
     exchange.visit.pages.note_request(guess::statements(&request.requests));
-    let may_stop = request.baton.is_none() && guess::leaves_nothing(&request.requests);
+    let is_futile = async {
+        host.abandoned.wait(sql.id).await;
+        guess::leaves_nothing(&request.requests)
+    };
     let outcome = tokio::select! {
         biased;
         outcome = exchange.permit.over(session.pipeline(&request.requests, exchange.access)) => outcome?,
-        () = host.abandoned.wait(sql.id), if may_stop => return Err(failure::unavailable("the client has gone")),
+        true = is_futile, if request.baton.is_none() => return Err(failure::unavailable("the client has gone")),
     };
     let results = match outcome {
         Ok(results) => results,
@@ -81,7 +84,12 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
         exchange.visit.buffer(body.len());
         let mut outlet = exchange.visit.context().parts.outlet(first);
         outlet.spent = spent;
-        outlet.finish(position, body).await;
+        if !outlet.finish(position, body).await {
+            exchange
+                .visit
+                .streams
+                .abort_parked(exchange.ticket, "its client hung up in the middle of an answer");
+        }
         drop(counted);
     });
     reply.await.unwrap_or(Err(ComputeError::OutcomeUnknown))

@@ -1,15 +1,15 @@
 //! Finds the session that a request's baton leads to.
 
 use tidewell_engine::{Session, SessionState};
-use tidewell_hrana::{CursorRequest, PipelineRequest, StreamRequest, code};
+use tidewell_hrana::{CursorRequest, PipelineRequest, Standing, StreamRequest, code};
 use tidewell_net::Link;
-use tidewell_wire::baton::{Baton, REPLAYED, Transaction};
+use tidewell_wire::baton::{Baton, REPLAYED};
 use tidewell_wire::compute::{ComputeError, Endpoint, Sql};
 
 use super::parse;
 use crate::database::Database;
-use crate::failure;
 use crate::streams::{Fate, Replayed, Ticket};
+use crate::{failure, permit};
 
 pub struct Resumed {
     pub session: Session,
@@ -26,16 +26,18 @@ pub async fn resume(
     gateway: &Link,
 ) -> Result<Resumed, ComputeError> {
     // A stream that carries on from its baton gets a new id, so that no older baton can reach its connection.
-    let fresh = |state| Resumed {
-        session: database.engine.session(state),
-        ticket: Ticket { stream: rand::random(), sequence: 1 },
-        listed: false,
-    };
-    let Some(baton) = baton else { return Ok(fresh(SessionState::default())) };
+    let fresh =
+        |session| Resumed { session, ticket: Ticket { stream: rand::random(), sequence: 1 }, listed: false };
+    let Some(baton) = baton else { return Ok(fresh(database.engine.session(SessionState::default()))) };
     let ticket = Ticket { stream: baton.stream, sequence: baton.sequence };
     if baton.held_by.as_ref() == Some(database.context().node.process()) {
-        let session = database.streams.resume(ticket, gateway).await.map_err(|Replayed| replayed(baton))?;
-        if let Some(session) = session {
+        let held = database.streams.resume(ticket, sql, gateway).await.map_err(|Replayed| replayed(baton))?;
+        if let Some((mut session, token)) = held {
+            if session.standing() == Standing::Open
+                && !permit::may_take_over(&sql.token, &token, database).await
+            {
+                session.abort(permit::TOKEN_ENDED);
+            }
             return Ok(Resumed {
                 session,
                 ticket: Ticket { sequence: ticket.sequence + 1, ..ticket },
@@ -44,21 +46,31 @@ pub async fn resume(
         }
     }
 
-    let mut state: SessionState = postcard::from_bytes(&baton.session)
+    let state: SessionState = postcard::from_bytes(&baton.session)
         .map_err(|error| failure::invalid(400, code::STREAM_EXPIRED, error))?;
-    if baton.in_transaction() {
-        state.assume_transaction();
-    }
-    let is_outranked = baton.writable && sql.read_only;
-    if (baton.in_transaction() || baton.temporary) && !is_outranked {
+    if baton.in_transaction() || baton.temporary {
         // A gateway may have given up on this stream's connection, and then nothing else will end its transaction.
-        let fate = database.streams.give_up(ticket, baton.position);
-        let could_commit = baton.transaction == Transaction::Open && baton.writable && !sql.target.replica;
-        if could_commit && fate != Fate::RolledBack {
-            Box::pin(refuse_if_misleading(sql, &state, fate)).await?;
+        let fate = database.streams.give_up(ticket, baton.position, !sql.read_only);
+        // The session would say that the transaction was rolled back, and should be run again. That must not be said of
+        // one that may have committed, and a second copy of the request that committed must not run.
+        let may_have_committed = match baton.standing {
+            _ if !baton.writable || sql.target.replica => false,
+            // A reader that a fail-over has cut off had nothing to commit, unless this request is a second copy.
+            Standing::Open if fate == Fate::BeforeWake => {
+                !state.is_merely_continued_by(&Box::pin(requests(sql)).await?)
+            }
+            Standing::Open => fate != Fate::RolledBack,
+            standing => standing == Standing::Aborted && fate == Fate::Committing,
+        };
+        if may_have_committed {
+            let why = "this request did not run, since its transaction has ended. If a COMMIT was sent before and its \
+                answer was lost, that happened whole or not at all; if not, the transaction was rolled back. Send ROLLBACK";
+            return Err(failure::invalid(500, code::OUTCOME_UNKNOWN, why));
         }
     }
-    Ok(fresh(state))
+    let mut session = database.engine.session(state);
+    session.inherit(baton.standing);
+    Ok(fresh(session))
 }
 
 fn replayed(baton: &Baton) -> ComputeError {
@@ -71,19 +83,11 @@ fn replayed(baton: &Baton) -> ComputeError {
     }
 }
 
-/// The session would say that its transaction was rolled back, and should be run again. That must not be said of one
-/// that has committed, nor to what may be the second copy of its `COMMIT`.
-async fn refuse_if_misleading(sql: &Sql, state: &SessionState, fate: Fate) -> Result<(), ComputeError> {
-    let requests = match sql.endpoint {
+async fn requests(sql: &Sql) -> Result<Vec<StreamRequest>, ComputeError> {
+    Ok(match sql.endpoint {
         Endpoint::Pipeline => parse::<PipelineRequest>(sql.body.clone()).await?.requests,
         Endpoint::Cursor => {
             vec![StreamRequest::Batch { batch: parse::<CursorRequest>(sql.body.clone()).await?.batch }]
         }
-    };
-    if state.starts_with_rollback(&requests) || (fate == Fate::Forgotten && state.only_continues(&requests)) {
-        return Ok(());
-    }
-    let why = "this request did not run, since its transaction has ended. If a COMMIT was sent before and its answer \
-        was lost, that happened whole or not at all; if not, the transaction was rolled back. Send ROLLBACK";
-    Err(failure::invalid(500, code::OUTCOME_UNKNOWN, why))
+    })
 }

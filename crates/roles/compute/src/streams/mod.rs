@@ -10,8 +10,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidewell_core::Position;
 use tidewell_engine::Session;
+use tidewell_hrana::Standing;
 use tidewell_net::Link;
-use tidewell_wire::compute::ComputeError;
+use tidewell_wire::compute::{ComputeError, Sql, Token};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -42,6 +43,15 @@ pub struct Ticket {
     pub sequence: u64,
 }
 
+/// The stream that a request's commits count for.
+#[derive(Clone, Copy)]
+pub struct Lineage {
+    /// From the request's baton.
+    pub ticket: Ticket,
+    /// That baton's position, if it led to no connection. Nothing then kept a second copy of the request from running.
+    pub lost_at: Option<Position>,
+}
+
 struct Held {
     sequence: u64,
     /// Absent while a request is running on it.
@@ -52,6 +62,10 @@ struct Held {
     aborted: bool,
     /// It is to be dropped once its running request has ended.
     given_up: bool,
+    /// The latest request's. The transaction doesn't outlive it.
+    token: Token,
+    /// A token that may write has used it, so no other may end it.
+    writable: bool,
     carriers: Carriers,
     inherit_until: Instant,
 }
@@ -90,10 +104,15 @@ impl Streams {
         self.table.lock().held.contains_key(&stream)
     }
 
-    /// Takes a stream's session for one request, and moves it on to the next sequence. `None` if it is gone.
-    /// Its transaction is aborted if a request may have been lost with a gateway since the last.
-    pub async fn resume(&self, ticket: Ticket, gateway: &Link) -> Result<Option<Session>, Replayed> {
-        let (mut session, suspects) = loop {
+    /// Takes a stream's session for one request, with the token of the one before, and moves it on to the next
+    /// sequence. `None` if it is gone. Its transaction is aborted if a request may have been lost with a gateway.
+    pub async fn resume(
+        &self,
+        ticket: Ticket,
+        sql: &Sql,
+        gateway: &Link,
+    ) -> Result<Option<(Session, Token)>, Replayed> {
+        let (mut session, suspects, token) = loop {
             let changed = {
                 let mut table = self.table.lock();
                 let Some(held) = table.held.get_mut(&ticket.stream) else { return Ok(None) };
@@ -109,7 +128,8 @@ impl Streams {
                         held.carriers.forget_earlier();
                     }
                     (held.sequence, held.awaited, held.aborted) = (ticket.sequence + 1, false, false);
-                    break (session, suspects);
+                    held.writable |= !sql.read_only;
+                    break (session, suspects, std::mem::replace(&mut held.token, sql.token.clone()));
                 }
                 if !std::mem::replace(&mut held.awaited, true) {
                     self.changed.notify_waiters();
@@ -125,7 +145,7 @@ impl Streams {
             session.abort(GATEWAY_LOST);
             self.context.metrics.aborted_transactions.inc();
         }
-        Ok(Some(session))
+        Ok(Some((session, token)))
     }
 
     /// False once in a while, so that a transaction asks the log nodes again, and is aborted unless they confirm. On a
@@ -152,7 +172,13 @@ impl Streams {
     }
 
     /// Lists a new stream, as running.
-    pub fn reserve(&self, ticket: Ticket, gateway: &Link) -> Result<(), ComputeError> {
+    pub fn reserve(
+        &self,
+        ticket: Ticket,
+        token: &Token,
+        writable: bool,
+        gateway: &Link,
+    ) -> Result<(), ComputeError> {
         let mut table = self.table.lock();
         let spent = self.context.metrics.held_streams.get() as usize >= PROCESS_STREAMS_MAX;
         if table.held.len() >= if spent { STREAMS_FEW } else { STREAMS_MAX } {
@@ -169,6 +195,8 @@ impl Streams {
                 awaited: false,
                 aborted: false,
                 given_up: false,
+                token: token.clone(),
+                writable,
                 carriers: Carriers::new(gateway),
                 inherit_until: Instant::now() + LEASE,
             },
@@ -194,15 +222,56 @@ impl Streams {
         }
     }
 
-    /// Call it before the stream is parked or discarded.
-    pub fn note_commit(&self, stream: u64, position: Position) {
-        self.table.lock().endings.note_commit(stream, position);
+    /// Call it under the write lock, before the record for `position` is queued. It refuses a request's first commit
+    /// if another copy of that request has committed.
+    pub fn note_commit(
+        &self,
+        lineage: Lineage,
+        position: Position,
+        is_first: bool,
+    ) -> Result<(), ComputeError> {
+        let (Lineage { ticket, lost_at }, mut table) = (lineage, self.table.lock());
+        if is_first && lost_at.is_some_and(|seen| table.endings.fate(ticket, seen) == Fate::Committing) {
+            return Err(ComputeError::OutcomeUnknown);
+        }
+        table.endings.note_commit(ticket.stream, position);
+        Ok(())
+    }
+
+    /// `None` if the stream is gone. Otherwise the ticket and the token of its transaction, if it is parked in one.
+    pub fn idle_transaction(&self, stream: u64) -> Option<Option<(Ticket, Token)>> {
+        let table = self.table.lock();
+        let held = table.held.get(&stream)?;
+        let is_open = held.parked.as_ref().is_some_and(|(session, _)| session.standing() == Standing::Open);
+        Some(is_open.then(|| (Ticket { stream, sequence: held.sequence }, held.token.clone())))
+    }
+
+    /// Rolls back the transaction that waits for `ticket`, unless its stream has moved on.
+    pub fn abort_parked(&self, ticket: Ticket, reason: &str) {
+        let Table { held, endings, .. } = &mut *self.table.lock();
+        if let Some(held) = held.get_mut(&ticket.stream).filter(|held| held.sequence == ticket.sequence) {
+            self.abort(held, ticket.stream, endings, reason);
+        }
+    }
+
+    fn abort(&self, held: &mut Held, stream: u64, endings: &mut Endings, reason: &str) {
+        if let Some((session, _)) =
+            held.parked.as_mut().filter(|(it, _)| it.state().in_transaction() && !held.aborted)
+        {
+            session.abort(reason);
+            held.aborted = true;
+            endings.note_rollback(Ticket { stream, sequence: held.sequence });
+            self.context.metrics.aborted_transactions.inc();
+        }
     }
 
     /// Rolls back whatever is left of a stream whose baton no longer leads to it, and tells how its transaction ended.
-    /// `seen` is that baton's position.
-    pub fn give_up(&self, ticket: Ticket, seen: Position) -> Fate {
+    /// `seen` is that baton's position. A caller that may not write leaves a writer's stream alone.
+    pub fn give_up(&self, ticket: Ticket, seen: Position, may_write: bool) -> Fate {
         let mut table = self.table.lock();
+        if !may_write && table.held.get(&ticket.stream).is_some_and(|held| held.writable) {
+            return Fate::Forgotten;
+        }
         let running = table.held.get_mut(&ticket.stream).filter(|held| held.parked.is_none());
         if let Some(held) = running {
             held.given_up = true;
@@ -259,16 +328,13 @@ impl Streams {
                 false => (since.elapsed() >= limit)
                     .then(|| format!("it sat idle for {} s{blocking}", limit.as_secs())),
             };
-            if let Some(reason) = reason {
-                held.aborted = true;
-                session.abort(&reason);
-                endings.note_rollback(Ticket { stream, sequence: held.sequence });
-                self.context.metrics.aborted_transactions.inc();
-            } else {
-                transactions += 1;
+            match reason {
+                Some(reason) => self.abort(held, stream, endings, &reason),
+                None => transactions += 1,
             }
+            let has_connection = held.parked.as_ref().is_some_and(|(session, _)| session.holds_connection());
             // The baton is enough to keep it failed. While there is room, it stays to tell the reason.
-            !held.aborted || session.holds_connection() || before <= STREAMS_FEW
+            !held.aborted || has_connection || before <= STREAMS_FEW
         });
         self.context.metrics.held_streams.dec_by((before - table.held.len()) as i64);
         table.watched = !table.held.is_empty();

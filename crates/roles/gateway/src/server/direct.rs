@@ -71,9 +71,9 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
                     Sorted::Other => return Some((this.received, meant)),
                     Sorted::Unfinished => {
                         let deadline = *deadline.get_or_insert_with(|| Instant::now() + PATIENCE);
-                        match timeout_at(deadline, this.receive()).await {
-                            Ok(received) => received?,
-                            Err(_) => return Some((this.received, meant)),
+                        // Even if the client has gone, since a request that was cut short ends its transaction.
+                        if timeout_at(deadline, this.receive()).await != Ok(Some(())) {
+                            return Some((this.received, meant));
                         }
                     }
                 }

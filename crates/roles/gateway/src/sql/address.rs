@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 
 use axum::http::{Request, header};
+use tidewell_hrana::Manner;
 use tidewell_wire::compute;
 
 use crate::auth::Grant;
@@ -44,6 +45,7 @@ pub struct Address {
     pub name: Option<String>,
     pub replica: bool,
     pub endpoint: Endpoint,
+    pub manner: Manner,
     /// As of when the request began to arrive.
     pub meant: Meant,
 }
@@ -66,6 +68,8 @@ impl Address {
         let mut segments = path.split('/').filter(|segment| !segment.is_empty()).peekable();
         let name = segments.next_if_eq(&"db").and_then(|_| segments.next());
         let replica = segments.next_if_eq(&"replica").is_some();
+        let manner =
+            Manner { is_blind: matches!(segments.peek(), Some(&("v1" | "v2"))), ..Manner::default() };
         let endpoint = match (segments.next(), segments.next(), segments.next()) {
             _ if name.is_some_and(is_protocol_version) => Endpoint::MissingSlash,
             (Some("v2" | "v3"), Some("pipeline"), None) => Endpoint::Pipeline,
@@ -78,7 +82,7 @@ impl Address {
             (None, ..) => Endpoint::Base,
             _ => Endpoint::Unknown,
         };
-        Self { name: name.map(str::to_owned), replica, endpoint, meant: Meant::now() }
+        Self { name: name.map(str::to_owned), replica, endpoint, manner, meant: Meant::now() }
     }
 
     /// Fills in a name that the path left to the `x-namespace` header or the host.
@@ -132,10 +136,7 @@ mod tests {
             ("/api/v1/nodes", None, false, Endpoint::Unknown),
         ] {
             let parsed = Address::parse(path);
-            assert_eq!(
-                parsed,
-                Address { name: name.map(Into::into), replica, endpoint, meant: parsed.meant }
-            );
+            assert_eq!((parsed.name.as_deref(), parsed.replica, parsed.endpoint), (name, replica, endpoint));
         }
     }
 

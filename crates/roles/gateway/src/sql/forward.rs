@@ -8,7 +8,7 @@ use futures::Stream;
 use scopeguard::ScopeGuard;
 use tidewell_core::activity::RequestId;
 use tidewell_core::{NodeName, Position};
-use tidewell_hrana::{PipelineRequest, StreamRequest, to_json};
+use tidewell_hrana::{Manner, PipelineRequest, StreamRequest, to_json};
 use tidewell_wire::baton::Baton;
 use tidewell_wire::compute::{Abandon, ComputeError, Endpoint, Sql, SqlAnswer, SqlMore, Target, Token};
 use tokio::time::timeout;
@@ -31,6 +31,7 @@ pub struct Query<'a> {
     pub id: RequestId,
     pub to: Destination<'a>,
     pub endpoint: Endpoint,
+    pub manner: Manner,
     pub body: Bytes,
     pub min_position: Option<Position>,
 }
@@ -56,7 +57,7 @@ struct Rest {
 }
 
 impl Gateway {
-    /// Inside a transaction, a failure becomes an answer whose statements have failed.
+    /// On a stream that has a baton, a failure becomes an answer whose statements have failed.
     pub async fn forward(self: &Arc<Self>, query: Query<'_>) -> Result<Answer> {
         let started = Instant::now();
         let errand = Forwarding { gateway: self, query: &query, baton: OnceLock::new() };
@@ -75,7 +76,9 @@ impl Gateway {
                 let rest = more.map(|token| Rest { gateway: self.clone(), compute, token });
                 Ok(Answer { position, first: Some(body), rest })
             }
-            Err(failure) => stranded::answer(self, Some(query.to), query.endpoint, &query.body, failure),
+            Err(failure) => {
+                stranded::answer(self, Some(query.to), (query.endpoint, query.manner), &query.body, failure)
+            }
         }
     }
 
@@ -91,8 +94,8 @@ impl Gateway {
         let (body, meant) = (self.closing(&baton.clone().abandoned()), to.meant);
         tokio::spawn(timeout(GIVE_UP_TIME_MAX, async move {
             let to = Destination { grant: &grant, name: &name, meant, replica };
-            let id = RequestId::default();
-            let query = &Query { id, to, endpoint: Endpoint::Pipeline, body, min_position: None };
+            let (id, manner) = Default::default();
+            let query = &Query { id, to, endpoint: Endpoint::Pipeline, manner, body, min_position: None };
             gateway.deliver(to, &Forwarding { gateway: &gateway, query, baton: OnceLock::new() }).await.ok();
         }));
     }
@@ -111,7 +114,7 @@ impl Errand for Forwarding<'_> {
     type Call = Sql;
 
     fn call(&self, target: Target, resent: bool) -> Sql {
-        let Query { id: request, to, endpoint, ref body, min_position } = *self.query;
+        let Query { id: request, to, endpoint, manner, ref body, min_position } = *self.query;
         let read_only = matches!(to.grant, Grant::Database { read_only: true, .. });
         let token = self.gateway.authority.token(to.grant);
         Sql {
@@ -119,6 +122,7 @@ impl Errand for Forwarding<'_> {
             request,
             target,
             endpoint,
+            manner,
             body: body.clone(),
             read_only,
             token,
@@ -167,6 +171,7 @@ pub fn trivial_query(target: Target) -> Sql {
         request: RequestId::default(),
         target,
         endpoint: Endpoint::Pipeline,
+        manner: Manner::default(),
         body: Bytes::from_static(body),
         read_only: true,
         token: Token::Admin,

@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use hyper::body::Incoming;
 use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
@@ -34,6 +34,8 @@ pub const JSON: &str = "application/json";
 
 /// How long a request with a bad token gets to show its baton.
 const BATON_WAIT_MAX: Duration = Duration::from_secs(1);
+/// A line of JSON can be parsed without its last byte, but not without its last two.
+const HELD_BYTES: usize = 2;
 
 pub async fn answer(
     gateway: &Arc<Gateway>,
@@ -103,7 +105,14 @@ async fn post(
     let to = destination(address, &grant);
     let translated = async {
         let allowance = &Allowance::default();
-        let translator = Translator { id, gateway, to: to.clone()?, min_position: reading?, allowance };
+        let translator = Translator {
+            id,
+            gateway,
+            to: to.clone()?,
+            manner: address.manner,
+            min_position: reading?,
+            allowance,
+        };
         match address.endpoint {
             Endpoint::ProtobufPipeline => protobuf::pipeline(translator, &body).await,
             Endpoint::ProtobufCursor => protobuf::cursor(translator, &body).await,
@@ -146,10 +155,13 @@ pub async fn relay(
     body: Bytes,
     reading: Result<Option<Position>>,
 ) -> Result<Answer> {
+    let manner = address.manner;
     match (destination(address, &grant), reading) {
-        (Ok(to), Ok(min_position)) => gateway.forward(Query { id, to, endpoint, body, min_position }).await,
-        (Ok(to), Err(failure)) => stranded::answer(gateway, Some(to), endpoint, &body, failure),
-        (Err(failure), _) => stranded::answer(gateway, None, endpoint, &body, failure),
+        (Ok(to), Ok(min_position)) => {
+            gateway.forward(Query { id, to, endpoint, manner, body, min_position }).await
+        }
+        (Ok(to), Err(failure)) => stranded::answer(gateway, Some(to), (endpoint, manner), &body, failure),
+        (Err(failure), _) => stranded::answer(gateway, None, (endpoint, manner), &body, failure),
     }
 }
 
@@ -166,9 +178,18 @@ pub fn pass_through(mut answer: Answer) -> Response {
     respond(position, JSON, answer.take_whole().map_or_else(|| streamed(answer.into_parts()), Body::from))
 }
 
-/// A failure breaks the connection before the final chunk: clients take a clean end for success.
+/// A failure breaks the connection before the final chunk, since clients take a clean end for success. A proxy that
+/// asks in HTTP/1.0 gets no chunks, and may pass the break on as a clean end. So the last bytes of each part wait for
+/// the next, and an answer that is cut short ends in the middle of an entry, which no client can parse.
 pub fn streamed(parts: impl Stream<Item = Result<Bytes>> + Send + 'static) -> Body {
-    Body::from_stream(parts.map_err(|failure| io::Error::other(failure.message)))
+    let mut held = Bytes::new();
+    let frames = parts.chain(stream::iter([Ok(Bytes::new())])).map_ok(move |mut middle| {
+        let end = Bytes::copy_from_slice(&middle.split_off(middle.len().saturating_sub(HELD_BYTES)));
+        let start = middle.split_to(middle.len().min(1));
+        let joint = [std::mem::replace(&mut held, end), start].concat();
+        stream::iter([joint.into(), middle].map(Ok::<Bytes, Failure>))
+    });
+    Body::from_stream(frames.try_flatten().map_err(|failure| io::Error::other(failure.message)))
 }
 
 pub fn respond(position: Position, content_type: &'static str, body: Body) -> Response {

@@ -6,6 +6,7 @@
 mod address;
 mod forward;
 mod http;
+mod outline;
 mod protobuf;
 mod slow;
 mod socket;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::response::Response;
 use serde_json::json;
-use tidewell_hrana::{protobuf, to_json};
+use tidewell_hrana::{Manner, protobuf, to_json};
 use tidewell_wire::compute::Endpoint;
 
 use super::http::{respond, streamed};
@@ -52,7 +52,7 @@ pub fn stranded(
         Endpoint::Cursor => protobuf::decode_cursor(body).ok().map(|request| to_json(&request)),
     });
     let json = whole.flatten().unwrap_or_else(|| to_json(&json!({"baton": protobuf::leading_baton(body)})));
-    let mut answer = stranded::answer(gateway, to, endpoint, &json, failure)?;
+    let mut answer = stranded::answer(gateway, to, (endpoint, Manner::default()), &json, failure)?;
     let json = answer.take_whole().expect("the gateway's own answers are whole");
     let encoded = match endpoint {
         Endpoint::Pipeline => protobuf::encode_pipeline(parse_answer(&json)?),

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
 use tidewell_hrana::{
-    Batch, CursorEntry, CursorRequest, CursorResponse, PipelineRequest, PipelineResponse, Stmt,
+    Batch, CursorEntry, CursorRequest, CursorResponse, Manner, PipelineRequest, PipelineResponse, Stmt,
     StreamRequest, StreamResponse, from_json, to_json,
 };
 use tidewell_wire::compute::Endpoint;
@@ -37,6 +37,7 @@ pub struct Translator<'a> {
     pub id: RequestId,
     pub gateway: &'a Arc<Gateway>,
     pub to: Destination<'a>,
+    pub manner: Manner,
     pub min_position: Option<Position>,
     pub allowance: &'a Allowance,
 }
@@ -66,13 +67,13 @@ pub fn parse_answer<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
 
 impl Translator<'_> {
     async fn forward(self, endpoint: Endpoint, request: &impl Serialize) -> Result<Answer> {
-        let Self { id, gateway, to, min_position, .. } = self;
+        let Self { id, gateway, to, manner, min_position, .. } = self;
         let body = to_json(request);
         if body.len() > JSON_BYTES_MAX {
             let why = format_args!("the request is too large: as JSON it is over {JSON_BYTES_MAX} bytes");
-            return stranded::answer(gateway, Some(to), endpoint, &body, Failure::too_large(why));
+            return stranded::answer(gateway, Some(to), (endpoint, manner), &body, Failure::too_large(why));
         }
-        gateway.forward(Query { id, to, endpoint, body: body.into(), min_position }).await
+        gateway.forward(Query { id, to, endpoint, manner, body: body.into(), min_position }).await
     }
 
     pub async fn pipeline(

@@ -68,8 +68,9 @@ async fn a_read_only_token_cannot_end_a_writers_transaction() {
         reading.baton = writing.baton.clone();
         refused(reading.execute(sql, &[]).await, 200, "FORBIDDEN");
         // Nor does the baton that came with the refusal lead to the transaction.
-        refused(reading.execute("COMMIT", &[]).await, 200, "TRANSACTION_ABORTED");
+        refused(reading.execute("COMMIT", &[]).await, 200, "FORBIDDEN");
     }
+    reading.baton = Value::Null;
     for sql in ["BEGIN", "SELECT * FROM t", "COMMIT"] {
         assert_eq!(reading.rows(sql).await, json!([]));
     }

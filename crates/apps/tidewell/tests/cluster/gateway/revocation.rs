@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tidewell_testkit::{Api, Cluster};
+use tidewell_testkit::{Api, Cluster, eventually};
 
 use super::{execute, refused, with_new_token};
 use crate::{sqlite_file, start};
@@ -87,7 +87,20 @@ async fn a_cursor_reads_no_new_row_and_writes_nothing() {
     in_every_way(async |end| {
         cursor("reads", "", "SELECT x FROM t", end).await;
         cursor("replica", "replica/", "SELECT x FROM t", end).await;
-        cursor("writes", "", "DELETE FROM t", end).await;
+
+        let tenant = Tenant::new(&cluster, "writes", end).await;
+        let endless = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT count(*) FROM n";
+        let steps = [endless, "DELETE FROM t"].map(|sql| json!({"stmt": {"sql": sql}}));
+        let request = tenant.api.request("POST", &format!("/db/{}/v3/cursor", tenant.name));
+        let (answer, ()) =
+            tokio::join!(Api::send(request.json(&json!({"batch": {"steps": steps}}))), async {
+                let running = format!("databases/{}/running", tenant.name);
+                eventually("it runs", async || tenant.admin.get(&running).await["running"] != json!([]))
+                    .await;
+                tenant.end_token().await;
+            });
+        assert_eq!(answer.unwrap_err().status, 401);
+        assert_eq!(tenant.rows().await, json!([["before"]]));
     })
     .await;
 }

@@ -124,7 +124,7 @@ async fn a_client_that_missed_an_answer_can_only_roll_back() {
             assert_eq!(answer["baton"], Value::Null);
             // Or the client would go on to its next transaction without a BEGIN.
             let [batch, autocommit] = [0, 1].map(|index| &answer["results"][index]["response"]);
-            assert_eq!(batch["result"]["step_errors"][0]["code"], UNKNOWN);
+            assert_eq!(batch["result"]["step_errors"], json!([null]));
             assert_eq!(autocommit["is_autocommit"], true);
         } else {
             assert!(refused(stream.execute(CREDIT, &[]).await, 200, UNKNOWN).contains("already been used"));

@@ -54,6 +54,8 @@ pub struct Connection {
     stored: StoredSql,
     /// Bounds the streams' queues.
     in_flight: Arc<Semaphore>,
+    /// The latest ping that the client has answered.
+    pong: u64,
 }
 
 enum Sorted {
@@ -71,6 +73,7 @@ impl Connection {
             cursors,
             stored,
             in_flight: Arc::new(Semaphore::new(IN_FLIGHT_BYTES)),
+            pong: 0,
         }
     }
 
@@ -111,6 +114,9 @@ impl Connection {
                 }
             };
             let Some(message) = next else { break };
+            if let Message::Pong(number) = &message {
+                self.pong = self.pong.max(number[..].try_into().map_or(0, u64::from_be_bytes));
+            }
             match self.socket.decode(&message)? {
                 Some(ClientMessage::Hello { jwt }) => self.hello(jwt.unwrap_or_default()).await?,
                 Some(ClientMessage::Request { request_id, request }) => {
@@ -165,17 +171,14 @@ impl Connection {
                 let charge = (bytes > SMALL_BYTES).then(|| self.socket.gateway.bodies.charge(payer, bytes));
                 let (work, charge) = match charge.transpose() {
                     Ok(charge) => (work, charge.unwrap_or_default()),
-                    Err(failure) => {
-                        drop(work);
-                        (Work::Refuse(failure.into()), Charge::default())
-                    }
+                    Err(failure) => (work.refused(failure.into()), Charge::default()),
                 };
                 let allowed = self
                     .in_flight
                     .clone()
                     .acquire_many_owned(bytes.clamp(SHARE_BYTES_MIN, SMALL_BYTES) as u32);
                 let share = (allowed.await.ok(), charge);
-                stream.send(Job { request_id, token, work, meant, share }).ok();
+                stream.send(Job { request_id, token, work, meant, pong: self.pong, share }).ok();
             }
         }
         Ok(())
@@ -246,7 +249,7 @@ impl Connection {
             stream.ok_or_else(|| Closing::violation(format_args!("stream {stream_id} is not open")))?;
         let (work, inlined_bytes) = match inlined {
             Ok(bytes) => (work, bytes),
-            Err(error) => (Work::Refuse(error), 0),
+            Err(error) => (work.refused(error), 0),
         };
         Ok(Sorted::Queued { stream: stream.clone(), work, inlined_bytes })
     }

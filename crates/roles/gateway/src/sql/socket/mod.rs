@@ -11,6 +11,8 @@ mod stored;
 mod stream;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::Body;
 use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
@@ -50,6 +52,10 @@ struct Socket {
     address: Address,
     min_position: Option<Position>,
     protobuf: bool,
+    /// It speaks version 1 or 2.
+    is_blind: bool,
+    /// How many pings have been numbered.
+    pings: AtomicU64,
     allowance: Allowance,
     /// Has room for a few, so a client that doesn't read stops its own streams.
     outbox: mpsc::Sender<Outgoing>,
@@ -83,6 +89,8 @@ pub async fn upgrade(
         address,
         min_position,
         protobuf,
+        is_blind: chosen.is_none_or(|chosen| !chosen.starts_with("hrana3")),
+        pings: AtomicU64::new(0),
         allowance: Allowance::default(),
         outbox,
     });
@@ -127,6 +135,13 @@ impl Socket {
         decoded
             .map(Some)
             .map_err(|error| Closing::new(CloseCode::Invalid, format_args!("malformed message: {error}")))
+    }
+
+    /// Gives the ping's number. Whatever arrives before its pong was sent before the client read what follows the ping.
+    async fn ping(&self) -> u64 {
+        let number = self.pings.fetch_add(1, Relaxed) + 1;
+        self.outbox.send((Message::Ping(number.to_be_bytes().to_vec().into()), Share::default())).await.ok();
+        number
     }
 
     /// Does nothing if the socket has gone.

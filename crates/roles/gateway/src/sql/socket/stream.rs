@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewell_hrana::{
-    Batch, CursorEntry, CursorRequest, Error, PipelineRequest, ServerMessage, SocketResponse, StreamRequest,
-    code,
+    Batch, CursorEntry, CursorRequest, Error, Manner, PipelineRequest, ServerMessage, SocketResponse,
+    Standing, StreamRequest, StreamResponse, code,
 };
 use tidewell_wire::baton::Baton;
 use tokio::sync::mpsc;
@@ -14,6 +14,8 @@ use crate::auth::Grant;
 use crate::body::Charge;
 use crate::failure::{Failure, Result};
 use crate::routing::{Destination, Meant};
+use crate::sql::outline::{self, Walk};
+use crate::sql::stranded;
 use crate::sql::translate::{Cursor, Translator};
 
 pub struct Job {
@@ -21,6 +23,8 @@ pub struct Job {
     pub token: Arc<str>,
     pub work: Work,
     pub meant: Meant,
+    /// The latest ping that the client had answered when it sent this.
+    pub pong: u64,
     pub share: Share,
 }
 
@@ -40,12 +44,33 @@ pub enum Work {
     Close,
     /// A request that the gateway won't run. It keeps its place in the order, since it aborts the transaction that is
     /// open by then.
-    Refuse(Error),
+    Refuse(Error, Option<outline::Request>),
+}
+
+impl Work {
+    /// The same request, with no more of it than its refusal needs.
+    pub fn refused(self, error: Error) -> Self {
+        Self::Refuse(error, self.outline())
+    }
+
+    fn outline(self) -> Option<outline::Request> {
+        match self {
+            Self::Run(request) => Some((&request).into()),
+            Self::OpenCursor { batch, .. } => Some((&batch).into()),
+            Self::Refuse(_, outline) => outline,
+            _ => None,
+        }
+    }
 }
 
 pub struct Stream {
     socket: Arc<Socket>,
     baton: Option<String>,
+    standing: Standing,
+    /// The ping that went out just before the latest answer that left the stream's transaction forfeited.
+    forfeited_at: u64,
+    /// For the request in hand.
+    manner: Manner,
     /// What the baton was issued under. It closes the stream even if the token has expired since.
     grant: Option<Grant>,
     /// As of when the latest request arrived.
@@ -62,19 +87,35 @@ impl Stream {
     pub fn start(socket: Arc<Socket>) -> mpsc::UnboundedSender<Job> {
         let (sender, jobs) = mpsc::unbounded_channel();
         let gateway = socket.gateway.clone();
-        let stream = Self { socket, baton: None, grant: None, meant: Meant::now(), cursor: None };
+        let (standing, forfeited_at, manner) = Default::default();
+        let stream = Self {
+            socket,
+            baton: None,
+            standing,
+            forfeited_at,
+            manner,
+            grant: None,
+            meant: Meant::now(),
+            cursor: None,
+        };
         gateway.node.network.executor().spawn(gateway.tasks.track_future(stream.run(jobs)));
         sender
     }
 
     async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Job>) {
         let mut next = jobs.recv().await;
-        while let Some(Job { request_id, token, work, meant, mut share }) =
+        while let Some(Job { request_id, token, work, meant, pong, mut share }) =
             next.filter(|_| !self.socket.outbox.is_closed())
         {
             (self.meant, next) = (meant, jobs.try_recv().ok());
             let is_last = matches!(next, Some(Job { work: Work::Close, .. }));
+            let expects_transaction = self.standing == Standing::Forfeited && pong < self.forfeited_at;
+            self.manner = Manner { is_blind: self.socket.is_blind, expects_transaction };
+            self.standing = self.standing.for_request(self.manner);
             let result = self.work(&token, work, is_last, &mut share.1).await;
+            if self.standing == Standing::Forfeited {
+                self.forfeited_at = self.socket.ping().await;
+            }
             self.socket.send(ServerMessage::response(request_id, result), share).await;
             if next.is_none() {
                 next = jobs.recv().await;
@@ -92,17 +133,22 @@ impl Stream {
         charge: &mut Charge,
     ) -> Result<SocketResponse, Error> {
         match work {
-            Work::Run(_) | Work::OpenCursor { .. } if self.cursor.is_some() => {
-                Err(self.refused(Error::new(code::PROTOCOL_ERROR, "the stream has a cursor open")))
-            }
-            Work::Refuse(error) => Err(self.refused(error)),
+            Work::Run(_) | Work::OpenCursor { .. } if self.cursor.is_some() => self.refused(
+                Error::new(code::PROTOCOL_ERROR, "the stream has a cursor open"),
+                work.outline(),
+                false,
+            ),
+            Work::Refuse(error, outline) => self.refused(error, outline, true),
             Work::Run(request) => {
                 // Clients send a close right behind a lone statement, and this saves it a round trip.
                 let requests = [request].into_iter().chain(is_last.then_some(StreamRequest::Close)).collect();
                 let request = PipelineRequest { baton: self.baton.clone(), requests };
                 let sent = async { self.authorize(token).await?.pipeline(&request, charge).await }.await;
-                let (_, response) = sent.map_err(|failure| self.failed(failure))?;
-                self.baton = response.baton;
+                let response = match sent {
+                    Ok((_, response)) => response,
+                    Err(failure) => return self.failed(failure, Some((&request.requests[0]).into())),
+                };
+                self.take_baton(response.baton);
                 let result = response.results.into_iter().next();
                 result
                     .ok_or_else(|| Failure::outcome_unknown("the answer is empty"))?
@@ -112,8 +158,12 @@ impl Stream {
             Work::OpenCursor { cursor_id, batch } => {
                 let request = CursorRequest { baton: self.baton.clone(), batch };
                 let sent = async { self.authorize(token).await?.cursor(&request).await }.await;
-                let (start, cursor) = sent.map_err(|failure| self.failed(failure))?;
-                (self.baton, self.cursor) = (start.baton, Some((cursor_id, Some(cursor))));
+                let (start, cursor) = match sent {
+                    Ok(opened) => opened,
+                    Err(failure) => return self.failed(failure, Some((&request.batch).into())),
+                };
+                self.take_baton(start.baton);
+                self.cursor = Some((cursor_id, Some(cursor)));
                 Ok(SocketResponse::OpenCursor)
             }
             Work::FetchCursor { cursor_id, max_count } => self.fetch(cursor_id, max_count, charge).await,
@@ -146,46 +196,58 @@ impl Stream {
             Ok(entries) => SocketResponse::FetchCursor { entries, done: cursor.is_done() },
             Err(failure) => {
                 *slot = None;
-                SocketResponse::FetchCursor {
-                    entries: vec![CursorEntry::Error { error: self.failed(failure) }],
-                    done: true,
-                }
+                let entries = self.failed(failure, None).err().map(|error| CursorEntry::Error { error });
+                SocketResponse::FetchCursor { entries: entries.into_iter().collect(), done: true }
             }
         })
     }
 
     async fn authorize(&mut self, token: &str) -> Result<Translator<'_>> {
         let grant = self.socket.gateway.authority.authenticate(token).await?;
-        translator(&self.socket, self.grant.insert(grant), self.meant)
+        translator(&self.socket, self.grant.insert(grant), self.meant, self.manner)
     }
 
     /// As under the token of the last request that was sent on.
     fn last_translator(&self) -> Option<Translator<'_>> {
-        translator(&self.socket, self.grant.as_ref()?, self.meant).ok()
+        translator(&self.socket, self.grant.as_ref()?, self.meant, self.manner).ok()
     }
 
-    fn failed(&mut self, failure: Failure) -> Error {
+    fn failed(
+        &mut self,
+        failure: Failure,
+        request: Option<outline::Request>,
+    ) -> Result<SocketResponse, Error> {
         self.socket.gateway.metrics.failed(&failure);
-        // After a request that may have run, the baton must not lead back to the connection where it did.
-        if failure.code == code::OUTCOME_UNKNOWN {
-            self.abandon();
-        }
-        self.refused(failure.into())
+        let has_say = stranded::has_say(&failure);
+        self.refused(failure.into(), request, has_say)
     }
 
     /// The rest of a transaction must not commit without a request that was refused.
-    fn refused(&mut self, error: Error) -> Error {
-        if self.read_baton().is_some_and(|baton| baton.in_transaction()) {
-            self.abandon();
+    fn refused(
+        &mut self,
+        error: Error,
+        request: Option<outline::Request>,
+        has_say: bool,
+    ) -> Result<SocketResponse, Error> {
+        let mut walk = Walk::new(self.standing, self.manner, &error, has_say);
+        let response = request.map(|request| walk.request(&request));
+        self.standing = walk.standing;
+        if let Some(baton) = self.read_baton() {
+            let gateway = &self.socket.gateway;
+            self.last_translator().inspect(|translator| gateway.give_up(translator.to, &baton));
+            self.baton = Some(gateway.batons.seal(&baton.after(&error, self.standing)));
         }
-        error
+        match response {
+            Some(Ok(rolled_back @ (StreamResponse::Execute { .. } | StreamResponse::Sequence))) => {
+                Ok(SocketResponse::Shared(rolled_back))
+            }
+            _ => Err(error),
+        }
     }
 
-    fn abandon(&mut self) {
-        let Some(baton) = self.read_baton() else { return };
-        let gateway = &self.socket.gateway;
-        self.last_translator().inspect(|translator| gateway.give_up(translator.to, &baton));
-        self.baton = Some(gateway.batons.seal(&baton.abandoned()));
+    fn take_baton(&mut self, baton: Option<String>) {
+        self.baton = baton;
+        self.standing = self.read_baton().map(|baton| baton.standing).unwrap_or_default();
     }
 
     fn read_baton(&self) -> Option<Baton> {
@@ -203,12 +265,18 @@ impl Stream {
     }
 }
 
-fn translator<'a>(socket: &'a Socket, grant: &'a Grant, meant: Meant) -> Result<Translator<'a>> {
+fn translator<'a>(
+    socket: &'a Socket,
+    grant: &'a Grant,
+    meant: Meant,
+    manner: Manner,
+) -> Result<Translator<'a>> {
     let to = Destination { meant, ..socket.address.destination(grant)? };
     Ok(Translator {
         id: tidewell_core::activity::RequestId(rand::random()),
         gateway: &socket.gateway,
         to,
+        manner,
         min_position: socket.min_position,
         allowance: &socket.allowance,
     })
