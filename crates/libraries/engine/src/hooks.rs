@@ -8,14 +8,13 @@ use std::time::Duration;
 use tidewell_hrana::{Error, code};
 
 use crate::Config;
-use crate::ffi::{Handle, fiber};
+use crate::ffi::fiber;
 use crate::files::DatabaseFile;
 use crate::monitor::cancellation;
 use crate::random::Random;
 use crate::rowids::Draw;
 use crate::session::Drops;
 use crate::sql::Policy;
-use crate::state::Counters;
 
 /// A statement that has taken less is no runaway, so a suspend only delays it.
 const RESTART_CPU_MAX: Duration = Duration::from_millis(500);
@@ -32,10 +31,6 @@ pub(crate) struct Hooks {
     time_per_gib: Duration,
     /// The fiber's CPU time when the running statement began.
     began_at: Cell<Duration>,
-    /// The stream's counters when it got the connection, and the connection's own total then.
-    inherited: Cell<(Counters, i64)>,
-    /// Whether the stream has finished an INSERT, UPDATE or DELETE since.
-    has_counted: Cell<bool>,
 }
 
 impl Hooks {
@@ -49,8 +44,6 @@ impl Hooks {
             time_base: config.statement_time_max.into(),
             time_per_gib: config.statement_time_per_gib,
             began_at: Cell::default(),
-            inherited: Cell::default(),
-            has_counted: Cell::default(),
         }
     }
 
@@ -92,26 +85,5 @@ impl Hooks {
                 false => Error::refusal(code::UNAVAILABLE, "the database is being suspended or moved", 100),
             }
         })
-    }
-
-    pub fn inherit_counters(&self, handle: &Handle, counters: Counters) {
-        handle.set_last_insert_rowid(counters.last_insert_rowid);
-        self.inherited.set((counters, handle.total_changes()));
-        self.has_counted.set(false);
-    }
-
-    pub fn note_counted(&self) {
-        self.has_counted.set(true);
-    }
-
-    /// The counters as they would be if the stream had always had this connection to itself.
-    pub fn counters(&self, handle: &Handle) -> Counters {
-        let (inherited, total_then) = self.inherited.get();
-        let since = handle.total_changes() - total_then;
-        Counters {
-            last_insert_rowid: handle.last_insert_rowid(),
-            changes: if self.has_counted.get() || since > 0 { handle.changes() } else { inherited.changes },
-            total_changes: inherited.total_changes + since,
-        }
     }
 }

@@ -15,6 +15,10 @@ pub struct SqliteError {
 }
 
 impl SqliteError {
+    pub fn out_of_memory() -> Self {
+        Self { extended_code: sys::SQLITE_NOMEM, message: "out of memory".to_owned(), has_offset: false }
+    }
+
     pub fn primary_code(&self) -> c_int {
         self.extended_code & 0xff
     }

@@ -15,11 +15,8 @@ const HANDLE_KEY: &CStr = c"tidewell";
 /// A call with less work than this isn't worth a look at the clock.
 const WORK_SMALL: u64 = 1 << 16;
 
-const FUNCTIONS: [(&CStr, c_int, Function); 5] = [
+const FUNCTIONS: [(&CStr, c_int, Function); 3] = [
     (c"tidewell_position", 0, position),
-    // SQLite's own would count the streams that had the connection before.
-    (c"changes", 0, changes),
-    (c"total_changes", 0, total_changes),
     // SQLite's own hold a mutex that every commit in the process needs.
     (c"random", 0, random),
     (c"randomblob", 1, random_blob),
@@ -156,8 +153,6 @@ macro_rules! integer_function {
 }
 
 integer_function!(position, |handle| handle.hooks.file.borrow_mut().observe().0 as i64);
-integer_function!(changes, |handle| handle.hooks.counters(handle).changes);
-integer_function!(total_changes, |handle| handle.hooks.counters(handle).total_changes);
 // The lowest value is left out because `abs` would overflow on it.
 integer_function!(random, |handle| {
     let mut bytes = [0; 8];

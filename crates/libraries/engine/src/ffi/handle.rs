@@ -1,13 +1,13 @@
 //! An open SQLite connection, with its limits set and its callbacks pointing at its [`Hooks`].
 
 use std::cell::Cell;
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CString, c_char, c_int, c_void};
 use std::ptr;
 use std::sync::Arc;
 
 use tidewell_hrana::Error;
 
-use super::{SqliteError, bytes_of, functions, json_patch, like, lossy, sys, vfs};
+use super::{SqliteError, bytes_of, functions, json_patch, like, lossy, string_of, sys, vfs};
 use crate::hooks::Hooks;
 
 /// Virtual machine instructions between two looks at the clock.
@@ -72,6 +72,7 @@ impl Handle {
             );
             sys::sqlite3_set_authorizer(db, Some(authorize), hooks);
         }
+        handle.check_layout();
         Ok(handle)
     }
 
@@ -110,24 +111,27 @@ impl Handle {
         now != 0
     }
 
-    pub fn changes(&self) -> i64 {
-        // SAFETY: the connection is open.
-        unsafe { sys::sqlite3_changes64(self.db) }
-    }
-
-    pub fn total_changes(&self) -> i64 {
-        // SAFETY: the connection is open.
-        unsafe { sys::sqlite3_total_changes64(self.db) }
-    }
-
-    pub fn last_insert_rowid(&self) -> i64 {
-        // SAFETY: the connection is open.
-        unsafe { sys::sqlite3_last_insert_rowid(self.db) }
-    }
-
-    pub fn set_last_insert_rowid(&self, rowid: i64) {
-        // SAFETY: the connection is open.
-        unsafe { sys::sqlite3_set_last_insert_rowid(self.db, rowid) }
+    /// The collation of a column of a table in the main schema.
+    pub fn collation(&self, table: &str, column: &str) -> Result<String, SqliteError> {
+        // A name with a NUL in it is no table's or column's.
+        let [table, column] = [table, column].map(|name| CString::new(name).unwrap_or_default());
+        let mut collation = ptr::null();
+        // SAFETY: the connection is open, the names are C strings, and each output is writable or null.
+        self.check(unsafe {
+            sys::sqlite3_table_column_metadata(
+                self.db,
+                c"main".as_ptr(),
+                table.as_ptr(),
+                column.as_ptr(),
+                ptr::null_mut(),
+                &mut collation,
+                ptr::null_mut(),
+                ptr::null_mut(),
+                ptr::null_mut(),
+            )
+        })?;
+        // SAFETY: it is a C string until the next call.
+        Ok(unsafe { string_of(collation) }.unwrap_or_default())
     }
 
     /// Makes the running statement's next step fail, and undo what the statement did.

@@ -2,7 +2,7 @@
 //!
 //! The matching stays SQLite's own: [`guarded`] looks at the lengths and the clock, and then calls it. But the planner
 //! uses an index only for a function with a flag that no public call sets, and no call reveals a built-in function. So
-//! this module, alone, reaches into two of SQLite's private structures. [`install`] checks their layout before any write.
+//! this module reaches into two of SQLite's private structures. [`install`] checks their layout before any write.
 
 use std::ffi::{CStr, c_int, c_void};
 use std::ptr;

@@ -11,6 +11,7 @@ mod data_version;
 pub mod fiber;
 mod functions;
 mod handle;
+mod internals;
 mod json_patch;
 mod like;
 mod math;

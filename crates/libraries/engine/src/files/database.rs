@@ -1,7 +1,7 @@
 //! The main database file: a snapshot, with the open transaction's writes laid over it.
 //!
 //! A snapshot is taken before a statement is prepared. It is kept for the rest of the transaction once SQLite has
-//! read from it (its SHARED lock) or SQL has asked for its position. RESERVED is the host's one write lock, and the
+//! read from it (its SHARED lock) or the client has been told anything of it. RESERVED is the host's one write lock, and the
 //! second phase of SQLite's commit publishes the buffered pages. A concurrent transaction is given RESERVED without
 //! that lock, and must be lent it before it commits.
 //!
@@ -26,7 +26,7 @@ use crate::ffi::fiber::{self, Cancelled};
 use crate::ffi::sys;
 use crate::pool::Source;
 use crate::prefetch::{Lookout, Nearby, Predictor, Prefetcher, ReadAhead, Routes};
-use crate::{Access, Report, Snapshot, Storage, WriteLock};
+use crate::{Access, Commit, Report, Snapshot, Storage, WriteLock};
 
 /// A connection counts as cold for this many statements after a miss.
 const COLD_STATEMENTS: u8 = 8;
@@ -68,7 +68,7 @@ pub(crate) struct DatabaseFile {
     is_observed: bool,
     /// The running statement took the snapshot, so it could start again on a newer one.
     is_fresh: bool,
-    /// The running statement got the lock, but only after others had committed.
+    /// The running statement was kept from writing, because others had committed since the snapshot.
     was_stale: bool,
     write_lock: Option<Box<dyn WriteLock>>,
     /// Present while SQLite holds RESERVED or more.
@@ -168,6 +168,10 @@ impl DatabaseFile {
         self.schema = None;
     }
 
+    pub fn was_stale(&self) -> bool {
+        self.was_stale
+    }
+
     /// Whether the statement failed only because others committed while it waited for the lock, which it now has.
     pub fn should_restart(&self) -> bool {
         self.was_stale && self.is_fresh && !self.is_shared && !self.is_observed
@@ -185,11 +189,16 @@ impl DatabaseFile {
         }
         self.read_ahead.end_statement();
         (self.needs_no_scout, self.reads_everything, self.routes) = Default::default();
-        (self.may_write_tentatively, self.next_snapshot) = Default::default();
+        (self.may_write_tentatively, self.next_snapshot, self.was_stale) = Default::default();
         self.is_observed &= !is_autocommit;
         if !self.is_shared && !self.is_observed {
             self.snapshot = None;
         }
+    }
+
+    /// The transaction must keep the running statement's snapshot, if that got one.
+    pub fn bind(&mut self) {
+        self.is_observed |= self.snapshot.is_some();
     }
 
     /// The position that the transaction sees, which it must see from now on.
@@ -352,6 +361,7 @@ impl DatabaseFile {
         if self.write_lock.is_none() && !self.may_write_tentatively {
             // A transaction that is bound to fail need not wait its turn to find out.
             if !self.is_fresh && self.is_stale()? {
+                self.was_stale = true;
                 return Ok(sys::SQLITE_BUSY_SNAPSHOT);
             }
             self.write_lock = Some(match &self.lookout {
@@ -366,6 +376,19 @@ impl DatabaseFile {
         self.writes =
             Some(WriteBuffer::new(self.page_size.bytes(), self.snapshot().page_count(), self.budget.clone()));
         Ok(sys::SQLITE_OK)
+    }
+
+    /// It reads old images only until one differs, and that is usually the first.
+    fn changes_anything(&mut self, commit: &Commit) -> Result<bool, Error> {
+        let Some(pages) = commit.unproven(self.snapshot().page_count()) else { return Ok(true) };
+        for page in pages {
+            let (page, new) = page.map_err(spill_error)?;
+            fiber::share_thread_at_times()?;
+            if self.stored_page(page)? != new {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn publish(&mut self, mut writes: WriteBuffer) -> Result<(), Error> {
@@ -389,7 +412,9 @@ impl DatabaseFile {
                 writes.remove(1);
             }
         }
-        if let Some(commit) = writes.into_commit(&*base) {
+        if let Some(commit) = writes.into_commit(&*base)
+            && self.changes_anything(&commit)?
+        {
             self.check()?;
             if self.access == Access::Resent {
                 return Err(crate::session::maybe_committed());

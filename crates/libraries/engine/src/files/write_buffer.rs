@@ -4,8 +4,8 @@
 //! that its index is one bit a page.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io;
 use std::sync::Arc;
+use std::{io, iter};
 
 use bytes::Bytes;
 use tidewell_core::{PageNo, Position};
@@ -117,7 +117,7 @@ impl WriteBuffer {
         self.kept_count = self.kept_count.min(page_count);
     }
 
-    /// `None` if the transaction changed nothing.
+    /// `None` if the cached pages show that the transaction changed nothing.
     pub fn into_commit(mut self, base: &dyn Snapshot) -> Option<Commit> {
         let mut olds = VecDeque::new();
         self.memory.retain(|&page, new| {
@@ -172,6 +172,14 @@ pub struct ChangedPage {
 }
 
 impl Commit {
+    /// The pages to compare with their old images, in order, unless the commit is known to change something.
+    pub(super) fn unproven(&self, base_count: u32) -> Option<impl Iterator<Item = io::Result<(u32, Bytes)>>> {
+        let pages = iter::successors(Some(0), |&page| Some(self.buffer.next_changed(page)));
+        let with_image = |page| Ok((page, self.buffer.get(page)?.expect("the page was written or added")));
+        (self.olds.is_empty() && self.page_count == base_count)
+            .then(|| pages.skip(1).take(self.pages as usize).map(with_image))
+    }
+
     /// The size of the pages that are left.
     pub fn bytes(&self) -> u64 {
         self.pages_left * self.buffer.page_bytes as u64

@@ -12,11 +12,9 @@ pub fn fingerprint(sql: &str) -> String {
     let (mut text, mut end, mut was_value) = (String::new(), 0, false);
     for token in tokens(read).take_while(|token| !token.is(";")) {
         let is_adjacent = token.start == end;
-        let is_exponent = read[..end].ends_with(['e', 'E']) && token.is_any(&["+", "-"]);
-        let is_value =
-            token.text.starts_with(|first: char| first.is_ascii_digit() || matches!(first, '\'' | '?'));
+        let is_value = matches!(token.text.as_bytes(), [b'0'..=b'9' | b'\'' | b'?', ..] | [b'.', _, ..]);
         end = token.end();
-        if is_adjacent && was_value && (is_value || is_exponent || token.is(".")) {
+        if is_adjacent && was_value && is_value {
             continue;
         }
         if is_adjacent && token.text.starts_with('\'') && text.ends_with(['x', 'X']) {

@@ -21,6 +21,7 @@ use tidewell_hrana::Error;
 use self::plan::Table;
 pub(crate) use self::plan::{Numbering, Plan, Plans};
 use crate::connection::Connection;
+use crate::files::SchemaVersion;
 
 /// One database's.
 #[derive(Default)]
@@ -110,6 +111,7 @@ pub(crate) struct Reserved {
     rowids: Vec<(i64, i64)>,
     /// The position that the statement saw.
     seen: Position,
+    schema: Option<SchemaVersion>,
 }
 
 impl Reserved {
@@ -150,10 +152,11 @@ impl Draw {
             Some(_) => None,
             None => table.look(connection, 0)?.highest,
         };
+        let (rowids, schema) = (replayed.map(|it| it.rowids.clone()), connection.file().schema_version());
         connection.hooks().draw.replace(Some(Self {
             lease: lease.clone(),
             table: table.name.clone(),
-            reserved: Reserved { rowids: replayed.map(|it| it.rowids.clone()).unwrap_or_default(), seen },
+            reserved: Reserved { rowids: rowids.unwrap_or_default(), seen, schema },
             is_replay: replayed.is_some(),
             floor,
             last: None,
@@ -206,7 +209,9 @@ fn are_free(
     // A row that has come and gone leaves no trace, and `AUTOINCREMENT` must not give its rowid again.
     let stray_at =
         || lease.with(&table.name, |it| it.stray_at).max(Position(rowids.unwatched_at.load(Relaxed)));
-    let is_in_doubt = table.never_reuses && stray_at() > reserved.seen;
+    // A restore or a rename brings a table whose rows no counter saw.
+    let may_be_another = connection.file().schema_version() != reserved.schema;
+    let is_in_doubt = table.never_reuses && (may_be_another || stray_at() > reserved.seen);
     for &(_, rowid) in &reserved.rowids {
         let look = table.look(connection, rowid)?;
         if look.is_taken || is_in_doubt && look.highest >= Some(rowid) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewell_hrana::{Error, Value};
 
 use crate::connection::Connection;
-use crate::ffi::sys;
+use crate::ffi::{SqliteError, sys};
 use crate::sql::{self, Columns, Insert, Kind, Write, quoted};
 
 /// SQLite holds all of a longer statement's rows at once if they call a function.
@@ -59,8 +59,6 @@ pub(crate) struct Plans {
     by_text: BTreeMap<Box<str>, Arc<Plan>>,
     kept_bytes: usize,
     targets: BTreeMap<String, Target>,
-    /// A rollback would take the schema back.
-    schema_is_uncommitted: bool,
 }
 
 impl Plans {
@@ -81,16 +79,6 @@ impl Plans {
             self.kept_bytes += bytes;
             self.by_text.insert(text.into(), plan.clone());
         }
-    }
-
-    /// Due before each statement.
-    pub fn expect(&mut self, kind: Kind, is_autocommit: bool) {
-        let is_ddl = matches!(kind, Kind::Other | Kind::AlterColumn);
-        let may_be_undone = self.schema_is_uncommitted && (is_autocommit || kind == Kind::Savepoint);
-        if is_ddl || may_be_undone || matches!(kind, Kind::Pragma { .. }) {
-            self.clear();
-        }
-        self.schema_is_uncommitted = is_ddl || self.schema_is_uncommitted && !is_autocommit;
     }
 }
 
@@ -142,6 +130,14 @@ fn numbering(
     let Some(sql) = is_plain.then(|| insert.with_rowid_function(&table.columns)).flatten() else {
         return Ok(Numbering::Natural);
     };
+    // One more column or call can pass a limit of SQLite's.
+    match connection.prepared(&sql, Kind::Insert) {
+        Ok(prepared) => connection.put_back(prepared),
+        Err(error) if error.extended_code.as_deref() == Some("SQLITE_ERROR") => {
+            return Ok(Numbering::Natural);
+        }
+        Err(error) => return Err(error),
+    }
     writes.remove(own);
     Ok(Numbering::Reserved { table, sql })
 }
@@ -201,10 +197,15 @@ impl Table {
     pub(super) fn look(&self, connection: &mut Connection, rowid: i64) -> Result<Look, Error> {
         let mut prepared = connection.prepared(&self.look_sql, Kind::Query)?;
         let statement = &mut prepared.statement;
-        let stepped = connection.stepped(statement.bind(0, &rowid.into()).and_then(|()| statement.step()));
-        let row = stepped.map(|_| statement.row(usize::MAX).unwrap_or_default().0);
+        let row = connection.aside(|| {
+            let stepped = statement.bind(0, &rowid.into()).and_then(|()| statement.step());
+            let row = stepped.and_then(|_| statement.row(usize::MAX).ok_or_else(SqliteError::out_of_memory));
+            statement.reset();
+            row
+        });
         connection.put_back(prepared);
-        let row = row?;
+        let (row, _) = row.map_err(|error| connection.explain(error))?;
+        connection.file().check()?;
         let [highest, sequence, is_taken] = [0, 1, 2].map(|at| row[at].as_integer());
         Ok(Look { highest: highest.max(sequence), is_taken: is_taken == Some(1) })
     }

@@ -10,13 +10,14 @@
 //! checked again at the commit. See journal/table-rebuilds.md.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewell_hrana::{Error, Value};
+use tidewell_hrana::Error;
 
 use super::Access;
-use super::references::{self, Reference};
+use super::references::{self, Orphans, Reference};
 use super::schema::{self, text, value_of};
 use crate::connection::Connection;
 use crate::ffi::{SqliteError, sys};
@@ -25,10 +26,10 @@ use crate::sql::{Kind, SavepointStep, Table, TableChange, sets_foreign_keys};
 /// What the open transaction must make good before it commits.
 #[derive(Default)]
 pub(crate) struct Drops {
-    /// The dropped tables that rows referred to, by schema and name, with how many orphans each had already.
-    tables: BTreeMap<Table, i64>,
+    /// The dropped tables that rows referred to, by schema and name, with the orphans that each had already.
+    tables: BTreeMap<Table, Arc<Orphans>>,
     /// The same for the parents of keys whose violations SQLite may have missed.
-    doubted: BTreeMap<Table, i64>,
+    doubted: BTreeMap<Table, Arc<Orphans>>,
     /// The sets of written tables that [`doubt_keys`] has seen since the schema last could change.
     examined: BTreeSet<BTreeSet<Table>>,
     /// The open savepoints, if the first began the transaction. Releasing that one commits.
@@ -36,14 +37,34 @@ pub(crate) struct Drops {
     /// SQLite has had a deferred violation on its count since a drop. The drop added nothing to that count, but filling
     /// the table again takes from it, so it can no longer be trusted.
     is_miscounted: bool,
+    /// That count may include rows of a table that has been dropped since.
+    is_overcounted: bool,
 }
 
-/// The schema's version when a stream last turned foreign keys off, unless one has turned them on since.
+/// The schema when a stream last turned foreign keys off, unless one has turned them on since.
 ///
 /// A client that gives each statement a stream of its own, as `drizzle-kit push` can, has no other way to say that a
 /// rebuild follows.
 #[derive(Default)]
-pub(crate) struct KeysOff(Mutex<Option<(i32, Instant)>>);
+pub(crate) struct KeysOff(Mutex<Option<(Outline, Instant)>>);
+
+/// Enough of a schema to tell that its only change has been a new table.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Outline {
+    epoch: u64,
+    version: i32,
+    tables: i64,
+}
+
+impl Outline {
+    fn of(connection: &Connection) -> Result<Self, Error> {
+        let count =
+            "SELECT count(*) FROM main.sqlite_schema WHERE type = 'table' AND name NOT GLOB 'sqlite_*'";
+        let tables = value_of(connection, count, &[])?.as_integer().unwrap_or_default();
+        let version = schema::version(connection)?;
+        Ok(Self { epoch: connection.file().snapshot().epoch(), version, tables })
+    }
+}
 
 /// After this long, a drop is no longer taken for part of that rebuild.
 const KEYS_OFF_TIME: Duration = Duration::from_secs(300);
@@ -74,14 +95,21 @@ pub(super) fn before(
                 && schema::checks_keys(connection)?
             {
                 let name = table.name.to_ascii_lowercase();
-                let is_temp = match table.schema {
-                    Some(schema) => schema.eq_ignore_ascii_case("temp"),
-                    None => {
-                        connection.hooks().policy.touched_temp.get() && exists(connection, "temp", &name)?
+                // SQLite knows which table that is, if any.
+                let mut written = connection.writes_of(sql)?.into_iter().map(|write| write.table);
+                if let Some((schema, _)) = written.find(|(_, written)| *written == name)
+                    && (schema == "temp" || may_write(connection))
+                {
+                    if !connection.handle().is_autocommit() && schema == "main" {
+                        schema::lock(connection)?;
                     }
-                };
-                if is_temp || may_write(connection) {
-                    return before_drop(connection, keys_off, if is_temp { "temp" } else { "main" }, &name);
+                    let mut ignores_keys = false;
+                    for table in with_shadow_tables(connection, schema, name)? {
+                        ignores_keys |= before_drop(connection, keys_off, schema, &table)?;
+                    }
+                    drops.borrow_mut().is_overcounted |=
+                        ignores_keys && connection.handle().has_deferred_violations();
+                    return Ok(ignores_keys);
                 }
             }
         }
@@ -109,22 +137,23 @@ pub(super) fn after(
                 }
             }
         }
-        // References follow a table to its new name.
+        // References follow a table to its new name, and so do those to a virtual table's shadow tables.
         Kind::Other if !drops.tables.is_empty() => {
             if let Some(TableChange::Rename(table, new_name)) = TableChange::parse(sql) {
                 let Drops { tables, doubted, .. } = &mut *drops;
                 for parents in [tables, doubted] {
-                    for schema in ["main", "temp"] {
-                        if let Some(&orphans) = parents.get(&(schema, table.name.to_ascii_lowercase())) {
-                            parents.entry((schema, new_name.to_ascii_lowercase())).or_insert(orphans);
+                    for ((schema, name), orphans) in parents.clone() {
+                        let rest = name.strip_prefix(&table.name.to_ascii_lowercase());
+                        if let Some(rest) = rest.filter(|rest| rest.is_empty() || rest.starts_with('_')) {
+                            parents.entry((schema, new_name.to_ascii_lowercase() + rest)).or_insert(orphans);
                         }
                     }
                 }
             }
         }
         Kind::Pragma { .. } if was_autocommit && sets_foreign_keys(sql) && may_write(connection) => {
-            let version = (!schema::checks_keys(connection)?).then(|| schema::version(connection));
-            *keys_off.0.lock() = version.transpose()?.map(|version| (version, Instant::now()));
+            let outline = (!schema::checks_keys(connection)?).then(|| Outline::of(connection));
+            *keys_off.0.lock() = outline.transpose()?.map(|outline| (outline, Instant::now()));
         }
         _ => {}
     }
@@ -147,9 +176,17 @@ fn may_write(connection: &Connection) -> bool {
     connection.file().access != Access::ReadOnly
 }
 
-fn exists(connection: &Connection, schema: &str, table: &str) -> Result<bool, Error> {
-    let find = format!("SELECT 1 FROM {schema}.sqlite_schema WHERE type = 'table' AND lower(name) = ?");
-    Ok(!connection.run_own(&find, &[table.into()])?.is_empty())
+/// A virtual table drops the tables that hold its rows, and a key can refer to those.
+fn with_shadow_tables(connection: &Connection, schema: &str, table: String) -> Result<Vec<String>, Error> {
+    let mut tables = Vec::new();
+    if !schema::has_table(connection, schema, &table)? {
+        let all = connection.run_own(&format!("PRAGMA {schema}.table_list"), &[])?;
+        let shadows = all.iter().filter(|row| row[2].as_text() == Some("shadow"));
+        tables.extend(shadows.map(|row| text(&row[1]).to_ascii_lowercase()));
+        tables.retain(|name| name.rsplit_once('_').is_some_and(|(owner, _)| owner == table));
+    }
+    tables.push(table);
+    Ok(tables)
 }
 
 fn before_drop(
@@ -159,18 +196,14 @@ fn before_drop(
     table: &str,
 ) -> Result<bool, Error> {
     let is_autocommit = connection.handle().is_autocommit();
-    if !is_autocommit && schema == "main" {
-        schema::lock(connection)?;
-    }
     let references = referring_to(connection, schema, table)?;
-    let (mut orphans, mut dependant, mut is_referred_to) = (0, None, false);
+    let (mut dependant, mut is_referred_to) = (None, false);
     for reference in &references {
-        let census = reference.census(connection, table)?;
-        orphans += census.orphans;
+        let has_children = reference.has_rows(connection, table, true)?;
         // A row's own table counts too: the action would run there, and fire its triggers.
-        is_referred_to |= census.with_parent + census.orphans > 0;
+        is_referred_to = is_referred_to || has_children || reference.has_rows(connection, table, false)?;
         if reference.child != table {
-            dependant = dependant.or((census.with_parent > 0).then_some(&reference.child));
+            dependant = dependant.or(has_children.then_some(&reference.child));
         }
     }
     let drops = &connection.hooks().drops;
@@ -178,12 +211,18 @@ fn before_drop(
         // SQLite's own drop fails on a table whose parent is missing.
         None => return Ok(is_referred_to || !drops.borrow().tables.is_empty()),
         Some(_) if !is_autocommit => {
-            _ = drops.borrow_mut().tables.entry((schema, table.into())).or_insert(orphans)
+            let orphans = orphans_of(connection, &references, table)?;
+            drops.borrow_mut().tables.entry((schema, table.into())).or_insert(orphans);
         }
         Some(child) => {
-            let copy = if schema == "main" { announced_copy(connection, keys_off, table)? } else { None };
+            let copy = if schema == "main" {
+                announced_copy(connection, keys_off, table, &references)?
+            } else {
+                None
+            };
             let Some(copy) = copy else { return Err(refusal(child, table, "which can't be dropped")) };
-            if let Some(child) = orphaned(connection, &references, &copy, orphans)? {
+            let orphans = orphans_of(connection, &references, table)?;
+            if let Some(child) = orphaned(connection, &references, &copy, &orphans)? {
                 return Err(refusal(child, table, &format!("and {copy} lacks their parents")));
             }
         }
@@ -192,15 +231,31 @@ fn before_drop(
 }
 
 /// The one table that has been made since foreign keys were turned off, if that is the schema's only change.
-fn announced_copy(connection: &Connection, keys_off: &KeysOff, table: &str) -> Result<Option<String>, Error> {
-    let announced_at = keys_off.0.lock().filter(|(_, at)| at.elapsed() < KEYS_OFF_TIME).map(|it| it.0);
-    if announced_at != Some(schema::version(connection)?.wrapping_sub(1)) {
+fn announced_copy(
+    connection: &Connection,
+    keys_off: &KeysOff,
+    table: &str,
+    references: &[Reference],
+) -> Result<Option<String>, Error> {
+    let announced = keys_off.0.lock().filter(|(_, at)| at.elapsed() < KEYS_OFF_TIME).map(|it| it.0);
+    let now = Outline::of(connection)?;
+    if announced != Some(Outline { version: now.version.wrapping_sub(1), tables: now.tables - 1, ..now }) {
         return Ok(None);
     }
     let newest = "SELECT iif(type = 'table', lower(name), NULL) FROM main.sqlite_schema
         WHERE name NOT GLOB 'sqlite_*' ORDER BY rowid DESC LIMIT 1";
     let newest = value_of(connection, newest, &[])?;
-    Ok((newest != Value::Null).then(|| text(&newest)).filter(|newest| newest != table))
+    let Some(copy) = newest.as_text().filter(|newest| *newest != table) else { return Ok(None) };
+    // A new child's own keys can cover its parents' by chance. A copy refers to them only by columns that it copied.
+    let columns = schema::columns(connection, "main", table)?;
+    for reference in references.iter().filter(|it| it.child == copy) {
+        if !reference.from.iter().all(|it| columns.contains(it))
+            && reference.has_rows(connection, table, true)?
+        {
+            return Ok(None);
+        }
+    }
+    Ok(Some(copy.to_owned()))
 }
 
 /// If `sql` writes to either end of a key that a drop broke, notes the orphans of every key that it could break.
@@ -220,8 +275,7 @@ fn doubt_keys(connection: &Connection, sql: &str) -> Result<(), Error> {
         for parent in parents {
             if !drops.borrow().tables.contains_key(&parent) && !drops.borrow().doubted.contains_key(&parent) {
                 let references = referring_to(connection, parent.0, &parent.1)?;
-                let orphans = references.iter().map(|it| Ok(it.census(connection, &parent.1)?.orphans));
-                let orphans = orphans.sum::<Result<_, Error>>()?;
+                let orphans = orphans_of(connection, &references, &parent.1)?;
                 drops.borrow_mut().doubted.insert(parent, orphans);
             }
         }
@@ -234,23 +288,24 @@ fn check_commit(connection: &Connection) -> Result<(), Error> {
     let tables = connection.hooks().drops.borrow().tables.clone();
     for ((schema, table), orphans) in tables {
         let references = referring_to(connection, schema, &table)?;
-        let (allowed, what) = match exists(connection, schema, &table)? {
+        let (allowed, what) = match schema::has_table(connection, schema, &table)? {
             true => (orphans, "which this transaction replaced with a table that lacks their parents"),
-            false => (0, "which this transaction dropped"),
+            false => (Orphans::none(connection).into(), "which this transaction dropped"),
         };
-        if let Some(child) = orphaned(connection, &references, &table, allowed)? {
+        if let Some(child) = orphaned(connection, &references, &table, &allowed)? {
             return Err(refusal(child, &table, what));
         }
     }
     let doubted = connection.hooks().drops.borrow().doubted.clone();
     for ((schema, parent), orphans) in doubted {
         if let Some(child) =
-            orphaned(connection, &referring_to(connection, schema, &parent)?, &parent, orphans)?
+            orphaned(connection, &referring_to(connection, schema, &parent)?, &parent, &orphans)?
         {
             return Err(violation(format!("a row of {child} has no parent in {parent}")));
         }
     }
-    if connection.hooks().drops.borrow().is_miscounted {
+    let Drops { is_miscounted, is_overcounted, .. } = *connection.hooks().drops.borrow();
+    if is_miscounted || is_overcounted && connection.handle().has_deferred_violations() {
         let has_temp = connection.hooks().policy.touched_temp.get();
         for schema in ["main", "temp"].into_iter().take(1 + usize::from(has_temp)) {
             let check = "SELECT * FROM pragma_foreign_key_check(NULL, ?) LIMIT 1";
@@ -262,6 +317,8 @@ fn check_commit(connection: &Connection) -> Result<(), Error> {
                 )));
             }
         }
+        // No key is broken, whatever SQLite's count says. This clears it.
+        connection.run_own("PRAGMA defer_foreign_keys = OFF", &[])?;
     }
     Ok(())
 }
@@ -272,16 +329,27 @@ fn referring_to(connection: &Connection, schema: &'static str, table: &str) -> R
     Ok(references)
 }
 
-/// A child that has orphans, if `parent` leaves more than `allowed` in all.
+fn orphans_of(
+    connection: &Connection,
+    references: &[Reference],
+    parent: &str,
+) -> Result<Arc<Orphans>, Error> {
+    let mut orphans = Orphans::none(connection);
+    references.iter().try_for_each(|reference| orphans.add_by_key(connection, reference, parent))?;
+    Ok(orphans.into())
+}
+
+/// A child in which `parent` leaves an orphan that isn't `allowed`.
 fn orphaned<'a>(
     connection: &Connection,
     references: &'a [Reference],
     parent: &str,
-    mut allowed: i64,
+    allowed: &Orphans,
 ) -> Result<Option<&'a str>, Error> {
+    let mut orphans = Orphans::none(connection);
     for reference in references {
-        allowed -= reference.census(connection, parent)?.orphans;
-        if allowed < 0 {
+        orphans.add_by_key(connection, reference, parent)?;
+        if !orphans.are_among(allowed) {
             return Ok(Some(&reference.child));
         }
     }

@@ -10,18 +10,19 @@
 
 use std::sync::Arc;
 
-use tidewell_hrana::{DescribeResult, Error, Stmt, StmtResult, code};
+use tidewell_hrana::{DescribeResult, Error, Stmt, StmtResult, StreamRequest, code};
 
 use super::cursor::Cursor;
 use super::request::Request;
 use super::room::Room;
 use super::run::{Run, describe};
 use super::statement::LIMIT_CODES;
-use super::transcript::{Answer, Entry, Transcript};
+use super::transcript::{Answer, Entry, Form, Transcript};
 use super::{Access, Stream};
 use crate::connection::Connection;
 use crate::ffi::fiber::{self, Time};
 use crate::ffi::{SqliteError, sys};
+use crate::prefetch::Work;
 use crate::random::Random;
 use crate::rowids::Reserved;
 use crate::sql::Kind;
@@ -69,20 +70,32 @@ impl Request<'_> {
         }
         let used_bytes = self.room.used_bytes();
         let mut has_taken_lock = false;
+        let form = match self.work {
+            Work::Pipeline(requests)
+                if matches!(requests[self.index as usize], StreamRequest::Sequence { .. }) =>
+            {
+                Form::Outcome
+            }
+            _ => Form::Result,
+        };
         loop {
             let stream = &mut *self.stream;
-            let mut answer = (has_room && stream.transcript.is_some()).then(Answer::default);
+            let mut answer = (has_room && stream.transcript.is_some()).then(|| Answer::new(form, None));
+            let traces = stream.held().traces();
             fiber::set_time(if answer.is_some() { Time::Unread } else { Time::Running });
             let mut run = stream.run(&mut self.room, answer.as_mut());
             run.cursor = cursor.as_deref_mut();
-            let (result, rowids) = (run.attempt(text, kind, stmt), run.reserved);
+            let (result, rowids, has_sent_rows) =
+                (run.attempt(text, kind, stmt), run.reserved, run.has_sent_rows);
             let time = fiber::set_time(Time::Running);
             if let Err(error) = &result {
                 self.room.shrink_to(used_bytes);
-                if error.code == code::SQLITE_BUSY && stream.held().file().should_restart() {
+                let may_try_again = is_stale(error) && !has_sent_rows;
+                if may_try_again && stream.held().file().should_restart() {
+                    stream.held().restore(traces);
                     continue;
                 }
-                if is_stale(error) && stream.transcript.is_some() && kind != Kind::Query && !has_taken_lock {
+                if may_try_again && stream.transcript.is_some() && !has_taken_lock {
                     has_taken_lock = true;
                     stream.take_lock()?;
                     continue;
@@ -97,7 +110,21 @@ impl Request<'_> {
 impl Stream {
     /// Describes one statement, on the stream's connection.
     pub(super) fn describe(&mut self, sql: &str, kind: Kind) -> Result<DescribeResult, Error> {
-        let described = describe(self.held(), sql, kind);
+        let stmt = Stmt::default();
+        let has_room = self.transcript.as_mut().is_some_and(|it| it.make_room(sql, &stmt));
+        if !has_room && self.held().file().is_tentative() {
+            self.take_lock().map_err(|(Setback::Refused(error) | Setback::Lost(error))| error)?;
+        }
+        let mut answer = Answer::new(Form::Description, None);
+        let described = describe(self.held(), sql, kind, &mut answer);
+        let outcome = described.as_ref().map(|_| StmtResult::default()).map_err(Clone::clone);
+        self.note(
+            (sql, kind, &stmt),
+            Time::Running,
+            Reserved::default(),
+            has_room.then_some(answer),
+            &outcome,
+        );
         self.held().end_statement();
         described
     }
@@ -117,6 +144,7 @@ impl Stream {
             answer,
             replayed: None,
             reserved: Reserved::default(),
+            has_sent_rows: false,
         }
     }
 
@@ -134,7 +162,7 @@ impl Stream {
         Ok(())
     }
 
-    /// Adds a statement to the transcript, or drops the transcript if it is of no more use.
+    /// Binds the transaction to a statement's answer, and adds that to the transcript, unless it is of no more use.
     fn note(
         &mut self,
         (text, kind, stmt): (&str, Kind, &Stmt),
@@ -146,13 +174,18 @@ impl Stream {
         if self.held().handle().is_autocommit() {
             return self.forget_transaction();
         }
+        // Rows bind it through SQLite's read lock, but an error or a description can come from the schema alone.
+        let was_cut_short = result.as_ref().is_err_and(is_circumstantial);
+        if !kind.may_begin() && !was_cut_short {
+            self.held().file().bind();
+        }
         let has_lock = self.held().file().is_writing_under_lock();
         let Some((transcript, mut answer)) = self.transcript.as_mut().zip(answer).filter(|_| !has_lock)
         else {
             self.transcript = None;
             return;
         };
-        if kind == Kind::Query && result.as_ref().is_err_and(is_circumstantial) {
+        if was_cut_short && (kind == Kind::Query || answer.form == Form::Description) {
             if answer.rows == 0 {
                 return;
             }
@@ -162,6 +195,7 @@ impl Stream {
         transcript.entries.push(Entry {
             text: text.into(),
             kind,
+            form: answer.form,
             stmt: Stmt {
                 args: args.clone(),
                 named_args: named_args.clone(),
@@ -248,7 +282,7 @@ impl Stream {
             }
         }
         let (counters, connection) = (self.state.counters, self.held());
-        connection.hooks().inherit_counters(connection.handle(), counters);
+        connection.handle().set_counters(counters);
         Ok(())
     }
 
@@ -258,11 +292,18 @@ impl Stream {
         lock.take().into_iter().for_each(|lock| self.held().file().lend_write_lock(lock));
         let own_random = self.held().hooks().random.replace(Random::replaying(entry.seed).into());
         fiber::set_time(entry.time.map_or(Time::Running, Time::Fixed));
-        let (mut room, mut answer) =
-            (Room::new(self.database.budget().clone()), Answer::cut_at(entry.cut_at));
-        let mut run =
-            Run { replayed: Some(&entry.rowids), is_alone: false, ..self.run(&mut room, Some(&mut answer)) };
-        let result = run.attempt(&entry.text, entry.kind, &entry.stmt);
+        let mut answer = Answer::new(entry.form, entry.cut_at);
+        let result = if entry.form == Form::Description {
+            describe(self.held(), &entry.text, entry.kind, &mut answer).map(|_| StmtResult::default())
+        } else {
+            let mut room = Room::new(self.database.budget().clone());
+            let mut run = Run {
+                replayed: Some(&entry.rowids),
+                is_alone: false,
+                ..self.run(&mut room, Some(&mut answer))
+            };
+            run.attempt(&entry.text, entry.kind, &entry.stmt)
+        };
         fiber::set_time(Time::Running);
         let connection = self.held();
         connection.hooks().random.replace(own_random);
@@ -284,7 +325,7 @@ impl Stream {
 fn rewind(connection: &mut Connection, start: &SessionState) -> Result<(), Error> {
     connection.file().may_write_tentatively = false;
     if !connection.handle().is_autocommit() {
-        connection.run_own("ROLLBACK", &[])?;
+        connection.command("ROLLBACK")?;
     }
     connection.end_statement();
     reset(connection, start)

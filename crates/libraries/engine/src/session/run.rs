@@ -14,6 +14,7 @@ use crate::connection::{Connection, Prepared};
 use crate::ffi::{SqliteError, fiber, sys};
 use crate::rowids::{Draw, Lease, Numbering, Plan, Reserved};
 use crate::sql::{self, Kind, Mode, only_statement};
+use crate::state::Counters;
 
 /// One try at a statement, on one snapshot.
 pub(super) struct Run<'a, 'b> {
@@ -30,6 +31,8 @@ pub(super) struct Run<'a, 'b> {
     pub replayed: Option<&'a Reserved>,
     /// The rowids that it has now.
     pub reserved: Reserved,
+    /// Its cursor has sent rows, so there can be no other try.
+    pub has_sent_rows: bool,
 }
 
 impl Run<'_, '_> {
@@ -39,8 +42,7 @@ impl Run<'_, '_> {
         let lease =
             (may_add_rows && rowids.is_used()).then(|| &*self.lease.get_or_insert_with(|| rowids.lease()));
         connection.begin_statement()?;
-        let is_autocommit = connection.handle().is_autocommit();
-        connection.plans.expect(kind, is_autocommit);
+        connection.expect(kind);
         let Some(lease) = lease else {
             if may_add_rows {
                 rowids.note_unwatched(connection.file().snapshot().position());
@@ -71,16 +73,12 @@ impl Run<'_, '_> {
             let altered = alter::alter_column(connection, only_statement(text)?);
             return connection.file().check().and(altered).map(|()| StmtResult::default());
         }
-        let mut prepared = connection.prepared(text, kind)?;
         let was_autocommit = connection.handle().is_autocommit();
+        let mut prepared = connection.prepared(text, kind)?;
         let has_keys = matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete);
         if has_keys && connection.file().expects_misses() {
-            let routes = prepared.routes(connection, text, stmt);
-            // Even listing a program makes SQLite roll back if memory runs out.
-            if connection.handle().is_autocommit() != was_autocommit {
-                let (extended_code, message) = (sys::SQLITE_NOMEM, "out of memory".to_owned());
-                return Err(connection.explain(SqliteError { extended_code, message, has_offset: false }));
-            }
+            let routes = connection.aside(|| Ok(prepared.routes(connection, text, stmt)));
+            let routes = routes.map_err(|error| connection.explain(error))?;
             let mut file = connection.file();
             // Those who wait for a lock learn from its holder's watch that they should scout.
             file.needs_no_scout = self.is_alone && prepared.is_one_row() && !file.holds_write_lock();
@@ -114,6 +112,11 @@ impl Run<'_, '_> {
         }
         self.connection.put_back(prepared);
         if result.is_ok() {
+            // SQLite rolls back when memory runs out in a virtual table's own read, which may then carry on.
+            let may_end = matches!(kind, Kind::Commit | Kind::Rollback | Kind::Savepoint);
+            if !was_autocommit && !may_end && self.connection.handle().is_autocommit() {
+                return Err(self.connection.explain(SqliteError::out_of_memory()));
+            }
             rebuild::after(self.connection, keys_off, kind, text, was_autocommit)?;
         }
         result
@@ -128,12 +131,8 @@ impl Run<'_, '_> {
         let connection = &*self.connection;
         let handle = connection.handle();
         let counts_changes = matches!(kind, Kind::Insert | Kind::UpdateOrDelete);
-        let total_before = handle.total_changes();
-        let first = statement.step();
-        if counts_changes {
-            connection.hooks().note_counted();
-        }
-        let mut has_row = connection.stepped(first)?;
+        let total_before = handle.counters().total_changes;
+        let mut has_row = connection.stepped(statement.step())?;
         // A change of schema makes SQLite prepare the statement again in its first step.
         let mut result = StmtResult { cols: statement.columns(), ..StmtResult::default() };
         // A client takes a write's first row for its success, so a write's rows wait for its end.
@@ -156,6 +155,7 @@ impl Run<'_, '_> {
                 }
                 if let Some(cursor) = cursor.as_mut().filter(|_| self.room.used_bytes() >= CHUNK_BYTES) {
                     let seen = connection.file().report.seen;
+                    self.has_sent_rows = true;
                     cursor.send_rows(&mut result, self.room.hand_over(), seen)?;
                 }
             }
@@ -174,15 +174,21 @@ impl Run<'_, '_> {
             // The write is done, and must not be reported as failed.
             result.cols.clear();
         }
-        result.rows_written = (handle.total_changes() - total_before) as u64;
-        result.affected_row_count = if counts_changes { handle.changes() as u64 } else { 0 };
-        result.last_insert_rowid = (*kind == Kind::Insert).then(|| handle.last_insert_rowid());
+        let Counters { last_insert_rowid, changes, total_changes } = handle.counters();
+        result.rows_written = (total_changes - total_before) as u64;
+        result.affected_row_count = if counts_changes { changes as u64 } else { 0 };
+        result.last_insert_rowid = (*kind == Kind::Insert).then_some(last_insert_rowid);
         Ok(result)
     }
 }
 
 /// The statement is left for the caller to end.
-pub(super) fn describe(connection: &mut Connection, sql: &str, kind: Kind) -> Result<DescribeResult, Error> {
+pub(super) fn describe(
+    connection: &mut Connection,
+    sql: &str,
+    kind: Kind,
+    answer: &mut Answer,
+) -> Result<DescribeResult, Error> {
     connection.begin_statement()?;
     connection.hooks().policy.mode.set(Mode::Describe);
     // It is prepared afresh, since a kept statement learns of a new schema only when it runs.
@@ -190,10 +196,12 @@ pub(super) fn describe(connection: &mut Connection, sql: &str, kind: Kind) -> Re
     connection.hooks().policy.mode.set(Mode::User);
     let statement = prepared?.statement;
     let param = |index| DescribeParam { name: statement.parameter_name(index) };
-    Ok(DescribeResult {
+    let described = DescribeResult {
         params: (0..statement.parameter_count()).map(param).collect(),
         cols: statement.columns(),
         is_explain: statement.is_explain(),
         is_readonly: statement.is_readonly(),
-    })
+    };
+    answer.add_description(&described);
+    Ok(described)
 }

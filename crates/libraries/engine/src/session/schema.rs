@@ -4,6 +4,7 @@ use tidewell_hrana::{Error, Value};
 
 use crate::connection::Connection;
 use crate::ffi::sys;
+use crate::sql::quoted;
 
 pub(super) type Rows = Vec<Vec<Value>>;
 
@@ -14,6 +15,38 @@ pub(super) fn value_of(connection: &Connection, sql: &str, args: &[Value]) -> Re
 
 pub(super) fn text(value: &Value) -> String {
     value.as_text().unwrap_or_default().to_owned()
+}
+
+/// The rows of a PRAGMA that describes the table or index `name`.
+pub(super) fn inspect(
+    connection: &Connection,
+    schema: &str,
+    pragma: &str,
+    name: &str,
+) -> Result<Rows, Error> {
+    connection.run_own(&format!("PRAGMA {schema}.{pragma}({})", quoted(name)), &[])
+}
+
+/// Whether there is an ordinary table of this name, which is in lower case.
+pub(super) fn has_table(connection: &Connection, schema: &str, table: &str) -> Result<bool, Error> {
+    let find = format!(
+        "SELECT 1 FROM {schema}.sqlite_schema WHERE type = 'table' AND rootpage > 0 AND lower(name) = ?"
+    );
+    Ok(!connection.run_own(&find, &[table.into()])?.is_empty())
+}
+
+/// In lower case.
+pub(super) fn columns(connection: &Connection, schema: &str, table: &str) -> Result<Vec<String>, Error> {
+    let columns = inspect(connection, schema, "table_xinfo", table)?;
+    Ok(columns.iter().map(|column| text(&column[1]).to_ascii_lowercase()).collect())
+}
+
+/// Its columns in order, and in lower case.
+pub(super) fn primary_key(connection: &Connection, schema: &str, table: &str) -> Result<Vec<String>, Error> {
+    let mut columns = inspect(connection, schema, "table_xinfo", table)?;
+    columns.retain(|column| column[5].as_integer() > Some(0));
+    columns.sort_by_key(|column| column[5].as_integer());
+    Ok(columns.iter().map(|column| text(&column[1]).to_ascii_lowercase()).collect())
 }
 
 pub(super) fn checks_keys(connection: &Connection) -> Result<bool, Error> {
@@ -27,10 +60,7 @@ pub(super) fn version(connection: &Connection) -> Result<i32, Error> {
 
 /// Takes the write lock for the open transaction. If it read first, it would fail whenever another writer was ahead.
 pub(super) fn lock(connection: &Connection) -> Result<(), Error> {
-    let counters = connection.hooks().counters(connection.handle());
-    let locked = edit(connection, "UPDATE main.sqlite_schema SET sql = sql WHERE 0", &[]);
-    connection.hooks().inherit_counters(connection.handle(), counters);
-    locked
+    edit(connection, "UPDATE main.sqlite_schema SET sql = sql WHERE 0", &[])
 }
 
 /// Replaces the `CREATE` statement in one row of `sqlite_schema`, and nothing else.

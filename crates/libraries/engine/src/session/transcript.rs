@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
-use tidewell_hrana::{Col, Error, NamedArg, Stmt, StmtResult, Value};
+use tidewell_hrana::{Col, DescribeResult, Error, NamedArg, Stmt, StmtResult, Value};
 
 use crate::SessionState;
 use crate::budget::{Budget, Reservation};
@@ -24,9 +24,21 @@ pub(super) struct Transcript {
     reservation: Reservation,
 }
 
+/// How much a client is told about a statement.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Form {
+    #[default]
+    Result,
+    /// Only whether it succeeded, as in a script.
+    Outcome,
+    /// It is described, and not run.
+    Description,
+}
+
 pub(super) struct Entry {
     pub text: Box<str>,
     pub kind: Kind,
+    pub form: Form,
     /// Only its arguments count.
     pub stmt: Stmt,
     // What it took from outside the database.
@@ -75,6 +87,7 @@ fn bytes_of(value: &Value) -> usize {
 /// Takes in all that a client is told about one statement, statistics aside.
 #[derive(Default)]
 pub(super) struct Answer {
+    pub form: Form,
     hasher: Sha256,
     pub rows: u64,
     /// A replay reads no more rows than this.
@@ -82,8 +95,13 @@ pub(super) struct Answer {
 }
 
 impl Answer {
-    pub fn cut_at(cut_at: Option<u64>) -> Self {
-        Self { cut_at, ..Self::default() }
+    pub fn new(form: Form, cut_at: Option<u64>) -> Self {
+        Self { form, cut_at, ..Self::default() }
+    }
+
+    pub fn add_description(&mut self, DescribeResult { cols, is_readonly, .. }: &DescribeResult) {
+        self.add_cols(cols);
+        self.add_number(b'o', (*is_readonly).into());
     }
 
     pub fn add_cols(&mut self, cols: &[Col]) {
@@ -107,8 +125,12 @@ impl Answer {
 
     /// An answer that was cut short has no end.
     pub fn digest(mut self, end: &Result<StmtResult, Error>) -> [u8; 32] {
+        if self.form == Form::Outcome {
+            self.hasher = Sha256::new();
+        }
         match end {
             _ if self.cut_at.is_some() => {}
+            Ok(_) if self.form != Form::Result => {}
             Ok(StmtResult { rows_read, affected_row_count, last_insert_rowid, .. }) => {
                 self.add_number(b'r', *rows_read);
                 self.add_number(b'a', *affected_row_count);

@@ -77,19 +77,13 @@ impl<'a> Definition<'a> {
         tokens(self.text).next().map(|token| token.name().to_ascii_lowercase()).unwrap_or_default()
     }
 
-    /// In lower case.
-    pub fn collation(&self) -> String {
-        let name = self.expressions("COLLATE").pop().and_then(|name| Some(tokens(name).next()?.name()));
-        name.map_or("binary".to_owned(), |name| name.to_ascii_lowercase())
-    }
-
     /// What follows each `keyword` outside parentheses: one term, with its sign or its parentheses.
     pub fn expressions(&self, keyword: &str) -> Vec<&'a str> {
         let mut terms: Vec<Token<'a>> = Vec::new();
         let mut depth = 0;
         for token in tokens(self.text).skip(1) {
             match terms.last_mut() {
-                Some(term) if depth > 0 || token.is(".") || term.text.ends_with(['-', '+', '.']) => {
+                Some(term) if depth > 0 || term.is_any(&["-", "+"]) => {
                     term.text = &self.text[term.start..token.end()];
                 }
                 _ => terms.push(token),

@@ -48,6 +48,8 @@ pub struct Policy {
     pub matches_patterns: Cell<bool>,
     /// The settings that may have changed.
     pub touched_settings: RefCell<BTreeSet<&'static str>>,
+    /// One of them may have changed since the connection last looked.
+    pub has_new_setting: Cell<bool>,
     /// Whether the temporary database may have been written. No other stream may then have the connection.
     pub touched_temp: Cell<bool>,
     /// While present, gathers the changes that statements being prepared would make, through triggers and actions too.
@@ -96,6 +98,7 @@ impl Policy {
                 match pragmas::effect(&name) {
                     Effect::Setting(setting) if mode != Mode::Describe => {
                         self.touched_settings.borrow_mut().insert(setting);
+                        self.has_new_setting.set(true);
                     }
                     Effect::Allowed if is_temp && pragmas::may_write(&name, true) => {
                         self.touched_temp.set(true)

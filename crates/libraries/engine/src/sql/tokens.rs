@@ -1,4 +1,4 @@
-//! SQL's tokens, as far as needed to skip strings, quoted names and comments.
+//! SQL's tokens, as far as needed to skip strings, numbers, quoted names and comments.
 
 #[derive(Clone, Copy, Debug)]
 pub struct Token<'a> {
@@ -82,6 +82,7 @@ impl<'a> Iterator for Tokens<'a> {
                 [b'$' | b':' | b'@' | b'#', ..] if let Some(length) = tcl_parameter_bytes(rest) => {
                     (length, true)
                 }
+                [b'0'..=b'9', ..] | [b'.', b'0'..=b'9', ..] => (number_bytes(rest), true),
                 _ => (word_bytes(rest).max(1), true),
             };
             self.at += length;
@@ -96,6 +97,20 @@ fn word_bytes(text: &[u8]) -> usize {
     text.iter()
         .take_while(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..))
         .count()
+}
+
+/// A dot or an exponent's sign is part of a number. So are the letters that follow it, which SQLite refuses.
+fn number_bytes(text: &[u8]) -> usize {
+    let digits =
+        |from: usize| from + text[from..].iter().take_while(|it| matches!(it, b'0'..=b'9' | b'_')).count();
+    let mut length = digits(0);
+    if text.get(length) == Some(&b'.') {
+        length = digits(length + 1);
+    }
+    if let [b'e' | b'E', b'+' | b'-', b'0'..=b'9', ..] = text[length..] {
+        length += 2;
+    }
+    length + word_bytes(&text[length..])
 }
 
 /// SQLite takes `$a::b(c)` for one parameter, where `c` is anything but a space: a quote, say, or a semicolon.

@@ -204,6 +204,7 @@ async fn it_changes_no_value_behind_a_full_text_index() {
     for index in [
         "CREATE VIRTUAL TABLE f USING fts5 (v, content = t, content_rowid = id)",
         "CREATE VIRTUAL TABLE f USING fts5 (g, content = 'T')",
+        "CREATE VIRTUAL TABLE f USING fts5 (v, Cont = t)",
         "CREATE VIRTUAL TABLE f USING fts4 (content=\"t\")",
         "CREATE VIEW a AS SELECT * FROM t; CREATE VIEW b AS SELECT id, v AS w FROM a;
         CREATE VIRTUAL TABLE f USING fts5 (w, content = b, content_rowid = id)",
@@ -340,4 +341,71 @@ async fn a_busy_writer_does_not_starve_it() {
         () = writes => panic!("it never had its turn"),
         _ = stream.ok("ALTER TABLE t ALTER n TO n DEFAULT 1") => {}
     }
+}
+
+#[tokio::test]
+async fn a_number_ends_where_sqlite_ends_it() {
+    for number in ["0.", "-1.", "1_0.", ".5", "1.e+3", "0x1e"] {
+        let mut stream = TestDb::new(
+            "CREATE TABLE t (code TEXT, price); CREATE INDEX by_code ON t (code);
+            INSERT INTO t VALUES ('B', 1), ('C', 1), ('D', 1), ('a', -1)",
+        )
+        .await
+        .stream();
+        stream
+            .ok(&format!("ALTER TABLE t ALTER COLUMN code TO code TEXT DEFAULT {number} COLLATE NOCASE"))
+            .await;
+        assert_eq!(stream.ok("PRAGMA integrity_check").await, "ok", "{number}");
+        let check = format!("ALTER TABLE t ALTER COLUMN price TO price DEFAULT {number} CHECK (price >= 0)");
+        assert_eq!(stream.fails(&check).await, code::SQLITE_CONSTRAINT);
+    }
+}
+
+#[tokio::test]
+async fn an_old_orphan_neither_excuses_a_new_one_nor_stops_a_change() {
+    for (key, options) in [("", ""), ("PRIMARY KEY", "WITHOUT ROWID")] {
+        let mut stream = TestDb::new(&format!(
+            "PRAGMA foreign_keys = OFF; CREATE TABLE p (k TEXT COLLATE NOCASE UNIQUE); INSERT INTO p VALUES ('a'), ('b');
+            CREATE TABLE c (id {key}, k TEXT REFERENCES p (k)) {options}; INSERT INTO c VALUES (1, 'A'), (2, 'b '), (3, '9')"
+        ))
+        .await
+        .stream();
+        let trade = "ALTER TABLE p ALTER COLUMN k TO k TEXT COLLATE RTRIM UNIQUE";
+        assert_eq!(stream.fails(trade).await, code::SQLITE_CONSTRAINT);
+        stream.ok("ALTER TABLE c ALTER COLUMN k TO k INTEGER REFERENCES p (k)").await;
+    }
+}
+
+#[tokio::test]
+async fn a_definition_that_is_not_utf8_is_left_as_it_is() {
+    let db =
+        TestDb::new("CREATE TABLE t (n); INSERT INTO t VALUES (1); ALTER TABLE t ADD place DEFAULT 'cafe'")
+            .await;
+    let mut file = db.storage.file().to_vec();
+    let at = file.windows(6).position(|bytes| bytes == b"'cafe'").unwrap();
+    file[at + 4] = 0xe9;
+    db.storage.load(&file.into());
+    let error = db.stream().run(Stmt::new("ALTER TABLE t ALTER COLUMN n TO n NOT NULL")).await.unwrap_err();
+    assert!(error.message.contains("UTF-8"), "{error}");
+    assert_eq!(db.stream().ok("SELECT hex(place) FROM t").await, "636166E9");
+}
+
+#[tokio::test]
+async fn it_changes_no_choice_of_rows_for_a_full_text_index() {
+    let posts =
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, state TEXT, body); INSERT INTO t VALUES (1, 'LIVE', 'a')";
+    let trigger = |when| {
+        format!(
+            "CREATE VIRTUAL TABLE f USING fts5 (state, content = '');
+            CREATE TRIGGER d AFTER DELETE ON t {when} BEGIN INSERT INTO f (f, rowid, state) VALUES ('delete', old.id, old.state); END"
+        )
+    };
+    let view = "CREATE VIEW live AS SELECT id, body FROM t WHERE state = 'live';
+        CREATE VIRTUAL TABLE f USING fts5 (body, content = live, content_rowid = id)";
+    let change = "t ALTER state TO state TEXT COLLATE NOCASE";
+    for index in [view, &trigger("WHEN old.state = 'live'")] {
+        assert_refused(&TestDb::new(&format!("{posts}; {index}")).await, "", change, "full-text index f")
+            .await;
+    }
+    TestDb::new(&format!("{posts}; {}; ALTER TABLE {change}", trigger(""))).await;
 }

@@ -343,3 +343,28 @@ async fn cold_transactions_wait_for_their_pages_side_by_side() {
     }
     assert!(waits[0] > 30 * TRIP && waits[1] < 6 * TRIP, "{waits:?}");
 }
+
+#[tokio::test]
+async fn autoincrement_never_gives_a_rowid_that_a_restore_or_a_rename_brought() {
+    let table = |name| format!("CREATE TABLE {name} (id INTEGER PRIMARY KEY AUTOINCREMENT, v)");
+    let used = |name| format!("{}; INSERT INTO {name} (v) VALUES (1), (2); DELETE FROM {name}", table(name));
+    for is_restore in [true, false] {
+        let db = TestDb::new(&format!("{}; {}", table("job"), used("copy"))).await;
+        let later = TestDb::new(&used("job")).await;
+        let mut stream = begun(&db, &["BEGIN CONCURRENT", "INSERT INTO job (v) VALUES (3)"]).await;
+        match is_restore {
+            true => db.storage.load(&later.storage.file()),
+            false => db.stream().script("DROP TABLE job; ALTER TABLE copy RENAME TO job").await,
+        }
+        assert_eq!(stream.fails("COMMIT").await, code::SQLITE_BUSY);
+    }
+}
+
+#[tokio::test]
+async fn a_table_with_no_room_for_another_column_takes_rows_once_rowids_are_reserved() {
+    let columns: Vec<_> = (0..2000).map(|number| format!("c{number}")).collect();
+    let db = TestDb::new(&format!("CREATE TABLE wide ({})", columns.join(", "))).await;
+    let row = format!("({})", vec!["1"; 2000].join(", "));
+    begun(&db, &["BEGIN CONCURRENT", &format!("INSERT INTO wide VALUES {row}, {row}"), "COMMIT"]).await;
+    assert_eq!(db.stream().ok("SELECT rowid FROM wide").await, "1;2");
+}

@@ -18,7 +18,7 @@ use crate::random_sql;
 
 const STATEMENTS: usize = 600;
 
-type Answer = Result<Vec<Vec<Value>>, String>;
+pub type Answer = Result<Vec<Vec<Value>>, String>;
 
 pub fn plain_answer(plain: &Connection, sql: &str) -> Answer {
     let run = || -> rusqlite::Result<_> {
@@ -131,15 +131,15 @@ async fn run_seed(seed: u64, is_overtaken: bool) {
 
 #[test]
 fn random_sql_agrees_with_plain_sqlite() {
-    run_seeds("0..24", false);
+    run_seeds("0..24", async |seed| run_seed(seed, false).await);
 }
 
 #[test]
 fn replayed_random_sql_agrees_with_plain_sqlite() {
-    run_seeds("0..12", true);
+    run_seeds("0..12", async |seed| run_seed(seed, true).await);
 }
 
-fn run_seeds(usual: &str, is_overtaken: bool) {
+pub fn run_seeds(usual: &str, run_seed: impl AsyncFn(u64) + Copy + Send) {
     const THREADS: u64 = 4;
     let seeds = std::env::var("DIFFERENTIAL_SEEDS").unwrap_or(usual.to_owned());
     let (first, end) = seeds.split_once("..").unwrap();
@@ -154,7 +154,7 @@ fn run_seeds(usual: &str, is_overtaken: bool) {
                     .unwrap();
                 (first + thread..end)
                     .step_by(THREADS as usize)
-                    .for_each(|seed| runtime.block_on(run_seed(seed, is_overtaken)));
+                    .for_each(|seed| runtime.block_on(run_seed(seed)));
             });
         }
     });

@@ -324,3 +324,117 @@ async fn old_orphans_of_another_key_do_not_stop_a_table_from_being_filled_again(
         .script(&format!("BEGIN; DROP TABLE p; CREATE TABLE p {columns}; INSERT INTO p VALUES (1, 1); END"))
         .await;
 }
+
+#[tokio::test]
+async fn a_rebuild_cannot_trade_an_old_orphan_for_a_new_one() {
+    for mend in ["INSERT INTO p VALUES (9)", "DELETE FROM child WHERE p = 9"] {
+        let mut stream = family("CASCADE").await.stream();
+        stream
+            .script("PRAGMA foreign_keys = OFF; INSERT INTO child VALUES (9, 9); PRAGMA foreign_keys = ON")
+            .await;
+        stream.script(&format!("BEGIN; {COPY} WHERE id = 1; {SWAP}; {mend}")).await;
+        assert_refused(&mut stream, "COMMIT").await;
+        stream.script("INSERT INTO p VALUES (2); COMMIT").await;
+    }
+    let db = family("CASCADE").await;
+    db.stream().script("PRAGMA foreign_keys = OFF; INSERT INTO child VALUES (9, 9)").await;
+    one_by_one(&db, &format!("{COPY} WHERE id = 1; INSERT INTO copy VALUES (9)")).await;
+    assert_refused(&mut db.stream(), "DROP TABLE p").await;
+}
+
+#[tokio::test]
+async fn only_a_new_table_is_taken_for_the_copy() {
+    let posts = "CREATE TABLE posts (id INTEGER PRIMARY KEY, author REFERENCES p); INSERT INTO posts VALUES (1, 1), (2, 2)";
+    for script in [
+        format!("{COPY}; PRAGMA foreign_keys = OFF; ALTER TABLE child ADD title"),
+        format!("{COPY}; PRAGMA foreign_keys = OFF; VACUUM"),
+        format!("PRAGMA foreign_keys = OFF; {posts}"),
+    ] {
+        let db = family("CASCADE").await;
+        one_by_one(&db, &script).await;
+        assert_refused(&mut db.stream(), "DROP TABLE p").await;
+    }
+    // The copy of a table that refers to itself is one of its children.
+    let columns = "(id INTEGER PRIMARY KEY, old REFERENCES p)";
+    let db = family("CASCADE").await;
+    let copy = format!("CREATE TABLE copy {columns}; INSERT INTO copy SELECT id, 1 FROM p");
+    one_by_one(&db, &format!("PRAGMA foreign_keys = OFF; {copy}; {SWAP}")).await;
+    assert_whole(&db, &copy).await;
+}
+
+#[tokio::test]
+async fn a_primary_keys_own_collation_finds_its_children() {
+    let columns = |collation| format!("(code TEXT, PRIMARY KEY (code COLLATE {collation}))");
+    let mut stream = TestDb::new(&format!(
+        "CREATE TABLE p {}; CREATE TABLE c (code REFERENCES p); INSERT INTO p VALUES ('eur'); INSERT INTO c VALUES ('EUR')",
+        columns("NOCASE")
+    ))
+    .await
+    .stream();
+    assert_refused(&mut stream, "DROP TABLE p").await;
+    let rebuild = |collation| {
+        format!("BEGIN; CREATE TABLE copy {}; INSERT INTO copy SELECT * FROM p; {SWAP}", columns(collation))
+    };
+    stream.script(&rebuild("BINARY")).await;
+    assert_refused(&mut stream, "COMMIT").await;
+    stream.script(&format!("ROLLBACK; {}; COMMIT", rebuild("NOCASE"))).await;
+}
+
+#[tokio::test]
+async fn a_view_or_a_virtual_table_is_no_parent() {
+    for stand_in in [
+        "CREATE VIEW p AS SELECT * FROM copy",
+        "CREATE VIRTUAL TABLE p USING rtree (id, low, high); INSERT INTO p SELECT id, 0, 0 FROM copy",
+    ] {
+        let db = family("CASCADE").await;
+        let mut stream = db.stream();
+        stream.script("DROP TABLE grandchild; DROP TABLE child; CREATE TABLE c (p REFERENCES p (id))").await;
+        stream.script(&format!("INSERT INTO c VALUES (1); BEGIN; {COPY}; DROP TABLE p; {stand_in}")).await;
+        assert_refused(&mut stream, "COMMIT").await;
+    }
+}
+
+#[tokio::test]
+async fn a_dropped_tables_violations_go_with_it() {
+    for (parent, other) in [("tree", 1), ("p", 1), ("tree", 99)] {
+        let deferred = "DEFERRABLE INITIALLY DEFERRED";
+        let mut stream = TestDb::new(&format!(
+            "CREATE TABLE p (id INTEGER PRIMARY KEY); INSERT INTO p VALUES (1), (2);
+            CREATE TABLE tree (id INTEGER PRIMARY KEY, up REFERENCES {parent} {deferred});
+            INSERT INTO tree VALUES (1, NULL), (2, 1), (3, 2);
+            CREATE TABLE q (id INTEGER PRIMARY KEY); INSERT INTO q VALUES (1); CREATE TABLE d (q REFERENCES q {deferred})"
+        ))
+        .await
+        .stream();
+        let drops = format!("DELETE FROM {parent} WHERE id = 1; DROP TABLE p; DROP TABLE tree");
+        stream.script(&format!("BEGIN; INSERT INTO d VALUES ({other}); {drops}")).await;
+        assert_eq!(stream.run(Stmt::new("COMMIT")).await.is_ok(), other == 1, "{parent}");
+    }
+}
+
+#[tokio::test]
+async fn the_drop_of_a_missing_table_is_no_write() {
+    let mut stream = family("CASCADE").await.stream();
+    stream.script("BEGIN; DROP TABLE IF EXISTS missing").await;
+    assert!(!stream.holds_write_lock());
+    stream.script("PRAGMA query_only = ON; DROP TABLE IF EXISTS missing; COMMIT").await;
+}
+
+#[tokio::test]
+async fn the_tables_behind_a_virtual_one_are_parents_like_any() {
+    for (module, key) in
+        [("fts5 (id, a, b)", "docs_content (id)"), ("rtree (id, a, b)", "docs_rowid (rowid)")]
+    {
+        let (create, fill) =
+            (format!("CREATE VIRTUAL TABLE docs USING {module}"), "INSERT INTO docs VALUES (1, 1, 2)");
+        let tags = format!(
+            "CREATE TABLE tags (doc REFERENCES {key} ON DELETE CASCADE); INSERT INTO tags VALUES (1)"
+        );
+        let mut stream = TestDb::new(&format!("{create}; {fill}; {tags}")).await.stream();
+        assert_refused(&mut stream, "DROP TABLE docs").await;
+        stream.script(&format!("BEGIN; DROP TABLE docs; {create}; ALTER TABLE docs RENAME TO other")).await;
+        assert_refused(&mut stream, "COMMIT").await;
+        stream.script(&format!("ALTER TABLE other RENAME TO docs; {fill}; COMMIT")).await;
+        assert_eq!(stream.ok("SELECT * FROM tags").await, "1");
+    }
+}

@@ -216,3 +216,23 @@ async fn rolling_back_to_a_first_savepoint_keeps_the_database() {
         assert_eq!(other.stream().ok("SELECT n FROM t").await, "0", "after {earlier:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn pages_that_end_as_they_began_are_no_commit_though_their_old_images_are_not_at_hand() {
+    let rows = format!(
+        "CREATE TABLE t (n, filler); {} INSERT INTO t SELECT 5, zeroblob(1000) FROM n",
+        numbers(4000)
+    );
+    for is_spilled in [false, true] {
+        let db = TestDb::with(&rows, |config| config.spill_from_bytes *= usize::from(!is_spilled)).await;
+        for (last, commits) in [(5, 0), (7, 1)] {
+            let (mut stream, position) = (db.stream(), db.position());
+            stream.script("BEGIN; SAVEPOINT s; UPDATE t SET n = 6; ROLLBACK TO s").await;
+            stream.ok(&format!("UPDATE t SET n = {last} WHERE rowid = 4000")).await;
+            db.conditions.lock().latency = (!is_spilled).then_some(Duration::from_millis(1));
+            db.conditions.lock().arrivals.clear();
+            stream.ok("COMMIT").await;
+            assert_eq!(db.position(), position + commits, "{is_spilled}");
+        }
+    }
+}

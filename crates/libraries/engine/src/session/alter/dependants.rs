@@ -5,10 +5,14 @@ use std::collections::BTreeSet;
 use tidewell_hrana::{Error, Value};
 
 use super::{Target, misfit, refuse};
-use crate::ffi::Statement;
-use crate::session::references::{self, Reference};
+use crate::ffi::{Statement, sys};
+use crate::session::references::{self, Orphans, Reference};
 use crate::session::schema::text;
 use crate::sql::{Definition, quoted, tokens};
+
+/// A trigger without any of these only copies values.
+const COMPARING: [&str; 12] =
+    ["=", "<", ">", "between", "case", "distinct", "in", "is", "max", "min", "nullif", "select"];
 
 /// Every word of `sql`, without quotes and in lower case. Whatever it refers to is among them.
 fn words(sql: &str) -> BTreeSet<String> {
@@ -30,9 +34,10 @@ impl Target<'_> {
     }
 
     /// A full-text index with a `content` option keeps no copy of its text, and is damaged if that changes behind its
-    /// back. This fails if one may be fed from `columns`: directly, through views, or by a trigger.
-    pub fn check_text_indexes(&self, columns: &[String]) -> Result<(), Error> {
-        if columns.is_empty()
+    /// back. This fails if one may be fed from `columns`: directly, through views, or by a trigger. If the column
+    /// `compares_anew`, that alone changes what a view or a trigger may choose.
+    pub fn check_text_indexes(&self, columns: &[String], compares_anew: bool) -> Result<(), Error> {
+        if !compares_anew && columns.is_empty()
             || self.value_of(&format!("SELECT 1 FROM {} LIMIT 1", self.quoted().0))? == Value::Null
         {
             return Ok(());
@@ -51,13 +56,21 @@ impl Target<'_> {
                 indexes.push((name, words));
             }
         }
+        let names = |words: &BTreeSet<String>, column: &String| {
+            words.contains(&self.table) && (words.contains("*") || words.contains(column))
+        };
         let reads = |words: &BTreeSet<String>, views: &[String]| {
-            words.contains(&self.table)
-                && (words.contains("*") || columns.iter().any(|it| words.contains(it)))
-                || views.iter().any(|view| words.contains(view))
+            columns.iter().any(|it| names(words, it)) || views.iter().any(|view| words.contains(view))
+        };
+        let compares = |is_view: bool, words: &BTreeSet<String>| {
+            compares_anew
+                && names(words, &self.column)
+                && (is_view || COMPARING.iter().any(|it| words.contains(*it)))
         };
         let (mut views, mut written) = (Vec::new(), BTreeSet::new());
-        while let Some(at) = feeds.iter().position(|(_, _, words)| reads(words, &views)) {
+        while let Some(at) =
+            feeds.iter().position(|(is_view, _, words)| reads(words, &views) || compares(*is_view, words))
+        {
             match feeds.swap_remove(at) {
                 (true, name, _) => views.push(name),
                 (false, _, words) => written.extend(words),
@@ -74,10 +87,11 @@ impl Target<'_> {
     }
 }
 
+/// FTS5 takes any start of that word.
 fn has_content_option(create_table: &str) -> bool {
     tokens(create_table)
         .zip(tokens(create_table).skip(1))
-        .any(|(name, next)| name.is("content") && next.is("="))
+        .any(|(name, next)| "content".starts_with(&name.text.to_ascii_lowercase()) && next.is("="))
 }
 
 /// The foreign keys from and to the table, before the change.
@@ -85,7 +99,7 @@ pub(super) struct Keys(Vec<(Reference, Option<Health>)>);
 
 /// It is known only for the keys that the change can affect.
 struct Health {
-    orphans: i64,
+    orphans: Orphans,
     /// Whether SQLite finds the unique indexes that it needs to check the child's keys.
     is_usable: bool,
 }
@@ -93,9 +107,14 @@ struct Health {
 impl Health {
     fn of(target: &Target<'_>, reference: &Reference) -> Result<Self, Error> {
         let check = format!("PRAGMA main.foreign_key_check({})", quoted(&reference.child));
+        let connection = target.connection;
+        let is_usable = connection.aside(|| match Statement::prepare(connection.handle(), &check) {
+            Err(error) if error.extended_code != sys::SQLITE_ERROR => Err(error),
+            prepared => Ok(prepared.is_ok()),
+        });
         Ok(Self {
-            orphans: reference.census(target.connection, &reference.parent)?.orphans,
-            is_usable: Statement::prepare(target.connection.handle(), &check).is_ok(),
+            is_usable: is_usable.map_err(|error| connection.explain(error))?,
+            orphans: Orphans::by_row(connection, reference)?,
         })
     }
 }
@@ -121,11 +140,13 @@ impl Keys {
         for reference in references::involving(target.connection, "main", &target.table)? {
             let before = match self.0.iter().find(|(old, _)| *old == reference) {
                 Some((_, Some(health))) => health,
-                None if checks_new_keys => &Health { orphans: 0, is_usable: false },
+                None if checks_new_keys => {
+                    &Health { orphans: Orphans::none(target.connection), is_usable: false }
+                }
                 _ => continue,
             };
             let (after, Reference { child, parent, .. }) = (Health::of(target, &reference)?, &reference);
-            if after.orphans > before.orphans {
+            if !after.orphans.are_among(&before.orphans) {
                 return Err(misfit(format!(
                     "FOREIGN KEY constraint failed: rows of {child} would have no parent in {parent}"
                 )));

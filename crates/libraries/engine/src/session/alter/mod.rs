@@ -19,25 +19,23 @@ use crate::sql::{AlterColumn, Definition, quoted};
 
 pub(super) fn alter_column(connection: &mut Connection, statement: &str) -> Result<(), Error> {
     let alter = AlterColumn::parse(statement).expect("its kind was told by parsing it");
-    let counters = connection.hooks().counters(connection.handle());
     let checks_keys = schema::checks_keys(connection)?;
     let was_autocommit = connection.handle().is_autocommit();
     if was_autocommit && !connection.file().holds_write_lock() {
         Target::find(connection, &alter)?.fetch_rows_for(&alter.definition)?;
     }
-    connection.run_own("SAVEPOINT alter_column", &[])?;
+    connection.command("SAVEPOINT alter_column")?;
     // Rewriting rows with the values that they have is no UPDATE of the user's, and must set off nothing.
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, false);
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);
     let altered = schema::lock(connection)
         .and_then(|()| Target::find(connection, &alter)?.change(&alter.definition, checks_keys))
         .and_then(|()| connection.file().check())
-        .and_then(|()| connection.run_own("RELEASE alter_column", &[]).map(drop));
+        .and_then(|()| connection.command("RELEASE alter_column"));
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, true);
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, checks_keys);
-    connection.hooks().inherit_counters(connection.handle(), counters);
     if let Err(error) = &altered {
-        let undo = |sql| connection.run_own(sql, &[]).is_ok();
+        let undo = |sql| connection.command(sql).is_ok();
         // One that got the lock too late keeps it for its next try, or a busy writer could starve it.
         let gives_up = was_autocommit && error.code != code::SQLITE_BUSY;
         if gives_up || !(undo("ROLLBACK TO alter_column") && undo("RELEASE alter_column")) {
@@ -88,6 +86,11 @@ impl<'a> Target<'a> {
             WHERE l.schema = 'main' AND type = 'table' AND lower(name) NOT GLOB 'sqlite_*'";
         let found = connection.run_own(find, &name)?.pop();
         let row = found.ok_or_else(|| refuse(format!("no such table: {}", alter.table.name)))?;
+        // Reading replaces bytes that aren't UTF-8, and the whole text will be written back.
+        let is_exact = "SELECT 1 FROM main.sqlite_schema WHERE rowid = ? AND sql = ?";
+        if value_of(connection, is_exact, &row[..2])? == Value::Null {
+            return Err(refuse(format!("the definition of {table} is not valid UTF-8; rebuild the table")));
+        }
         let column = alter.column.to_ascii_lowercase();
         if !alter.definition.is_one_of(&column) {
             let why = format!("TO must be followed by one definition of {column}; RENAME COLUMN renames");
@@ -141,13 +144,13 @@ impl<'a> Target<'a> {
             ));
         }
         // A schema is read without a check of its collations.
-        self.value_of(&format!("SELECT '' < '' COLLATE {}", quoted(&new.collation())))?;
+        self.value_of(&format!("SELECT '' < '' COLLATE {}", quoted(&will_be.collation)))?;
         self.define(old.text)?;
 
         let retypes = will_be.affinity != was.affinity;
         let recomputes = new.expressions("AS") != old.expressions("AS");
         // These change how values compare, and so what indexes, keys and generated columns make of them.
-        let reinterprets = retypes || recomputes || new.collation() != old.collation();
+        let reinterprets = retypes || recomputes || will_be.collation != was.collation;
         if !was.is_generated && (retypes || will_be.default != was.default) {
             self.store_implied_values(&was)?;
         }
@@ -164,7 +167,7 @@ impl<'a> Target<'a> {
         let mut affected = if reinterprets { self.with_derived_columns() } else { Vec::new() };
         let keys = Keys::survey(self, &affected)?;
         affected.retain(|name| converts || *name != self.column);
-        self.check_text_indexes(&affected)?;
+        self.check_text_indexes(&affected, reinterprets)?;
         let first_null = format!("SELECT 1 FROM {table} WHERE {column} IS NULL LIMIT 1");
         if will_be.is_not_null
             && !was.is_not_null

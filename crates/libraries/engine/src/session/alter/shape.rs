@@ -34,6 +34,8 @@ pub(super) struct Shape {
     pub layout: (Rows, Rows, bool),
     pub declared_type: String,
     pub affinity: Affinity,
+    /// In lower case.
+    pub collation: String,
     pub default: Value,
     pub is_not_null: bool,
     pub is_in_key: bool,
@@ -59,10 +61,12 @@ impl Shape {
         let column = named(&target.column)
             .ok_or_else(|| super::refuse(format!("no such column: {}", target.column)))?;
         let settable = [column].into_iter().chain(&columns).find(is_plain).unwrap_or(column);
+        let collation = target.connection.handle().collation(&target.table, &target.column);
         Ok(Self {
             layout: (columns.iter().map(|column| column[..3].to_vec()).collect(), indexes, autoincrements),
             declared_type: text(&column[3]),
             affinity: Affinity::of(&text(&column[3]), target.is_strict),
+            collation: collation.map_err(|error| target.connection.explain(error))?.to_ascii_lowercase(),
             default: column[4].clone(),
             is_not_null: column[5] != Value::Integer(0),
             is_in_key: column[1] != Value::Integer(0),

@@ -1,0 +1,231 @@
+//! One SQLite connection, which streams borrow in turn.
+//!
+//! Nothing that ran on it before may change an answer. [`settings`] gives it each stream's state, [`programs`] keeps
+//! only the statements that are still good, and [`own`] hides the engine's own.
+
+mod own;
+mod programs;
+mod settings;
+
+use std::cell::{Cell, RefMut};
+use std::mem;
+use std::sync::Arc;
+
+pub(crate) use programs::Prepared;
+use programs::Programs;
+use settings::Settings;
+use tidewell_hrana::{Error, code};
+
+use crate::budget::Budget;
+use crate::ffi::{Handle, SqliteError, Statement, fiber, sys};
+use crate::files::DatabaseFile;
+use crate::hooks::Hooks;
+use crate::pool::{Role, Source};
+use crate::rowids::Plans;
+use crate::session::stale;
+use crate::sql::Mode;
+
+/// What an idle connection may keep of SQLite's page cache. The host's shared cache has the pages anyway.
+const IDLE_PAGE_CACHE_BYTES_MAX: usize = 128 << 10;
+/// The same for one that is in such demand that copying its pages back would take much of its time.
+const BUSY_PAGE_CACHE_BYTES_MAX: usize = 1 << 20;
+/// And for one that makes one large commit after another: all that SQLite holds by default.
+const STEADY_PAGE_CACHE_BYTES_MAX: usize = 9 << 18;
+
+pub(crate) struct Connection {
+    /// Absent only while dropping.
+    handle: Option<Arc<Handle>>,
+    budget: Arc<Budget>,
+    programs: Programs,
+    pub plans: Plans,
+    settings: Settings,
+    /// It was borrowed again almost as soon as it was last given back.
+    pub is_in_demand: bool,
+    /// It was borrowed soon after it had made a large commit.
+    pub follows_large_commit: bool,
+    /// Absent if it may know more of its database than these pages say, and so can't serve another.
+    source: Option<Source>,
+    /// What SQLite holds for it, which moves with it from one budget to another.
+    sqlite_bytes: Cell<i64>,
+}
+
+impl Connection {
+    /// `file` has begun a statement, so that the schema is read within the limits, and not again unless it changes.
+    pub fn open(role: Role, mut file: DatabaseFile) -> Result<Self, Error> {
+        let budget = file.budget.clone();
+        file.source = Some(Source::default());
+        let hooks = Hooks::new(file, &budget.config);
+        let handle = Handle::open(hooks, budget.config.value_bytes_max)?;
+        let mut connection = Self {
+            handle: Some(handle),
+            budget,
+            programs: Programs::default(),
+            plans: Plans::default(),
+            settings: Settings::default(),
+            is_in_demand: false,
+            follows_large_commit: false,
+            source: None,
+            sqlite_bytes: Cell::new(0),
+        };
+        connection.hooks().start_clock();
+        connection.hooks().policy.mode.set(Mode::Trusted);
+        connection.handle().add_functions().map_err(|error| connection.explain(error))?;
+        connection.hooks().policy.mode.set(Mode::User);
+        connection.load_schema()?;
+        // This is SQLite's default. An imported file's header can ask for any amount.
+        connection.command("PRAGMA cache_size = -2000")?;
+        let source = connection.file().source.take();
+        connection.source = source.filter(|source| source.hash().is_some());
+        // A virtual table remembers some of what its own tables hold, which only a scout can afford to have wrong.
+        let virtuals = "SELECT 1 FROM sqlite_schema WHERE sql LIKE '%virtual%' LIMIT 1";
+        if role == Role::Stream && !connection.run_own(virtuals, &[]).is_ok_and(|rows| rows.is_empty()) {
+            connection.forget_source();
+        }
+        connection.end_statement();
+        Ok(connection)
+    }
+
+    pub fn source(&self) -> Option<&Source> {
+        self.source.as_ref()
+    }
+
+    pub fn forget_source(&mut self) {
+        self.source = None;
+    }
+
+    /// The memory that it holds, as of its last statement.
+    pub fn bytes(&self) -> usize {
+        self.sqlite_bytes.get().max(0) as usize + self.source().map_or(0, Source::bytes)
+    }
+
+    /// Due before the end of any work on it.
+    fn count_memory(&self) {
+        self.sqlite_bytes.update(|bytes| bytes + fiber::take_allocated());
+    }
+
+    /// Puts it on another file, between transactions and with an empty page cache. It keeps the schema that it has.
+    pub fn move_to(&mut self, file: DatabaseFile) {
+        self.budget.add_memory(-self.sqlite_bytes.get());
+        self.budget = file.budget.clone();
+        self.budget.add_memory(self.sqlite_bytes.get());
+        self.hooks().file.replace(file);
+    }
+
+    pub fn handle(&self) -> &Arc<Handle> {
+        self.handle.as_ref().expect("the connection is open")
+    }
+
+    pub fn hooks(&self) -> &Hooks {
+        &self.handle().hooks
+    }
+
+    /// It must be dropped before SQLite is called again.
+    pub fn file(&self) -> RefMut<'_, DatabaseFile> {
+        self.hooks().file.borrow_mut()
+    }
+
+    /// Settles which snapshot the next statement is prepared and run on.
+    pub fn begin_statement(&mut self) -> Result<(), Error> {
+        self.hooks().start_clock();
+        self.hooks().policy.denial.set(None);
+        self.release_leftover_lock()?;
+        let schema_changed = self.file().begin_statement()?;
+        if schema_changed { self.read_schema() } else { Ok(()) }
+    }
+
+    pub fn end_statement(&self) {
+        // If this fails, the next statement tries again, and no other stream gets the connection.
+        _ = self.release_leftover_lock();
+        let is_autocommit = self.handle().is_autocommit();
+        self.file().end_statement(is_autocommit);
+        self.count_memory();
+    }
+
+    /// An R-Tree's open blob makes SQLite keep its read lock, and with it the snapshot, when an error rolls the
+    /// transaction back. The end of any reading statement releases it.
+    fn release_leftover_lock(&self) -> Result<(), Error> {
+        if self.handle().is_autocommit() && !self.file().is_unlocked() {
+            self.run_own("PRAGMA main.schema_version", &[])?;
+        }
+        Ok(())
+    }
+
+    /// This can't be left until a statement needs the schema. A connection whose first look at the file is a write
+    /// believes that it was empty, and makes it so on a `ROLLBACK TO` the savepoint that began the transaction.
+    fn read_schema(&mut self) -> Result<(), Error> {
+        self.forget_source();
+        self.forget_programs();
+        let read = self.run_own("PRAGMA writable_schema = RESET", &[]).and_then(|_| self.load_schema());
+        read.inspect_err(|_| self.file().distrust_schema())
+    }
+
+    /// Only preparing, unlike running, reads without binding an open transaction to this snapshot.
+    fn load_schema(&self) -> Result<(), Error> {
+        let prepared = self.aside(|| Statement::prepare(self.handle(), "SELECT 1 FROM sqlite_schema"));
+        prepared.map(drop).map_err(|error| self.explain(error))
+    }
+
+    /// Makes sense of a step. SQLite ignores some failures: an integrity check calls an unread page damaged.
+    pub fn stepped(&self, step: Result<bool, SqliteError>) -> Result<bool, Error> {
+        let has_row = step.map_err(|error| self.explain(error))?;
+        self.file().check().map(|()| has_row)
+    }
+
+    /// Puts in the reason behind an error, where the engine knows more than SQLite.
+    pub fn explain(&self, error: SqliteError) -> Error {
+        if error.extended_code == sys::SQLITE_NOMEM {
+            // Memory is also refused to stop a call that never looks at the clock.
+            self.hooks().may_go_on();
+        }
+        if let Some(failure) = self.file().failure.clone() {
+            return failure;
+        }
+        // SQLite reports that as a plain SQLITE_BUSY unless it has a read transaction open.
+        if self.file().was_stale() {
+            return stale();
+        }
+        if let Some(denial) = self.hooks().policy.denial.take() {
+            return Error::new(code::SQLITE_AUTH, denial);
+        }
+        let more = match error.extended_code {
+            sys::SQLITE_NOMEM => ": the statement passed this database's limit on memory or nesting",
+            sys::SQLITE_FULL => ": the statement passed this database's limit on temporary space",
+            _ => "",
+        };
+        SqliteError { message: error.message + more, ..error }.into()
+    }
+
+    /// Rolls back any transaction, without waiting. False if the connection is unusable afterwards.
+    pub fn roll_back(&mut self) -> bool {
+        fiber::run_cancelled(&self.budget, || {
+            if !self.handle().is_autocommit() {
+                // A failure leaves SQLite to drop its cache, which is as good.
+                _ = self.command("ROLLBACK");
+            }
+            self.end_statement();
+            self.handle().is_autocommit() && self.file().is_unlocked()
+        })
+    }
+
+    /// Readies the connection to wait for another stream. False if no other may have it.
+    pub fn retire(&mut self) -> bool {
+        let bytes_max = match (self.follows_large_commit && self.file().made_large_commit, self.is_in_demand)
+        {
+            (true, _) => STEADY_PAGE_CACHE_BYTES_MAX,
+            (false, true) => BUSY_PAGE_CACHE_BYTES_MAX,
+            (false, false) => IDLE_PAGE_CACHE_BYTES_MAX,
+        };
+        if self.handle().page_cache_bytes() > bytes_max {
+            self.handle().empty_page_cache();
+        }
+        self.count_memory();
+        !self.hooks().policy.touched_temp.get() && self.handle().is_autocommit() && self.file().is_unlocked()
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let parts = (mem::take(&mut self.programs), self.handle.take());
+        fiber::run_cancelled(&self.budget, || drop(parts));
+    }
+}

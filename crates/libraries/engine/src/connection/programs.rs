@@ -1,0 +1,155 @@
+//! A connection's prepared statements.
+//!
+//! SQLite builds the settings and the schema into a program, and doesn't always notice when they change: a PRAGMA acts
+//! even if it is never run, `defer_foreign_keys` goes off by itself, and a program that reads no table never checks the
+//! schema. So whatever may change either one forgets every program.
+
+use tidewell_hrana::{Error, Stmt};
+
+use super::Connection;
+use crate::ffi::{SqliteError, Statement};
+use crate::prefetch::{Lookups, Routes};
+use crate::sql::{self, Kind, Write, pragmas};
+
+const CACHED_STATEMENTS_MAX: usize = 32;
+const CACHED_SQL_BYTES_MAX: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Programs {
+    /// The most recently used is last.
+    cached: Vec<Prepared>,
+    /// They were made under `PRAGMA defer_foreign_keys`.
+    defer_keys: bool,
+    /// A rollback would take the schema back.
+    schema_is_uncommitted: bool,
+}
+
+pub(crate) struct Prepared {
+    pub statement: Statement,
+    pub kind: Kind,
+    pub checks_integrity: bool,
+    pub matches_patterns: bool,
+    /// Absent until it has been run on a cold database.
+    lookups: Option<Box<Lookups>>,
+    /// The text as the client sent it, if the statement is worth keeping.
+    key: Option<Box<str>>,
+}
+
+impl Prepared {
+    /// The first call prepares `text`, which is its own, a second time, and lists its program.
+    pub fn routes(&mut self, connection: &Connection, text: &str, stmt: &Stmt) -> Routes {
+        self.lookups.get_or_insert_with(|| Lookups::of(connection, text).into()).routes(&self.statement, stmt)
+    }
+
+    pub fn whole_trees(&self) -> Vec<(u32, bool)> {
+        self.lookups.as_ref().map(|lookups| lookups.whole_trees.clone()).unwrap_or_default()
+    }
+
+    pub fn is_plain_insert(&self) -> bool {
+        self.lookups.as_ref().is_some_and(|lookups| lookups.is_plain_insert)
+    }
+
+    pub fn is_one_row(&self) -> bool {
+        self.lookups.as_ref().is_some_and(|lookups| lookups.is_one_row)
+    }
+}
+
+impl Connection {
+    pub(super) fn forget_programs(&mut self) {
+        self.programs.cached.clear();
+        self.plans.clear();
+    }
+
+    /// Due before each of a stream's statements, once it has begun.
+    pub fn expect(&mut self, kind: Kind) {
+        let (is_autocommit, defer_keys) = (self.handle().is_autocommit(), self.handle().defers_keys());
+        let has_new_setting = self.hooks().policy.has_new_setting.take();
+        let Programs { schema_is_uncommitted, .. } = self.programs;
+        let may_be_undone = schema_is_uncommitted && (is_autocommit || kind == Kind::Savepoint);
+        if has_new_setting
+            || defer_keys != self.programs.defer_keys
+            || kind.may_change_schema()
+            || may_be_undone
+        {
+            self.forget_programs();
+        }
+        self.programs.defer_keys = defer_keys;
+        self.programs.schema_is_uncommitted =
+            kind.may_change_schema() || schema_is_uncommitted && !is_autocommit;
+    }
+
+    /// The kind of a statement that is ready to run.
+    pub fn cached_kind(&self, key: &str) -> Option<Kind> {
+        self.cached_index(key).map(|index| self.programs.cached[index].kind)
+    }
+
+    fn cached_index(&self, key: &str) -> Option<usize> {
+        self.programs.cached.iter().rposition(|prepared| prepared.key.as_deref() == Some(key))
+    }
+
+    pub fn take_cached(&mut self, key: &str) -> Option<Prepared> {
+        self.cached_index(key).map(|index| self.programs.cached.remove(index))
+    }
+
+    /// The one statement in `text`, ready to run.
+    pub fn prepared(&mut self, text: &str, kind: Kind) -> Result<Prepared, Error> {
+        match self.take_cached(text) {
+            Some(prepared) => Ok(prepared),
+            None => self.prepare(text, sql::only_statement(text)?, kind).map_err(|error| self.explain(error)),
+        }
+    }
+
+    /// What the statement in `text` would change.
+    pub fn writes_of(&self, text: &str) -> Result<Vec<Write>, Error> {
+        let (sql, written) = (sql::only_statement(text)?, &self.hooks().policy.written);
+        written.replace(Some(Vec::new()));
+        let prepared = self.aside(|| Statement::prepare(self.handle(), sql)).map(drop);
+        let written = written.take().unwrap_or_default();
+        prepared.map(|()| written).map_err(|error| self.explain(error))
+    }
+
+    /// Prepares `sql`, the one statement within `key`.
+    pub fn prepare(&mut self, key: &str, sql: &str, kind: Kind) -> Result<Prepared, SqliteError> {
+        if kind.may_change_schema() {
+            self.forget_source();
+        }
+        let policy = &self.hooks().policy;
+        policy.echo.set(None);
+        policy.matches_patterns.set(false);
+        let is_own_begin = matches!(kind, Kind::BeginReadOnly | Kind::BeginConcurrent);
+        let prepare = || Statement::prepare(self.handle(), if is_own_begin { "BEGIN" } else { sql });
+        // A virtual table runs statements of its own when a connection first uses it.
+        let mut statement =
+            if matches!(kind, Kind::Pragma { .. }) { prepare() } else { self.aside(prepare) }?;
+        let asks_version = matches!(kind, Kind::Pragma { .. }) && pragmas::is_data_version(sql);
+        let echo = policy.echo.take().or(asks_version.then_some("data_version"));
+        if let Some(name) = echo {
+            statement = Statement::prepare(self.handle(), &pragmas::query(name))?;
+        }
+        // A PRAGMA acts while it is prepared, and the others are not run twice.
+        let is_reusable =
+            !matches!(kind, Kind::Pragma { .. } | Kind::Vacuum | Kind::Other) && !statement.is_explain();
+        let key = (is_reusable && key.len() <= CACHED_SQL_BYTES_MAX).then(|| key.into());
+        let checks_integrity =
+            matches!(kind, Kind::Pragma { .. } | Kind::Query) && sql::mentions_integrity_check(sql);
+        Ok(Prepared {
+            statement,
+            kind,
+            checks_integrity,
+            matches_patterns: policy.matches_patterns.get(),
+            lookups: None,
+            key,
+        })
+    }
+
+    /// Ends a statement's run, and keeps it for the next.
+    pub fn put_back(&mut self, mut prepared: Prepared) {
+        prepared.statement.reset();
+        if prepared.key.is_some() {
+            if self.programs.cached.len() == CACHED_STATEMENTS_MAX {
+                self.programs.cached.remove(0);
+            }
+            self.programs.cached.push(prepared);
+        }
+    }
+}

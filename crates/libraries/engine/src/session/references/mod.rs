@@ -1,0 +1,106 @@
+//! The foreign keys in a schema, and which rows break them.
+//!
+//! `PRAGMA foreign_key_check` won't do in the middle of a migration. It checks all of a table's keys or none, and fails
+//! if one of them lacks its unique index, which tools drop first and make again last.
+
+mod orphans;
+
+pub(super) use orphans::Orphans;
+use tidewell_hrana::Error;
+
+use super::schema::{self, columns, inspect, primary_key, text};
+use crate::connection::Connection;
+use crate::sql::quoted;
+
+/// One foreign key. Its names are in lower case.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Reference {
+    schema: &'static str,
+    pub child: String,
+    pub from: Vec<String>,
+    pub parent: String,
+    /// Empty for the parent's primary key.
+    to: Vec<String>,
+}
+
+/// Those that refer to `table`, or are declared in it.
+pub(super) fn involving(
+    connection: &Connection,
+    schema: &'static str,
+    table: &str,
+) -> Result<Vec<Reference>, Error> {
+    let children = format!(
+        "SELECT lower(name) FROM {schema}.sqlite_schema
+        WHERE type = 'table' AND rootpage > 0 AND instr(lower(sql), 'references')"
+    );
+    let mut found = Vec::new();
+    for child in connection.run_own(&children, &[])? {
+        let child = text(&child[0]);
+        let rows = inspect(connection, schema, "foreign_key_list", &child)?;
+        for key in rows.chunk_by(|a, b| a[0] == b[0]) {
+            let names = |at: usize| {
+                key.iter().filter_map(|row| row[at].as_text()).map(str::to_ascii_lowercase).collect()
+            };
+            let parent = text(&key[0][2]).to_ascii_lowercase();
+            if parent == table || child == table {
+                found.push(Reference { schema, child: child.clone(), from: names(3), parent, to: names(4) });
+            }
+        }
+    }
+    Ok(found)
+}
+
+impl Reference {
+    /// The columns of `parent` that it would refer to. `None` if there is no such table, or it lacks them.
+    pub fn key_in(&self, connection: &Connection, parent: &str) -> Result<Option<Vec<String>>, Error> {
+        let columns = columns(connection, self.schema, parent)?;
+        let key = match self.to.is_empty() {
+            true => primary_key(connection, self.schema, parent)?,
+            false => self.to.iter().filter(|name| columns.contains(name)).cloned().collect(),
+        };
+        // A view or a virtual table has columns too, but can be no parent.
+        let is_table = schema::has_table(connection, self.schema, parent)?;
+        Ok((is_table && key.len() == self.from.len()).then_some(key))
+    }
+
+    /// The end of a query, from `FROM` on, for the child's rows `c` whose key isn't NULL, and which have a row in the
+    /// table `parent` or else lack one.
+    pub fn rows(&self, connection: &Connection, parent: &str, have_parent: bool) -> Result<String, Error> {
+        let all = |conditions: Vec<String>| conditions.join(" AND ");
+        let has_key = all(self.from.iter().map(|from| format!("c.{} IS NOT NULL", quoted(from))).collect());
+        let (schema, child) = (self.schema, quoted(&self.child));
+        let (found, join) = match self.key_in(connection, parent)? {
+            None => ("NULL".to_owned(), String::new()),
+            Some(key) => {
+                // As in SQLite's own check, the parent's affinity and collation decide.
+                let collations = self.collations_in(connection, parent)?;
+                let matches = |(at, (to, from)): (usize, (&String, &String))| {
+                    let collate = collations.get(at).map(|name| format!("COLLATE {}", quoted(name)));
+                    format!("p.{} {} = +c.{}", quoted(to), collate.unwrap_or_default(), quoted(from))
+                };
+                let on = all(key.iter().zip(&self.from).enumerate().map(matches).collect());
+                (
+                    format!("p.{}", quoted(&key[0])),
+                    format!("LEFT JOIN {schema}.{} AS p ON {on}", quoted(parent)),
+                )
+            }
+        };
+        let test = if have_parent { "NOTNULL" } else { "ISNULL" };
+        Ok(format!("FROM {schema}.{child} AS c {join} WHERE {has_key} AND {found} {test}"))
+    }
+
+    /// Whether there are any such [rows](Self::rows).
+    pub fn has_rows(&self, connection: &Connection, parent: &str, have_parent: bool) -> Result<bool, Error> {
+        let rows = self.rows(connection, parent, have_parent)?;
+        Ok(!connection.run_own(&format!("SELECT 1 {rows} LIMIT 1"), &[])?.is_empty())
+    }
+
+    /// A key that names no columns compares as the primary key's index does. Empty if the columns' own collations count.
+    fn collations_in(&self, connection: &Connection, parent: &str) -> Result<Vec<String>, Error> {
+        let indexes = inspect(connection, self.schema, "index_list", parent)?;
+        let index = indexes.iter().find(|index| self.to.is_empty() && index[3].as_text() == Some("pk"));
+        let Some(index) = index else { return Ok(Vec::new()) };
+        let columns = inspect(connection, self.schema, "index_xinfo", &text(&index[1]))?;
+        Ok(columns.iter().map(|column| text(&column[4])).collect())
+    }
+}

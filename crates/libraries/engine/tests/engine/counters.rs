@@ -1,0 +1,64 @@
+//! `changes()` and its like give what they would on a connection that the stream had to itself.
+
+use std::time::Duration;
+
+use crate::host::{Client, TestDb, numbers};
+
+#[tokio::test]
+async fn a_trigger_reads_the_count_of_its_own_last_step() {
+    let db = TestDb::new(
+        "CREATE TABLE sales (item); CREATE TABLE totals (item, n);
+        CREATE TRIGGER count_sale AFTER INSERT ON sales BEGIN
+            UPDATE totals SET n = n + 1 WHERE item = new.item;
+            INSERT INTO totals SELECT new.item, 1 WHERE changes() = 0;
+        END",
+    )
+    .await;
+    let mut stream = db.stream();
+    for item in [1, 2, 3, 1] {
+        stream.ok(&format!("INSERT INTO sales VALUES ({item})")).await;
+    }
+    assert_eq!(stream.ok("SELECT * FROM totals").await, "1|2;2|1;3|1");
+}
+
+#[tokio::test]
+async fn a_trigger_between_two_rows_brings_back_no_other_streams_count() {
+    let db = TestDb::new(
+        "CREATE TABLE sales (item); CREATE TABLE other (x);
+        CREATE TRIGGER note AFTER UPDATE ON sales BEGIN INSERT INTO other VALUES (new.item); END",
+    )
+    .await;
+    let mut stream = db.stream();
+    stream.ok("INSERT INTO sales VALUES (0), (0)").await;
+    db.stream().ok(&format!("{} INSERT INTO other SELECT i FROM n", numbers(77))).await;
+    stream.ok("UPDATE sales SET item = changes() + 0 * item").await;
+    assert_eq!(stream.ok("SELECT *, changes(), total_changes() FROM sales").await, "2|2|6;2|2|6");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_for_the_lock_keeps_the_count() {
+    for hold in ["BEGIN", "CREATE TEMP TABLE mine (x)"] {
+        let db = TestDb::new("CREATE TABLE t (n); CREATE TABLE log (n)").await;
+        let (mut stream, mut writer) = (db.stream(), db.stream());
+        stream.script(&format!("INSERT INTO t VALUES (1), (2), (3); {hold}")).await;
+        writer.script("BEGIN IMMEDIATE; INSERT INTO t VALUES (4)").await;
+        let commit = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            writer.ok("COMMIT").await
+        };
+        let (logged, _) = tokio::join!(stream.ok("INSERT INTO log VALUES (changes()) RETURNING n"), commit);
+        assert_eq!(logged, "3", "{hold}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_database_keeps_the_count() {
+    let warm =
+        TestDb::new("CREATE TABLE stock (n); CREATE TABLE orders (n); INSERT INTO stock VALUES (5)").await;
+    let db = TestDb::on(warm.storage.clone(), |_| {});
+    db.conditions.lock().latency = Some(Duration::from_millis(100));
+    let sale = "BEGIN IMMEDIATE; UPDATE stock SET n = n - 1 WHERE n > 0;
+        INSERT INTO orders SELECT 1 WHERE changes() = 1; COMMIT";
+    db.stream().script(sale).await;
+    assert_eq!(db.stream().ok("SELECT n, (SELECT count(*) FROM orders) FROM stock").await, "4|1");
+}

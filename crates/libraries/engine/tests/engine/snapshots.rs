@@ -1,0 +1,114 @@
+//! A transaction is bound to whatever it has been told, and to nothing once it has ended.
+
+use tidewell_engine::{Access, Session};
+use tidewell_hrana::{Error, Stmt, StreamRequest, StreamResponse, Value};
+
+use crate::host::{Client, TestDb, execute};
+
+fn describe(sql: &str) -> StreamRequest {
+    StreamRequest::Describe { sql: Some(sql.into()), sql_id: None }
+}
+
+fn is_conflict(error: Error) -> bool {
+    error.extended_code.as_deref() == Some("SQLITE_BUSY_SNAPSHOT")
+}
+
+async fn write_and_commit(stream: &mut Session) -> Result<(), Error> {
+    stream.run(Stmt::new("INSERT INTO seen VALUES (1)")).await?;
+    stream.run(Stmt::new("COMMIT")).await.map(drop)
+}
+
+#[tokio::test]
+async fn an_answer_from_the_schema_alone_binds_its_transaction() {
+    let schema = "CREATE TABLE flags (is_new); INSERT INTO flags VALUES (0); CREATE TABLE seen (x);
+        CREATE VIEW rate AS WITH r (n) AS (VALUES (1)) SELECT * FROM r";
+    let questions = [
+        execute("SELECT * FROM archive"),
+        execute("INSERT INTO archive VALUES (1)"),
+        execute("SELECT * FROM rate"),
+        describe("SELECT * FROM archive"),
+        describe("SELECT * FROM rate"),
+    ];
+    let related = "CREATE TABLE archive (x); DROP VIEW rate; CREATE VIEW rate AS SELECT 2 AS other";
+    for (question, begin) in questions.iter().flat_map(|it| [(it, "BEGIN"), (it, "BEGIN CONCURRENT")]) {
+        let db = TestDb::new(schema).await;
+        let mut stream = db.stream();
+        stream.ok(begin).await;
+        _ = stream.request(question.clone()).await;
+        db.stream().script(&format!("BEGIN; {related}; UPDATE flags SET is_new = 1; COMMIT")).await;
+        assert!(write_and_commit(&mut stream).await.is_err_and(is_conflict), "{begin}: {question:?}");
+
+        let db = TestDb::new(schema).await;
+        let mut stream = db.stream();
+        stream.ok(begin).await;
+        _ = stream.request(question.clone()).await;
+        db.stream().script("BEGIN; CREATE TABLE unrelated (x); UPDATE flags SET is_new = 1; COMMIT").await;
+        write_and_commit(&mut stream).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_rollback_by_a_constraint_gives_up_the_snapshot() {
+    for next in [&[][..], &["BEGIN"]] {
+        let db = TestDb::new(
+            "CREATE TABLE sites (name NOT NULL); CREATE TABLE log (x);
+            CREATE VIRTUAL TABLE boxes USING rtree (id, low, high); INSERT INTO boxes VALUES (1, 0, 1)",
+        )
+        .await;
+        let mut stream = db.stream();
+        stream.script("BEGIN CONCURRENT; UPDATE boxes SET high = 5 WHERE id = 1").await;
+        db.stream().ok("INSERT INTO log VALUES (1)").await;
+        let steps = [&["INSERT OR ROLLBACK INTO sites VALUES (NULL)"], next, &["SELECT count(*) FROM log"]];
+        let requests: Vec<_> = steps.concat().into_iter().map(execute).collect();
+        let last = stream.pipeline(&requests, Access::ReadWrite).await.unwrap().pop().unwrap().into_result();
+        let Ok(StreamResponse::Execute { result }) = last else { panic!("{last:?}") };
+        assert_eq!(result.rows, [[Value::Integer(1)]], "{next:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_stale_write_is_replayed_or_named_a_conflict_whatever_bound_it() {
+    let db = TestDb::new("CREATE TABLE seen (x)").await;
+    for (read, commits) in [
+        ("SELECT tidewell_position() > 0", true),
+        ("SELECT tidewell_position()", false),
+        ("SELECT count(*) FROM seen", false),
+    ] {
+        let mut stream = db.stream();
+        stream.script("BEGIN").await;
+        stream.ok(read).await;
+        db.stream().ok("INSERT INTO seen VALUES (0)").await;
+        if commits {
+            write_and_commit(&mut stream).await.unwrap();
+        }
+        for _ in (0..2).filter(|_| !commits) {
+            assert!(write_and_commit(&mut stream).await.is_err_and(is_conflict), "{read}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_query_that_writes_is_replayed_like_any_write() {
+    let db = TestDb::new(
+        "CREATE VIRTUAL TABLE docs USING fts4 (body); CREATE TABLE other (x);
+        INSERT INTO docs VALUES ('a'); INSERT INTO docs VALUES ('b')",
+    )
+    .await;
+    let mut stream = db.stream();
+    stream.script("BEGIN; SELECT count(*) FROM docs").await;
+    db.stream().ok("INSERT INTO other VALUES (1)").await;
+    assert_eq!(stream.ok("SELECT optimize(docs) FROM docs LIMIT 1").await, "Index optimized");
+    stream.ok("COMMIT").await;
+}
+
+#[tokio::test]
+async fn a_script_is_bound_only_to_its_success() {
+    let db = TestDb::new("CREATE TABLE jobs (tries CHECK (tries < 9)); INSERT INTO jobs VALUES (0)").await;
+    for (added, commits) in [(0, true), (8, false)] {
+        let mut stream = db.stream();
+        stream.script("BEGIN CONCURRENT; SELECT * FROM jobs; UPDATE jobs SET tries = tries + 1").await;
+        db.stream().ok(&format!("INSERT INTO jobs VALUES ({added})")).await;
+        assert_eq!(stream.run(Stmt::new("COMMIT")).await.is_ok(), commits);
+    }
+    assert_eq!(db.stream().ok("SELECT * FROM jobs").await, "1;1;8");
+}

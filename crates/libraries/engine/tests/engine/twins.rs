@@ -1,0 +1,183 @@
+//! Several streams take turns on one pooled connection, and each must answer as its twin does: a plain SQLite connection
+//! of its own, which keeps no statement.
+//!
+//! There are few different statements, so that one stream often finds another's program. They set PRAGMAs, read counters
+//! in triggers and replace views, while the database goes cold, wakes elsewhere and reserves rowids.
+
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rusqlite::Connection;
+use tidewell_core::PageSize;
+use tidewell_engine::{Access, Config, MemoryStorage, Session, Spares};
+use tidewell_hrana::StreamResponse;
+
+use crate::differential::{Answer, plain_answer, run_seeds};
+use crate::host::{Client, TestDb, execute};
+
+const TURNS: usize = 150;
+
+const SCHEMA: &str = "
+    CREATE TABLE p (id INTEGER PRIMARY KEY, name TEXT, v DEFAULT 0 CHECK (v < 50));
+    CREATE INDEX by_name ON p (name);
+    CREATE TABLE c (id INTEGER PRIMARY KEY AUTOINCREMENT, p REFERENCES p ON DELETE CASCADE);
+    CREATE TABLE r (p REFERENCES p ON DELETE RESTRICT);
+    CREATE TABLE d (p REFERENCES p DEFERRABLE INITIALLY DEFERRED);
+    CREATE TABLE log (v);
+    CREATE TABLE tally (k, n);
+    CREATE TRIGGER count AFTER INSERT ON c BEGIN
+        UPDATE tally SET n = n + 1 WHERE k = new.id / 2;
+        INSERT INTO tally SELECT new.id / 2, 1 WHERE changes() = 0;
+    END;
+    CREATE VIRTUAL TABLE words USING fts5 (v);
+    CREATE VIRTUAL TABLE boxes USING rtree (id, low, high);
+    INSERT INTO p (name) VALUES ('ann'), ('Ann'), ('bo')";
+
+/// In a template, `{a|b}` is a choice.
+const TEMPLATES: [&str; 27] = [
+    "SELECT * FROM {p|c|r|d|log|tally|x} ORDER BY 1",
+    "SELECT * FROM rate",
+    "SELECT id FROM p WHERE name LIKE 'ann%' ORDER BY 1",
+    "SELECT changes(), total_changes(), last_insert_rowid()",
+    "SELECT rowid FROM words('w1') UNION ALL SELECT count(*) FROM boxes",
+    "INSERT {|OR ROLLBACK} INTO p (name, v) VALUES ('ANNA', {1|60})",
+    "INSERT INTO {c|r|d} (p) VALUES ({1|99})",
+    "INSERT INTO {c|r} (p) VALUES ({2|99})",
+    "INSERT INTO {log|x} VALUES ({changes|total_changes|last_insert_rowid}())",
+    "INSERT INTO log SELECT id FROM p WHERE changes() = 1 ORDER BY id LIMIT 2",
+    "UPDATE p SET v = (v + changes()) % 40 WHERE id {=|<} 3",
+    "REPLACE INTO p (id, name) VALUES ({1|2}, 'Ann')",
+    "DELETE FROM {p WHERE id = 2|r|d|log}",
+    "INSERT INTO words VALUES ('w{1|2}')",
+    "REPLACE INTO boxes VALUES ({1|2}, 0, 1)",
+    "CREATE VIEW rate AS WITH k (v) AS (VALUES ({19|21})) SELECT * FROM k",
+    "DROP VIEW rate",
+    "{CREATE TABLE x (v)|DROP TABLE IF EXISTS x|ANALYZE|PRAGMA user_version = 1}",
+    "{CREATE TRIGGER note AFTER UPDATE ON p BEGIN INSERT INTO log VALUES (changes()); END|DROP TRIGGER note}",
+    "{|EXPLAIN} PRAGMA {foreign_keys|ignore_check_constraints|recursive_triggers} = {0|1}",
+    "{|EXPLAIN} PRAGMA {foreign_keys|ignore_check_constraints} = {0|1}",
+    "PRAGMA defer_foreign_keys = 1",
+    "PRAGMA {query_only = 0|query_only = 0|query_only = 1|count_changes = 0|count_changes = 1}",
+    "PRAGMA {foreign_keys|defer_foreign_keys|foreign_key_check}",
+    "{SAVEPOINT|RELEASE|ROLLBACK TO} s",
+    "{BEGIN|BEGIN IMMEDIATE}",
+    "{COMMIT|COMMIT|ROLLBACK}",
+];
+/// Only one stream has these, since it then keeps its connection.
+const TEMPORARY: &str = "{CREATE TEMP TABLE x (v)|DROP TABLE temp.x|CREATE TEMP VIEW rate AS SELECT 0 AS v}";
+/// In a transaction SQLite may apply it in part, which a later connection of the same stream can't imitate.
+const BETWEEN_TRANSACTIONS: &str = "PRAGMA case_sensitive_like = {0|1}";
+
+fn fill(template: &str, rng: &mut StdRng) -> String {
+    let parts = template.split(['{', '}']).enumerate();
+    let choose = |(at, part): (usize, &str)| match at % 2 {
+        0 => part.to_owned(),
+        _ => part.split('|').collect::<Vec<_>>().choose(rng).unwrap().to_string(),
+    };
+    parts.map(choose).collect()
+}
+
+struct Pair {
+    stream: Session,
+    twin: Connection,
+}
+
+impl Pair {
+    async fn send(&mut self, statements: &[String], context: &str) {
+        let requests: Vec<_> = statements.iter().map(|sql| execute(sql)).collect();
+        let results = self.stream.pipeline(&requests, Access::ReadWrite).await.unwrap();
+        for (sql, result) in statements.iter().zip(results) {
+            let answer = match result.into_result() {
+                Ok(StreamResponse::Execute { result }) => Ok(result.rows),
+                other => Err(other.unwrap_err().message),
+            };
+            let expected = self.twins_answer(sql);
+            // What a stream says to a COMMIT or ROLLBACK of a transaction that has ended is the protocol's choice.
+            if !expected.as_ref().is_err_and(|message| message.ends_with("no transaction is active")) {
+                assert_eq!(answer, expected, "{context}: {sql} in {statements:?}");
+            }
+        }
+        assert_eq!(self.stream.state().in_transaction(), !self.twin.is_autocommit(), "{context}");
+    }
+
+    fn twins_answer(&self, sql: &str) -> Answer {
+        self.settle_twin();
+        let answer = plain_answer(&self.twin, sql);
+        self.settle_twin();
+        answer
+    }
+
+    /// Plain SQLite may answer from an old schema, and may keep an R-Tree's lock after a rollback. A read mends both.
+    fn settle_twin(&self) {
+        if self.twin.is_autocommit() {
+            let defers: bool =
+                self.twin.query_row("PRAGMA defer_foreign_keys", [], |row| row.get(0)).unwrap();
+            plain_answer(&self.twin, "SELECT 1 FROM main.sqlite_schema LIMIT 0").unwrap();
+            self.twin.pragma_update(None, "defer_foreign_keys", defers).unwrap();
+        }
+    }
+}
+
+async fn run_seed(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let open = || {
+        let twin = Connection::open(&file).unwrap();
+        twin.execute_batch("PRAGMA synchronous = OFF; PRAGMA foreign_keys = ON").unwrap();
+        twin
+    };
+    open().execute_batch(SCHEMA).unwrap();
+    let storage = MemoryStorage::new(PageSize::DEFAULT);
+    storage.load(&std::fs::read(&file).unwrap().into());
+    let spares = Spares::new(Config::new(std::env::temp_dir()).into());
+    let mut db = TestDb::sharing(&spares, None, storage.clone());
+    let mut pairs = [(); 3].map(|()| Pair { stream: db.stream(), twin: open() });
+
+    for turn in 0..TURNS {
+        if rng.random_bool(0.1) {
+            if !pairs.iter().any(|pair| pair.stream.holds_connection()) {
+                db = TestDb::sharing(&spares, None, storage.clone());
+                pairs.iter_mut().for_each(|it| it.stream = db.database.session(it.stream.state().clone()));
+            }
+            if rng.random_bool(0.3) {
+                db.stream().script("BEGIN CONCURRENT; COMMIT").await;
+            }
+            let mut conditions = db.conditions.lock();
+            conditions.latency = Some(Duration::from_millis(100));
+            conditions.arrivals.clear();
+        }
+        let who = rng.random_range(0..pairs.len());
+        let (pair, context) = (&mut pairs[who], format!("seed {seed}, turn {turn}, stream {who}"));
+        if rng.random_bool(0.1) {
+            let template = if who == 0 && seed.is_multiple_of(3) { TEMPORARY } else { BETWEEN_TRANSACTIONS };
+            pair.send(&[fill(template, rng)], &context).await;
+        }
+        if rng.random_bool(0.4) {
+            pair.send(&["BEGIN".to_owned()], &context).await;
+        }
+        for _ in 0..rng.random_range(1..4) {
+            let count = rng.random_range(1..4);
+            let request: Vec<_> = (0..count).map(|_| fill(TEMPLATES.choose(rng).unwrap(), rng)).collect();
+            // Unlike SQLite, a stream refuses the writes that were sent behind a failed BEGIN or a forced rollback.
+            for part in request.split_inclusive(|sql| sql.starts_with("BEGIN") || sql.contains("OR ROLLBACK"))
+            {
+                pair.send(part, &context).await;
+            }
+        }
+        for end in ["COMMIT", "ROLLBACK"] {
+            if !pair.twin.is_autocommit() {
+                pair.send(&[end.to_owned()], &context).await;
+            }
+        }
+    }
+    let tables = ["p", "c", "r", "d", "log", "tally", "words", "boxes"];
+    let contents = |plain: &Connection| tables.map(|it| plain_answer(plain, &format!("SELECT * FROM {it}")));
+    assert_eq!(contents(&db.plain().0), contents(&open()), "seed {seed}");
+}
+
+#[test]
+fn streams_that_share_connections_agree_with_connections_of_their_own() {
+    run_seeds("0..24", run_seed);
+}
