@@ -74,6 +74,11 @@ impl Measure {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProbeStore;
 
+/// Has any node send these bytes back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Echo(pub Vec<u8>);
+
 crate::calls! {
+    0x0009: Echo => Vec<u8>;
     0x0005: ProbeStore => bool;
 }

@@ -216,3 +216,50 @@ impl Network {
 async fn within<T>(limit: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     timeout(limit, work).await?
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewell_core::Incarnation;
+    use tidewell_wire::Ping;
+    use tidewell_wire::row::Process;
+
+    use super::*;
+
+    struct Through(String);
+
+    impl Atlas for Through {
+        fn go_betweens(&self, _: &str) -> Vec<String> {
+            vec![self.0.clone()]
+        }
+
+        fn has_node_at(&self, _: &str) -> bool {
+            true
+        }
+    }
+
+    async fn node(go_between: &str) -> (Network, String) {
+        let process = Process { node: "node".into(), incarnation: Incarnation::random() };
+        let network = Network::new(Identity { process, secret: "secret".into(), plaintext: false });
+        network.route(Router::new().call(|Ping| async { Incarnation(0) }));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        network.steer_by(Through(go_between.into()));
+        network.listen(listener);
+        (network, address)
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_dial_that_the_network_turns_back_takes_a_detour() {
+        let ((_, server), (_, go_between)) = (node("").await, node("").await);
+        let (client, _) = node(&go_between).await;
+        let dial =
+            async |error: io::ErrorKind| client.0.connector.dial(&server, async { Err(error.into()) }).await;
+        let detoured = async {
+            while dial(io::ErrorKind::HostUnreachable).await.is_err() {
+                tokio::task::yield_now().await
+            }
+        };
+        timeout(Duration::from_secs(30), detoured).await.unwrap();
+        assert!(dial(io::ErrorKind::ConnectionRefused).await.is_err());
+    }
+}

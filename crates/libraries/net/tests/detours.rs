@@ -181,3 +181,26 @@ async fn a_go_between_connects_only_to_nodes_that_it_knows() {
     scene.cut.send_replace(vec![Way::ToTarget]);
     assert_eq!(scene.link().call(&Ping).await, Err(CallError::NotSent));
 }
+
+#[tokio::test]
+async fn searches_for_nodes_that_have_stopped_leave_room_for_a_cut() {
+    let scene = Scene::new(true).await;
+    let link = scene.link();
+    link.call(&Ping).await.unwrap();
+    let stopped = futures::future::join_all((0..60).map(|_| listen())).await;
+    let search = async {
+        loop {
+            stopped.iter().for_each(|(_, address)| drop(scene.client.link(&address.to_string())));
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let cut = async {
+        sleep(Duration::from_secs(1)).await;
+        scene.cut.send_replace(vec![Way::ToTarget, Way::Back]);
+        timeout(PATIENCE / 3, link.call(&Ping)).await.expect("the link moves").unwrap();
+    };
+    tokio::select! {
+        _ = search => {}
+        () = cut => {}
+    }
+}

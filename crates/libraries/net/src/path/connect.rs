@@ -5,7 +5,6 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -26,6 +25,8 @@ use crate::{Link, Network};
 
 /// A first connection that takes longer than this has competition.
 const DIRECT_HEAD_START: Duration = Duration::from_millis(200);
+/// How long a go-between has, once the direct way has turned out to be closed.
+const TURNED_BACK_WAIT: Duration = Duration::from_secs(1);
 /// Go-betweens are asked this far apart, since the first nearly always serves.
 const STAGGER: Duration = Duration::from_millis(25);
 const SEARCH_TIME: Duration = Duration::from_secs(10);
@@ -114,13 +115,19 @@ impl Connector {
         Arc::new(Self { handshaker, bearings, origin: Instant::now(), accepted: Mutex::default() })
     }
 
-    /// Opens a link. If `socket` is slow to come or to greet, a go-between may get there first.
+    /// Opens a link. If `socket` is slow to come or to greet, or the network turns it back, a go-between may get there first.
     pub async fn dial(
         self: &Arc<Self>,
         address: &str,
         socket: impl Future<Output = io::Result<TcpStream>>,
     ) -> io::Result<Opened> {
-        let direct = async { self.handshaker.dial(socket.await?).await };
+        let direct = async {
+            let socket = socket.await;
+            if socket.as_ref().is_err_and(is_turned_back) && !self.go_betweens(address).is_empty() {
+                sleep(TURNED_BACK_WAIT).await;
+            }
+            self.handshaker.dial(socket?).await
+        };
         let detour = async {
             sleep(DIRECT_HEAD_START).await;
             Box::pin(self.detour(address)).await
@@ -144,17 +151,20 @@ impl Connector {
         Ok(Connection::new(self.handshaker.dial(TcpStream::connect(address).await?).await?, None))
     }
 
+    fn go_betweens(&self, address: &str) -> Vec<String> {
+        self.bearings.atlas.get().map(|atlas| atlas.go_betweens(address)).unwrap_or_default()
+    }
+
     /// Asks the go-betweens, again and again, until one gets through.
     pub async fn detour(&self, address: &str) -> Connection {
         loop {
-            let (began, asked, Bearings { atlas, budget }) =
-                (Instant::now(), &AtomicU32::new(0), &*self.bearings);
-            let go_betweens = atlas.get().map(|atlas| atlas.go_betweens(address)).unwrap_or_default();
+            let (began, asked, budget) = (Instant::now(), &Mutex::new(Vec::new()), &self.bearings.budget);
+            let go_betweens = self.go_betweens(address);
             let ask = |(turn, go_between): (u32, String)| {
                 Box::pin(async move {
                     sleep(STAGGER * turn).await;
-                    budget.take().await;
-                    asked.fetch_add(1, Relaxed);
+                    let token = budget.take(address).await;
+                    asked.lock().push(token);
                     self.through(go_between, address).await
                 })
             };
@@ -162,7 +172,7 @@ impl Connector {
                 && let Ok(Ok((found, _))) =
                     timeout(SEARCH_TIME, select_ok((0..).zip(go_betweens).map(ask))).await
             {
-                budget.refund(asked.load(Relaxed));
+                asked.lock().iter().for_each(|token| budget.refund(address, *token));
                 return found;
             }
             sleep(SEARCH_GAP_MIN.saturating_sub(began.elapsed())).await;
@@ -205,6 +215,12 @@ impl Connector {
         }
         Ok(None)
     }
+}
+
+/// Whether a router or a firewall gave the error, which then says nothing of the node.
+fn is_turned_back(error: &io::Error) -> bool {
+    use io::ErrorKind::{HostUnreachable, NetworkUnreachable, PermissionDenied};
+    matches!(error.kind(), HostUnreachable | NetworkUnreachable | PermissionDenied)
 }
 
 async fn pass_on(mut reader: Reader, mut writer: Writer, own: Link, to: String) -> io::Result<()> {

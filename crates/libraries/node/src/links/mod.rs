@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tidewell_core::NodeName;
@@ -24,7 +24,7 @@ use tidewell_net::{Link, Network, Router, Traffic};
 use tidewell_store_client::Client;
 use tidewell_wire::Ping;
 use tidewell_wire::fleet::{Fleet, Role, Suspect};
-use tidewell_wire::links::{BadLinks, Condition, Far, ProbeStore};
+use tidewell_wire::links::{BadLinks, Condition, Echo, Far, ProbeStore};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::watch::{Action, Activity, Pong, Testimony, Watch, Way};
@@ -34,6 +34,8 @@ use crate::{Catalog, Node, probe_key};
 /// How many others of a doubted node's role are tried. It is more than the leader needs to blame this node.
 const COMPARED: usize = 8;
 const BACKED_UP_BYTES: usize = 64 << 10;
+/// More than a jumbo frame holds.
+const LARGE_PING_BYTES: usize = 10_000;
 const STORE_PROBE_TIME: Duration = Duration::from_millis(500);
 const WITNESS_TIME: Duration = Duration::from_secs(1);
 
@@ -72,7 +74,7 @@ impl Node {
 
     pub(crate) fn link_routes(self: &Arc<Self>, router: Router) -> Router {
         let node = self.clone();
-        router.call(move |ProbeStore| {
+        router.call(|Echo(bytes)| async { bytes }).call(move |ProbeStore| {
             let node = node.clone();
             async move { node.links.store_answers().await }
         })
@@ -246,10 +248,14 @@ impl Watcher {
             }
             .boxed(),
             Action::Ping(Far::Node(name), way) => {
-                let network = if way == Way::Aside { &self.aside } else { &node.network };
+                let network = if way == Way::Usual { &node.network } else { &self.aside };
                 let link = network.link(&self.fleet.nodes[&name].info.address);
-                let (sent, is_open, reply) = (Instant::now(), link.peer().is_some(), link.call(&Ping));
-                let pong = move |_| Pong::Answered(is_open.then(|| sent.elapsed()));
+                let (sent, is_open) = (Instant::now(), link.peer().is_some());
+                let reply = match way {
+                    Way::Large => link.call(&Echo(vec![0; LARGE_PING_BYTES])).map_ok(drop).left_future(),
+                    Way::Usual | Way::Aside => link.call(&Ping).map_ok(drop).right_future(),
+                };
+                let pong = move |()| Pong::Answered(is_open.then(|| sent.elapsed()));
                 reply
                     .map(move |it| Outcome::Pinged(Far::Node(name), way, it.map_or(Pong::Failed, pong)))
                     .boxed()

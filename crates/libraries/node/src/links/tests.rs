@@ -26,6 +26,8 @@ struct World {
     /// What the node does with each link in each tick.
     load: BTreeMap<Far, Activity>,
     testimony: Testimony,
+    /// A ping that isn't small gets no answer, nor does any behind it.
+    loses_full_packets: bool,
     pings: Vec<(Far, Way, u64)>,
     actions: Vec<Action>,
 }
@@ -51,6 +53,10 @@ impl World {
             self.actions.push(action);
         }
         self.load.iter().for_each(|(far, activity)| self.watch.saw(far, *activity));
+        let is_small = |way: &Way| matches!(way, Way::Usual | Way::Aside);
+        if self.loses_full_packets && !self.pings.iter().all(|(_, way, _)| is_small(way)) {
+            return;
+        }
         self.pings.retain(|(far, way, sent_ms)| {
             let took_ms = self.now_ms - sent_ms;
             let is_answered = took_ms >= self.round_trips_ms.get(far).copied().unwrap_or(0);
@@ -95,6 +101,13 @@ fn a_link_is_cut_only_if_a_witness_reaches_the_other_end() {
         let asked = world.actions.iter().filter(|action| matches!(action, Action::AskWitness(_))).count();
         assert!(asked < 50, "the witness was asked {asked} times in ten minutes");
     }
+}
+
+#[test]
+fn a_link_that_passes_pings_and_loses_the_works_full_packets_is_cut() {
+    let mut world = World { loses_full_packets: true, ..World::using("log") };
+    assert!(world.until("log", Some(Cut)).unwrap() <= 2000);
+    assert_eq!(World::using("log").until("log", Some(Cut)), None);
 }
 
 #[test]

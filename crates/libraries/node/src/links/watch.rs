@@ -5,6 +5,9 @@
 //! if the witness gets an answer, and the silence outlasts that, is the link *cut*. It is *slow* once several pings more
 //! are late than prompt. Those go aside, over a connection of their own, so that neither this node's queues nor its busy threads count.
 //!
+//! A path can pass small packets and lose full ones. So while the node's own work hears nothing over a link, a ping now
+//! and then is a large one, and the pings behind it share the work's fate.
+//!
 //! Time is counted in ticks, so a node that stalls blames nobody. Busy machines make links seem slow or silent for a
 //! moment, so trouble must also last several times as long as any that has lately ended by itself. A link that was bad
 //! is *recovering* for a time that grows with each relapse.
@@ -21,6 +24,7 @@ const USE_LASTS: Duration = Duration::from_secs(2);
 const TIME_EVERY: Duration = Duration::from_millis(90);
 /// A gateway may use hundreds of links. The rest are pinged only when they owe an answer.
 const TIMED_MAX: usize = 16;
+const LARGE_PING_EVERY: Duration = Duration::from_secs(1);
 const WARD_EVERY: Duration = Duration::from_millis(390);
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
 const SLOWNESS_MIN: u32 = 3;
@@ -56,6 +60,8 @@ pub enum Way {
     /// Over the connection that the node's work uses.
     Usual,
     Aside,
+    /// Aside, with more bytes each way than any packet holds.
+    Large,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -106,7 +112,9 @@ struct Path {
     /// Since when it has owed an answer and sent nothing.
     quiet_since: Option<Duration>,
     /// By [`Way`].
-    is_pinging: [bool; 2],
+    is_pinging: [bool; 3],
+    /// Since when the work has sent something and heard nothing, as far as no large ping has followed that up.
+    unheard_since: Option<Duration>,
     pinged_at: Option<Duration>,
     /// Rises by one with each late ping, and falls by two with any other.
     slowness: u32,
@@ -176,6 +184,9 @@ impl Watch {
     pub fn saw(&mut self, far: &Far, activity: Activity) {
         if activity.heard {
             self.heard(far);
+            if let Some(path) = self.paths.get_mut(far) {
+                path.unheard_since = None;
+            }
         }
         if !activity.sent && !activity.awaits_reply {
             return;
@@ -189,6 +200,7 @@ impl Watch {
         (path.needed_until, path.used_until) = (now + USE_LASTS, now + USE_LASTS);
         path.is_timed |= starts_timing;
         path.is_backed_up |= activity.is_backed_up;
+        path.unheard_since.get_or_insert(now);
         path.quiet_since.get_or_insert(now);
     }
 
@@ -348,6 +360,13 @@ impl Path {
     fn ping(&mut self, far: &Far, now: Duration, actions: &mut Vec<Action>) {
         let quiet = self.quiet_since.map_or(Duration::ZERO, |since| now - since);
         let is_owed = quiet >= limits(far).ping_after;
+        if *far != Far::Store
+            && self.unheard_since.take_if(|since| *since + LARGE_PING_EVERY <= now).is_some()
+            && !std::mem::replace(&mut self.is_pinging[Way::Large as usize], true)
+        {
+            self.quiet_since.get_or_insert(now);
+            actions.push(Action::Ping(far.clone(), Way::Large));
+        }
         let (way, every) = match far {
             // Each costs a request, and in an outage every page server would be sending them.
             Far::Store if is_owed => (Way::Usual, (quiet / 8).clamp(TIME_EVERY, STORE_PROBE_GAP_MAX)),
