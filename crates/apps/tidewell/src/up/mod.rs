@@ -20,6 +20,7 @@ mod logs;
 mod plan;
 mod ports;
 mod supervisor;
+mod twin;
 
 use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;
@@ -116,7 +117,14 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
     }
     let mut ports = Ports::load(dir);
     let is_new = ports.count(Role::Catalog) == 0;
-    let manifest = plan::plan(options, dir, &mut ports, Credentials::load(&credentials)?.admin_token)?;
+    let Credentials { secret, admin_token, .. } = Credentials::load(&credentials)?;
+    twin::refuse_if_running(
+        dir,
+        &secret,
+        [Role::Catalog, Role::Log].map(|role| ports.addresses(role)).concat(),
+    )
+    .await?;
+    let manifest = plan::plan(options, dir, &mut ports, admin_token)?;
     ports.save()?;
 
     let mut child_ended = signal(SignalKind::child())?;

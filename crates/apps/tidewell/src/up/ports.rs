@@ -36,7 +36,13 @@ impl Ports {
 
     /// The most nodes of this role that an earlier run had.
     pub fn count(&self, role: Role) -> u16 {
-        (1..).take_while(|n| self.remembered.contains_key(&format!("{}-{n}", role.as_str()))).count() as u16
+        self.addresses(role).len() as u16
+    }
+
+    /// Where the nodes of this role last listened.
+    pub fn addresses(&self, role: Role) -> Vec<SocketAddr> {
+        let ports = (1..).map_while(|n| self.remembered.get(&format!("{}-{n}", role.as_str())));
+        ports.map(|port| (Ipv4Addr::LOCALHOST, *port).into()).collect()
     }
 
     pub fn exactly(&mut self, port: u16) -> Result<SocketAddr> {

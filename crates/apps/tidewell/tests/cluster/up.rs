@@ -5,9 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
-use tidewell_testkit::{Cluster, eventually};
+use tidewell_testkit::{Cluster, PATIENCE, eventually};
+use tokio::process::Command;
 
-use crate::{TIDEWELL, fails, start};
+use crate::{TIDEWELL, fails, start, succeeds};
 
 #[tokio::test]
 async fn secrets_stay_in_files_that_only_their_owner_reads() {
@@ -144,4 +145,17 @@ async fn a_folder_comes_back_whole_without_the_flags_that_made_it() {
     for name in &names {
         assert_eq!(cluster.api().database(name).value("SELECT n FROM t").await, 7);
     }
+}
+
+#[tokio::test]
+async fn a_copy_of_the_folder_is_refused_beside_its_running_cluster() {
+    let mut cluster = start(&[]).await;
+    cluster.api().create("shop").await.run("CREATE TABLE t (n)").await;
+    cluster.stop().await;
+    let copy = tempfile::tempdir().unwrap();
+    succeeds(Command::new("cp").arg("-a").arg(cluster.dir().join(".")).arg(copy.path())).await;
+    cluster.start_again().await;
+    let mut beside = cluster.command(&["up", "--port", "0", "--dir", copy.path().to_str().unwrap()]);
+    tokio::time::timeout(PATIENCE, fails(&mut beside, "from another copy of its folder")).await.unwrap();
+    cluster.api().database("shop").run("INSERT INTO t VALUES (1)").await;
 }

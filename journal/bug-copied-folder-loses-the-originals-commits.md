@@ -1,0 +1,17 @@
+# Starting a copy of a local cluster's folder lost the original's commits
+
+Found by an independent test of the operator's tools.
+
+**How it showed.** `tidewell up` ran on a `cp -a` of the folder while the original was serving. The copy soon ended, but the original then lacked up to 37 of 350 acknowledged commits, sometimes with no report.
+
+**Cause.** The copy's catalog members remember the original's addresses, and have its secret, names and disk ids. Each side took the other's nodes for its own that had moved or restarted, before any check of the store.
+
+**Fix.** Before it starts any node, `up` dials the folder's remembered catalog and log ports, and refuses if a node there proves the cluster's secret.
+
+**Cost.** A start waits 3 s if another program has one of those ports and doesn't answer.
+
+**Test.** `up::a_copy_of_the_folder_is_refused_beside_its_running_cluster`.
+
+Giving each folder its own key for links would have let both run. But two copies on one real bucket would then delete each other's objects, and a rebuild could no longer hear the live catalog.
+
+Copies of disks that are started by hand with `tidewell node` can still do this, as [deploy.md](../docs/deploy.md#the-clusters-identity) says.
