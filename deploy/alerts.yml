@@ -14,7 +14,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damaged frames. Unless it has just lost power, replace its disk."
       - alert: TidewellCommitsMayBeLost
-        expr: tidewell_doubtful_take_overs_total > 0
+        expr: tidewell_compute_doubtful_take_overs_total > 0
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} took over a database whose last commits two bad disks may have lost. Its log names it."

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{ClusterId, DiskId, Incarnation, NodeName};
 
 use crate::catalog::Answer;
+use crate::compute::{ComputeError, Target};
 use crate::links::{BadLinks, Measure};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -78,12 +79,17 @@ pub struct NodeState {
 impl NodeState {
     /// Whether new work may be placed on it.
     pub fn takes_work(&self) -> bool {
-        self.alive && !self.draining && !self.retired_disks.contains(&self.info.disk)
+        self.alive && !self.draining && !self.is_retired()
+    }
+
+    /// Whether its present disk has been declared lost.
+    pub fn is_retired(&self) -> bool {
+        self.retired_disks.contains(&self.info.disk)
     }
 
     /// It has been retired, and its process has ended. Only its retired disks still matter.
     pub fn is_removed(&self) -> bool {
-        !self.alive && self.retired_disks.contains(&self.info.disk)
+        !self.alive && self.is_retired()
     }
 }
 
@@ -172,6 +178,9 @@ pub struct NodeReport {
     pub changed: u64,
 }
 
+/// How long a gateway goes by its route to a compute whose databases may be leaving, before it asks the catalog again.
+pub const UNSETTLED_ROUTE_LASTS: Duration = Duration::from_millis(250);
+
 /// In a small fleet.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -229,7 +238,12 @@ pub struct Unstall {
     pub is_relayed: bool,
 }
 
+/// Has a drained compute suspend a database, in a way that fails no request. It is refused while a long one is in progress.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandOn(pub Target);
+
 crate::calls! {
+    0x04d0: HandOn => Result<(), ComputeError>;
     0x01ce: Unstall => Option<String>;
     0x018c: Greet => Option<ClusterId>;
     0x018d: FindProbe => Answer<bool>;

@@ -53,9 +53,10 @@ impl LogClient {
         let (machines, down, went_down) = Default::default();
         let cells = (0..PARTS).map(|_| Part::default()).collect();
         let (timers, proposals) = (Timers::new(), Batcher::new(COMMANDS_A_CALL_MAX));
-        let doubts = node
-            .metrics
-            .counter("doubtful_take_overs", "Take-overs that may have lost a commit to two bad disks");
+        let doubts = node.metrics.counter(
+            "compute_doubtful_take_overs",
+            "Take-overs that may have lost a commit to two bad disks",
+        );
         let shared = Arc::new(Shared { node, cells, machines, timers, doubts, proposals, down, went_down });
         shared.node.network.executor().spawn_patient(shared.clone().send_proposals());
         tokio::spawn(shared.clone().tick());

@@ -1,6 +1,7 @@
 //! The requests in progress on one database: what admits them, what keeps it awake, and what it is billed for.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tidewell_wire::compute::ComputeError;
@@ -19,6 +20,9 @@ const BUFFERED_BYTES_SMALL: usize = 1 << 20;
 
 pub struct Activity {
     requests: u32,
+    /// Each request holds the one that was here when it entered.
+    cohort: Arc<()>,
+    earlier_cohort: Weak<()>,
     /// When `requests` last left or reached zero.
     since: Instant,
     buffered_bytes: usize,
@@ -28,11 +32,18 @@ pub struct Activity {
 
 impl Activity {
     pub fn new() -> Self {
-        Self { requests: 0, since: Instant::now(), buffered_bytes: 0, usage: Usage::default() }
+        Self {
+            requests: 0,
+            cohort: Arc::default(),
+            earlier_cohort: Weak::new(),
+            since: Instant::now(),
+            buffered_bytes: 0,
+            usage: Usage::default(),
+        }
     }
 
     /// A request that `continues` a held stream passes every limit, since it may be the one that frees the rest.
-    pub fn enter(&mut self, claim: &Claim, continues: bool) -> Result<(), ComputeError> {
+    pub fn enter(&mut self, claim: &Claim, continues: bool) -> Result<Arc<()>, ComputeError> {
         claim.ownership.admit(continues)?;
         let context = &claim.context;
         if !continues {
@@ -57,7 +68,15 @@ impl Activity {
         if std::mem::replace(&mut self.usage.wakes, 1) == 0 {
             claim.ownership.note(Event::Requested);
         }
-        Ok(())
+        Ok(self.cohort.clone())
+    }
+
+    /// Gives what lasts until the requests in progress have left. While it lasts, further calls give the same.
+    pub fn present_requests(&mut self) -> Weak<()> {
+        if self.earlier_cohort.strong_count() == 0 {
+            self.earlier_cohort = Arc::downgrade(&std::mem::take(&mut self.cohort));
+        }
+        self.earlier_cohort.clone()
     }
 
     pub fn leave(&mut self) {

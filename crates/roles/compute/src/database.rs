@@ -111,14 +111,15 @@ impl Database {
     /// Admits a request, which keeps the database awake. `stream` is the held one that it continues, if any.
     pub fn enter(self: &Arc<Self>, stream: Option<u64>, is_confirmed: bool) -> Result<Visit, ComputeError> {
         let continues = stream.is_some_and(|stream| self.streams.holds(stream));
-        self.activity.lock().enter(self.claim(), continues)?;
-        Ok(Visit { database: self.clone(), buffered_bytes: 0, is_confirmed })
+        let _cohort = self.activity.lock().enter(self.claim(), continues)?;
+        Ok(Visit { database: self.clone(), _cohort, buffered_bytes: 0, is_confirmed })
     }
 }
 
 /// One request's stay in a database.
 pub struct Visit {
     database: Arc<Database>,
+    _cohort: Arc<()>,
     buffered_bytes: usize,
     /// The catalog made this compute the writer after the request arrived, which is as good as the log nodes' word.
     pub is_confirmed: bool,

@@ -4,8 +4,8 @@
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -18,6 +18,7 @@ use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::fleet::Vitals;
 use tidewell_wire::row::{Row, Usage};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
 use crate::database::{Database, Visit};
@@ -58,12 +59,26 @@ pub struct Host {
     waking: AtomicUsize,
     /// A running estimate of the p99 of wakes.
     slow_wake_us: AtomicUsize,
+    is_leaving: AtomicBool,
+    ending: CancellationToken,
 }
 
 impl Host {
     pub fn new(context: Arc<Context>) -> Arc<Self> {
-        let (abandoned, memory, slow, slots, listed, waking, slow_wake_us) = Default::default();
-        Arc::new(Self { context, abandoned, memory, slow, slots, listed, waking, slow_wake_us })
+        let (abandoned, memory, slow, slots, listed, waking, slow_wake_us, is_leaving, ending) =
+            Default::default();
+        Arc::new(Self {
+            context,
+            abandoned,
+            memory,
+            slow,
+            slots,
+            listed,
+            waking,
+            slow_wake_us,
+            is_leaving,
+            ending,
+        })
     }
 
     /// Admits a request to a database, which it wakes or takes over if the target has a placement.
@@ -74,12 +89,29 @@ impl Host {
     ) -> Result<Visit, ComputeError> {
         let (database, is_confirmed) = self.reach(target).await?;
         database.check_name(target)?;
-        match database.enter(stream, is_confirmed) {
-            Err(ComputeError::NotHere) => {
-                Box::pin(until_gone(&database)).await.and(Err(ComputeError::NotHere))
+        loop {
+            match database.enter(stream, is_confirmed) {
+                Err(ComputeError::NotHere) => Box::pin(self.unless_ending(until_reopened(&database))).await?,
+                entered => return entered,
             }
-            entered => entered,
         }
+    }
+
+    /// From now on no database starts here.
+    pub fn stop_waking(&self) {
+        self.is_leaving.store(true, Relaxed);
+    }
+
+    /// Sends away the requests that wait to enter a database, since the process is about to end.
+    pub fn release_waiters(&self) {
+        self.ending.cancel();
+    }
+
+    async fn unless_ending<T>(
+        &self,
+        wait: impl Future<Output = Result<T, ComputeError>>,
+    ) -> Result<T, ComputeError> {
+        self.ending.run_until_cancelled(wait).await.unwrap_or(Err(ComputeError::NotHere))
     }
 
     /// Whether a request for `target` could wake its database, or wait for that.
@@ -113,7 +145,7 @@ impl Host {
         match (slot, target.placement.as_deref()) {
             (Some(Slot::Awake(database)), None) => Ok((database, false)),
             (None, None) => Err(ComputeError::NotHere),
-            (_, placement) => Box::pin(self.bring(key, placement)).await,
+            (_, placement) => Box::pin(self.unless_ending(self.bring(key, placement))).await,
         }
     }
 
@@ -168,6 +200,9 @@ impl Host {
             }
             Entry::Vacant(vacant) => vacant,
         };
+        if self.is_leaving.load(Relaxed) {
+            return Err(ComputeError::NotHere);
+        }
         // A take-over is never refused: the database can't even go idle without one.
         let is_take_over = !key.replica && placement.row.open_segment().is_some();
         if !is_take_over && listed >= self.context.options.databases_max {
@@ -371,6 +406,14 @@ impl Slot {
             }
         }
     }
+}
+
+/// Waits for a database that has turned a request away. If that is leaving, it fails once the request can go elsewhere.
+async fn until_reopened(database: &Database) -> Result<(), ComputeError> {
+    if database.ownership().is_open_after_pause().await {
+        return Ok(());
+    }
+    until_gone(database).await.and(Err(ComputeError::NotHere))
 }
 
 /// Gives whether the database was suspended, rather than taken away.

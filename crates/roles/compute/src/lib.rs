@@ -9,6 +9,7 @@ mod batches;
 mod claim;
 mod context;
 mod database;
+mod departure;
 mod failure;
 mod hog;
 mod host;
@@ -40,10 +41,9 @@ use tidewell_wire::catalog::{Command, RowsChanged};
 use tidewell_wire::compute::{
     Abandon, ComputeError, Halt, Inspect, PingWakes, Recover, Restore, Survey, Suspend, Vouch,
 };
-use tidewell_wire::fleet::{NodeState, Role};
+use tidewell_wire::fleet::{HandOn, Role};
 use tidewell_wire::page::Evict;
 use tidewell_wire::team::QuotaSet;
-use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::host::Host;
@@ -65,7 +65,6 @@ impl Key {
 
 /// Long enough for an election. The compute's restart waits for it.
 const REPORT_TIME_MAX: Duration = Duration::from_secs(5);
-const LEAVE_STEP: Duration = Duration::from_millis(250);
 
 /// Runs a compute until `terminated`, and then until it has handed its databases on.
 pub async fn run(
@@ -89,32 +88,8 @@ pub async fn run(
     node.report(move || reporter.vitals());
     tokio::spawn(async move { context.cache.run_clock().await });
     terminated.await;
-    leave(&host).await;
+    departure::leave(&host).await;
     Ok(())
-}
-
-/// Drains this compute, so that a planned restart leaves no commit's outcome unknown. It gives up as soon as that
-/// makes no progress, as when the whole cluster is stopping: ending at any moment is safe.
-async fn leave(host: &Host) {
-    let node = &host.context.node;
-    let others = |other: &NodeState| {
-        other.info.role == Role::Compute && other.info.name != node.info.name && other.takes_work()
-    };
-    let drain =
-        Command::Drain { node: node.info.name.clone(), seen: node.fleet().version.changes, draining: true };
-    if !node.fleet().nodes.values().any(others) || node.catalog.call_within(LEAVE_STEP, &drain).await.is_err()
-    {
-        return;
-    }
-    let (mut fewest, mut progressed) = (usize::MAX, Instant::now());
-    while fewest > 0 && progressed.elapsed() < 4 * LEAVE_STEP {
-        let left = host.suspend_all();
-        if left < fewest {
-            (fewest, progressed) = (left, Instant::now());
-        }
-        // After the last round too, so that the answers that it released are written out.
-        sleep(LEAVE_STEP / 5).await;
-    }
 }
 
 fn routes(host: &Arc<Host>) -> Router {
@@ -136,6 +111,7 @@ fn routes(host: &Arc<Host>) -> Router {
         .call(on(host, |host, Inspect(target)| requests::inspect(host, target)))
         .call(on(host, |host, Vouch(database)| requests::vouch(host, database)))
         .call(on(host, |host, Suspend(target)| async move { host.suspend(target).await }))
+        .call(on(host, |host, HandOn(target)| departure::hand_on(host, target)))
         .call(on(host, |host, Halt(target)| async move {
             host.awake(target.database).for_each(|database| database.engine.expect_halt());
             host.suspend(target).await

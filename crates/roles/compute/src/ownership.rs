@@ -7,7 +7,7 @@
 //!  Failed      Lost ─────────────────────────────┘     (Closing can be lost too)
 //! ```
 //!
-//! It never goes back. A database that returns has another ownership.
+//! An open one can be `Paused` and resumed. Otherwise it never goes back: a database that returns has another ownership.
 
 use parking_lot::Mutex;
 use tidewell_wire::compute::ComputeError;
@@ -24,6 +24,8 @@ pub enum Phase {
     Open {
         is_wanted: bool,
     },
+    /// New requests wait, and those that continue a transaction go on. It will close if that leaves it idle.
+    Paused,
     /// It has been asked to suspend, and admits only requests that continue a transaction.
     Closing,
     /// It serves nothing more, and is taking itself out of the row.
@@ -40,6 +42,8 @@ pub enum Event {
     Started,
     StartFailed(ComputeError),
     Requested,
+    PauseAsked,
+    Resumed,
     SuspendAsked,
     /// It has been idle for long enough, or its last requests have had their time.
     Drained,
@@ -60,10 +64,13 @@ impl Phase {
             (Self::Starting { .. }, Event::Started) => Self::Lost,
             (Self::Starting { .. }, Event::StartFailed(failure)) => Self::Failed(failure),
             (Self::Open { is_wanted: false }, Event::Requested) => Self::Open { is_wanted: true },
-            (Self::Open { .. }, Event::SuspendAsked) => Self::Closing,
-            (Self::Open { .. } | Self::Closing, Event::Drained) => Self::Leaving,
-            (Self::Open { .. } | Self::Closing, Event::Superseded) => Self::Lost,
+            (Self::Open { .. }, Event::PauseAsked) => Self::Paused,
+            (Self::Paused, Event::Resumed) => Self::Open { is_wanted: true },
+            (Self::Open { .. } | Self::Paused, Event::SuspendAsked) => Self::Closing,
+            (Self::Open { .. } | Self::Paused | Self::Closing, Event::Drained) => Self::Leaving,
+            (Self::Open { .. } | Self::Paused | Self::Closing, Event::Superseded) => Self::Lost,
             (Self::Leaving | Self::Lost, Event::Unlisted { was_suspended }) => Self::Gone { was_suspended },
+            (_, Event::PauseAsked | Event::Resumed) => return None,
             (_, Event::Requested | Event::SuspendAsked | Event::Drained | Event::Superseded) => return None,
             (phase, event) => panic!("{event:?} can't happen to a database that is {phase:?}"),
         })
@@ -71,12 +78,15 @@ impl Phase {
 
     /// Whether it has stopped for good: no request may enter it, and no record leave.
     pub fn has_ended(&self) -> bool {
-        !matches!(self, Self::Starting { is_superseded: false } | Self::Open { .. } | Self::Closing)
+        !matches!(
+            self,
+            Self::Starting { is_superseded: false } | Self::Open { .. } | Self::Paused | Self::Closing
+        )
     }
 
     /// A request that `continues` a held stream may be the one that lets it close.
     fn admits(&self, continues: bool) -> bool {
-        matches!((self, continues), (Self::Open { .. }, _) | (Self::Closing, true))
+        matches!((self, continues), (Self::Open { .. }, _) | (Self::Paused | Self::Closing, true))
     }
 }
 
@@ -126,6 +136,11 @@ impl Ownership {
             _ => Some(Ok(())),
         };
         self.until(outcome).await
+    }
+
+    /// Waits out a pause, and gives whether it is open.
+    pub async fn is_open_after_pause(&self) -> bool {
+        self.until(|phase| (*phase != Phase::Paused).then_some(matches!(phase, Phase::Open { .. }))).await
     }
 
     pub async fn closing(&self) {

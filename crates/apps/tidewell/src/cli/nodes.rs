@@ -30,8 +30,8 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             let columns =
                 ["name", "role", "address", "machine", "healthy", "databases", "cpu_cores", "version"];
             let list = client.get(&["nodes"]).await?;
-            let troubles: Vec<_> =
-                list["nodes"].as_array().into_iter().flatten().filter_map(trouble).collect();
+            let nodes = list["nodes"].as_array().into_iter().flatten();
+            let troubles: Vec<_> = nodes.flat_map(|node| [idleness(node), trouble(node)]).flatten().collect();
             return Ok(Report::list(list, "nodes", &columns).with_notes(&troubles));
         }
         Command::Drain { name } => {
@@ -49,6 +49,17 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         client.call(method, &["nodes", &name, action], json!({})).await?,
         format!("{name} {outcome}"),
     ))
+}
+
+/// Why a node takes no work, if an operator is the cause.
+fn idleness(node: &Value) -> Option<String> {
+    let reason = match ["retired", "alive", "draining"].map(|field| node[field] == true) {
+        [true, true, _] => "is retired, and takes no work until it starts on an empty folder",
+        [true, false, _] => "is retired, and its copies have yet to be made again",
+        [false, _, true] => "is draining",
+        [false, _, false] => return None,
+    };
+    Some(format!("{} {reason}", node["name"].as_str()?))
 }
 
 /// Such as `page-1 is replaced: the link to the store is cut`.

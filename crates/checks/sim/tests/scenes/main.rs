@@ -8,6 +8,8 @@ mod heads;
 mod lagging_survivor;
 mod links;
 mod long_waits;
+mod orderly_stops;
+mod slow_logs;
 mod snapshots;
 mod stalled_storage;
 mod zombies;

@@ -9,7 +9,7 @@ use tidewell_catalog_state::{Entry, Op, read};
 use tidewell_core::{DatabaseId, NodeName};
 use tidewell_wire::catalog::{Answer, Applied, Command};
 use tidewell_wire::compute::{Recover, Suspend, Target};
-use tidewell_wire::fleet::{Role, roll_over_spread};
+use tidewell_wire::fleet::{HandOn, Role, roll_over_spread};
 use tidewell_wire::log::CopySegment;
 use tidewell_wire::page::Flush;
 use tidewell_wire::row::{Process, Row, Usage};
@@ -161,7 +161,14 @@ impl Leader {
             if self.is(process, Standing::Leaving) || entry.is_trashed() && !self.is(process, Standing::Gone)
             {
                 let target = Target::awake(row.id, replica);
-                self.call(&process.node, CALL_TIME, Suspend(target)).await??;
+                // An operator's drain can wait for long requests. Bad links and deletions can't.
+                let is_drained =
+                    self.desk.lock().fleet.peer(&process.node).is_some_and(|peer| peer.state.draining);
+                if is_drained && !entry.is_trashed() {
+                    self.call(&process.node, CALL_TIME, HandOn(target)).await??;
+                } else {
+                    self.call(&process.node, CALL_TIME, Suspend(target)).await??;
+                }
             }
         }
         Ok(())

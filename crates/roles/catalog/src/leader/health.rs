@@ -184,8 +184,11 @@ impl Leader {
             let NodeInfo { name, incarnation, role, .. } = &peer.state.info;
             let seated =
                 *role != Role::Catalog || members::voter_id(&self.member.raft, name.as_str()).is_some();
-            let present =
-                peer.judged && peer.state.alive && seated && answering.get(name) == Some(incarnation);
+            let present = peer.judged
+                && peer.state.alive
+                && seated
+                && !peer.state.is_retired()
+                && answering.get(name) == Some(incarnation);
             let is_hampered = peer.measure > Some(Measure::PassedOver);
             let is_unrepaired = unrepaired.contains(name) || *role == Role::Log && !peer.judged;
             NodeReport {

@@ -25,7 +25,7 @@ pub struct Node {
     address: String,
     machine: String,
     zone: Option<String>,
-    /// It answers, has caught up, and hasn't had its work moved for bad links. A log node also holds and syncs its
+    /// It answers, has caught up, isn't retired, and hasn't had its work moved for bad links. A log node also holds and syncs its
     /// records, and nothing that it lost is still short of copies.
     healthy: bool,
     alive: bool,
@@ -126,6 +126,12 @@ pub async fn drain(State(gateway): Shared, _: Admin, Path(name): Path<String>) -
 #[utoipa::path(delete, path = "/api/v1/nodes/{name}/drain", params(("name" = String, Path)),
     responses((status = 200, body = Node)))]
 pub async fn undrain(State(gateway): Shared, _: Admin, Path(name): Path<String>) -> Result<Json<Node>> {
+    if gateway.report(&name).await?.state.is_retired() {
+        return Err(Failure::conflict(
+            "CONFLICT",
+            format_args!("{name}'s disk is retired, so it takes no work until it starts on an empty folder"),
+        ));
+    }
     gateway.command_node(&name, |node, seen| Command::Drain { node: node.name, seen, draining: false }).await
 }
 

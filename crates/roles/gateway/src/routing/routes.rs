@@ -16,6 +16,7 @@ use tidewell_core::NodeName;
 use tidewell_node::Node;
 use tidewell_wire::catalog::{self, Answer, CatalogError, Placement};
 use tidewell_wire::compute::Target;
+use tidewell_wire::fleet::UNSETTLED_ROUTE_LASTS;
 use tidewell_wire::names::Resolve;
 use tidewell_wire::row::Row;
 use tokio::sync::OnceCell;
@@ -34,8 +35,6 @@ const PRIMARIES_CACHED_MAX: usize = 100_000;
 const REPLICAS_CACHED_MAX: usize = 20_000;
 /// A replica with this many requests in hand is busy, and the next one is tried.
 const BUSY_REQUESTS: u32 = 8;
-/// A compute with a slow link is likely being drained, and the catalog says so sooner than it can.
-const SLOW_ROUTE_LASTS: Duration = Duration::from_millis(250);
 const SPREAD_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -102,8 +101,13 @@ impl Routes {
     /// A route that refuses the grant may be an earlier database's, so only the catalog's word refuses a request.
     pub fn cached(&self, to: Destination) -> Option<Arc<Route>> {
         let route = self.cache(to.replica).get(to.name).filter(|route| route.admits(to))?;
-        let is_slow = self.node.view().has_slow_link_to(&route.computes[0].0);
-        (!is_slow || route.found.elapsed() < SLOW_ROUTE_LASTS).then_some(route)
+        // A drained compute may end at any moment, and one with a slow link is likely being drained.
+        let view = self.node.view();
+        let is_unsettled = |(compute, _): &(NodeName, _)| {
+            view.has_slow_link_to(compute) || view.fleet.nodes.get(compute).is_some_and(|node| node.draining)
+        };
+        (!route.computes.iter().any(is_unsettled) || route.found.elapsed() < UNSETTLED_ROUTE_LASTS)
+            .then_some(route)
     }
 
     pub fn remember(&self, to: Destination, route: Arc<Route>) {

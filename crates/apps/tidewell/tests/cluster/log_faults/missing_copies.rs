@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use tidewell_testkit::{Cluster, eventually};
 
 use crate::log_disks::{holds_rows, insert, restart_after, spoil, unuploaded, wait_for_three_copies};
-use crate::start;
+use crate::{fails, start, succeeds};
 
 async fn count(cluster: &Cluster, node: &str, metric: &str) -> f64 {
     cluster.metric(node, metric).await.unwrap_or(0.0)
@@ -76,4 +76,22 @@ async fn a_retired_node_is_listed_until_its_copies_are_made_again() {
     api.call("DELETE", &format!("nodes/{spare}/drain"), Value::Null).await.unwrap();
     eventually("it is left out", async || listed().await.is_none()).await;
     api.wait_until_healthy().await;
+}
+
+#[tokio::test]
+async fn a_retired_node_that_returns_is_not_healthy_until_its_folder_is_emptied() {
+    let mut cluster = start(&[]).await;
+    let api = cluster.api();
+    cluster.kill("log-1").await;
+    api.post("nodes/log-1/retire", Value::Null).await;
+    cluster.restart("log-1").await;
+    let is_explained =
+        async || succeeds(&mut cluster.command(&["nodes", "list"])).await.contains("empty folder");
+    eventually("the list says why it takes no work", is_explained).await;
+    assert!(!api.healthy(Some("log-1")).await);
+    fails(&mut cluster.command(&["nodes", "undrain", "log-1"]), "retired").await;
+
+    cluster.wipe("log-1").await;
+    cluster.restart("log-1").await;
+    eventually("it is healthy", async || api.healthy(Some("log-1")).await).await;
 }

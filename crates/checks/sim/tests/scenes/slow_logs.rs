@@ -1,0 +1,182 @@
+//! Log nodes whose disks or links are slow, stalled or full. Slowness may cost time, and never stops a database.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tidewell_faults::lab::{Lab, NodeId, Options};
+use tidewell_faults::sleep_ms;
+use tidewell_sim::{defaults, start_lab};
+use tidewell_testkit::{Database, eventually};
+use tokio::time::{Instant, timeout};
+
+use crate::{api, play_with};
+
+const AWAKE: &str = "compute=--idle-timeout-ms=600000";
+const LARGE: &str = "INSERT INTO t VALUES (randomblob(3000000))";
+const SMALL: &str = "INSERT INTO t VALUES (0)";
+
+async fn create(lab: &Lab, name: &str) -> Database {
+    let database = api(lab, 0).create(name).await;
+    database.run("CREATE TABLE t (x)").await;
+    database
+}
+
+async fn members(lab: &Lab, name: &str) -> Vec<NodeId> {
+    let names = api(lab, 0).show(name).await["log_nodes"].clone();
+    names.as_array().unwrap().iter().map(|name: &Value| lab.named(name.as_str().unwrap()).unwrap()).collect()
+}
+
+async fn stop_uploads(lab: &Lab) {
+    lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "db/"})).await;
+}
+
+#[test]
+fn commits_go_on_while_every_sync_takes_seconds() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        lab.role("log").into_iter().for_each(|node| lab.slow_disk(node, Duration::from_secs(3)));
+        shop.run(SMALL).await;
+        // By now the writer has learnt how long to wait.
+        let started = Instant::now();
+        for _ in 0..10 {
+            shop.run(SMALL).await;
+        }
+        assert!(started.elapsed() < Duration::from_secs(60), "{:?}", started.elapsed());
+    });
+}
+
+#[test]
+fn a_large_record_crosses_a_slow_link_once() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        lab.network.slow_links(&lab.role("compute"), &lab.role("log"), 0, Some(4_000_000));
+        let started = Instant::now();
+        shop.run(LARGE).await;
+        // It would wait behind a second copy, which takes another 750 ms.
+        shop.run(SMALL).await;
+        assert!(started.elapsed() < Duration::from_millis(1400), "{:?}", started.elapsed());
+    });
+}
+
+#[test]
+fn a_take_over_fetches_and_commits_a_record_that_takes_seconds_to_send() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        let (computes, logs, members) = (lab.role("compute"), lab.role("log"), members(lab, "shop").await);
+        let others: Vec<_> = logs.iter().copied().filter(|node| *node != members[0]).collect();
+        // The record reaches one node, so the take-over has to write it again.
+        lab.network.slow_links(&computes, &others, 0, Some(100_000));
+        timeout(Duration::from_millis(300), shop.script(LARGE)).await.unwrap_err();
+        computes.iter().for_each(|node| lab.kill(*node));
+        computes.iter().for_each(|node| lab.network.reset(*node));
+        lab.network.heal();
+        others[..2].iter().for_each(|node| lab.kill(*node));
+        lab.network.slow_links(&computes, &logs, 0, Some(1_500_000));
+        lab.network.slow_links(&logs, &computes, 0, Some(1_500_000));
+        for node in [others, computes].concat() {
+            lab.start_node(node).await;
+        }
+        eventually("it serves", async || shop.execute("SELECT 1", &[]).await.is_ok()).await;
+        assert_eq!(shop.value("SELECT count(*) FROM t").await, 1);
+    });
+}
+
+#[test]
+fn a_repair_waits_for_a_record_that_is_still_arriving() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        stop_uploads(lab).await;
+        shop.run(LARGE).await;
+        lab.network.slow_links(&lab.role("log"), &lab.role("log"), 0, Some(500_000));
+        let lost = members(lab, "shop").await[0];
+        lab.wipe(lost);
+        lab.start_node(lost).await;
+        sleep_ms(2000).await;
+        api(lab, 0).wait_until_healthy().await;
+    });
+}
+
+#[test]
+fn a_writer_leaves_two_members_whose_disks_something_else_has_filled() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        members(lab, "shop").await[..2].iter().for_each(|node| lab.fill_disk(*node));
+        sleep_ms(1000).await;
+        for _ in 0..3 {
+            shop.run("INSERT INTO t VALUES (randomblob(400000))").await;
+        }
+    });
+}
+
+#[test]
+fn a_writer_leaves_two_stalled_disks_though_their_nodes_confirm_its_reads() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        members(lab, "shop").await[..2].iter().for_each(|node| lab.stall_disk(*node));
+        let reads = async {
+            loop {
+                timeout(Duration::from_millis(200), shop.execute("SELECT count(*) FROM t", &[])).await.ok();
+                sleep_ms(20).await;
+            }
+        };
+        tokio::select! {
+            _ = shop.run(SMALL) => {}
+            _ = reads => {}
+        }
+    });
+}
+
+#[test]
+fn one_stalled_disk_with_a_long_queue_holds_up_no_commit_and_is_not_healthy() {
+    tidewell_sim::scene(0..2, async |dir| {
+        let options = Options {
+            power_loss: true,
+            log_disk_limit_mb: 256,
+            node_option: vec![AWAKE.into()],
+            ..defaults()
+        };
+        let lab = &start_lab(dir, &options, false).await.unwrap();
+        let (shop, mut busy) = (create(lab, "shop").await, Vec::new());
+        let stalled = members(lab, "shop").await[0];
+        for name in (0..20).map(|number| format!("busy-{number}")) {
+            let database = create(lab, &name).await;
+            busy.extend(members(lab, &name).await.contains(&stalled).then_some(database));
+        }
+        lab.stall_disk(stalled);
+        assert!(busy.len() >= 6, "their records must make a queue of 16 MiB");
+        join_all(busy.iter().map(|database| database.run(LARGE))).await;
+        sleep_ms(1000).await;
+        let mut databases = vec![shop];
+        for number in 0..8 {
+            databases.push(api(lab, 0).create(&format!("new-{number}")).await);
+        }
+        for database in databases {
+            database.run("CREATE TABLE wide AS SELECT randomblob(100000)").await;
+        }
+        sleep_ms(7000).await;
+        assert!(!api(lab, 0).healthy(Some(&lab.nodes[stalled].name)).await);
+    });
+}
+
+#[test]
+fn a_segment_returns_to_a_zone_whose_only_disk_had_stalled() {
+    const ZONES: &[&str] = &[AWAKE, "log-1=--zone=a", "log-2=--zone=a", "log-3=--zone=b", "log-4=--zone=c"];
+    play_with(ZONES, async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        let stalled = lab.named("log-4").unwrap();
+        let is_member_after_a_commit = async || {
+            shop.run(SMALL).await;
+            sleep_ms(200).await;
+            members(lab, "shop").await.contains(&stalled)
+        };
+        eventually("it is in three zones", is_member_after_a_commit).await;
+        lab.stall_disk(stalled);
+        eventually("it has left the zone", async || !is_member_after_a_commit().await).await;
+        sleep_ms(30_000).await;
+        assert!(!is_member_after_a_commit().await, "it went back to a disk that is still stalled");
+        lab.heal().await;
+        sleep_ms(17_000).await;
+        assert!(is_member_after_a_commit().await);
+    });
+}
