@@ -87,7 +87,7 @@ impl Connection {
     /// reports damage that isn't there.
     pub fn refresh_text_indexes(&self) -> Result<(), Error> {
         for table in self.run_own(
-            "SELECT name FROM main.sqlite_schema WHERE rootpage = 0 AND sql LIKE 'CREATE VIRTUAL%fts5%'",
+            "SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0 AND instr(lower(sql), 'fts5')",
             &[],
         )? {
             let name = sql::quoted(table[0].as_text().unwrap_or_default());

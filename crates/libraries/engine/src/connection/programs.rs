@@ -116,6 +116,7 @@ impl Connection {
         let policy = &self.hooks().policy;
         policy.echo.set(None);
         policy.matches_patterns.set(false);
+        policy.checks_integrity.set(false);
         let is_own_begin = matches!(kind, Kind::BeginReadOnly | Kind::BeginConcurrent);
         let prepare = || Statement::prepare(self.handle(), if is_own_begin { "BEGIN" } else { sql });
         // A virtual table runs statements of its own when a connection first uses it.
@@ -130,12 +131,10 @@ impl Connection {
         let is_reusable =
             !matches!(kind, Kind::Pragma { .. } | Kind::Vacuum | Kind::Other) && !statement.is_explain();
         let key = (is_reusable && key.len() <= CACHED_SQL_BYTES_MAX).then(|| key.into());
-        let checks_integrity =
-            matches!(kind, Kind::Pragma { .. } | Kind::Query) && sql::mentions_integrity_check(sql);
         Ok(Prepared {
             statement,
             kind,
-            checks_integrity,
+            checks_integrity: policy.checks_integrity.get(),
             matches_patterns: policy.matches_patterns.get(),
             lookups: None,
             key,

@@ -42,11 +42,6 @@ pub fn no_statement() -> Error {
     Error::new(code::SQL_NO_STATEMENT, "the SQL text holds no statement")
 }
 
-pub fn mentions_integrity_check(statement: &str) -> bool {
-    let names = ["integrity_check", "quick_check", "pragma_integrity_check", "pragma_quick_check"];
-    tokens(statement).any(|token| token.is_any(&names))
-}
-
 /// Whether `text` is a `BEGIN`, deferred or immediate, and nothing else.
 pub fn is_plain_begin(text: &str) -> bool {
     let mut tokens = tokens(text);

@@ -16,6 +16,6 @@ pub use alter_column::{AlterColumn, Definition, quoted};
 pub use arguments::bind;
 pub use ddl::{SavepointStep, TableChange, sets_foreign_keys};
 pub use insert::{Columns, Insert, ROWID_FUNCTION};
-pub use kind::{Kind, is_plain_begin, mentions_integrity_check, no_statement, only_statement, statements};
+pub use kind::{Kind, is_plain_begin, no_statement, only_statement, statements};
 pub use policy::{Mode, Policy, Table, Write};
 pub use tokens::{Token, tokens};

@@ -12,6 +12,9 @@ use crate::ffi::sys;
 /// One call of these may take the product of two lengths.
 const SLOW_FUNCTIONS: [&[u8]; 7] =
     [b"like", b"glob", b"regexp", b"match", b"snippet", b"json_patch", b"jsonb_patch"];
+/// As PRAGMAs, and as tables.
+const INTEGRITY_CHECKS: [&[u8]; 4] =
+    [b"integrity_check", b"quick_check", b"pragma_integrity_check", b"pragma_quick_check"];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Mode {
@@ -46,6 +49,8 @@ pub struct Policy {
     pub echo: Cell<Option<&'static str>>,
     /// Whether the statement just prepared has one of [`SLOW_FUNCTIONS`].
     pub matches_patterns: Cell<bool>,
+    /// Whether it may check the database's integrity, through a view or a trigger too.
+    pub checks_integrity: Cell<bool>,
     /// The settings that may have changed.
     pub touched_settings: RefCell<BTreeSet<&'static str>>,
     /// One of them may have changed since the connection last looked.
@@ -77,6 +82,11 @@ impl Policy {
             let name = String::from_utf8_lossy(table).to_ascii_lowercase();
             let column = second.map(|name| String::from_utf8_lossy(name).into_owned());
             written.push(Write { action, table: (if is_temp { "temp" } else { "main" }, name), column });
+        }
+        if let (sys::SQLITE_PRAGMA | sys::SQLITE_READ, Some(name)) = (action, first)
+            && INTEGRITY_CHECKS.iter().any(|check| name.eq_ignore_ascii_case(check))
+        {
+            self.checks_integrity.set(true);
         }
         match action {
             _ if mode == Mode::Trusted => {}
