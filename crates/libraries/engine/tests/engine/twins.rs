@@ -18,6 +18,7 @@ use crate::differential::{Answer, plain_answer, run_seeds};
 use crate::host::{Client, TestDb, execute};
 
 const TURNS: usize = 150;
+const TURNS_A_THEME: usize = 15;
 
 const SCHEMA: &str = "
     CREATE TABLE p (id INTEGER PRIMARY KEY, name TEXT, v DEFAULT 0 CHECK (v < 50));
@@ -64,6 +65,18 @@ const TEMPLATES: [&str; 27] = [
     "{SAVEPOINT|RELEASE|ROLLBACK TO} s",
     "{BEGIN|BEGIN IMMEDIATE}",
     "{COMMIT|COMMIT|ROLLBACK}",
+];
+/// Statements that bear on each other. For a while, the streams run only one such set and a few others.
+const THEMES: [&[&str]; 5] = [
+    &[],
+    &["{|EXPLAIN} PRAGMA ignore_check_constraints = {0|1}", "INSERT INTO p (v) VALUES (60)"],
+    &["{|EXPLAIN} PRAGMA foreign_keys = {0|1}", "INSERT INTO r VALUES (99)"],
+    &["PRAGMA defer_foreign_keys = 1", "INSERT INTO r VALUES (99)", "DELETE FROM r", "SELECT * FROM r"],
+    &[
+        "CREATE VIEW rate AS WITH k (v) AS (VALUES ({19|21})) SELECT * FROM k",
+        "DROP VIEW rate",
+        "SELECT * FROM rate",
+    ],
 ];
 /// Only one stream has these, since it then keeps its connection.
 const TEMPORARY: &str = "{CREATE TEMP TABLE x (v)|DROP TABLE temp.x|CREATE TEMP VIEW rate AS SELECT 0 AS v}";
@@ -135,7 +148,11 @@ async fn run_seed(seed: u64) {
     let mut db = TestDb::sharing(&spares, None, storage.clone());
     let mut pairs = [(); 3].map(|()| Pair { stream: db.stream(), twin: open() });
 
+    let mut templates = Vec::new();
     for turn in 0..TURNS {
+        if turn % TURNS_A_THEME == 0 {
+            templates = TEMPLATES.sample(rng, 3).chain(THEMES.choose(rng).unwrap().iter()).collect();
+        }
         if rng.random_bool(0.1) {
             if !pairs.iter().any(|pair| pair.stream.holds_connection()) {
                 db = TestDb::sharing(&spares, None, storage.clone());
@@ -159,7 +176,7 @@ async fn run_seed(seed: u64) {
         }
         for _ in 0..rng.random_range(1..4) {
             let count = rng.random_range(1..4);
-            let request: Vec<_> = (0..count).map(|_| fill(TEMPLATES.choose(rng).unwrap(), rng)).collect();
+            let request: Vec<_> = (0..count).map(|_| fill(templates.choose(rng).unwrap(), rng)).collect();
             // Unlike SQLite, a stream refuses the writes that were sent behind a failed BEGIN or a forced rollback.
             for part in request.split_inclusive(|sql| sql.starts_with("BEGIN") || sql.contains("OR ROLLBACK"))
             {
@@ -179,5 +196,5 @@ async fn run_seed(seed: u64) {
 
 #[test]
 fn streams_that_share_connections_agree_with_connections_of_their_own() {
-    run_seeds("0..24", run_seed);
+    run_seeds("0..60", run_seed);
 }
