@@ -23,6 +23,8 @@ pub enum Standing {
     Unsettled,
     /// Autocommit, after a transaction has failed to begin or has vanished. The writes that were sent for it fail.
     Forfeited,
+    /// The same, for a client that has lost its baton in a transaction. Its `COMMIT` may have happened.
+    Orphaned,
 }
 
 /// What a statement means to a transaction.
@@ -68,8 +70,10 @@ pub enum Remains {
 pub struct Manner {
     /// It speaks version 1 or 2, and so can't ask whether a transaction is open.
     pub is_blind: bool,
-    /// It sent this request for a transaction, which may have failed unknown to it.
+    /// It sent this request before it could know that its transaction was forfeited.
     pub expects_transaction: bool,
+    /// The last answer that it read left it in a transaction.
+    pub is_marked: bool,
 }
 
 impl Standing {
@@ -82,6 +86,7 @@ impl Standing {
     #[must_use]
     pub fn for_request(self, manner: Manner) -> Self {
         match self {
+            Self::Autocommit if manner.is_marked => Self::Orphaned,
             Self::Autocommit if manner.expects_transaction => Self::Forfeited,
             Self::Forfeited if !manner.expects_transaction => Self::Autocommit,
             _ => self,
@@ -93,9 +98,11 @@ impl Standing {
         match (self, verb) {
             (Self::Autocommit | Self::Open, _) => (Ruling::Run, self),
             (_, Verb::Rollback) => (Ruling::Succeed, Self::Autocommit),
-            (Self::Unsettled, Verb::Commit) => (Ruling::Fail, self),
+            (Self::Unsettled | Self::Orphaned, Verb::Commit) => (Ruling::Fail, Self::Unsettled),
             (_, Verb::Commit) => (Ruling::Fail, Self::Ended),
-            (Self::Aborted, _) | (Self::Forfeited, Verb::Write | Verb::Savepoint) => (Ruling::Fail, self),
+            (Self::Aborted, _) | (Self::Forfeited | Self::Orphaned, Verb::Write | Verb::Savepoint) => {
+                (Ruling::Fail, self)
+            }
             (_, Verb::Read) => (Ruling::Run, self),
             _ => (Ruling::Run, Self::Autocommit),
         }

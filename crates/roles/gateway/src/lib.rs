@@ -30,6 +30,9 @@ pub struct Options {
     /// Only hosts of the form NAME.DOMAIN name a database [default: any host's first label does]
     #[arg(long)]
     pub domain: Option<String>,
+    /// The URL by which clients reach the gateways through a proxy, such as https://db.example.com
+    #[arg(long, value_name = "URL", value_parser = public_url)]
+    pub public_url: Option<String>,
     /// Serve HTTPS with this PEM certificate chain
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,
@@ -57,6 +60,13 @@ pub struct Options {
     /// How long after this gateway dies the objects of its unfinished imports, copies and branches are deleted, and the history that it was reading is let go
     #[arg(long, default_value_t = 300_000, value_name = "MS", value_parser = clap::value_parser!(u64).range(1000..))]
     pub abandon_ms: u64,
+}
+
+fn public_url(text: &str) -> Result<String, &'static str> {
+    let is_whole =
+        |url: axum::http::Uri| matches!(url.scheme_str(), Some("http" | "https")) && url.query().is_none();
+    let url = text.parse().is_ok_and(is_whole).then(|| text.trim_end_matches('/').to_owned());
+    url.ok_or("it must begin with http:// or https://, and have no query")
 }
 
 /// Serves until `terminated`, and then until the requests in hand are answered.

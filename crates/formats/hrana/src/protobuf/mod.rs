@@ -20,19 +20,32 @@ const PARTS_MAX: usize = 1_000_000;
 /// The decoder's own limit.
 const DEPTH_MAX: usize = 100;
 
+/// The fields of a message, by number, that can hold any number of parts.
+struct Shape(&'static [(u32, &'static Shape)]);
+
+static CONDITION: Shape = Shape(&[(3, &CONDITION), (4, &CONDITIONS), (5, &CONDITIONS)]);
+static CONDITIONS: Shape = Shape(&[(1, &CONDITION)]);
+static STMT: Shape = Shape(&[]);
+static BATCH: Shape = Shape(&[(1, &Shape(&[(1, &CONDITION), (2, &STMT)]))]);
+static PIPELINE: Shape = Shape(&[(2, &Shape(&[(2, &Shape(&[(1, &STMT)])), (3, &Shape(&[(1, &BATCH)]))]))]);
+static CURSOR: Shape = Shape(&[(2, &BATCH)]);
+static SOCKET_REQUEST: Shape =
+    Shape(&[(4, &Shape(&[(2, &STMT)])), (5, &Shape(&[(2, &BATCH)])), (6, &Shape(&[(3, &BATCH)]))]);
+static CLIENT_MESSAGE: Shape = Shape(&[(2, &SOCKET_REQUEST)]);
+
 /// Why a message can't be read.
 pub type Malformed = String;
 
 pub fn decode_pipeline(bytes: &[u8]) -> Result<PipelineRequest, Malformed> {
-    decode::<requests::Pipeline>(bytes)?.read()
+    decode::<requests::Pipeline>(bytes, &PIPELINE)?.read()
 }
 
 pub fn decode_cursor(bytes: &[u8]) -> Result<CursorRequest, Malformed> {
-    decode::<requests::Cursor>(bytes)?.read()
+    decode::<requests::Cursor>(bytes, &CURSOR)?.read()
 }
 
 pub fn decode_client_message(bytes: &[u8]) -> Result<ClientMessage, Malformed> {
-    decode::<requests::ClientMessage>(bytes)?.read()
+    decode::<requests::ClientMessage>(bytes, &CLIENT_MESSAGE)?.read()
 }
 
 /// The baton of a pipeline or cursor that is malformed or cut short, if it comes first.
@@ -59,22 +72,40 @@ pub fn encode_server_message(message: ServerMessage) -> Vec<u8> {
     responses::ServerMessage::from(message).encode_to_vec()
 }
 
-fn decode<M: Message + Default>(bytes: &[u8]) -> Result<M, Malformed> {
-    if bytes.len() / 2 > PARTS_MAX && count_parts(bytes, DEPTH_MAX) > PARTS_MAX {
-        return Err(format!("it has more than {PARTS_MAX} statements, values and other parts"));
+/// How many parts a message would be decoded to, unless that is too many.
+pub fn pipeline_parts(bytes: &[u8]) -> Result<usize, Malformed> {
+    parts(bytes, &PIPELINE)
+}
+
+pub fn cursor_parts(bytes: &[u8]) -> Result<usize, Malformed> {
+    parts(bytes, &CURSOR)
+}
+
+pub fn client_message_parts(bytes: &[u8]) -> Result<usize, Malformed> {
+    parts(bytes, &CLIENT_MESSAGE)
+}
+
+fn parts(bytes: &[u8], shape: &Shape) -> Result<usize, Malformed> {
+    let parts = Some(count_parts(bytes, shape, DEPTH_MAX)).filter(|parts| *parts <= PARTS_MAX);
+    parts.ok_or_else(|| format!("it has more than {PARTS_MAX} statements, values and other parts"))
+}
+
+fn decode<M: Message + Default>(bytes: &[u8], shape: &Shape) -> Result<M, Malformed> {
+    if bytes.len() / 2 > PARTS_MAX {
+        parts(bytes, shape)?;
     }
     M::decode(bytes).map_err(|error| error.to_string())
 }
 
-/// At least as many as the length-delimited fields that a decoder would find, at any depth. It needs no schema,
-/// because it looks inside texts and blobs too, as far as they read as a message.
-fn count_parts(mut bytes: &[u8], depth_left: usize) -> usize {
+/// The length-delimited fields of a message, and of those within it that its shape names. Texts and blobs are one each.
+fn count_parts(mut bytes: &[u8], shape: &Shape, depth_left: usize) -> usize {
     let mut parts = 0;
     while let Ok((tag, kind)) = decode_key(&mut bytes) {
         if kind == WireType::LengthDelimited {
             let length = decode_varint(&mut bytes).ok();
             let Some(part) = length.and_then(|length| bytes.split_off(..length as usize)) else { break };
-            parts += 1 + depth_left.checked_sub(1).map_or(0, |depth| count_parts(part, depth));
+            let inner = shape.0.iter().find(|(number, _)| *number == tag).zip(depth_left.checked_sub(1));
+            parts += 1 + inner.map_or(0, |((_, shape), depth)| count_parts(part, shape, depth));
         } else if skip_field(kind, tag, &mut bytes, DecodeContext::default()).is_err() {
             break;
         }

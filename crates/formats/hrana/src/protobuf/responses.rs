@@ -30,11 +30,19 @@ struct Error {
     message: String,
     #[prost(string, optional)]
     code: Option<String>,
+    /// Not in the protocol, whose decoders skip it.
+    #[prost(string, optional)]
+    extended_code: Option<String>,
 }
 
 impl From<crate::Error> for Error {
     fn from(error: crate::Error) -> Self {
-        Self { message: error.text().into_owned(), code: Some(error.code) }
+        let mut message = error.text().into_owned();
+        // A client must tell a conflict from a wait for the lock, whatever its decoder keeps.
+        if let Some(conflict @ "SQLITE_BUSY_SNAPSHOT") = error.extended_code.as_deref() {
+            message = format!("{message} ({conflict})");
+        }
+        Self { message, code: Some(error.code), extended_code: error.extended_code }
     }
 }
 

@@ -66,6 +66,40 @@ fn a_flood_of_empty_parts_is_refused_but_a_large_text_is_not() {
     assert_eq!(decode_cursor(&text).unwrap().batch.steps.len(), 1);
 }
 
+#[test]
+fn a_blob_is_one_part_whatever_it_reads_as_and_a_flood_counts_wherever_it_is() {
+    let flood = |number| field(number, &[]).repeat(PARTS_MAX + 1);
+    let refusals = |stmt: &[u8], condition: &[u8]| {
+        let batch = field(1, &[condition, &field(2, &[stmt])]);
+        let on_socket =
+            |kind, number| decode_client_message(&field(2, &[&field(kind, &[&field(number, &[&batch])])]));
+        let pipeline = decode_pipeline(&field(2, &[&field(3, &[&field(1, &[&batch])])]));
+        [
+            pipeline.err(),
+            decode_cursor(&field(2, &[&batch])).err(),
+            on_socket(5, 2).err(),
+            on_socket(6, 3).err(),
+        ]
+        .map(|why| why.is_some_and(|why| why.contains("more than")))
+    };
+    assert_eq!(refusals(&field(3, &[&field(5, &[&flood(1)])]), &[]), [false; 4]);
+    assert_eq!(refusals(&flood(3), &[]), [true; 4]);
+    assert_eq!(refusals(&[], &field(1, &[&field(3, &[&field(4, &[&flood(1)])])])), [true; 4]);
+    let execute = decode_pipeline(&field(2, &[&field(2, &[&field(1, &[&flood(4)])])]));
+    let on_socket = decode_client_message(&field(2, &[&field(4, &[&field(2, &[&flood(4)])])]));
+    assert!(execute.unwrap_err().contains("more than") && on_socket.unwrap_err().contains("more than"));
+}
+
+#[test]
+fn a_conflict_keeps_its_extended_code() {
+    let extended_code = Some("SQLITE_BUSY_SNAPSHOT".to_owned());
+    let error = crate::Error { extended_code, ..crate::Error::new("SQLITE_BUSY", "locked") };
+    let encoded =
+        encode_pipeline(PipelineResponse { results: vec![Err(error).into()], ..Default::default() });
+    let texts = [(1, "locked (SQLITE_BUSY_SNAPSHOT)"), (2, "SQLITE_BUSY"), (3, "SQLITE_BUSY_SNAPSHOT")];
+    assert!(encoded.ends_with(&texts.map(|(number, text)| field(number, &[text.as_bytes()])).concat()));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 2000, ..ProptestConfig::default() })]
 

@@ -21,6 +21,11 @@ impl<E: Into<Error>> From<E> for Failed {
     }
 }
 
+/// Whether it is a failure of the host's, and nothing that the statement did.
+pub(super) fn is_hosts(error: &Error) -> bool {
+    [code::OVERLOADED, code::UNAVAILABLE, code::OUTCOME_UNKNOWN, code::DAMAGED].contains(&error.code.as_str())
+}
+
 /// What a text of one statement means to a transaction. Any other text counts as a write.
 pub fn verb(text: &str) -> Verb {
     match only_statement(text).map(Kind::of) {
@@ -65,6 +70,11 @@ impl Stream {
                 let message = "this transaction has ended, with a COMMIT that happened whole or not at all";
                 return Error::new(code::OUTCOME_UNKNOWN, message);
             }
+            Standing::Orphaned => {
+                let message = "this statement did not run, since its client lost its stream in a transaction. That \
+                    was rolled back, unless its COMMIT had been sent. Send ROLLBACK";
+                return Error::new(code::OUTCOME_UNKNOWN, message);
+            }
             Standing::Forfeited => "this statement did not run, since its transaction has failed",
             _ => "the server rolled this transaction back",
         };
@@ -94,6 +104,8 @@ impl Request<'_> {
     /// Deals with the failure of a statement that found the stream at `before`, and gives its answer.
     pub(super) fn fail(&mut self, text: &str, before: Standing, failed: Failed) -> Result<StmtResult, Error> {
         let Failed { error, remains } = failed;
+        // The rest of a transaction must not commit without a statement that the host failed.
+        let remains = if remains == Remains::Whole && is_hosts(&error) { Remains::Lost } else { remains };
         let is_malformed = error.code.starts_with("SQL_") || error.code.starts_with("ARGS_");
         let verb = match verb(text) {
             Verb::Commit | Verb::Rollback if is_malformed => Verb::Write,

@@ -9,7 +9,7 @@ use tidewell_hrana::{DescribeResult, Error, Remains, Standing, Stmt, StmtResult,
 use super::cursor::Cursor;
 use super::replay::Setback;
 use super::request::Request;
-use super::standing::Failed;
+use super::standing::{Failed, is_hosts};
 use super::{Access, CANCELLED, Report};
 use crate::WriteLock;
 use crate::ffi::fiber;
@@ -180,7 +180,9 @@ impl Request<'_> {
         }
         let was_in_transaction = !self.stream.connect(false)?.handle().is_autocommit();
         let described = self.stream.describe(sql, kind);
-        if was_in_transaction && !self.stream.has_live_transaction() {
+        if was_in_transaction
+            && (!self.stream.has_live_transaction() || described.as_ref().is_err_and(is_hosts))
+        {
             self.stream.abort("its schema could not be read");
         }
         let described = described?;

@@ -3,7 +3,7 @@
 use tidewell_engine::{Access, SessionState};
 use tidewell_hrana::{Stmt, StreamRequest, StreamResponse, code};
 
-use crate::host::{Client, TestDb, batch, execute};
+use crate::host::{Client, TestDb, batch, execute, numbers};
 
 const SETTINGS: &str =
     "SELECT last_insert_rowid(), changes(), total_changes(), 'a' LIKE 'A', foreign_keys, query_only
@@ -105,6 +105,46 @@ async fn an_aborted_transaction_fails_until_the_client_ends_it() {
     stream.ok("BEGIN").await;
     assert_eq!(stream.fails("INSERT OR ROLLBACK INTO t VALUES (1), (1)").await, code::SQLITE_CONSTRAINT);
     assert!(!stream.state().in_transaction());
+}
+
+#[tokio::test]
+async fn a_refusal_aborts_a_transaction_that_has_yet_to_read() {
+    let db = TestDb::new("CREATE TABLE t (n)").await;
+    let debit = "INSERT INTO t VALUES (1)";
+    for request in [execute(debit), StreamRequest::Describe { sql: Some(debit.into()), sql_id: None }] {
+        let mut stream = db.stream();
+        stream.ok("BEGIN").await;
+        db.stream().ok("INSERT INTO t VALUES (0)").await;
+        db.conditions.lock().latency = Some(std::time::Duration::ZERO);
+        db.conditions.lock().arrivals.clear();
+        db.conditions.lock().fails_reads = true;
+        assert_eq!(stream.request(request).await.unwrap_err().code, code::UNAVAILABLE);
+        db.conditions.lock().fails_reads = false;
+        assert_eq!(stream.fails("INSERT INTO t VALUES (2)").await, code::TRANSACTION_ABORTED);
+    }
+}
+
+#[tokio::test]
+async fn a_script_that_has_committed_is_never_refused() {
+    let db = TestDb::new("CREATE TABLE t (n)").await;
+    db.database.stop();
+    let sql = format!("INSERT INTO t VALUES (1); {} SELECT count(*) FROM n", numbers(u64::MAX / 2));
+    let error =
+        db.stream().request(StreamRequest::Sequence { sql: Some(sql), sql_id: None }).await.unwrap_err();
+    assert_eq!((error.code.as_str(), error.retry_after_ms, db.position()), (code::OUTCOME_UNKNOWN, None, 2));
+}
+
+#[tokio::test]
+async fn a_scripts_result_depends_on_what_it_saw_after_its_last_commit() {
+    let db = TestDb::new("CREATE TABLE t (n UNIQUE)").await;
+    let (mut stream, mut other) = (db.stream(), db.stream());
+    stream.ok("BEGIN IMMEDIATE").await;
+    let mut waiting = Box::pin(other.ok("INSERT INTO t VALUES (2)"));
+    assert!(futures::poll!(&mut waiting).is_pending());
+    let sql = Some("INSERT INTO t VALUES (1); COMMIT; INSERT OR IGNORE INTO t VALUES (2)".into());
+    tokio::join!(stream.request(StreamRequest::Sequence { sql, sql_id: None }), waiting).0.unwrap();
+    // The host lets a result leave only if all its marks are durable.
+    assert_eq!((stream.report().commits, stream.commit_marks().last().unwrap().position.0), (1, 3));
 }
 
 #[tokio::test]

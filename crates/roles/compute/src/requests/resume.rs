@@ -55,13 +55,18 @@ pub async fn resume(
         // one that may have committed, and a second copy of the request that committed must not run.
         let may_have_committed = match baton.standing {
             _ if !baton.writable || sql.target.replica => false,
-            // A reader that a fail-over has cut off had nothing to commit, unless this request is a second copy.
-            Standing::Open if fate == Fate::BeforeWake => {
-                !state.is_merely_continued_by(&Box::pin(requests(sql)).await?)
-            }
             Standing::Open => fate != Fate::RolledBack,
             standing => standing == Standing::Aborted && fate == Fate::Committing,
         };
+        // A reader that a fail-over has cut off had nothing to commit. The gateway keeps the doubt for its `COMMIT`.
+        if may_have_committed
+            && fate == Fate::BeforeWake
+            && state.is_merely_continued_by(&Box::pin(requests(sql)).await?)
+        {
+            let why = "this transaction had only read when its database was suspended or moved. It was rolled back, \
+                unless a request with its COMMIT went unanswered; send ROLLBACK, and run it again";
+            return Err(failure::invalid(500, code::TRANSACTION_ABORTED, why));
+        }
         if may_have_committed {
             let why = "this request did not run, since its transaction has ended. If a COMMIT was sent before and its \
                 answer was lost, that happened whole or not at all; if not, the transaction was rolled back. Send ROLLBACK";

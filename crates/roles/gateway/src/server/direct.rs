@@ -127,7 +127,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
         let id = RequestId(rand::random());
         let mut outcome = tokio::select! {
             biased;
-            outcome = sql::relay(gateway, id, &address, endpoint, grant, body, Ok(min_position)) => outcome,
+            outcome = sql::relay(gateway, (id, place), &address, endpoint, grant, body, Ok(min_position)) => outcome,
             () = self.gone() => return None,
         };
         let is_kept = !is_stopping();

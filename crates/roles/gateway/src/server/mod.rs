@@ -8,11 +8,12 @@ mod socket;
 use std::convert::Infallible;
 use std::io::Cursor;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
-use axum::body::Body;
-use axum::http::{HeaderValue, Method, Request, StatusCode, header};
+use axum::body::{Body, HttpBody};
+use axum::http::{HeaderValue, Method, Request, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -150,6 +151,7 @@ impl Site {
 
     /// Dropped, with whatever it waits for, if the client closes the connection.
     async fn answer(&self, request: Request<Incoming>, place: &Arc<Place>) -> Result<Response, Infallible> {
+        let has_chunks = request.version() > Version::HTTP_10;
         let from_browser = request.headers().contains_key(header::ORIGIN);
         // The limit on hyper's buffer bounds memory, but lets a head that is somewhat longer through.
         let head_bytes: usize =
@@ -164,6 +166,7 @@ impl Site {
         } else {
             Box::pin(self.manage(request.map(Body::new), place)).await?
         };
+        place.must_reset.store(!has_chunks && response.body().size_hint().exact().is_none(), Relaxed);
         // Any origin may call: authority comes from the bearer token alone, never from a cookie.
         if from_browser {
             let headers = response.headers_mut();

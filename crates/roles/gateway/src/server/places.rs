@@ -57,6 +57,9 @@ pub struct Place {
     task: AtomicWaker,
     /// All that has been read from the connection, which shows how large an unfinished message has grown.
     pub received_bytes: AtomicUsize,
+    /// An answer has begun that only the connection's end delimits, so an early end must look like a failure.
+    pub must_reset: AtomicBool,
+    at_end: Mutex<Option<Box<dyn FnOnce() + Send>>>,
     _held: (OwnedSemaphorePermit, Counted),
 }
 
@@ -85,6 +88,8 @@ impl Places {
             is_cut_off: false.into(),
             task: AtomicWaker::new(),
             received_bytes: 0.into(),
+            must_reset: false.into(),
+            at_end: Mutex::default(),
             _held: (permit, Counted::by(&self.open)),
         });
         register.strangers.insert(place.number, (Instant::now(), Arc::downgrade(&place)));
@@ -141,6 +146,11 @@ impl Place {
         Ok(())
     }
 
+    /// Says what is to be done when the connection ends, in place of what was said before.
+    pub fn at_end(&self, action: Option<Box<dyn FnOnce() + Send>>) {
+        *self.at_end.lock() = action;
+    }
+
     /// If it isn't, the task is woken once it is.
     pub fn is_cut_off(&self, task: &Context<'_>) -> bool {
         if self.tenant.load(Relaxed) != STRANGER {
@@ -154,6 +164,7 @@ impl Place {
 impl Drop for Place {
     fn drop(&mut self) {
         self.places.register.lock().release(self.number, self.tenant.load(Relaxed));
+        self.at_end.get_mut().take().into_iter().for_each(|action| action());
     }
 }
 

@@ -77,7 +77,7 @@ fn recognise(
         None => None,
     };
     let mut address = Address::parse(path);
-    address.complete(|name| all(name).next(), domain);
+    address.complete(|name| all(name).next(), request.headers.first()?.name, domain);
     let token = bearer_in(all("authorization").next()?).filter(|token| !token.is_empty())?;
     let token_start = token.as_ptr().addr() - received.as_ptr().addr();
     Some(Plain {

@@ -7,11 +7,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
 use super::Place;
+
+/// The kernel would otherwise queue megabytes, and keep a write waiting until a third of them had left, so that a slow
+/// reader would look like one that has stopped.
+const UNSENT_BYTES_MAX: u32 = 64 << 10;
 
 /// Counts what it reads. It fails once its place is cut off, or a write has waited for the stall time.
 pub struct Socket {
@@ -24,6 +29,7 @@ pub struct Socket {
 impl Socket {
     pub fn new(stream: TcpStream, place: Arc<Place>, stall_time: Duration) -> Self {
         stream.set_nodelay(true).ok();
+        SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX).ok();
         Self { stream, place, stall_time, stall: None }
     }
 
@@ -34,6 +40,10 @@ impl Socket {
     ) -> Poll<io::Result<usize>> {
         if self.place.is_cut_off(task) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
+        if self.place.must_reset.load(Relaxed) {
+            // This holds even if the process is killed.
+            SockRef::from(&self.stream).set_linger(Some(Duration::ZERO))?;
         }
         let written = write(Pin::new(&mut self.stream), task);
         if written.is_ready() {
@@ -83,6 +93,9 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.place.must_reset.swap(false, Relaxed) {
+            SockRef::from(&self.stream).set_linger(None)?;
+        }
         Pin::new(&mut self.stream).poll_shutdown(task)
     }
 }

@@ -6,6 +6,7 @@ use axum::http::{Request, header};
 use tidewell_hrana::Manner;
 use tidewell_wire::compute;
 
+use super::caller::{Caller, MARK};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::names::{check_name, is_protocol_version};
@@ -46,6 +47,7 @@ pub struct Address {
     pub replica: bool,
     pub endpoint: Endpoint,
     pub manner: Manner,
+    pub caller: Caller,
     /// As of when the request began to arrive.
     pub meant: Meant,
 }
@@ -68,8 +70,12 @@ impl Address {
         let mut segments = path.split('/').filter(|segment| !segment.is_empty()).peekable();
         let name = segments.next_if_eq(&"db").and_then(|_| segments.next());
         let replica = segments.next_if_eq(&"replica").is_some();
-        let manner =
-            Manner { is_blind: matches!(segments.peek(), Some(&("v1" | "v2"))), ..Manner::default() };
+        let is_marked = segments.next_if_eq(&MARK).is_some();
+        let manner = Manner {
+            is_blind: matches!(segments.peek(), Some(&("v1" | "v2"))),
+            is_marked,
+            ..Manner::default()
+        };
         let endpoint = match (segments.next(), segments.next(), segments.next()) {
             _ if name.is_some_and(is_protocol_version) => Endpoint::MissingSlash,
             (Some("v2" | "v3"), Some("pipeline"), None) => Endpoint::Pipeline,
@@ -82,11 +88,27 @@ impl Address {
             (None, ..) => Endpoint::Base,
             _ => Endpoint::Unknown,
         };
-        Self { name: name.map(str::to_owned), replica, endpoint, manner, meant: Meant::now() }
+        Self {
+            name: name.map(str::to_owned),
+            replica,
+            endpoint,
+            manner,
+            caller: Caller::default(),
+            meant: Meant::now(),
+        }
     }
 
-    /// Fills in a name that the path left to the `x-namespace` header or the host.
-    pub fn complete<'a>(&mut self, header: impl Fn(&'static str) -> Option<&'a [u8]>, domain: Option<&str>) {
+    /// Fills in a name that the path left to the `x-namespace` header or the host, and the caller. `first` names
+    /// the first header.
+    pub fn complete<'a>(
+        &mut self,
+        header: impl Fn(&'static str) -> Option<&'a [u8]>,
+        first: &str,
+        domain: Option<&str>,
+    ) {
+        if !self.manner.is_blind && self.endpoint.forwarded().is_some() {
+            self.caller = Caller::of(&header, first);
+        }
         if self.name.is_none() {
             let text = |name| header(name).map(String::from_utf8_lossy);
             self.name = text("x-namespace").map(Into::into).or_else(|| name_in_host(&text("host")?, domain));

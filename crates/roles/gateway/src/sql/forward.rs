@@ -82,22 +82,37 @@ impl Gateway {
         }
     }
 
-    /// Has the baton's transaction rolled back, if it has a live one, without waiting. This is an ordinary request, so
-    /// it needs the same authority as the client's own `close`.
+    /// Has the baton's transaction rolled back, if it has a live one, without waiting.
     pub fn give_up(self: &Arc<Self>, to: Destination, baton: &Baton) {
-        if !baton.in_transaction() || !baton.held_by.as_ref().is_some_and(|it| self.peers.is_alive(&it.node))
-        {
-            return;
+        if self.is_live(baton) {
+            self.close_later(to, baton.clone().abandoned())();
         }
-        let (gateway, grant, name, replica) =
-            (self.clone(), to.grant.clone(), to.name.to_owned(), to.replica);
-        let (body, meant) = (self.closing(&baton.clone().abandoned()), to.meant);
-        tokio::spawn(timeout(GIVE_UP_TIME_MAX, async move {
-            let to = Destination { grant: &grant, name: &name, meant, replica };
-            let (id, manner) = Default::default();
-            let query = &Query { id, to, endpoint: Endpoint::Pipeline, manner, body, min_position: None };
-            gateway.deliver(to, &Forwarding { gateway: &gateway, query, baton: OnceLock::new() }).await.ok();
-        }));
+    }
+
+    /// Something that does the same when it is called, unless the baton has been used by then.
+    pub fn closer(self: &Arc<Self>, to: Destination, baton: Baton) -> Option<Box<dyn FnOnce() + Send>> {
+        self.is_live(&baton).then(|| Box::new(self.close_later(to, baton)) as _)
+    }
+
+    fn is_live(&self, baton: &Baton) -> bool {
+        baton.in_transaction() && baton.held_by.as_ref().is_some_and(|it| self.peers.is_alive(&it.node))
+    }
+
+    /// This is an ordinary request, so it needs the same authority as the client's own `close`.
+    fn close_later(self: &Arc<Self>, to: Destination, baton: Baton) -> impl FnOnce() + Send + use<> {
+        let (gateway, grant, name) = (self.clone(), to.grant.clone(), to.name.to_owned());
+        let (meant, replica) = (to.meant, to.replica);
+        move || {
+            tokio::spawn(timeout(GIVE_UP_TIME_MAX, async move {
+                let to = Destination { grant: &grant, name: &name, meant, replica };
+                let ((id, manner), body) = (Default::default(), gateway.closing(&baton));
+                let query = &Query { id, to, endpoint: Endpoint::Pipeline, manner, body, min_position: None };
+                gateway
+                    .deliver(to, &Forwarding { gateway: &gateway, query, baton: OnceLock::new() })
+                    .await
+                    .ok();
+            }));
+        }
     }
 
     fn closing(&self, baton: &Baton) -> Bytes {
@@ -188,6 +203,10 @@ impl Answer {
     /// The first part, if it hasn't been taken.
     pub fn start(&self) -> Option<Bytes> {
         self.first.clone()
+    }
+
+    pub fn replace_start(&mut self, start: Bytes) {
+        self.first = Some(start);
     }
 
     pub fn is_done(&self) -> bool {

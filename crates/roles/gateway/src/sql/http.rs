@@ -13,10 +13,12 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use hyper::body::Incoming;
 use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
+use tidewell_hrana::Manner;
 use tidewell_wire::compute;
 use tokio::time::timeout;
 
 use super::address::{Address, Endpoint};
+use super::caller::{self, Caller};
 use super::forward::{Answer, Query};
 use super::translate::Translator;
 use super::{protobuf, socket, stranded};
@@ -47,6 +49,7 @@ pub async fn answer(
     let body = Lingering::new(Body::new(body));
     address.complete(
         |name| head.headers.get(name).map(HeaderValue::as_bytes),
+        head.headers.keys().next().map_or("", HeaderName::as_str),
         gateway.options.domain.as_deref(),
     );
     let id = RequestId(rand::random());
@@ -100,7 +103,7 @@ async fn post(
         Err(Unread { failure, start }) => (start, Err(failure)),
     };
     if let Some(endpoint) = address.endpoint.forwarded() {
-        return relay(gateway, id, address, endpoint, grant, body, reading).await.map(pass_through);
+        return relay(gateway, (id, place), address, endpoint, grant, body, reading).await.map(pass_through);
     }
     let to = destination(address, &grant);
     let translated = async {
@@ -148,21 +151,30 @@ pub async fn admit(gateway: &Gateway, place: &Place, token: &str) -> Result<Resu
 /// its whole body couldn't be read.
 pub async fn relay(
     gateway: &Arc<Gateway>,
-    id: RequestId,
+    (id, place): (RequestId, &Place),
     address: &Address,
     endpoint: compute::Endpoint,
     grant: Result<Grant>,
     body: Bytes,
     reading: Result<Option<Position>>,
 ) -> Result<Answer> {
-    let manner = address.manner;
-    match (destination(address, &grant), reading) {
-        (Ok(to), Ok(min_position)) => {
-            gateway.forward(Query { id, to, endpoint, manner, body, min_position }).await
-        }
-        (Ok(to), Err(failure)) => stranded::answer(gateway, Some(to), (endpoint, manner), &body, failure),
-        (Err(failure), _) => stranded::answer(gateway, None, (endpoint, manner), &body, failure),
+    let root = address.caller.root(gateway);
+    // A client that can't be given its plain URL again must not be held to the mark.
+    let manner = Manner { is_marked: address.manner.is_marked && root.is_some(), ..address.manner };
+    let to = match destination(address, &grant) {
+        Ok(to) => to,
+        Err(failure) => return stranded::answer(gateway, None, (endpoint, manner), &body, failure),
+    };
+    let mut answer = match reading {
+        Ok(min_position) => gateway.forward(Query { id, to, endpoint, manner, body, min_position }).await?,
+        Err(failure) => stranded::answer(gateway, Some(to), (endpoint, manner), &body, failure)?,
+    };
+    if let Some(root) = root {
+        caller::direct(gateway, address, (&root, to.name), &mut answer);
+    } else if address.caller == (Caller::KeepsBaton { is_direct: true }) {
+        caller::watch(gateway, place, to, endpoint, &answer);
     }
+    Ok(answer)
 }
 
 pub fn min_position(headers: &HeaderMap) -> Result<Option<Position>> {

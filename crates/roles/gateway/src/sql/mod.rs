@@ -4,6 +4,7 @@
 //! The others are translated into those two, so a stream's rules are written once.
 
 mod address;
+mod caller;
 mod forward;
 mod http;
 mod outline;

@@ -231,3 +231,9 @@ async fn a_refusal_on_a_socket_aborts_its_transaction() {
     let (cluster, _) = shop(&[]).await;
     succeeds(&mut script("refusals.js", include_str!("refusals.js"), &cluster).await).await;
 }
+
+#[tokio::test]
+async fn nothing_that_was_sent_down_a_socket_behind_a_failed_begin_commits() {
+    let (cluster, _) = shop(&[]).await;
+    succeeds(&mut script("unbegun.js", include_str!("unbegun.js"), &cluster).await).await;
+}

@@ -1,0 +1,107 @@
+//! Transactions that fail to begin, fail to commit, or are rolled back by SQLite.
+
+use serde_json::{Value, json};
+
+use super::*;
+
+const ROLLS_BACK: &str = "INSERT OR ROLLBACK INTO t VALUES ('bad')";
+
+#[tokio::test]
+async fn a_failed_commit_ends_the_transaction_of_a_client_that_cannot_ask() {
+    let (cluster, shop) = shop(&[]).await;
+    let mut knex = Client::begun(&cluster.api(), "v2").await;
+    assert_eq!(knex.run(&[ORPHAN, "COMMIT"]).await, [OK, CONSTRAINT]);
+    assert_eq!(knex.run(&["COMMIT"]).await, [ABORTED]);
+    assert_eq!(knex.run(&[CREDIT]).await, [OK]);
+    assert_eq!(stored(&shop).await, "credit");
+
+    assert_eq!(knex.run(&["BEGIN CONCURRENT", "SELECT * FROM t", DEBIT]).await, [OK; 3]);
+    shop.run("DELETE FROM t").await;
+    assert_eq!(knex.run(&["COMMIT"]).await, ["SQLITE_BUSY"]);
+    assert_eq!(knex.run(&["SELECT 1"]).await, [OK]);
+
+    // One that can ask may mend the key, as in SQLite.
+    let mut client = Client::begun(&cluster.api(), "v3").await;
+    assert_eq!(client.run(&[ORPHAN, "COMMIT"]).await, [OK, CONSTRAINT]);
+    assert_eq!(client.run(&["INSERT INTO parent VALUES (404)", "COMMIT"]).await, [OK; 2]);
+    assert_eq!(stored(&shop).await, "debit");
+}
+
+#[tokio::test]
+async fn a_rollback_succeeds_after_a_failed_commit() {
+    let (cluster, _) = shop(&[]).await;
+    let mut client = Client::begun(&cluster.api(), "v3").await;
+    cluster.api().suspend("shop").await;
+    assert_eq!(client.run(&["COMMIT"]).await, [ABORTED]);
+    assert!(client.is_autocommit().await);
+    assert_eq!(client.run(&["ROLLBACK"]).await, [OK]);
+    assert_ne!(client.run(&["ROLLBACK"]).await, [OK]);
+}
+
+#[tokio::test]
+async fn a_client_that_closes_with_its_commit_keeps_its_stream_until_it_rolls_back() {
+    let (cluster, shop) = shop(&[]).await;
+    let mut python = Client::begun(&cluster.api(), "v3").await;
+    python.run(&[ORPHAN]).await;
+    for code in [CONSTRAINT, ABORTED, ABORTED] {
+        assert_eq!(python.send(leaving(&["COMMIT"])).await[0]["error"]["code"], code);
+        assert_eq!(python.run(&[CREDIT]).await, [ABORTED]);
+    }
+    let results = python.send(leaving(&["ROLLBACK"])).await;
+    assert_eq!((&results[1]["response"]["is_autocommit"], &python.baton), (&json!(true), &Value::Null));
+    assert_eq!(stored(&shop).await, "");
+}
+
+#[tokio::test]
+async fn a_stream_that_is_closing_claims_no_transaction() {
+    let (cluster, _) = shop(&[]).await;
+    for (statements, first) in [(&["BEGIN", DEBIT][..], OK), (&["SAVEPOINT s"], "SQL_INPUT_ERROR")] {
+        let results = Client::new(&cluster.api(), "v3").send(leaving(statements)).await;
+        assert_eq!(
+            (codes(&results)[0].as_str(), &results[1]["response"]["is_autocommit"]),
+            (first, &json!(true))
+        );
+    }
+}
+
+#[tokio::test]
+async fn nothing_commits_alone_after_sqlite_has_rolled_back() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let probe = json!({"condition": {"type": "is_autocommit"}, "stmt": {"sql": "SELECT 1"}});
+    let raw =
+        json!({"type": "batch", "batch": {"steps": [{"stmt": {"sql": "ROLLBACK", "want_rows": true}}]}});
+    for (path, request) in [
+        ("v2", execute(ROLLS_BACK)),
+        ("v2", raw),
+        ("v3", batch(&[ROLLS_BACK])),
+        ("v3", json!({"type": "sequence", "sql": ROLLS_BACK})),
+        ("v3", steps(&[&format!("{ROLLS_BACK} RETURNING v")])),
+        ("v3", json!({"steps": [{"stmt": {"sql": ROLLS_BACK}}, probe]})),
+    ] {
+        let mut client = Client::begun(&api, path).await;
+        if request["type"].is_null() {
+            client.cursor(request.clone()).await;
+        } else {
+            client.send(json!([request])).await;
+        }
+        assert_eq!(client.run(&[CREDIT, "ROLLBACK", "SELECT 1"]).await, [ABORTED, OK, OK], "{request}");
+    }
+    assert_eq!(stored(&shop).await, "");
+
+    // A client that can ask is told, and loses only what it had sent already.
+    let mut client = Client::begun(&api, "v3").await;
+    assert_eq!(client.run(&[ROLLS_BACK, DEBIT]).await, [CONSTRAINT, ABORTED]);
+    assert!(client.is_autocommit().await);
+    assert_eq!(client.run(&[CREDIT]).await, [OK]);
+    assert_eq!(stored(&shop).await, "credit");
+}
+
+#[tokio::test]
+async fn a_batch_whose_begin_fails_writes_nothing_up_to_its_commit() {
+    let (cluster, shop) = shop(&[]).await;
+    let mut client = Client::new(&cluster.api(), "v3");
+    let results = client.send(json!([batch(&["BEGIN SOON", DEBIT, "COMMIT", CREDIT])])).await;
+    assert_eq!(codes(&results)[1..], [ABORTED, ABORTED, OK]);
+    assert_eq!(stored(&shop).await, "credit");
+}

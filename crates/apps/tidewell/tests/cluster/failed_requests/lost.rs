@@ -1,0 +1,61 @@
+//! Connections that end in the middle of a transaction.
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::*;
+
+/// Sends a pipeline on a connection of its own, without its last `missing` bytes.
+async fn post(client: &Client, headers: &str, sql: &str, missing: usize) -> TcpStream {
+    let body = json!({"baton": client.baton, "requests": [execute(sql)]}).to_string();
+    let head = format!("Authorization: Bearer {}\r\nContent-Length: {}", client.api.token, body.len());
+    let request = format!("POST /db/shop/v3/pipeline HTTP/1.1\r\n{headers}{head}\r\n\r\n{body}");
+    let mut socket = TcpStream::connect(&client.api.url["http://".len()..]).await.unwrap();
+    socket.write_all(&request.as_bytes()[..request.len() - missing]).await.unwrap();
+    socket
+}
+
+#[tokio::test]
+async fn a_client_that_hangs_up_in_a_request_or_its_answer_loses_its_transaction() {
+    let (cluster, shop) = shop(&[]).await;
+    let mut client = Client::begun(&cluster.api(), "v3").await;
+    drop(post(&client, "", CREDIT, 10).await);
+    until_the_lock_is_free(&cluster.api()).await;
+    assert_eq!(client.run(&["COMMIT"]).await, [ABORTED]);
+
+    let client = Client::begun(&cluster.api(), "v3").await;
+    post(&client, "", &large(300), 0).await.read_exact(&mut [0; 1000]).await.unwrap();
+    until_the_lock_is_free(&cluster.api()).await;
+    assert_eq!(stored(&shop).await, "");
+}
+
+#[tokio::test]
+async fn the_rust_clients_transaction_ends_with_its_own_connection_and_not_with_a_proxys() {
+    let (cluster, _) = shop(&[]).await;
+    let version = "x-libsql-client-version: libsql-remote-0.10.0\r\n";
+    let mut client = Client::begun(&cluster.api(), "v3").await;
+    let proxies = ["Host: upstream\r\n", "X-Forwarded-For: 127.0.0.2\r\n"];
+    for proxy in proxies.into_iter().chain([""]) {
+        let mut socket = post(&client, &format!("{proxy}{version}"), CREDIT, 0).await;
+        let mut answer = Vec::new();
+        while !answer.ends_with(b"]}") {
+            answer.push(socket.read_u8().await.unwrap());
+        }
+        drop(socket);
+        let answer = String::from_utf8(answer).unwrap();
+        assert!(!answer.contains("error"), "{answer}");
+        client.baton = answer.split('"').nth(3).into();
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    }
+    until_the_lock_is_free(&cluster.api()).await;
+    assert_eq!(client.run(&["COMMIT"]).await, [ABORTED]);
+}
+
+#[tokio::test]
+async fn behind_a_proxy_the_base_url_is_the_public_one() {
+    let (cluster, _) = shop(&["--node-option", "gateway=--public-url=https://db.example.com/sql/"]).await;
+    let request =
+        Client::new(&cluster.api(), "v3").request("pipeline", "requests", &json!([execute("BEGIN")]));
+    let answer: Value = Api::send(request).await.unwrap().json().await.unwrap();
+    assert_eq!(answer["base_url"], "https://db.example.com/sql/db/shop/in-transaction/");
+}
