@@ -1,16 +1,22 @@
-//! What a catalog that is being rebuilt asks of log nodes and page servers, and the wait for its backup.
+//! What a catalog that is restarted or rebuilt and the other nodes ask of each other, and the wait for its backup.
 
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, Handle, Position, SegmentId, Term, Timestamp};
+use tidewell_core::{DatabaseId, Handle, PinId, Position, SegmentId, Term, Timestamp};
 
 use crate::catalog::Answer;
 use crate::fleet::NodeInfo;
 use crate::row::Row;
 
-/// A rebuild raises terms and generations by this much, which is far more than a row can have had since its backup.
+/// A rebuild raises terms and generations by at least this much, which is far more than a row can have had since its backup.
 pub const LEAP: u64 = 1 << 24;
+
+/// Which rebuild of its database a term or a generation follows. A rebuild that loses commits gives their positions out
+/// again, so a position names one state only within a lineage.
+pub fn lineage(term_or_generation: u64) -> u64 {
+    term_or_generation / LEAP
+}
 
 /// Seals every segment on a log node, so that no writer of the lost catalog's commits again, and lists them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,7 +33,7 @@ pub struct HeldSegment {
     /// The highest commit point that the node heard.
     pub commit: Position,
     pub held: Vec<RangeInclusive<Position>>,
-    /// Of each record from the commit point on, and of each range's last.
+    /// Of each record from the commit point on, each range's last, and each that has a need, with the one before that.
     pub stamps: Vec<Stamp>,
 }
 
@@ -39,7 +45,37 @@ pub struct Stamp {
     pub term: Term,
     pub timestamp: Timestamp,
     pub page_count: u32,
+    pub need: Option<Need>,
 }
+
+/// What the store must have, for a record to be replayed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Need {
+    /// A large transaction's objects.
+    Upload(PinId),
+    /// The target of a restore.
+    History(Position),
+}
+
+/// Asks a log node what a restarted catalog's rows must account for. Seals nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListWritten;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Written {
+    /// Those that hold records, without stamps.
+    pub segments: Vec<HeldSegment>,
+    /// The latest uploads that it has trimmed for.
+    pub uploads: Vec<(DatabaseId, Position)>,
+}
+
+/// Asks a catalog member for the options that name its store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NameStore;
+
+/// Asks one member whether its store holds a probe. Only the leader ever says no, since another may be the one astray.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckProbe(pub u128);
 
 /// Asks a page server for the rows of the databases that it has. They may be newer than any backup.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +97,9 @@ pub struct AwaitBackup {
 crate::calls! {
     0x0121: AwaitBackup => Answer<bool>;
     0x012f: ReadEra => Answer<u64>;
+    0x01b0: NameStore => String;
+    0x01b1: CheckProbe => Option<bool>;
+    0x02e0: ListWritten => Written;
     0x0203: SealAll => Result<(NodeInfo, Vec<HeldSegment>), String>;
     0x03f0: ListRows => Vec<Row>;
 }

@@ -212,6 +212,8 @@ impl Pin {
     /// The id of a pin that stops all history from expiring. A rebuilt catalog makes it for the
     /// commits in the log: any of them may be a restore whose own pin is lost.
     pub const ALL_HISTORY: PinId = PinId(0);
+    /// The id of a pin that keeps the objects which no head lists, since a later rebuild may find commits in them.
+    pub const STRAYS: PinId = PinId(1);
 
     /// The position that it keeps readable.
     pub fn held(&self) -> Option<Position> {
@@ -219,7 +221,7 @@ impl Pin {
             PinPurpose::Read { position, .. }
             | PinPurpose::Branch { position, .. }
             | PinPurpose::Restore { position, .. } => Some(position),
-            PinPurpose::Upload { .. } => None,
+            PinPurpose::Upload { .. } | PinPurpose::Doubt { .. } => None,
         }
     }
 }
@@ -234,6 +236,9 @@ pub enum PinPurpose {
     Restore { position: Position, term: Term },
     /// A large transaction of `term` uploads under this pin's key prefix, to commit at `position`.
     Upload { position: Position, term: Term },
+    /// A rebuild ended the database at `position`, in `term` or before, and may have missed later commits. Lasts until
+    /// another commit is uploaded.
+    Doubt { position: Position, term: Term },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

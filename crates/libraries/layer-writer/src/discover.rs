@@ -3,13 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
-use tidewell_core::{DatabaseId, Format, HeadRef, ObjectRef, Position, Record, Term, checksum};
+use tidewell_core::{
+    DatabaseId, Format, FormatError, Generation, HeadRef, ObjectRef, Position, Record, Term, checksum,
+};
 use tidewell_layer_format::{
-    Chunk, Epoch, Error, Ledger, ObjectId, ObjectName, Point, Result, Root, in_object, prefix, word,
+    Chunk, Epoch, Error, Extent, Ledger, ObjectId, ObjectName, Point, Result, Root, in_object, prefix, word,
 };
 use tidewell_layer_reader::{Head, Store};
 
 const OBJECTS_IN_FLIGHT: usize = 8;
+/// Bytes may be damaged on their way, so only this many bad copies show that the object is.
+const READS_OF_DAMAGE: usize = 3;
+/// More than any object's last piece has, so that a damaged offset can't have a whole pack read.
+const LAST_PIECE_BYTES_MAX: u64 = 256 << 20;
 
 fn is_listed(name: &ObjectName, keys: &[String]) -> bool {
     keys.iter().any(|key| ObjectName::of(key) == *name)
@@ -27,14 +33,35 @@ pub struct Candidate {
     ledger: Ledger,
 }
 
+/// What a database's objects hold.
+#[derive(Default)]
+pub struct Found {
+    pub heads: Vec<Candidate>,
+    /// The objects that are or may be heads, and can't be read.
+    pub damage: Vec<(ObjectId, Error)>,
+    /// The highest position that any head has, whole or not.
+    pub furthest: Position,
+}
+
+async fn reread<T, F: Future<Output = Result<T>>>(read: impl Fn() -> F) -> Result<T> {
+    for _ in 1..READS_OF_DAMAGE {
+        match read().await {
+            Err(Error::Damaged { .. }) => {}
+            outcome => return outcome,
+        }
+    }
+    read().await
+}
+
 impl Candidate {
-    /// The recorded head, if it is still there, and every head that may have followed it. Also says what is
-    /// damaged. Nothing counts as absent unless a listing lacks it.
+    /// The recorded head, if it is still there, and every head of generation `from` or later that may have followed it.
+    /// Nothing counts as absent unless a listing lacks it.
     pub async fn find(
         store: &Store,
         database: DatabaseId,
         recorded: Option<&HeadRef>,
-    ) -> Result<(Vec<Self>, Vec<Error>)> {
+        from: Generation,
+    ) -> Result<Found> {
         let keys = store.list(&prefix(database)).await?;
         let objects: BTreeSet<_> = keys.iter().filter_map(|key| ObjectId::parse(database, key)).collect();
         let recorded_id = recorded.and_then(|head| ObjectId::parse(database, &head.object.key));
@@ -47,35 +74,64 @@ impl Candidate {
             let descends = recorded_id.is_some_and(|id| id == head.root.id || ledger.knows(id));
             Ok(Self { is_intact, descends, expired: ledger.expired(), head, ledger })
         };
-        let mut damage = Vec::new();
-        let mut if_whole = |outcome: Result<Option<Self>>| match outcome {
-            Err(Error::Missing(name)) if !is_listed(&name, &keys) => Ok(None),
-            Err(error @ Error::Damaged { .. }) => {
-                damage.push(error);
-                Ok(None)
+        let note = |found: &mut Found, id: ObjectId, outcome: Result<Option<Self>>| {
+            match outcome {
+                Err(Error::Missing(name)) if !is_listed(&name, &keys) => {}
+                Err(error @ Error::Damaged { .. }) => found.damage.push((id, error)),
+                outcome => found.heads.extend(outcome?),
             }
-            outcome => outcome,
+            Result::<()>::Ok(())
         };
-        let known = match recorded {
-            Some(reference) => if_whole(examine(reference).await.map(Some))?,
-            None => None,
-        };
-        let (floor, uploaded) = recorded.map(|head| (head.floor, head.position)).unwrap_or_default();
-        let is_later = |id: &&ObjectId| {
-            recorded_id.is_none_or(|recorded| **id != recorded && id.generation >= recorded.generation)
-                && known.as_ref().is_none_or(|known| !known.ledger.knows(**id))
-        };
-        let look = async |key: String| match discover(store, database, &key, floor).await? {
-            Some(reference) if reference.position >= uploaded => examine(&reference).await.map(Some),
-            _ => Ok(None),
-        };
-        let later: Vec<_> = objects.iter().filter(is_later).map(|id| look(id.key(database))).collect();
-        let later: Vec<_> = stream::iter(later).buffered(OBJECTS_IN_FLIGHT).collect().await;
-        let mut found = Vec::from_iter(known);
-        for candidate in later {
-            found.extend(if_whole(candidate)?);
+        let mut found = Found::default();
+        if let Some((reference, id)) = recorded.zip(recorded_id) {
+            note(&mut found, id, reread(|| examine(reference)).await.map(Some))?;
         }
-        Ok((found, damage))
+        let (floor, uploaded) = recorded.map(|head| (head.floor, head.position)).unwrap_or_default();
+        let is_later = |id: &ObjectId| {
+            id.generation >= from
+                && Some(*id) != recorded_id
+                && found.heads.iter().all(|known| !known.ledger.knows(*id))
+        };
+        let look = async |id: ObjectId| {
+            let key = id.key(database);
+            match reread(|| discover(store, database, &key, floor)).await {
+                Ok(Some(reference)) if reference.position >= uploaded => {
+                    (id, reference.position, reread(|| examine(&reference)).await.map(Some))
+                }
+                other => (id, Position(0), other.map(|_| None)),
+            }
+        };
+        let later: Vec<_> = objects.iter().copied().filter(is_later).map(look).collect();
+        let later: Vec<_> = stream::iter(later).buffered(OBJECTS_IN_FLIGHT).collect().await;
+        for (id, position, outcome) in later {
+            found.furthest = found.furthest.max(position);
+            note(&mut found, id, outcome)?;
+        }
+        Ok(found)
+    }
+
+    /// The generation of this database that wrote it. A copy's first head bears its source's, which says nothing here.
+    pub fn generation(&self) -> Generation {
+        let Root { author, id, .. } = &*self.head.root;
+        if *author == self.head.shelf.database { id.generation } else { Generation(0) }
+    }
+
+    /// Whether the database can be read from it as it was at that position.
+    pub async fn has_history_at(&self, position: Position) -> Result<bool> {
+        match self.head.view(position).await {
+            Ok(_) => Ok(true),
+            Err(Error::OutsideHistory { .. }) => Ok(false),
+            Err(error) => self.unless_lost(Err::<(), _>(error)).map(|_| false),
+        }
+    }
+
+    /// Gives `None` in place of an error that no retry mends.
+    fn unless_lost<T>(&self, read: Result<T>) -> Result<Option<T>> {
+        match read {
+            Err(Error::Damaged { .. }) => Ok(None),
+            Err(Error::Missing(_)) if !self.is_intact => Ok(None),
+            read => read.map(Some),
+        }
     }
 
     pub fn end(&self) -> Point {
@@ -106,17 +162,20 @@ impl Candidate {
         let Some(&last) = chunks.find(|(end, _)| end.position == position).filter(|_| self.is_intact) else {
             return Ok(None);
         };
-        let bytes = shelf.chunks(&Epoch { log: vec![last], ..Epoch::default() }).await?.remove(0);
-        let Ok(Chunk { author, records, .. }) = Chunk::decode(&bytes) else { return Ok(None) };
+        let chunks = self.unless_lost(shelf.chunks(&Epoch { log: vec![last], ..Epoch::default() }).await)?;
+        let Some(Ok(Chunk { author, records, .. })) = chunks.map(|chunks| Chunk::decode(&chunks[0])) else {
+            return Ok(None);
+        };
         let record = records.last().and_then(|record| Record::decode(record, author, position).ok());
         Ok(record.map(|record| if author == shelf.database { record.term } else { Term(0) }))
     }
 
-    /// The packs of its ancestors that it uses, if it is a branch.
+    /// The packs of its ancestors that it uses, if it is a branch. A snapshot that can't be read uses none.
     pub async fn borrowed(&self) -> Result<BTreeMap<DatabaseId, Packs>> {
         let mut borrowed = BTreeMap::<_, Packs>::new();
         for extent in self.epochs().map(|epoch| epoch.snapshot).collect::<Vec<_>>() {
-            for pack in &self.head.shelf.reader(extent).await?.snapshot.outline.packs {
+            let reader = self.unless_lost(self.head.shelf.reader(extent).await)?;
+            for pack in reader.iter().flat_map(|reader| &reader.snapshot.outline.packs) {
                 if let Some(owner) = pack.owner {
                     borrowed.entry(owner).or_default().0.insert(pack.id);
                 }
@@ -137,6 +196,20 @@ impl Packs {
     }
 }
 
+/// Where the object's last piece starts, if that is a head's ledger. An object may be a pack of a GiB, so only that piece
+/// is read, and its seal proves the answer either way.
+async fn ledger_start(store: &Store, database: DatabaseId, key: &str, length: u64) -> Result<Option<u64>> {
+    let malformed = || in_object(key)(FormatError::Length("stored piece"));
+    let object = ObjectId::parse(database, key).ok_or_else(malformed)?;
+    let seal = length.checked_sub(8).ok_or_else(malformed)?;
+    let offset = word(&store.get_range(key, seal..length).await?, 0);
+    let bytes = length.checked_sub(offset.into()).filter(|bytes| (1..=LAST_PIECE_BYTES_MAX).contains(bytes));
+    let last = Extent { owner: None, object, offset, length: bytes.ok_or_else(malformed)? as u32 };
+    let piece = last.unseal(store.get_range(key, last.range()).await?).map_err(in_object(key))?;
+    // A volume is a ledger with nothing before it.
+    Ok((offset > 0 && piece.starts_with(&Ledger::MAGIC)).then_some(offset.into()))
+}
+
 /// The reference to the object at `key`, if it is a head. Its floor is no lower than `floor`.
 pub async fn discover(
     store: &Store,
@@ -144,20 +217,13 @@ pub async fn discover(
     key: &str,
     floor: Position,
 ) -> Result<Option<HeadRef>> {
-    // An object may be a pack of a GiB. Its last seal says where its last piece starts, and a root ends there.
     let length = store.length(key).await?;
-    let word_before = async |end: u64| match end.checked_sub(4).filter(|_| end <= length) {
-        Some(start) => store.get_range(key, start..end).await.map(|bytes| u64::from(word(&bytes, 0))),
-        None => Ok(u64::MAX),
-    };
-    let end = word_before(length.saturating_sub(4)).await?;
-    let start = end.saturating_sub(4).checked_sub(word_before(end).await?);
-    let Some(start) = start else { return Ok(None) };
-    if store.get_range(key, start..start + 4).await? != Root::MAGIC[..] {
-        return Ok(None);
-    }
+    let Some(end) = ledger_start(store, database, key, length).await? else { return Ok(None) };
     let bytes = store.get_range(key, 0..end).await?;
-    let root = Root::decode(&bytes[start as usize..end as usize - 4]).map_err(in_object(key))?;
+    let root = bytes.split_last_chunk().and_then(|(before, length)| {
+        before.get(before.len().checked_sub(u32::from_le_bytes(*length) as usize)?..)
+    });
+    let root = root.ok_or(FormatError::Length(Root::NAME)).and_then(Root::decode).map_err(in_object(key))?;
     let Point { position, page_count, .. } = root.epoch.end();
     let mut reference = HeadRef {
         object: ObjectRef { key: key.to_owned(), length: end, checksum: checksum(&bytes) },

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ use tidewell_core::{ClusterId, Format, Incarnation};
 use tidewell_net::Link;
 use tidewell_wire::fleet::{Greet, NodeInfo};
 
+use crate::store_check::StoreCheck;
 use crate::{read_label, write_atomically};
 
 #[derive(Serialize, Deserialize)]
@@ -37,6 +38,7 @@ pub(crate) struct Allegiance {
     info: NodeInfo,
     folder: PathBuf,
     cluster: OnceLock<ClusterId>,
+    store: Arc<StoreCheck>,
     /// Whether each process that has named its cluster is of this one.
     greeted: RwLock<HashMap<Incarnation, bool>>,
 }
@@ -44,17 +46,17 @@ pub(crate) struct Allegiance {
 const LABEL: &str = "cluster";
 
 impl Allegiance {
-    pub fn load(folder: &Path, info: NodeInfo) -> io::Result<Self> {
+    pub fn load(folder: &Path, info: NodeInfo, store: Arc<StoreCheck>) -> io::Result<Self> {
         let label = read_label(&folder.join(LABEL))?;
         let cluster = label.map_or_else(OnceLock::new, |ClusterLabel(cluster)| cluster.into());
-        Ok(Self { info, folder: folder.into(), cluster, greeted: RwLock::default() })
+        Ok(Self { info, folder: folder.into(), cluster, store, greeted: RwLock::default() })
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {
         self.cluster.get().copied()
     }
 
-    /// Whether the catalog member at the other end is known to be of this node's cluster.
+    /// Whether the catalog member at the other end is known to be of this node's cluster, and to have its store.
     pub async fn admits(&self, link: &Link) -> bool {
         if let Some(ours) = link.peer().and_then(|peer| self.greeted.read().get(&peer.incarnation).copied()) {
             return ours;
@@ -64,6 +66,9 @@ impl Allegiance {
             return false;
         };
         let ours = *self.cluster.get_or_init(|| self.join(theirs));
+        if ours == theirs && !self.store.admits(link).await {
+            return false;
+        }
         let mut greeted = self.greeted.write();
         if greeted.insert(peer.incarnation, ours == theirs).is_none() && ours != theirs {
             let reason = format!(

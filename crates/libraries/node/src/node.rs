@@ -48,7 +48,7 @@ pub struct Node {
     pub(crate) links: Links,
     pub(crate) stamp: Stamp,
     pub(crate) beat_now: Notify,
-    pub(crate) store_check: StoreCheck,
+    pub(crate) store_check: Arc<StoreCheck>,
     pub(crate) witness: Witness,
     pub(crate) allegiance: Arc<Allegiance>,
     cpu: CpuMeter,
@@ -84,7 +84,9 @@ impl Node {
             incarnation: Incarnation::random(),
             disk,
         };
-        let allegiance = Arc::new(Allegiance::load(&args.data_dir, info.clone()).with_context(unusable)?);
+        let store_check = Arc::new(StoreCheck::new(role, args.store.to_string()));
+        let allegiance = Allegiance::load(&args.data_dir, info.clone(), store_check.clone());
+        let allegiance = Arc::new(allegiance.with_context(unusable)?);
         let witness = Witness::load(&args.data_dir).with_context(unusable)?;
         let executor = match role {
             Role::Gateway | Role::Compute | Role::Log => {
@@ -115,7 +117,7 @@ impl Node {
         tracing::info!(name = %info.name, role = role.as_str(), address = info.address, %disk, "starting");
         Ok(Arc::new(Self {
             catalog: Catalog::new(network.clone(), &args.catalog).bound_by(allegiance.clone()),
-            store_check: StoreCheck::new(role),
+            store_check,
             links: Links::new(&metrics),
             leaders_fleet: Mutex::default(),
             witness,

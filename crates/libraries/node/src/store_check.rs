@@ -3,13 +3,20 @@
 //! The node writes a *probe*, an empty object under a random key, and the catalog must find it in its own store. No
 //! other store passes, not even a whole copy. Until then the node's clients are under a [`Guard`], so it can safely
 //! take work while the store is down.
+//!
+//! The catalog may be moved to another store while a node is paused or out of reach. So a node uses no member that names
+//! a store which is new to it, until that member has found a new probe.
 
-use std::sync::Arc;
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use tidewell_net::Link;
 use tidewell_store_client::{Client, Error, Guard};
 use tidewell_wire::fleet::{FindProbe, Role};
+use tidewell_wire::rebuild::{CheckProbe, NameStore};
 use tokio::time::sleep;
 
 use crate::{Node, refuse};
@@ -25,19 +32,102 @@ pub fn probe_key(probe: u128) -> String {
 pub(crate) struct StoreCheck {
     pub guard: Guard,
     lets_work: AtomicBool,
+    is_exempt: bool,
+    /// The options that name this node's store.
+    name: String,
+    /// Has no guard. Absent until the first check begins.
+    client: OnceLock<Client>,
+    /// Whether each name that members have for their store is known to lead to this one.
+    other_names: Mutex<HashMap<String, bool>>,
 }
 
 impl StoreCheck {
-    pub fn new(role: Role) -> Self {
+    pub fn new(role: Role, name: String) -> Self {
         let is_exempt = matches!(role, Role::Log | Role::Store);
         Self {
             guard: if is_exempt { Guard::lifted() } else { Guard::default() },
             lets_work: is_exempt.into(),
+            is_exempt,
+            name,
+            client: OnceLock::new(),
+            other_names: Mutex::default(),
         }
     }
 
     pub fn lets_work(&self) -> bool {
         self.lets_work.load(Relaxed)
+    }
+
+    /// Whether the catalog member at the other end can be told of what this node has written.
+    pub async fn admits(self: &Arc<Self>, link: &Link) -> bool {
+        if self.is_exempt {
+            return true;
+        }
+        let Ok(theirs) = link.call(&NameStore).await else { return false };
+        if theirs == self.name {
+            return true;
+        }
+        let has_passed = *self.other_names.lock().entry(theirs.clone()).or_insert_with(|| {
+            // A first check that is still to begin covers it.
+            let client = self.client.get().cloned();
+            client
+                .map(|client| tokio::spawn(self.clone().check_again(client, link.clone(), theirs)))
+                .is_none()
+        });
+        has_passed || !self.guard.is_lifted()
+    }
+
+    async fn check_again(self: Arc<Self>, client: Client, link: Link, theirs: String) {
+        // The first check may yet end the process, and would leave this one's probe behind.
+        self.guard.until_lifted().await;
+        let link = &link;
+        let is_found = |probe| async move { link.call(&CheckProbe(probe)).await.ok().flatten() };
+        let closed = async {
+            while !link.is_closed() {
+                sleep(10 * PAUSE).await;
+            }
+        };
+        tokio::select! {
+            () = self.probe(&client, is_found, || (), || ()) => self.other_names.lock().insert(theirs, true),
+            () = closed => self.other_names.lock().remove(&theirs),
+        };
+    }
+
+    /// Returns once a new probe is found, and ends the process if it isn't.
+    async fn probe<F: Future<Output = Option<bool>>>(
+        &self,
+        store: &Client,
+        is_found: impl Fn(u128) -> F,
+        on_failure: impl Fn(),
+        on_success: impl Fn(),
+    ) {
+        let (probe, name) = (rand::random(), &self.name);
+        let key = probe_key(probe);
+        while let Err(error) = store.put(&key, Vec::new()).await {
+            if error == Error::Missing {
+                refuse(format_args!("there is no such bucket as {name} names"));
+            }
+            on_failure();
+            sleep(PAUSE).await;
+        }
+        let mut pause = PAUSE / 4;
+        let is_found = loop {
+            match is_found(probe).await {
+                Some(is_found) => break is_found,
+                None => sleep(pause).await,
+            }
+            pause = (2 * pause).min(10 * PAUSE);
+        };
+        if is_found {
+            on_success();
+        }
+        store.delete(&[key]).await.ok();
+        if !is_found {
+            refuse(format_args!(
+                "{name} is not the cluster's store, though it may be a copy: the catalog doesn't find what this \
+                 node writes there. Give it the same store as the catalog's members"
+            ));
+        }
     }
 }
 
@@ -59,35 +149,9 @@ impl Node {
         store: &Client,
         is_found: impl Fn(u128) -> F,
     ) {
-        let check = async {
-            let (probe, args) = (rand::random(), &self.args.store);
-            let key = probe_key(probe);
-            while let Err(error) = store.put(&key, Vec::new()).await {
-                if error == Error::Missing {
-                    refuse(format_args!("there is no such bucket as {args} names"));
-                }
-                self.let_work();
-                sleep(PAUSE).await;
-            }
-            let mut pause = PAUSE / 4;
-            let is_found = loop {
-                match is_found(probe).await {
-                    Some(is_found) => break is_found,
-                    None => sleep(pause).await,
-                }
-                pause = (2 * pause).min(10 * PAUSE);
-            };
-            if is_found {
-                self.store_check.guard.lift();
-            }
-            store.delete(&[key]).await.ok();
-            if !is_found {
-                refuse(format_args!(
-                    "{args} is not the cluster's store, though it may be a copy: the catalog doesn't find what this \
-                     node writes there. Give it the same store as the catalog's members"
-                ));
-            }
-        };
+        self.store_check.client.get_or_init(|| store.clone());
+        let check =
+            self.store_check.probe(store, is_found, || self.let_work(), || self.store_check.guard.lift());
         let impatience = async {
             sleep(PATIENCE).await;
             self.let_work();

@@ -37,6 +37,8 @@ impl Witness {
     }
 
     pub fn hear(&self, progress: Progress) {
+        // A catalog that has gone back unnoticed must not wipe out the proof of that.
+        let progress = self.heard().map_or(progress, |heard| heard.max(progress));
         self.since_start.send_if_modified(|heard| heard.replace(progress) != Some(progress));
     }
 

@@ -1,14 +1,21 @@
 //! What the state knows of its own backup, and how a table restored from one is brought up to date.
 
 mod chain;
+mod late;
 mod restore;
+mod trash;
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format};
 use tidewell_wire::catalog::Command;
 
 pub use self::chain::{Chain, Holdings, Tip};
-pub use self::restore::{Recovered, adopt, drop_intentions, pin_ancestor, recovered_name, revive, unfound};
+pub use self::late::{is_about_a_team, is_replayed, replay};
+pub use self::restore::{
+    Doubt, Recovered, adopt, doubt, drop_intentions, first_token_epoch, pin_ancestor, recovered_name, revive,
+    revoke_all, unfound,
+};
+pub use self::trash::{bring_back, renew_window};
 use crate::table::collect;
 use crate::{Op, Table, keys};
 

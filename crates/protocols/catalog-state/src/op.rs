@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{ClusterId, DatabaseId, Format, Generation, NodeName, SegmentId, Timestamp};
 use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::fleet::NodeInfo;
-use tidewell_wire::row::Process;
+use tidewell_wire::row::{Process, Row};
 
 use crate::{Backup, Entry, TableMut, audit, crashes, entry, identity, keys, ledger, quota, read};
 
@@ -55,6 +55,8 @@ pub enum Op {
     },
     /// From now on, a database counts against its team's quota for its size, if that is more than it stores.
     CountSizes,
+    /// Gives a database that a rebuild found without a name the name, team and settings of its `Create`.
+    Christen(Box<Row>),
 }
 
 impl From<Command> for Op {
@@ -95,7 +97,7 @@ pub(crate) struct Machine<'a, T> {
     pub table: &'a mut T,
     pub now: Timestamp,
     /// The row to answer with.
-    pub row: Option<tidewell_wire::row::Row>,
+    pub row: Option<Row>,
     rows: Vec<RowChange>,
     pub node: Option<crate::NodeRecord>,
 }
@@ -161,6 +163,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 pairs.iter().for_each(|(key, value)| self.table.put(key, value));
                 Ok(())
             }
+            Op::Christen(row) => self.christen_untouched(*row),
             Op::Identify(cluster) => identity::identify(self.table, cluster),
             Op::Clear { era } => identity::clear(self.table, era),
         }

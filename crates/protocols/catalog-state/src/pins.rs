@@ -106,6 +106,7 @@ impl<T: TableMut> Machine<'_, T> {
                 PinPurpose::Branch { .. } => false,
                 PinPurpose::Read { expires, .. } => expires <= self.now,
                 PinPurpose::Restore { .. } => deleted || (closed && uploaded >= position),
+                PinPurpose::Doubt { position: at, .. } => deleted || uploaded > at,
                 PinPurpose::Upload { position: at, .. } => {
                     deleted || uploaded >= at || (closed && position < at)
                 }

@@ -44,7 +44,7 @@ pub struct Options {
     /// never use this store again. Give this to every member
     #[arg(long)]
     pub take_over_store: bool,
-    /// Let a rebuild go ahead without these log nodes or page servers, and give up any commit that only they hold. Give this to every member
+    /// Let a start or a rebuild go ahead without these log nodes or page servers, and give up any commit that only they hold. Give this to every member
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     pub rebuild_without: Vec<NodeName>,
 }
@@ -63,16 +63,17 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     raft::history::set_aside(folder)?;
     let log = LogStore::open(folder).with_context(damaged)?;
     let state = State::open(folder, options.cache_mb << 20).with_context(damaged)?;
-    let gate = Gate::new(node.clone(), log, state).await.with_context(damaged)?;
+    let gate =
+        Gate::new(node.clone(), log, state, options.rebuild_without.clone()).await.with_context(damaged)?;
 
-    let (slot, callers) = (member::Slot::default(), identity::Callers::default());
+    let slot = member::Slot::default();
     let router = service::routes(raft::peers::routes(Router::new(), &gate), &slot);
     let succession = Succession::new(gate.clone());
     let router = succession.routes(slot.attendants.routes(router));
-    node.serve(identity::check_store(callers.routes(router, &gate), &gate))?;
+    node.serve(identity::check_store(gate.callers.routes(router, &gate), &gate, &slot))?;
 
     let raft = gate.start_raft(identity::may_found(&gate, &options)).await?;
-    let member = Member::start(&gate, raft, options, callers, slot.attendants.clone())?;
+    let member = Member::start(&gate, raft, options, slot.attendants.clone())?;
     slot.fill(member.clone());
     let gate_open = Arc::clone(&gate);
     node.report(move || Vitals { ready: gate_open.is_open(), ..Vitals::default() });

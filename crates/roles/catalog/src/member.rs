@@ -57,13 +57,12 @@ impl Member {
         gate: &Gate,
         raft: Raft,
         options: Options,
-        callers: Callers,
         attendants: Attendants,
     ) -> anyhow::Result<Arc<Self>> {
         let node = gate.node.clone();
         let registry = &node.metrics;
         let metrics = Metrics {
-            leading: registry.gauge("catalog_leader", "1 while this member leads"),
+            leading: registry.gauge("catalog_leader", "1 while this member leads a majority"),
             databases: registry.gauge("catalog_databases", "Databases that exist"),
             awake: registry.gauge("catalog_awake_databases", "Databases with a primary or a replica"),
             chores: registry
@@ -87,7 +86,7 @@ impl Member {
             options,
             directory: gate.directory.clone(),
             behind: gate.behind.clone(),
-            callers,
+            callers: gate.callers.clone(),
             attendants,
             proposer: Proposer::start(raft.clone(), &node),
             barrier: Barrier::start(raft.clone(), node.clone()),

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidewell_catalog_state::backup::{first_token_epoch, recovered_name};
 use tidewell_catalog_state::leader::{Probe, Want};
-use tidewell_catalog_state::read;
+use tidewell_catalog_state::{Op, read};
 use tidewell_core::{DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::Router;
 use tidewell_wire::Call;
@@ -132,7 +133,11 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
     })
 }
 
-async fn command(leader: Arc<Leader>, command: Command) -> Answer<Applied> {
+async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
+    if let Command::RevokeTokens { epoch, .. } | Command::RevokeTeamTokens { epoch, .. } = &mut command {
+        *epoch = first_token_epoch(leader.era).max(*epoch);
+    }
+    let created = if let Command::Create { row, .. } = &command { Some(row.clone()) } else { None };
     if let Command::Retire { node, disk } = &command {
         remove_member(&leader, node, *disk).await?;
     }
@@ -143,6 +148,12 @@ async fn command(leader: Arc<Leader>, command: Command) -> Answer<Applied> {
         true => proposer.propose_at_leisure(command.into()).await?,
         false => proposer.propose(command.into()).await?,
     };
+    // A rebuild has found its objects while the sender was still at work.
+    let is_nameless = |row: &Row| row.name == recovered_name(row.id);
+    if let Some(row) = created.filter(|_| applied.row.as_ref().is_some_and(is_nameless)) {
+        applied = proposer.propose(Op::Christen(row)).await?;
+        applied.row.take_if(|row| is_nameless(row));
+    }
     if let Some(row) = applied.row.as_ref().filter(|_| crashed) {
         leader.crashed(row);
     }

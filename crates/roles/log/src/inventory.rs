@@ -1,45 +1,96 @@
-//! The node's answer to a catalog that is being rebuilt.
+//! The node's answers to a catalog that has restarted, or is being rebuilt.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_core::{Position, Record};
+use parking_lot::Mutex;
+use tidewell_core::{Body, DatabaseId, Position, Record};
+use tidewell_net::Router;
 use tidewell_wire::fleet::NodeInfo;
-use tidewell_wire::rebuild::{HeldSegment, Stamp};
+use tidewell_wire::rebuild::{HeldSegment, ListWritten, Need, SealAll, Stamp, Written};
 
 use crate::copy::Copier;
 use crate::server::Server;
 
 const SEGMENTS_IN_FLIGHT: usize = 16;
+/// More than the node hears of between two heartbeats, which tell it how far the catalog has come.
+const UPLOADS_KEPT: usize = 8192;
 
-pub async fn seal_all(
+pub struct Inventory {
     server: Arc<Server>,
     copier: Arc<Copier>,
-) -> Result<(NodeInfo, Vec<HeldSegment>), String> {
-    let segments = server.update(|state, _| state.seal_all());
-    server.durable().await;
-    let stamped = stream::iter(segments).map(|segment| stamp(&server, &copier, segment));
-    Ok((server.node.info.clone(), stamped.buffer_unordered(SEGMENTS_IN_FLIGHT).try_collect().await?))
+    /// A trim leaves no other trace of an upload that the catalog may forget.
+    uploads: Mutex<VecDeque<(DatabaseId, Position)>>,
 }
 
-/// Fails if a record has been trimmed or found damaged since it was listed. The next list then lacks it.
-async fn stamp(server: &Server, copier: &Copier, mut segment: HeldSegment) -> Result<HeldSegment, String> {
-    // By its address, since it may have had no list of the fleet yet.
-    let itself = server.node.network.link(&server.node.info.address);
-    for range in &segment.held {
-        let mut next = segment.commit.clamp(*range.start(), *range.end());
-        while next <= *range.end() {
-            let records = copier.fetch(itself.clone(), segment.id, next, *range.end()).await;
-            if records.is_empty() {
-                return Err(format!("position {next} of database {} can't be read", segment.database));
-            }
-            for bytes in records {
-                let Record { position, term, timestamp, page_count, .. } =
-                    Record::decode(&bytes, segment.database, next).map_err(|error| error.to_string())?;
-                segment.stamps.push(Stamp { position, term, timestamp, page_count });
-                next = Position::next(position);
+impl Inventory {
+    pub fn new(server: Arc<Server>, copier: Arc<Copier>) -> Arc<Self> {
+        Arc::new(Self { server, copier, uploads: Mutex::default() })
+    }
+
+    pub fn routes(self: &Arc<Self>, router: Router) -> Router {
+        let (sealed, listed) = (self.clone(), self.clone());
+        router
+            .call(move |SealAll| sealed.clone().seal_all())
+            .call(move |ListWritten| std::future::ready(listed.written()))
+    }
+
+    pub fn note_uploads(&self, heard: &[(DatabaseId, Position)]) {
+        let mut uploads = self.uploads.lock();
+        uploads.extend(heard);
+        let excess = uploads.len().saturating_sub(UPLOADS_KEPT);
+        uploads.drain(..excess);
+    }
+
+    fn written(&self) -> Written {
+        let mut segments = self.server.apply(|state, _| state.list_segments());
+        segments.retain(|segment| !segment.held.is_empty());
+        Written { segments, uploads: self.uploads.lock().clone().into() }
+    }
+
+    async fn seal_all(self: Arc<Self>) -> Result<(NodeInfo, Vec<HeldSegment>), String> {
+        let segments = self.server.update(|state, _| state.seal_all());
+        // The rebuild may give those positions out again.
+        self.uploads.lock().clear();
+        self.server.durable().await;
+        let stamped = stream::iter(segments).map(|segment| self.stamp(segment));
+        Ok((self.server.node.info.clone(), stamped.buffer_unordered(SEGMENTS_IN_FLIGHT).try_collect().await?))
+    }
+
+    /// Reads every record. Fails if one has been trimmed or found damaged since it was listed. The next list then lacks it.
+    async fn stamp(&self, mut segment: HeldSegment) -> Result<HeldSegment, String> {
+        // By its address, since it may have had no list of the fleet yet.
+        let itself = self.server.node.network.link(&self.server.node.info.address);
+        for range in &segment.held {
+            let (mut next, mut passed_over) = (*range.start(), None);
+            while next <= *range.end() {
+                let records = self.copier.fetch(itself.clone(), segment.id, next, *range.end()).await;
+                if records.is_empty() {
+                    return Err(format!("position {next} of database {} can't be read", segment.database));
+                }
+                for bytes in records {
+                    let record = Record::decode(&bytes, segment.database, next);
+                    let stamp = stamp_of(record.map_err(|error| error.to_string())?);
+                    if stamp.need.is_some() || next >= segment.commit.min(*range.end()) {
+                        segment.stamps.extend(passed_over.take().filter(|_| stamp.need.is_some()));
+                        segment.stamps.push(stamp);
+                    } else {
+                        passed_over = Some(stamp);
+                    }
+                    next = next.next();
+                }
             }
         }
+        Ok(segment)
     }
-    Ok(segment)
+}
+
+fn stamp_of(Record { position, term, timestamp, page_count, body, .. }: Record) -> Stamp {
+    let need = match body {
+        Body::Pages(_) => None,
+        Body::Stored { pin, .. } => Some(Need::Upload(pin)),
+        Body::Restore { target, .. } => Some(Need::History(target)),
+    };
+    Stamp { position, term, timestamp, page_count, need }
 }

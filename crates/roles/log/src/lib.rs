@@ -20,10 +20,10 @@ use tidewell_net::{Link, Router};
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::fleet::Role;
 use tidewell_wire::log::{CopySegment, FromLog, Request, ToLog, Trim};
-use tidewell_wire::rebuild::SealAll;
 
 use crate::copy::Copier;
 use crate::disk::Folder;
+use crate::inventory::Inventory;
 use crate::server::Server;
 
 const SHORT_SEGMENTS_QUEUED_MAX: usize = 4096;
@@ -49,9 +49,10 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let copier = Arc::new(Copier::new(server.clone()));
     tokio::spawn(copier.clone().mend(to_mend));
     let (requests, trims, reads, replies) = (server.clone(), server.clone(), server.clone(), copier.clone());
-    let (listed, reader) = (server.clone(), copier.clone());
+    let inventory = Inventory::new(server.clone(), copier.clone());
     node.serve(
-        Router::new()
+        inventory
+            .routes(Router::new())
             .notice(move |message: ToLog, link| {
                 if let Request::Append { .. } | Request::Confirm { .. } = message.request {
                     link.executor().note_request(message.tag);
@@ -59,11 +60,11 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
                 requests.apply(|state, now| state.request(now, link, message))
             })
             .notice(move |Trim(uploaded), _| {
+                inventory.note_uploads(&uploaded);
                 for (database, position) in uploaded {
                     trims.update(|state, now| state.trim(now, database, position));
                 }
             })
-            .call(move |SealAll| inventory::seal_all(listed.clone(), reader.clone()))
             .after_read(move |_| reads.start_batch())
             .notice(move |reply: FromLog, _| replies.hear(reply))
             .call(move |request: CopySegment| copier.clone().copy(request)),

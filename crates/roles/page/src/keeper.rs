@@ -19,7 +19,7 @@ use tidewell_layer_writer::{
 };
 use tidewell_wire::catalog::{Applied, Command, Premises};
 use tidewell_wire::page::PageError;
-use tidewell_wire::row::{Pin, Row};
+use tidewell_wire::row::{Pin, PinPurpose, Row};
 
 use crate::schedule::{self, Chore, Standing};
 use crate::station::Station;
@@ -126,9 +126,17 @@ impl<'a> Keeper<'a> {
         let premises = Premises::new(&row.settings, pins);
         let (awake, terms) = (row.owner.is_some() || !row.replicas.is_empty(), self.station.terms());
         let holds_all = pins.iter().any(|pin| pin.id == Pin::ALL_HISTORY);
+        // Such a pin may last for years, in which a hold alone would have the head fall due again and again.
+        let is_lasting =
+            |pin: &Pin| pin.id == Pin::ALL_HISTORY && matches!(pin.purpose, PinPurpose::Doubt { .. });
+        let least_ms = match awake {
+            _ if pins.iter().any(is_lasting) => Timestamp::now().0,
+            true => terms.awake_history_ms,
+            false => 0,
+        };
         let retention = Retention {
             now: Timestamp::now(),
-            history_ms: premises.history_ms.max(if awake { terms.awake_history_ms } else { 0 }),
+            history_ms: premises.history_ms.max(least_ms),
             grace_ms: terms.grace_ms,
             hold: if holds_all { Some(row.floor()) } else { self.station.held().filter(|_| awake) },
             pins: Some(premises.positions.clone()),
@@ -289,8 +297,9 @@ impl<'a> Keeper<'a> {
         let (listing, deleted) =
             tokio::join!(Listing::take(station.terms().store, row.id), self.delete_garbage());
         let (listing, (), pins) = (listing?, deleted?, self.pins().await?);
-        let strays =
-            listing.sweep(timeline.head().as_ref(), row.generation, &schedule::pin_ids(&pins)).await?;
+        let pin_ids = schedule::pin_ids(&pins);
+        let before = if pin_ids.contains(&Pin::STRAYS) { Generation(0) } else { row.generation };
+        let strays = listing.sweep(timeline.head().as_ref(), before, &pin_ids).await?;
         station.report(Event::Deleted(strays));
         station.amend(|demands| demands.sweep_at = None);
         drop(turn);

@@ -16,25 +16,25 @@ use tokio::time::timeout;
 use crate::catalog::{copy_folder, whole_backup};
 use crate::{TIDEWELL, fails, start};
 
-const COPY: &str = "--store-bucket=copy";
+pub const COPY: &str = "--store-bucket=copy";
 
 /// The node's command, with more options, which override its own.
-fn command(cluster: &Cluster, name: &str, options: &[&str]) -> Command {
+pub fn command(cluster: &Cluster, name: &str, options: &[&str]) -> Command {
     let words = cluster.node(name).command;
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).args(options).kill_on_drop(true);
     command
 }
 
-fn spawn(cluster: &Cluster, name: &str, options: &[&str]) -> Child {
+pub fn spawn(cluster: &Cluster, name: &str, options: &[&str]) -> Child {
     command(cluster, name, options).stderr(Stdio::null()).spawn().unwrap()
 }
 
-async fn is_refused(mut command: Command, cause: &str) {
+pub async fn is_refused(mut command: Command, cause: &str) {
     timeout(PATIENCE, fails(&mut command, cause)).await.expect("it ends");
 }
 
-async fn with_a_row(flags: &[&str]) -> Cluster {
+pub async fn with_a_row(flags: &[&str]) -> Cluster {
     let cluster = start(flags).await;
     cluster.api().create("shop").await.run("CREATE TABLE t AS SELECT 1 AS x").await;
     cluster.api().evict("shop").await;
@@ -48,7 +48,7 @@ async fn keys(cluster: &Cluster, bucket: &str) -> Vec<String> {
 }
 
 /// Copies every object to the bucket `copy`, and gives their keys.
-async fn copy_bucket(cluster: &Cluster) -> Vec<String> {
+pub async fn copy_bucket(cluster: &Cluster) -> Vec<String> {
     let (from, to) = (cluster.store().bucket(), cluster.store().bucket_named("copy"));
     for key in keys(cluster, "tidewell").await {
         let bytes = from.get(&key.as_str().into()).await.unwrap().bytes().await.unwrap();
@@ -190,7 +190,7 @@ async fn log_nodes_ignore_a_new_catalog_at_their_own_catalogs_addresses() {
 }
 
 /// Starts a second cluster with `--rebuild` on the store of `cluster`, with its secrets or with new ones.
-fn second_cluster(cluster: &Cluster, dir: &Path, same_secrets: bool, flags: &[&str]) -> Command {
+pub fn second_cluster(cluster: &Cluster, dir: &Path, same_secrets: bool, flags: &[&str]) -> Command {
     let mut credentials: Value =
         serde_json::from_slice(&fs::read(cluster.dir().join("credentials.json")).unwrap()).unwrap();
     if !same_secrets {
@@ -205,7 +205,7 @@ fn second_cluster(cluster: &Cluster, dir: &Path, same_secrets: bool, flags: &[&s
     up
 }
 
-const TAKE_OVER: &str = "--node-option=catalog=--take-over-store";
+pub const TAKE_OVER: &str = "--node-option=catalog=--take-over-store";
 
 #[tokio::test]
 async fn a_drill_on_a_live_clusters_store_is_refused_and_changes_nothing() {

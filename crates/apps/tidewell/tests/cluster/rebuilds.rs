@@ -14,10 +14,10 @@ use crate::catalog::{
 };
 use crate::start;
 
-const STAY_AWAKE: [&str; 2] = ["--idle-timeout-ms", "600000"];
+pub const STAY_AWAKE: [&str; 2] = ["--idle-timeout-ms", "600000"];
 
 /// Starts every member with `--rebuild` and these options.
-fn start_members(cluster: &Cluster, options: &[&str]) -> Vec<Child> {
+pub fn start_members(cluster: &Cluster, options: &[&str]) -> Vec<Child> {
     let start = |name: &String| {
         let mut command = command_of(cluster, name, &[]);
         command.arg("--rebuild").args(options).stderr(Stdio::null()).spawn().unwrap()
@@ -35,24 +35,24 @@ pub async fn until_it_serves(api: &Api) {
     eventually("the catalog serves", async || api.call("GET", "databases", Value::Null).await.is_ok()).await;
 }
 
-async fn restart_all(cluster: &mut Cluster, role: &str) {
+pub async fn restart_all(cluster: &mut Cluster, role: &str) {
     for name in cluster.names(role) {
         cluster.restart(&name).await;
     }
 }
 
-async fn kill_all(cluster: &Cluster, role: &str) {
+pub async fn kill_all(cluster: &Cluster, role: &str) {
     for name in cluster.names(role) {
         cluster.kill(&name).await;
     }
 }
 
-async fn recovered_name(api: &Api, name: &str) -> String {
+pub async fn recovered_name(api: &Api, name: &str) -> String {
     format!("recovered-{}", api.show(name).await["id"].as_str().unwrap())
 }
 
 /// Checks that the table holds 1 to `last`, and goes on working from cold.
-async fn holds(api: &Api, name: &str, last: u64) {
+pub async fn holds(api: &Api, name: &str, last: u64) {
     let (database, rows) = (api.database(name), |last| json!(Vec::from_iter((1..=last).map(|x| [x]))));
     assert_eq!(database.rows("SELECT x FROM t").await, rows(last), "{name}");
     database.run(&format!("INSERT INTO t (x) VALUES ({})", last + 1)).await;
@@ -61,11 +61,11 @@ async fn holds(api: &Api, name: &str, last: u64) {
     assert_eq!(database.value("PRAGMA integrity_check").await, "ok");
 }
 
-async fn create(api: &Api, name: &str) {
+pub async fn create(api: &Api, name: &str) {
     api.create(name).await.run("CREATE TABLE t(x, pad); INSERT INTO t (x) VALUES (1)").await;
 }
 
-async fn add(api: &Api, name: &str, x: u64) {
+pub async fn add(api: &Api, name: &str, x: u64) {
     api.database(name).run(&format!("INSERT INTO t (x) VALUES ({x})")).await;
 }
 
@@ -197,7 +197,7 @@ async fn a_rebuild_waits_for_log_nodes_and_one_that_went_without_them_can_be_don
     holds(&api, &new, 1).await;
 }
 
-async fn end(cluster: &Cluster, members: Vec<Child>) {
+pub async fn end(cluster: &Cluster, members: Vec<Child>) {
     for (name, mut member) in cluster.names("catalog").iter().zip(members) {
         member.kill().await.unwrap();
         fs::remove_dir_all(cluster.node(name).data_dir).unwrap();

@@ -6,12 +6,15 @@
 //! - A record at or below its segment's commit point is committed, and the segment's later records follow from it.
 //! - A writer makes records only once it has every commit. So of two at one position, only the later term's can count.
 //! - Terms never fall along the log, and a record whose term is not below its predecessor's follows from it.
+//!
+//! Those hold within a [`lineage`]. Records that an earlier rebuild missed count only until the database is written again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use tidewell_core::{Handle, Incarnation, Position, SegmentId, Term, Timestamp};
 use tidewell_wire::fleet::NodeInfo;
-use tidewell_wire::rebuild::{HeldSegment, LEAP, Stamp};
+use tidewell_wire::rebuild::{HeldSegment, LEAP, Need, Stamp, lineage};
 use tidewell_wire::row::{Member, Process, Row, Segment};
 
 /// The last commit that the store has.
@@ -20,6 +23,8 @@ pub struct Tip {
     pub position: Position,
     pub timestamp: Timestamp,
     pub term: Option<Term>,
+    /// The latest that it can be of, which stands in for a term that isn't known.
+    pub lineage: u64,
 }
 
 /// One segment, as all its holders together have it.
@@ -29,13 +34,30 @@ struct Logged {
     commit: Position,
     copies: Vec<(NodeInfo, HeldSegment)>,
     stamps: BTreeMap<Position, Stamp>,
+    /// The records that are held, but can't be replayed.
+    struck: Vec<Stamp>,
 }
 
 impl Logged {
+    fn held(&self) -> impl Iterator<Item = &RangeInclusive<Position>> {
+        self.copies.iter().flat_map(|(_, copy)| &copy.held)
+    }
+
+    /// Forgets the records from `first` to `last`.
+    fn cut(&mut self, first: Position, last: Position) {
+        self.stamps.retain(|at, _| !(first..=last).contains(at));
+        for (_, copy) in &mut self.copies {
+            let sides = copy.held.iter().flat_map(|held| {
+                let after = Position(last.0.saturating_add(1));
+                [*held.start()..=first.previous().min(*held.end()), after.max(*held.start())..=*held.end()]
+            });
+            copy.held = sides.filter(|side| !side.is_empty()).collect();
+        }
+    }
+
     /// The end of the unbroken run of records that starts here.
     fn run_from(&self, first: Position) -> Option<Position> {
-        let ranges = || self.copies.iter().flat_map(|(_, copy)| &copy.held);
-        let end_of = |at| ranges().filter(|range| range.contains(&at)).map(|range| *range.end()).max();
+        let end_of = |at| self.held().filter(|range| range.contains(&at)).map(|range| *range.end()).max();
         std::iter::successors(end_of(first), |end| end_of(end.next())).last()
     }
 }
@@ -79,9 +101,57 @@ impl Holdings {
         self.0.values().map(|logged| logged.term).max().unwrap_or_default()
     }
 
+    /// The highest term in which any record was made.
+    pub fn last_written(&self) -> Term {
+        self.stamps().map(|stamp| stamp.term).max().unwrap_or_default()
+    }
+
+    fn stamps(&self) -> impl Iterator<Item = &Stamp> {
+        self.0.values().flat_map(|logged| logged.stamps.values())
+    }
+
+    /// Whether there are commits that follow a change of the row which this copy of it lacks.
+    pub fn outrun(&self, row: &Row) -> bool {
+        let listed = row.segments.iter().filter_map(|segment| self.0.get(&segment.id));
+        let ends = listed.flat_map(Logged::held).map(|held| *held.end());
+        let known = ends.fold(row.position.max(row.uploaded()), Ord::max);
+        self.0.iter().filter(|(_, logged)| logged.held().next().is_some()).any(|(id, logged)| {
+            let is_listed = row.segments.iter().any(|segment| segment.id == *id);
+            logged.term > row.term || logged.term == row.term && !is_listed && logged.commit > known
+        })
+    }
+
+    /// A position from which the database has gone another way than it did in that lineage.
+    pub fn fork_from(&self, earlier: u64) -> Option<Position> {
+        let is_written = |logged: &&Logged| logged.stamps.values().any(|it| lineage(it.term.0) > earlier);
+        self.0.values().filter(is_written).flat_map(Logged::held).map(|held| *held.start()).min()
+    }
+
+    /// What the records need of the store.
+    pub fn needs(&self) -> BTreeSet<(Position, Need)> {
+        self.stamps().filter_map(|stamp| Some((stamp.position, stamp.need?))).collect()
+    }
+
+    /// Leaves out the record that has this need, which the store can't meet.
+    pub fn strike(&mut self, position: Position, need: Need) {
+        for logged in self.0.values_mut() {
+            if let Some(&stamp) = logged.stamps.get(&position).filter(|stamp| stamp.need == Some(need)) {
+                logged.struck.push(stamp);
+                logged.cut(position, position);
+            }
+        }
+    }
+
     /// Raises commit points to what the row and the store prove. A restarted node has forgotten the last that it heard.
     /// Also gives the tip its term, if a node still has that record.
     pub fn learn(&mut self, row: &Row, tip: &mut Tip) {
+        let forks: Vec<_> = self.0.values().map(|logged| self.fork_from(lineage(logged.term.0))).collect();
+        for (logged, fork) in self.0.values_mut().zip(forks) {
+            if let Some(fork) = fork {
+                logged.cut(fork, Position(u64::MAX));
+                logged.commit = logged.commit.min(fork.previous());
+            }
+        }
         for segment in &row.segments {
             let logged = self.0.entry(segment.id).or_default();
             let proven = segment.end.unwrap_or(segment.first.previous().max(row.uploaded()));
@@ -107,7 +177,11 @@ impl Holdings {
     /// Whether the row's own segments can't be followed to their end with only the members that were read.
     pub fn is_stranded(&self, row: &Row, tip: Tip, is_read: impl Fn(&Member) -> bool) -> bool {
         let lacks_two = |open: &Segment| open.members.iter().filter(|member| !is_read(member)).count() >= 2;
-        row.open_segment().is_some_and(lacks_two)
+        let has_gap = |open: &Segment| {
+            let (logged, first) = (&self.0[&open.id], open.first.max(tip.position.next()));
+            logged.commit >= first && logged.run_from(first) < Some(logged.commit)
+        };
+        row.open_segment().is_some_and(|open| lacks_two(open) || has_gap(open))
             || !self.has_closed_segments(row, tip.position, row.position)
     }
 
@@ -170,19 +244,16 @@ impl Holdings {
 
     /// The segments that the row lists as open, or that may have come after it was written.
     fn later_than(&self, row: &Row, end: Position, tip: Tip) -> BTreeSet<SegmentId> {
-        let is_closed = |id| row.segments.iter().any(|listed| listed.id == id && listed.end.is_some());
         let from_term = |least: Term| -> BTreeSet<_> {
-            let recent = self.0.iter().filter(|(id, logged)| logged.term >= least && !is_closed(**id));
+            let recent = self.0.iter().filter(|(id, logged)| logged.term >= least && !is_closed(row, **id));
             recent.map(|(id, _)| *id).collect()
         };
         let later = from_term(row.open_segment().map_or(row.term.next(), |open| open.term));
         let written =
             end > tip.position || later.iter().any(|id| self.0[id].stamps.keys().any(|at| *at > end));
-        match tip.term {
-            // An earlier rebuild may have missed some, and the database has had no commit since.
-            Some(term) if !written && row.term.0 >= term.0 + LEAP => from_term(term),
-            _ => later,
-        }
+        let least = tip.term.unwrap_or(Term(tip.lineage * LEAP));
+        // An earlier rebuild may have missed some, and the database has had no commit since.
+        if !written && lineage(row.term.0) > lineage(least.0) { from_term(least) } else { later }
     }
 
     /// Call [`Self::learn`] first. `uploaded` is the position of the head that the row is to have. A segment that only
@@ -197,8 +268,14 @@ impl Holdings {
         let writer = links.iter().map(|link| self.0[&link.id].term).max();
         let is_left =
             |id: &SegmentId| Some(self.0[id].term) < writer && links.iter().any(|link| link.id == *id);
-        let beyond = among.iter().filter(|id| !is_left(id)).map(|id| &self.0[id]).flat_map(|logged| {
-            let may_count = logged.stamps.values().filter(|stamp| Some(stamp.term) >= last_term);
+        let was_missed = |id: &SegmentId| {
+            let since = last_term.map_or(0, |term| lineage(term.0));
+            (since..lineage(row.term.0)).contains(&lineage(self.0[id].term.0)) && !is_closed(row, *id)
+        };
+        let others = self.0.iter().filter(|(id, _)| (among.contains(id) || was_missed(id)) && !is_left(id));
+        let beyond = others.flat_map(|(_, logged)| {
+            let stamps = logged.stamps.values().chain(&logged.struck);
+            let may_count = stamps.filter(|stamp| Some(stamp.term) >= last_term);
             may_count.map(|stamp| stamp.position).chain([logged.commit])
         });
         let mut chain = Chain {
@@ -256,4 +333,8 @@ impl Holdings {
             copies: further.map(|it| Process { node: it.node, incarnation: it.incarnation }).collect(),
         }
     }
+}
+
+fn is_closed(row: &Row, id: SegmentId) -> bool {
+    row.segments.iter().any(|listed| listed.id == id && listed.end.is_some())
 }

@@ -3,12 +3,26 @@
 use tidewell_core::{
     DatabaseId, Generation, HeadRef, Incarnation, NodeName, PinId, Position, Term, Timestamp,
 };
+use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::rebuild::LEAP;
 use tidewell_wire::row::{Owner, Pin, PinPurpose, Process, Row};
 
 use super::{Chain, ids};
-use crate::op::Machine;
-use crate::{Entry, TableMut, keys, read};
+use crate::ledger::StoredTeam;
+use crate::op::{Machine, Verdict, require};
+use crate::table::{collect, decode};
+use crate::{Entry, Table, TableMut, apply, keys, ledger, read};
+
+/// How far a rebuild can vouch that a database has all its commits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Doubt {
+    #[default]
+    None,
+    /// Nothing shows a loss, but log disks are unread.
+    Unseen,
+    /// There are signs of commits that it lacks.
+    Shortfall,
+}
 
 /// What the store and the log nodes have of a database.
 #[derive(Clone, Debug, Default)]
@@ -23,6 +37,7 @@ pub struct Recovered {
     pub uploads: Vec<PinId>,
     /// Some log nodes may have commits that the chain lacks, and a take-over finds.
     pub may_go_on: bool,
+    pub doubt: Doubt,
 }
 
 /// Whether these were created is for their objects to show, which must not be deleted meanwhile.
@@ -46,7 +61,8 @@ pub fn recovered_name(id: DatabaseId) -> String {
     format!("recovered-{id}")
 }
 
-/// Takes in a copy of a row from outside the backup, if it is news. Gives whether it adds a database.
+/// Takes in a copy of a row from outside the backup, and gives whether it was news. A known database keeps its name and
+/// team. A new one keeps its own if it can.
 pub fn adopt(table: &mut impl TableMut, now: Timestamp, mut row: Row) -> bool {
     let before = read::entry(table, row.id);
     let entry = match before.clone() {
@@ -65,9 +81,64 @@ pub fn adopt(table: &mut impl TableMut, now: Timestamp, mut row: Row) -> bool {
             Entry::new(row)
         }
     };
-    let is_new = before.is_none();
     Machine::new(table, now).save(before, Some(entry));
-    is_new
+    true
+}
+
+impl<T: TableMut> Machine<'_, T> {
+    /// Only if the database is just what `row` was to create.
+    pub(crate) fn christen_untouched(&mut self, row: Row) -> Verdict {
+        let found = read::entry(self.table, row.id).ok_or(Refusal::NotFound)?;
+        if found.row.name == row.name {
+            self.row = Some(found.row);
+            return Ok(());
+        }
+        require(!found.is_awake() && found.row.position == row.uploaded())?;
+        self.christen(found, row)
+    }
+
+    pub(super) fn christen(&mut self, found: Entry, Row { name, team, settings, .. }: Row) -> Verdict {
+        found.require_live()?;
+        require(found.row.name == recovered_name(found.row.id) && found.grave.is_none())?;
+        if read::lookup(self.table, &name).is_some() {
+            return Err(Refusal::NameTaken);
+        }
+        let row = Row { name, team, settings, version: found.row.version + 1, ..found.row.clone() };
+        let named = Entry { row, ..found.clone() };
+        if named.row.team != found.row.team {
+            ledger::admit_database(self.table, &named)?;
+        }
+        // In two steps, since the ledger knows of no row that changes its team.
+        self.save(Some(found), None);
+        self.save(None, Some(named));
+        Ok(())
+    }
+}
+
+/// No token of an earlier era has an epoch this high, so a revocation that passes it covers those whose own era is lost.
+pub fn first_token_epoch(era: u64) -> u32 {
+    u32::try_from(era << 16).unwrap_or(u32::MAX)
+}
+
+/// Ends every database's and team's token, for a table that may lack an acknowledged revocation.
+pub fn revoke_all(table: &mut impl TableMut, now: Timestamp, era: u64) {
+    let first = first_token_epoch(era);
+    for database in ids(table) {
+        let epoch = read::row(table, database).map_or(first, |row| row.token_epoch.max(first));
+        apply(table, now, Command::RevokeTokens { database, epoch }.into());
+    }
+    for StoredTeam(team) in collect(table, keys::TEAMS, |_, team| decode(team)) {
+        let revocation = Command::RevokeTeamTokens { epoch: team.token_epoch.max(first), name: team.name };
+        apply(table, now, revocation.into());
+    }
+}
+
+/// Where and in which term an earlier rebuild ended a database that it couldn't vouch for, if it has a pin of that under this id.
+pub fn doubt(table: &impl Table, database: DatabaseId, id: PinId) -> Option<(Position, Term)> {
+    read::pins(table, database).into_iter().find_map(|pin| match pin.purpose {
+        PinPurpose::Doubt { position, term } if pin.id == id => Some((position, term)),
+        _ => None,
+    })
 }
 
 /// Gives a branch that the backup lacks its pin on one ancestor.
@@ -87,15 +158,20 @@ pub fn pin_ancestor(
 pub fn revive(
     table: &mut impl TableMut,
     now: Timestamp,
+    era: u64,
     id: DatabaseId,
     found: Recovered,
     compute: &NodeName,
 ) {
+    // The backup may be of an earlier era than the lost catalog. Twice the step leaves a whole one above all that that gave out.
+    let leap = |highest: u64, step: u64| (highest + step).max(2 * era * step);
+    let earlier_doubt = doubt(table, id, Pin::STRAYS);
     let revived = Machine::new(table, now).edit(id, |machine, entry| {
         let row = &mut entry.row;
-        row.version += LEAP << 8;
-        row.term.0 = row.term.max(found.term).0 + LEAP;
-        row.generation.0 = row.generation.max(found.generation).0 + LEAP;
+        let last_term = row.term.max(found.term);
+        row.version = leap(row.version, LEAP << 8);
+        row.term.0 = leap(last_term.0, LEAP);
+        row.generation.0 = leap(row.generation.max(found.generation).0, LEAP);
         row.replicas.clear();
         row.head = found.head.or(row.head.take());
         let mut end = row.position;
@@ -114,16 +190,25 @@ pub fn revive(
         // Any commit in the log may be a large transaction or a restore whose pin is lost.
         let (term, uploaded) = (row.term, row.uploaded());
         let may_go_on = is_open && found.may_go_on;
-        if end > uploaded || may_go_on {
-            // A restore's pin lasts until the database is idle and uploaded, and an upload's until its position is.
-            let until_idle = PinPurpose::Restore { position: uploaded, term };
-            let until_end = PinPurpose::Upload { position: end, term };
-            let history = (Pin::ALL_HISTORY, if may_go_on { until_idle.clone() } else { until_end });
-            for (pin, purpose) in
-                found.uploads.into_iter().map(|pin| (pin, until_idle.clone())).chain([history])
-            {
-                machine.put_pin(entry, Pin { id: pin, database: id, purpose });
-            }
+        let since =
+            earlier_doubt.filter(|(position, _)| *position == end).map_or(last_term, |(_, term)| term);
+        let until_written = PinPurpose::Doubt { position: end, term: since };
+        // A restore's pin lasts until the database is idle and uploaded, and an upload's until its position is.
+        let until_idle = PinPurpose::Restore { position: uploaded, term };
+        let has_uploads = !found.uploads.is_empty();
+        let held = match found.doubt {
+            _ if may_go_on => Some((until_idle.clone(), until_idle)),
+            Doubt::Shortfall => Some((until_written.clone(), until_written.clone())),
+            Doubt::Unseen if has_uploads => Some((until_written.clone(), until_written.clone())),
+            _ => (end > uploaded).then_some((until_idle, PinPurpose::Upload { position: end, term })),
+        };
+        let mut pins = Vec::from_iter((found.doubt != Doubt::None).then_some((Pin::STRAYS, until_written)));
+        if let Some((uploads, history)) = held {
+            pins.extend(found.uploads.into_iter().map(|pin| (pin, uploads.clone())));
+            pins.push((Pin::ALL_HISTORY, history));
+        }
+        for (pin, purpose) in pins {
+            machine.put_pin(entry, Pin { id: pin, database: id, purpose });
         }
         machine.drop_spent_pins(entry);
         Ok(())

@@ -131,7 +131,7 @@ impl History {
 
 fn stamp(log: &Log, position: usize) -> Stamp {
     let (term, position) = (Term(log[position - 1]), Position(position as u64));
-    Stamp { position, term, timestamp: Timestamp(1000 * term.0 + position.0), page_count: 1 }
+    Stamp { position, term, timestamp: Timestamp(1000 * term.0 + position.0), page_count: 1, need: None }
 }
 
 fn node(number: usize) -> NodeInfo {
@@ -167,7 +167,7 @@ proptest! {
             0 => Tip { term: Some(Term(0)), ..Tip::default() },
             _ => {
                 let Stamp { position, term, timestamp, .. } = stamp(acknowledged, uploaded);
-                Tip { position, timestamp, term: tip_has_term.then_some(term) }
+                Tip { position, timestamp, term: tip_has_term.then_some(term), lineage: 0 }
             }
         };
         let mut holdings = history.holdings(silent, trims.map(|trims| uploaded * usize::from(trims)));

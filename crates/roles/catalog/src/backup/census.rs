@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidewell_catalog_state::backup::Holdings;
-use tidewell_core::{ClusterId, DatabaseId, NodeName};
+use tidewell_catalog_state::{Table, read};
+use tidewell_core::{DatabaseId, NodeName};
 use tidewell_net::CallError;
 use tidewell_wire::fleet::{NodeInfo, NodeState, Role};
 use tidewell_wire::rebuild::{ListRows, SealAll};
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::member::Member;
 
 const PING_TIME: Duration = Duration::from_secs(2);
+/// A log node reads all its records, so one that takes longer is given twice as long the next time.
 const ANSWER_TIME: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(250);
 /// Every running node calls within this long, those that the backup lacks too.
@@ -33,6 +35,8 @@ pub struct Census {
     pub log_nodes: Vec<NodeInfo>,
     /// Those that didn't, and may yet.
     pub silent_log_nodes: Vec<NodeInfo>,
+    /// Those that didn't, and that the operator has given up.
+    pub given_up: Vec<NodeInfo>,
     pub rows: Vec<Row>,
     /// Page servers that may still act on rows that they didn't give.
     pub silent_page_servers: Vec<NodeInfo>,
@@ -46,10 +50,24 @@ pub fn is_given_up(member: &Member, node: &NodeName) -> bool {
     member.takes_over_store() || member.options.rebuild_without.contains(node)
 }
 
-async fn ask<C: Call>(member: &Member, node: &NodeInfo, request: C) -> Result<C::Reply, CallError> {
+/// It was drained and then stopped, or an earlier rebuild gave it up. It would lose that mark by starting again.
+pub fn has_left(node: &NodeState) -> bool {
+    node.draining && !node.alive
+}
+
+async fn ask_within<C: Call>(
+    member: &Member,
+    node: &NodeInfo,
+    request: C,
+    time: Duration,
+) -> Result<C::Reply, CallError> {
     let link = member.node.network.link(&node.address);
     timeout(PING_TIME, link.call(&Ping)).await.unwrap_or(Err(CallError::Lost))?;
-    timeout(ANSWER_TIME, link.call(&request)).await.unwrap_or(Err(CallError::Lost))
+    timeout(time, link.call(&request)).await.unwrap_or(Err(CallError::Lost))
+}
+
+pub async fn ask<C: Call>(member: &Member, node: &NodeInfo, request: C) -> Result<C::Reply, CallError> {
+    ask_within(member, node, request, ANSWER_TIME).await
 }
 
 /// Gives `None` if it may be running, and doesn't answer.
@@ -65,7 +83,7 @@ pub async fn rows_of(member: &Member, page_server: &NodeInfo) -> Option<Vec<Row>
 pub async fn outlast<'a>(member: &Member, computes: impl Iterator<Item = &'a NodeInfo>) {
     for compute in computes {
         while ask(member, compute, Ping).await == Ok(compute.incarnation) {
-            tracing::warn!(compute = %compute.name, "commits may be lost, and this compute may have cached them: stop or restart it");
+            tracing::warn!(compute = %compute.name, "this compute may go on committing to log nodes that weren't sealed: stop or restart it");
             sleep(COMPLAIN_EVERY).await;
         }
     }
@@ -73,20 +91,29 @@ pub async fn outlast<'a>(member: &Member, computes: impl Iterator<Item = &'a Nod
 
 impl Census {
     /// A commit is on two machines, so this waits until at most one machine's log is unread.
-    pub async fn take(member: &Member, cluster: Option<ClusterId>, backed_up: &[NodeState]) -> Self {
+    pub async fn take(member: &Member, table: &impl Table, backed_up: &[NodeState]) -> Self {
         let mut census = Self::default();
         census.nodes.extend(backed_up.iter().map(|node| (node.info.name.clone(), node.info.clone())));
         let logs = || backed_up.iter().filter(|node| node.info.role == Role::Log);
-        let retired: BTreeSet<_> = logs().flat_map(|node| &node.retired_disks).collect();
+        // Such a disk is read too if it answers. It is retired only under the name that retired it.
+        let is_spared = |info: &NodeInfo| {
+            logs().filter(|node| node.info.name == info.name).any(|node| {
+                let is_unused = || read::entries_on(table, &info.name, None, 1).is_empty();
+                node.retired_disks.contains(&info.disk) || node.info == *info && has_left(node) && is_unused()
+            })
+        };
         let (began, mut complained) = (Instant::now(), Instant::now());
         let silent = loop {
             let all_have_called = began.elapsed() >= CALLING_TIME;
-            census.nodes.extend(member.callers.of(cluster).into_iter().map(|node| (node.name.clone(), node)));
-            let unread = census.in_role(Role::Log).filter(|node| !retired.contains(&node.disk));
-            let silent = census.seal(member, unread.cloned().collect()).await;
+            let callers = member.callers.of(read::cluster(table));
+            census.nodes.extend(callers.into_iter().map(|node| (node.name.clone(), node)));
+            let mut silent = census.seal(member, ANSWER_TIME.max(2 * began.elapsed())).await;
+            // A disk may have moved to a node of another name.
+            let is_unread =
+                |info: &NodeInfo| !is_spared(info) && census.log_nodes.iter().all(|it| it.disk != info.disk);
+            silent.retain(is_unread);
 
-            let is_replaced =
-                |old: &&NodeInfo| !retired.contains(&old.disk) && census.nodes[&old.name].disk != old.disk;
+            let is_replaced = |old: &&NodeInfo| is_unread(old) && census.nodes[&old.name].disk != old.disk;
             let replaced = logs().map(|node| &node.info).filter(is_replaced);
             let machines: BTreeSet<_> = replaced.chain(&silent).map(|node| &node.machine).collect();
             census.is_partial = machines.len() > 1;
@@ -111,8 +138,10 @@ impl Census {
                 "The log disks of several machines are unread or replaced, so commits may be lost unseen.";
             census.findings.push(finding.into());
         }
-        census.silent_log_nodes =
-            silent.into_iter().filter(|node| !is_given_up(member, &node.name)).collect();
+        (census.given_up, census.silent_log_nodes) =
+            silent.into_iter().partition(|node| is_given_up(member, &node.name));
+        // The first of them stand in for a segment's missing members.
+        census.log_nodes.sort_by_key(is_spared);
 
         let page_servers: Vec<_> = census.in_role(Role::Page).cloned().collect();
         let answers = join_all(page_servers.iter().map(|node| rows_of(member, node))).await;
@@ -131,11 +160,12 @@ impl Census {
     }
 
     /// Asks those of the log nodes that haven't answered yet, and gives those that still don't.
-    async fn seal(&mut self, member: &Member, mut nodes: Vec<NodeInfo>) -> Vec<NodeInfo> {
+    async fn seal(&mut self, member: &Member, time: Duration) -> Vec<NodeInfo> {
+        let mut nodes: Vec<_> = self.in_role(Role::Log).cloned().collect();
         nodes.retain(|node| {
             self.log_nodes.iter().all(|read| (&read.name, read.disk) != (&node.name, node.disk))
         });
-        let answers = join_all(nodes.iter().map(|node| ask(member, node, SealAll))).await;
+        let answers = join_all(nodes.iter().map(|node| ask_within(member, node, SealAll, time))).await;
         let mut silent = Vec::new();
         for (node, answer) in nodes.into_iter().zip(answers) {
             match answer {

@@ -21,6 +21,8 @@ pub struct Objects {
     pub has_head: bool,
     /// The pins of large transactions' uploads.
     pub uploads: BTreeSet<PinId>,
+    /// Those whose manifest is among them.
+    pub manifests: BTreeSet<PinId>,
 }
 
 /// Visits up to `limit` of the databases' keys, each once.
@@ -47,7 +49,9 @@ pub async fn list_objects(member: &Member, table: &MemoryTable) -> BTreeMap<Data
     let (mut found, mut row) = (BTreeMap::<_, Objects>::new(), None::<(DatabaseId, Option<Row>)>);
     each_key(member, usize::MAX, |key| {
         if let Some((id, pin)) = uploaded_under(key) {
-            found.entry(id).or_default().uploads.insert(pin);
+            let objects = found.entry(id).or_default();
+            objects.uploads.insert(pin);
+            objects.manifests.extend(key.ends_with("/manifest").then_some(pin));
         } else if let Some((id, generation)) = written_by(key) {
             row.take_if(|(last, _)| *last != id);
             let (_, row) = row.get_or_insert_with(|| (id, read::row(table, id)));

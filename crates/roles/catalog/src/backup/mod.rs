@@ -3,6 +3,7 @@
 //! ```text
 //! catalog/backup/ERA-INDEX-base-PART    the whole table as of that index of Raft's log, in parts
 //! catalog/backup/ERA-INDEX-end          that base is complete
+//! catalog/backup/ERA-INDEX-done         it once was, which shows a rebuild that lacks it how much is missing
 //! catalog/backup/ERA-INDEX-log          the applied entries up to that index, since the object before
 //! ```
 //!
@@ -12,12 +13,13 @@
 //!
 //! A new base replaces the older objects of its own era. The backups that rebuilds started from are never deleted.
 
-mod census;
+pub mod census;
 mod listing;
 pub mod marker;
 pub mod reach;
 mod read;
 mod rebuild;
+mod report;
 mod salvage;
 
 use std::fmt::Display;
@@ -159,7 +161,7 @@ pub async fn keep(member: &Member) -> anyhow::Result<()> {
 }
 
 /// The log's batches at `first..=last`, unless it no longer reaches back that far.
-async fn batches(member: &Member, first: u64, last: u64) -> std::io::Result<Option<Vec<(u64, Batch)>>> {
+pub async fn batches(member: &Member, first: u64, last: u64) -> std::io::Result<Option<Vec<(u64, Batch)>>> {
     if first > last {
         return Ok(Some(Vec::new()));
     }
@@ -185,33 +187,49 @@ async fn save(member: &Member, backup: Backup, last: u64) -> anyhow::Result<Back
     if let Some(first) = backup.through.filter(|_| !base_due).map(|through| through + 1)
         && let Some(batches) = batches(member, first, last).await?
     {
-        let bytes =
-            put(member, format!("{}-log", stem(backup.era, last)), Piece::Log { first, last, batches })
-                .await?;
+        let bytes = put_log(member, backup.era, first, last, batches).await?;
         let (log_bytes, log_objects) = (backup.log_bytes + bytes, backup.log_objects + 1);
         return Ok(Backup { through: Some(last), log_bytes, log_objects, ..backup });
     }
     save_base(member, backup).await
 }
 
-async fn save_base(member: &Member, old: Backup) -> anyhow::Result<Backup> {
+async fn put_log(
+    member: &Member,
+    era: u64,
+    first: u64,
+    last: u64,
+    batches: Vec<(u64, Batch)>,
+) -> anyhow::Result<u64> {
+    put(member, format!("{}-log", stem(era, last)), Piece::Log { first, last, batches }).await
+}
+
+/// Stores the whole table under the index that it has reached, unless another is given. Gives that, and its bytes.
+async fn put_base(member: &Member, era: u64, index: Option<u64>) -> anyhow::Result<(Option<u64>, u64)> {
     let taken = Timestamp::now();
     member.state.flush().await?;
     let snapshot = member.state.snapshot()?;
-    let through = snapshot.meta.last_log_id.map(|last| last.index);
-    let stem = stem(old.era, through.unwrap_or(0));
+    let through = index.or(snapshot.meta.last_log_id.map(|last| last.index));
+    let stem = stem(era, through.unwrap_or(0));
     let mut parts = snapshot.snapshot.parts();
     let puts = futures::stream::poll_fn(|task| parts.poll_recv(task)).enumerate().map(|(part, pairs)| {
         let key = part_key(&stem, part as u64);
         async move { put(member, key, Piece::BasePart(pairs?)).await }
     });
     let sizes: Vec<u64> = puts.buffer_unordered(PUTS_IN_FLIGHT).try_collect().await?;
-    put(member, format!("{stem}-end"), Piece::BaseEnd { parts: sizes.len() as u64, taken }).await?;
+    for suffix in ["end", "done"] {
+        put(member, format!("{stem}-{suffix}"), Piece::BaseEnd { parts: sizes.len() as u64, taken }).await?;
+    }
+    Ok((through, sizes.iter().sum()))
+}
 
+async fn save_base(member: &Member, old: Backup) -> anyhow::Result<Backup> {
+    let (through, base_bytes) = put_base(member, old.era, None).await?;
+    let stem = stem(old.era, through.unwrap_or(0));
     if old.through.is_some() {
         let mut older = member.store.list(FOLDER).await?;
-        older.retain(|key| *key < stem && read::place(key).is_some_and(|(era, _)| era == old.era));
+        older.retain(|key| *key < stem && read::place(key).is_some_and(|place| place.era == old.era));
         member.store.delete(older).await?;
     }
-    Ok(Backup { era: old.era, through, base_bytes: sizes.iter().sum(), log_bytes: 0, log_objects: 0 })
+    Ok(Backup { era: old.era, through, base_bytes, log_bytes: 0, log_objects: 0 })
 }

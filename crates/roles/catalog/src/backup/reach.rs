@@ -5,25 +5,55 @@ use openraft::{EntryPayload, RaftLogReader};
 use tidewell_catalog_state::{Backup, Op, read};
 use tidewell_store_client::{Client, Result};
 use tidewell_wire::fleet::Progress;
+use tokio::time::sleep;
 
-use super::{FOLDER, insist, save, save_base, stem};
+use super::read::{newest_base, reach_of, restore};
+use super::{FOLDER, RETRY_PAUSE, batches, insist, put_base, put_log, save_base, stem};
 use crate::member::Member;
 
-/// Whether the store has a piece of the backup from this point or a later one.
-pub async fn reaches(store: &Client, Progress { era, index }: Progress) -> Result<bool> {
-    Ok(store.listing(FOLDER, Some(stem(era, index))).try_next().await?.is_some())
+/// The points that the backup has reached, from this one on, in order. An unfinished base reaches nothing.
+pub async fn reached_from(store: &Client, Progress { era, index }: Progress) -> Result<Vec<Progress>> {
+    let keys = store.listing(FOLDER, Some(stem(era, index)));
+    keys.try_filter_map(|key| std::future::ready(Ok(reach_of(&key)))).try_collect().await
 }
 
-/// Backs up the leader's table if it is newer than the store's backup, so that a rebuild starts from the newer one.
-pub async fn save_if_newer(member: &Member, backup: Backup) -> anyhow::Result<()> {
+/// Whether the store can be the one that took the backup up to here. A later era doesn't show that, since a drill on a
+/// copy makes one too. But the backup that a rebuild started from may have been removed.
+pub async fn has_taken(store: &Client, through: Progress) -> Result<bool> {
+    let Some(next) = reached_from(store, through).await?.into_iter().next() else { return Ok(false) };
+    let era = Progress { index: 0, ..through };
+    Ok(next.era == through.era || reached_from(store, era).await?.first() == Some(&next))
+}
+
+/// Returns once the backup, read back from the store, has all that the leader's table has. Deletes nothing.
+pub async fn secure(member: &Member, Backup { era, .. }: Backup) -> anyhow::Result<()> {
     let applied = member.state.applied_index();
     let entries = member.log.clone().try_get_log_entries(..=applied).await?;
     // Elections since the loss have added entries under indexes that the lost ones had.
     let blanks =
         entries.iter().rev().take_while(|entry| matches!(entry.payload, EntryPayload::Blank)).count();
-    let decided = Progress { era: backup.era, index: applied - blanks as u64 };
-    if !insist("look for a backup", || reaches(member.store.client(), decided)).await {
-        insist("back the catalog up", || save(member, backup, applied)).await;
+    let decided = Progress { era, index: applied - blanks as u64 };
+    for attempt in 0.. {
+        let keys = insist("look for a backup", || member.store.list(FOLDER)).await;
+        let reached = match restore(&member.store, &keys).await {
+            Ok(restored) if restored.reached >= Some(decided) => break,
+            Err(damage) if newest_base(&keys).and_then(reach_of) > Some(decided) => return Err(damage),
+            restored => restored.ok().and_then(|restored| restored.reached),
+        };
+        // Entries are better than a base. This member may have some that never counted, where the backup has those that did.
+        let first = reached.filter(|it| it.era == era && attempt == 0).map(|it| it.index + 1);
+        if let Some(first) = first
+            && let Some(batches) = batches(member, first, decided.index).await?
+        {
+            insist("back the catalog up", || put_log(member, era, first, decided.index, batches.clone()))
+                .await;
+            continue;
+        }
+        if attempt > 1 {
+            tracing::warn!("the store doesn't give back the catalog's backup as it was written");
+            sleep(RETRY_PAUSE).await;
+        }
+        insist("back the catalog up", || put_base(member, era, Some(decided.index))).await;
     }
     Ok(())
 }

@@ -1,14 +1,19 @@
 //! Reads the newest backup back into a table. It waits out the store's errors, and leaves out only what is damaged.
 
+use std::collections::BTreeMap;
+
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_catalog_state::backup::is_replayed;
 use tidewell_catalog_state::{MemoryTable, Op, apply};
 use tidewell_core::{Format, FormatError, Timestamp};
 use tidewell_layer_reader::Store;
 use tidewell_wire::catalog::Command;
+use tidewell_wire::fleet::Progress;
 
 use super::{FOLDER, Piece, Stored, insist, part_key};
 use crate::disk::Block;
+use crate::raft::Batch;
 
 const REQUESTS_IN_FLIGHT: usize = 64;
 /// Bytes may be damaged on their way, so only this many bad copies show that the object is.
@@ -19,23 +24,34 @@ pub struct Restored {
     pub table: MemoryTable,
     /// The time of its last change. Absent if there is no backup.
     pub changed: Option<Timestamp>,
-    /// Revocations and deletions from beyond a gap, where nothing else can be applied.
-    pub late: Vec<Op>,
+    /// How far the table has come. Absent if there is no base.
+    pub reached: Option<Progress>,
+    /// The backup once reached further, so the table may lack changes that were acknowledged as backed up.
+    pub has_gap: bool,
+    /// What can still be used from beyond the gap, each with its time.
+    pub late: Vec<(Timestamp, Command)>,
     pub findings: Vec<String>,
 }
 
 /// The era and the index in a key of the backup.
-pub fn place(key: &str) -> Option<(u64, u64)> {
+pub fn place(key: &str) -> Option<Progress> {
     let mut fields = key.strip_prefix(FOLDER)?.split('-').map(|field| field.parse().ok());
-    fields.next()?.zip(fields.next()?)
+    Some(Progress { era: fields.next()??, index: fields.next()?? })
+}
+
+/// The same, unless the key is a part of a base, which may never have been finished.
+pub fn reach_of(key: &str) -> Option<Progress> {
+    place(key).filter(|_| !key.contains("-base-"))
+}
+
+pub fn newest_base(keys: &[String]) -> Option<&str> {
+    keys.iter().map(String::as_str).filter(|key| key.ends_with("-end")).max()
 }
 
 pub async fn restore(store: &Store, keys: &[String]) -> anyhow::Result<Restored> {
     let mut restored = Restored::default();
-    let base = keys.iter().filter_map(|key| key.strip_suffix("-end")).max();
-    let (mut era, mut through) = (0, 0);
-    if let Some(stem) = base {
-        (era, through) = place(stem).with_context(|| format!("{stem} is a malformed key"))?;
+    if let Some(stem) = newest_base(keys).and_then(|key| key.strip_suffix("-end")) {
+        restored.reached = Some(place(stem).with_context(|| format!("{stem} is a malformed key"))?);
         restored.read_base(store, keys, stem).await.with_context(|| {
             format!(
                 "the catalog's backup is damaged. Put its objects back or, to rebuild from what else \
@@ -43,54 +59,60 @@ pub async fn restore(store: &Store, keys: &[String]) -> anyhow::Result<Restored>
             )
         })?;
     }
-    let later = |key: &&String| key.ends_with("-log") && place(key) > Some((era, through));
-    let logs: Vec<_> =
-        keys.iter().filter(later).map(|key| async move { (key, get(store, key).await) }).collect();
+    let later = keys.iter().filter(|key| key.ends_with("-log") && place(key) > restored.reached);
+    let logs: Vec<_> = later.map(|key| async move { (key, get(store, key).await) }).collect();
     let mut logs = stream::iter(logs).buffered(REQUESTS_IN_FLIGHT);
-    let mut has_gap = false;
+    let (mut damaged, mut late) = (Vec::new(), BTreeMap::new());
     while let Some((key, piece)) = logs.next().await {
-        let (first, last, batches) = match piece {
-            Ok(Piece::Log { first, last, batches }) => (first, last, batches),
-            Err(error @ FormatError::Version(..)) => return Err(error).context(key.clone()),
-            Ok(_) | Err(_) => {
-                restored.findings.push(format!("{key} is damaged, so the changes in it may be lost."));
+        let (era, first, last, batches) = match (place(key), piece) {
+            (Some(Progress { era, .. }), Ok(Piece::Log { first, last, batches })) => {
+                (era, first, last, batches)
+            }
+            (_, Err(error @ FormatError::Version(..))) => return Err(error).context(key.clone()),
+            _ => {
+                damaged.push(key);
                 continue;
             }
         };
-        if base.is_some() && first <= through + 1 && place(key).is_some_and(|(of, _)| of == era) {
-            for (_, batch) in batches.into_iter().filter(|(index, _)| *index > through) {
-                restored.changed = Some(batch.now);
-                batch.ops.into_iter().for_each(|op| drop(apply(&mut restored.table, batch.now, op)));
+        let reached = restored.reached.filter(|it| it.era == era && first <= it.index + 1);
+        for (index, Batch { now, ops }) in batches {
+            match reached {
+                Some(reached) if index <= reached.index => {}
+                Some(_) => {
+                    restored.changed = Some(now);
+                    ops.into_iter().for_each(|op| drop(apply(&mut restored.table, now, op)));
+                }
+                None => drop(late.insert(Progress { era, index }, (now, replayed(ops)))),
             }
-            through = last;
-        } else {
-            has_gap = true;
-            let ops = batches.into_iter().flat_map(|(_, batch)| batch.ops);
-            restored.late.extend(ops.filter(takes_away));
         }
+        restored.reached = reached.map(|_| Progress { era, index: last }).or(restored.reached);
     }
-    if has_gap {
-        restored.findings.push(format!(
-            "The backup lacks the entries after {through}. Of those that follow, only revocations and deletions are kept."
-        ));
+
+    // A later piece may have covered what an earlier one lacked.
+    let reached = restored.reached;
+    let late = late.into_iter().filter(|(place, _)| Some(*place) > reached);
+    restored.late =
+        late.flat_map(|(_, (at, commands))| commands.into_iter().map(move |it| (at, it))).collect();
+    let lost = damaged.into_iter().filter(|key| place(key) > reached);
+    restored.findings.extend(lost.map(|key| format!("{key} is damaged, so the changes in it are lost.")));
+    restored.has_gap = keys.iter().filter_map(|key| reach_of(key)).max() > reached;
+    if restored.has_gap {
+        restored.findings.push(
+            "The backup has a gap, which may have held revocations, deletions, teams and settings. Every team's and \
+             database's token is therefore revoked: make new ones."
+                .into(),
+        );
     }
     Ok(restored)
 }
 
-/// Whether an op ends somebody's access to data, or takes a deletion back. Those mean the same whatever came before them.
-fn takes_away(op: &Op) -> bool {
-    use Command::{Delete, Erase, RevokeTeamTokens, RevokeTokens, Trash, Undelete};
-    matches!(
-        op,
-        Op::Command(
-            Delete { .. }
-                | Erase { .. }
-                | Trash { .. }
-                | Undelete { .. }
-                | RevokeTokens { .. }
-                | RevokeTeamTokens { .. }
-        )
-    )
+fn replayed(ops: Vec<Op>) -> Vec<Command> {
+    let commands = ops.into_iter().filter_map(|op| match op {
+        Op::Command(command) => Some(command),
+        Op::Christen(row) => Some(Command::Create { row, branch_of: None }),
+        _ => None,
+    });
+    commands.filter(is_replayed).collect()
 }
 
 /// Reads a key that a listing gave. Nothing deletes it meanwhile, so even "not found" is the store's error.
@@ -117,13 +139,18 @@ impl Restored {
             get(store, &key).await.context(key)
         };
         let mut parts = stream::iter(0..parts).map(|n| part(part_key(stem, n))).buffered(REQUESTS_IN_FLIGHT);
+        // A base that is written again may be cut into other parts, and a late request may leave one of the first.
+        let mut next = Some(bytes::Bytes::new());
         while let Some(part) = parts.try_next().await? {
             let Piece::BasePart(blocks) = part else { anyhow::bail!("{stem} has a malformed part") };
             for (_, block) in blocks {
                 let block = Block::unpack(&block)?;
+                anyhow::ensure!(next.as_ref() == Some(&block.from), "{stem} has parts that don't fit");
+                next.clone_from(&block.until);
                 self.table.extend(block.pairs.iter().map(|(key, value)| (key.to_vec(), value.to_vec())));
             }
         }
+        anyhow::ensure!(next.is_none() || self.table.is_empty(), "{stem} lacks its last part");
         self.changed = Some(taken);
         Ok(())
     }
@@ -139,19 +166,15 @@ mod tests {
 
     use super::*;
     use crate::backup::stem;
-    use crate::raft::Batch;
 
     const SHOP: DatabaseId = DatabaseId(1);
 
-    /// An empty base, and a piece each for two creations and a revocation.
+    /// An empty base, and a piece each for two creations and a deletion.
     fn backup() -> Vec<Stored> {
         let create =
             |id, name: &str| Command::Create { row: Row::new(id, name.into()).into(), branch_of: None };
-        let commands = [
-            create(SHOP, "shop"),
-            create(DatabaseId(2), "other"),
-            Command::RevokeTokens { database: SHOP, epoch: 0 },
-        ];
+        let commands =
+            [create(SHOP, "shop"), create(DatabaseId(2), "other"), Command::Delete { database: SHOP }];
         let log = |(index, command): (u64, Command)| {
             let batches = vec![(index, Batch { now: Timestamp(index), ops: vec![command.into()] })];
             Stored {
@@ -184,17 +207,40 @@ mod tests {
         assert!(tokio::time::timeout(Duration::from_secs(1), &mut reading).await.is_err());
         store.put(&left.key, left.encode().into()).await.unwrap();
         let Restored { table, findings, .. } = reading.await.unwrap();
-        assert_eq!((read::totals(&table).databases, findings.len()), (2, 0));
-        assert_eq!(read::row(&table, SHOP).unwrap().token_epoch, 1);
+        assert_eq!((read::totals(&table).databases, findings.len()), (1, 0));
+        assert!(read::row(&table, SHOP).unwrap().deleted && read::lookup(&table, "other").is_some());
     }
 
     #[tokio::test]
-    async fn a_damaged_piece_is_named_and_later_revocations_are_kept() {
+    async fn a_damaged_piece_is_a_gap_unless_a_later_one_covers_it() {
         let store = Store::in_memory();
-        let (keys, left) = store_most(&store).await;
+        let (mut keys, left) = store_most(&store).await;
         store.put(&left.key, left.encode()[1..].to_vec().into()).await.unwrap();
-        let Restored { late, findings, .. } = restore(&store, &keys).await.unwrap();
-        assert!(findings[0].contains(&left.key), "{findings:?}");
-        assert_eq!(late, [Command::RevokeTokens { database: SHOP, epoch: 0 }.into()]);
+        let Restored { late, findings, has_gap, .. } = restore(&store, &keys).await.unwrap();
+        assert!(has_gap && findings[0].contains(&left.key), "{findings:?}");
+        assert_eq!(late, [(Timestamp(3), Command::Delete { database: SHOP })]);
+
+        let batches = backup().into_iter().skip(2).flat_map(|stored| match stored.piece {
+            Piece::Log { batches, .. } => batches,
+            _ => Vec::new(),
+        });
+        let piece = Piece::Log { first: 2, last: 4, batches: batches.collect() };
+        keys.push(format!("{}-log", stem(0, 4)));
+        store.put(&keys[4], Stored { key: keys[4].clone(), piece }.encode().into()).await.unwrap();
+        let Restored { table, late, findings, has_gap, .. } = restore(&store, &keys).await.unwrap();
+        assert!(!has_gap && late.is_empty() && findings.is_empty(), "{findings:?}");
+        assert!(read::lookup(&table, "other").is_some());
+    }
+
+    #[tokio::test]
+    async fn a_base_that_was_moved_away_is_a_gap_and_an_unfinished_one_is_not() {
+        let store = Store::in_memory();
+        let (mut keys, left) = store_most(&store).await;
+        store.put(&left.key, left.encode().into()).await.unwrap();
+        keys.push(part_key(&stem(0, 9), 0));
+        let restored = restore(&store, &keys).await.unwrap();
+        assert_eq!((restored.has_gap, restored.reached), (false, Some(Progress { era: 0, index: 3 })));
+        keys.push(format!("{}-done", stem(0, 9)));
+        assert!(restore(&store, &keys).await.unwrap().has_gap);
     }
 }

@@ -1,32 +1,35 @@
 //! Rebuilds a lost catalog from its backup, the store and the log nodes, and says what is missing from it.
 //!
 //! The backup is behind what was lost, by a second or by much more. Before any node can act on its rows, they are
-//! compared with what the nodes hold (`census`) and with the store's objects (`salvage`). Nothing is deleted here.
+//! compared with what the nodes hold (`census`) and with the store's objects (`salvage`). Nothing is erased here. A row
+//! that ends up with less than was seen of it anywhere is reported, and pins all that a later rebuild could use.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use tidewell_catalog_state::backup::{
-    Chain, Holdings, Recovered, adopt, drop_intentions, ids, pin_ancestor, recovered_name, revive, unfound,
+    Doubt, Holdings, Recovered, adopt, bring_back, doubt, drop_intentions, ids, is_about_a_team,
+    pin_ancestor, recovered_name, renew_window, replay, revive, revoke_all, unfound,
 };
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
-use tidewell_core::{DatabaseId, NodeName, Timestamp};
-use tidewell_layer_format::ROOT;
+use tidewell_core::{DatabaseId, Generation, Timestamp};
 use tidewell_layer_writer::{Candidate, Packs};
+use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeState, Role};
-use tidewell_wire::row::{PinPurpose, Row};
+use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tokio::time::sleep;
 
 use super::census::{self, Census};
 use super::listing::{Objects, each_key, list_objects};
 use super::read::{Restored, place, restore};
 use super::salvage::{Salvage, Subject, salvage};
-use super::{RETRY_PAUSE, insist};
+use super::{RETRY_PAUSE, insist, report};
 use crate::member::Member;
 
 const DATABASES_IN_FLIGHT: usize = 128;
 const LOAD_PAIRS: usize = 2048;
-const REPORT: &str = "rebuild-report.txt";
+/// The least time in the trash for a database whose deletion may never have succeeded.
+const DOUBTFUL_TRASH_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 
 /// Loads what can be recovered, given the backup's `keys`, and gives the era that follows. A new cluster has nothing.
 pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
@@ -35,16 +38,15 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
     if is_new {
         return Ok(0);
     }
-    let Restored { mut table, changed, late, findings } = restore(&member.store, keys).await?;
+    let era = keys.iter().filter_map(|key| place(key)).max().map_or(0, |place| place.era) + 1;
+    let Restored { mut table, changed, has_gap, late, findings, .. } = restore(&member.store, keys).await?;
     crate::identity::claim_store(member, &table).await;
-    let nodes: Vec<_> = read::nodes(&table).into_iter().map(|record| record.state).collect();
     let now = changed.unwrap_or_else(Timestamp::now);
     drop_intentions(&mut table, now);
-    let mut rebuild = Rebuild { member, table, now, findings, may_lack_commits: false };
-    rebuild.recover(&nodes).await;
+    let mut rebuild = Rebuild { member, table, now, era, has_gap, findings };
+    rebuild.recover(late).await;
     let Rebuild { mut table, findings, .. } = rebuild;
-    late.into_iter().for_each(|op| drop(apply(&mut table, now, op)));
-    report(member, &table, changed, &findings)?;
+    report::write(member, &table, changed, &findings)?;
 
     unfound(&mut table);
     let mut pairs = table.into_iter().peekable();
@@ -52,51 +54,80 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
         let op = Op::Load(pairs.by_ref().take(LOAD_PAIRS).collect());
         insist("load the backup", || member.proposer.propose(op.clone())).await;
     }
-    Ok(keys.iter().filter_map(|key| place(key)).max().map_or(0, |(era, _)| era) + 1)
-}
-
-fn report(
-    member: &Member,
-    table: &MemoryTable,
-    changed: Option<Timestamp>,
-    findings: &[String],
-) -> anyhow::Result<()> {
-    let source = match changed {
-        Some(time) => format!(
-            "a backup whose last change is from {}",
-            jiff::Timestamp::from_millisecond(time.0 as i64)?
-        ),
-        None => "no backup".into(),
-    };
-    let summary = format!(
-        "Rebuilt {} databases from the store, the log nodes and {source}. Later usage is lost. Findings: {}.",
-        read::totals(table).databases,
-        findings.len(),
-    );
-    let lines: Vec<_> = [&summary].into_iter().chain(findings).map(String::as_str).collect();
-    lines.iter().for_each(|finding| tracing::warn!(finding, "rebuild"));
-    let path = member.node.args.data_dir.join(REPORT);
-    Ok(tidewell_node::write_atomically(&path, (lines.join("\n") + "\n").as_bytes())?)
+    Ok(era)
 }
 
 struct Rebuild<'a> {
     member: &'a Member,
     table: MemoryTable,
+    /// The time of the backup's last change.
     now: Timestamp,
+    era: u64,
+    has_gap: bool,
     findings: Vec<String>,
-    may_lack_commits: bool,
+}
+
+/// All that was seen outside the backup.
+struct Evidence {
+    census: Census,
+    /// The page servers' rows that were news.
+    rows: BTreeMap<DatabaseId, Row>,
+    objects: BTreeMap<DatabaseId, Objects>,
+    salvaged: BTreeMap<DatabaseId, Salvage>,
 }
 
 impl Rebuild<'_> {
-    async fn recover(&mut self, nodes: &[NodeState]) {
+    async fn recover(&mut self, late: Vec<(Timestamp, Command)>) {
+        let nodes: Vec<_> = read::nodes(&self.table).into_iter().map(|record| record.state).collect();
         let backed_up: BTreeSet<_> = ids(&self.table).into_iter().collect();
-        let (census, mut objects, mut salvaged) = loop {
-            let mut census = Census::take(self.member, read::cluster(&self.table), nodes).await;
-            census.rows.drain(..).for_each(|row| _ = adopt(&mut self.table, self.now, row));
+        let trash = backed_up.iter().filter_map(|id| Some((*id, read::trashed(&self.table, *id)?.row)));
+        let mut trash: BTreeMap<_, _> = trash.collect();
+        let (of_teams, of_databases): (Vec<_>, _) = late.into_iter().partition(|(_, it)| is_about_a_team(it));
+        self.replay(of_teams);
+
+        let mut seen = self.gather(&nodes, &backed_up).await;
+        self.findings.extend_from_slice(&seen.census.findings);
+        self.record_nodes(&seen.census, &nodes);
+        for (id, salvage) in &seen.salvaged {
+            self.add_if_unknown(*id, salvage, seen.objects.contains_key(id));
+        }
+        let deleted_late = self.replay(of_databases);
+        trash.retain(|id, _| !deleted_late.contains(id));
+
+        let compute = seen.census.in_role(Role::Compute).next();
+        let compute = compute.map_or("compute".into(), |node| node.name.clone());
+        for id in ids(&self.table) {
+            if trash.get(&id).is_some_and(|trashed| seen.has_woken(trashed)) {
+                self.undelete(id);
+            }
+            self.compare(id, &seen, !backed_up.contains(&id));
+            self.keep_if_trashed(id, deleted_late.contains(&id));
+            revive(&mut self.table, self.now, self.era, id, seen.take(id), &compute);
+        }
+        for (child, salvage) in seen.salvaged {
+            for (ancestor, packs) in &salvage.borrowed {
+                self.pin_packs(child, *ancestor, packs).await;
+            }
+        }
+        if self.has_gap {
+            revoke_all(&mut self.table, self.now, self.era);
+        }
+        if seen.census.is_partial {
+            let computes = nodes.iter().map(|node| &node.info).filter(|node| node.role == Role::Compute);
+            census::outlast(self.member, computes).await;
+        }
+    }
+
+    async fn gather(&mut self, nodes: &[NodeState], backed_up: &BTreeSet<DatabaseId>) -> Evidence {
+        let mut rows = BTreeMap::new();
+        loop {
+            let mut census = Census::take(self.member, &self.table, nodes).await;
+            let news = census.rows.drain(..).filter(|row| adopt(&mut self.table, self.now, row.clone()));
+            rows.extend(news.map(|row| (row.id, row)));
             let objects = list_objects(self.member, &self.table).await;
-            let salvaged = self.salvage_all(&census, &objects, &backed_up).await;
+            let salvaged = self.salvage_all(&census, &objects, backed_up).await;
             if census.silent_page_servers.is_empty() || !salvaged.values().any(|it| it.passed_over) {
-                break (census, objects, salvaged);
+                return Evidence { census, rows, objects, salvaged };
             }
             // If it knows that head to be recorded, it will delete what the chosen one needs.
             for node in &census.silent_page_servers {
@@ -105,41 +136,37 @@ impl Rebuild<'_> {
                     sleep(RETRY_PAUSE).await;
                 }
             }
-        };
-        self.findings.extend_from_slice(&census.findings);
-        for info in census.nodes.values().filter(|info| nodes.iter().all(|node| node.info.name != info.name))
-        {
+        }
+    }
+
+    /// Adds the nodes that the backup lacks. Those that are given up have [left](census::has_left), so that nothing waits for them again.
+    fn record_nodes(&mut self, census: &Census, backed_up: &[NodeState]) {
+        let is_new = |name| backed_up.iter().all(|node| node.info.name != name);
+        for info in census.nodes.values().filter(|info| is_new(info.name.clone())) {
             apply(&mut self.table, self.now, Op::Node { info: info.clone(), alive: true });
         }
+        for info in &census.given_up {
+            let drain = Command::Drain { node: info.name.clone(), seen: u64::MAX, draining: true };
+            apply(&mut self.table, self.now, Op::Node { info: info.clone(), alive: false });
+            apply(&mut self.table, self.now, drain.into());
+        }
+    }
 
-        for (id, salvage) in &salvaged {
-            self.add_if_unknown(*id, salvage, objects.contains_key(id));
-        }
-        let compute = census.in_role(Role::Compute).next().map_or("compute".into(), |node| node.name.clone());
-        for id in ids(&self.table) {
-            let Objects { generation, uploads, .. } = objects.remove(&id).unwrap_or_default();
-            let salvage = salvaged.get_mut(&id);
-            salvage.as_deref().inspect(|salvage| self.name_losses(id, salvage));
-            let (head, chain) = salvage.map(|it| (it.head.take(), it.chain.take())).unwrap_or_default();
-            let found = Recovered {
-                head: head.map(|(head, _)| head),
-                chain,
-                term: census.holdings.get(&id).map(Holdings::highest_term).unwrap_or_default(),
-                generation,
-                uploads: uploads.into_iter().collect(),
-                may_go_on: !census.findings.is_empty(),
-            };
-            revive(&mut self.table, self.now, id, found, &compute);
-        }
-        for (child, salvage) in salvaged {
-            for (ancestor, packs) in &salvage.borrowed {
-                self.pin_packs(child, *ancestor, packs).await;
+    /// Gives the databases that the commands try to delete.
+    fn replay(&mut self, late: Vec<(Timestamp, Command)>) -> BTreeSet<DatabaseId> {
+        let mut deleted = BTreeSet::new();
+        for (at, command) in late {
+            if let Command::Trash { database, .. }
+            | Command::Erase { database, .. }
+            | Command::Delete { database } = command
+            {
+                deleted.insert(database);
+            }
+            if let Err(refusal) = replay(&mut self.table, at, command.clone()) {
+                self.findings.extend(report::refusal(&self.table, &command, &refusal));
             }
         }
-        if self.may_lack_commits || census.is_partial {
-            let computes = nodes.iter().map(|node| &node.info).filter(|node| node.role == Role::Compute);
-            census::outlast(self.member, computes).await;
-        }
+        deleted
     }
 
     /// Looks into each database of which the store or the log may have more, or less, than its row says.
@@ -149,7 +176,7 @@ impl Rebuild<'_> {
         objects: &BTreeMap<DatabaseId, Objects>,
         backed_up: &BTreeSet<DatabaseId>,
     ) -> BTreeMap<DatabaseId, Salvage> {
-        let (table, nothing) = (&self.table, &Holdings::default());
+        let (table, nothing, no_uploads) = (&self.table, &Holdings::default(), &BTreeSet::new());
         let all: BTreeSet<_> =
             ids(table).iter().chain(objects.keys()).chain(census.holdings.keys()).copied().collect();
         let look = |id: DatabaseId| async move {
@@ -164,19 +191,28 @@ impl Rebuild<'_> {
             let as_recorded = objects.get(&id).map_or(row.head.is_none(), |objects| {
                 objects.has_head && objects.generation <= row.generation && row.page_server.is_none()
             });
-            if as_recorded && !is_new && row.segments.is_empty() && !holdings.has_records() {
+            let is_settled = as_recorded && row.segments.is_empty() && !holdings.has_records();
+            if is_settled && !is_new && doubt(table, id, Pin::ALL_HISTORY).is_none() {
                 return None;
             }
-            // A branch's pin goes only after its objects have, and no deleted branch's matters.
+            // No deleted branch's pin matters, and any may have been given up in a gap.
             let is_there =
                 |id| objects.contains_key(&id) && read::row(table, id).is_some_and(|row| !row.deleted);
             let branches = read::pins(table, id).into_iter().filter_map(|pin| match pin.purpose {
-                PinPurpose::Branch { position, child } if is_there(child) => Some(position),
+                PinPurpose::Branch { position, child } if is_there(child) && !self.has_gap => Some(position),
                 _ => None,
             });
-            let subject = Subject { row: &row, holdings, branches: &branches.collect::<Vec<_>>(), is_new };
+            let subject = Subject {
+                row: &row,
+                holdings,
+                branches: &branches.collect::<Vec<_>>(),
+                is_new,
+                uploads: objects.get(&id).map_or(no_uploads, |objects| &objects.manifests),
+                doubt: doubt(table, id, Pin::STRAYS),
+                shuns_history: self.has_gap && !read::borrowed(table, id).is_empty(),
+            };
             let read = || salvage(self.member, census, &subject);
-            Some((id, insist("read a database's heads", read).await))
+            Some((id, insist(&format!("read the heads of database {}", row.name), read).await))
         };
         let looks = stream::iter(all).map(look).buffer_unordered(DATABASES_IN_FLIGHT);
         looks.filter_map(std::future::ready).collect().await
@@ -186,70 +222,108 @@ impl Rebuild<'_> {
         if read::row(&self.table, id).is_some() {
             return;
         }
-        let chain = salvage.chain.as_ref().expect("only a row's own head can be gone");
-        if salvage.head.is_none() && chain.segments.is_empty() {
-            if let Some(last) = chain.lost_through {
-                self.findings.push(format!(
-                    "A database with the id {id} has lost its commits up to position {last}: the store has no head of it."
-                ));
-            } else if has_objects {
-                self.findings.push(format!(
-                    "The objects under {ROOT}{id}/ make no whole database. They stay in the store."
-                ));
-            }
-            return;
+        if salvage.head.is_none() && salvage.chain.as_ref().is_none_or(|chain| chain.segments.is_empty()) {
+            return self.findings.extend(report::remnant(id, salvage, has_objects));
         }
         let mut row = Row { version: 1, ..Row::new(id, recovered_name(id)) };
         row.page_size = salvage.head.as_ref().map_or(row.page_size, |(_, size)| *size);
-        self.findings.push(format!(
-            "Database {} was created after the backup. Its commits are there, but not its name, team or settings.",
-            row.name
-        ));
         adopt(&mut self.table, self.now, row);
     }
 
-    fn name_losses(&mut self, id: DatabaseId, salvage: &Salvage) {
-        let name = read::row(&self.table, id).expect("the row was listed").name;
-        let mut losses: Vec<_> =
-            salvage.damage.iter().map(|damage| format!("may have lost commits: {damage}")).collect();
-        if let Some(Chain { end, lost_through, .. }) = &salvage.chain {
-            let known =
-                lost_through.map(|last| format!("has lost commits after position {end}, up to {last}"));
-            let feared = salvage.is_cut_short.then(|| format!("may have lost commits after position {end}"));
-            losses.extend(known.or(feared));
-        }
-        self.may_lack_commits |= !losses.is_empty();
-        if salvage.chain.is_none() {
-            losses.push("can't be read: its head is missing. It may have been deleted".into());
-        } else if !salvage.awaits.is_empty() {
-            let nodes = Vec::from_iter(salvage.awaits.iter().map(NodeName::as_str)).join(",");
-            losses.push(format!(
-                "waits for missing log disks. If they are lost, rebuild again with --rebuild-without {nodes}"
-            ));
-        }
-        self.findings.extend(losses.iter().map(|loss| format!("Database {name} {loss}.")));
+    fn name_of(&self, id: DatabaseId) -> String {
+        read::row(&self.table, id).expect("the row was listed").name
     }
 
+    fn undelete(&mut self, id: DatabaseId) {
+        if read::trashed(&self.table, id).is_some() {
+            let old = self.name_of(id);
+            bring_back(&mut self.table, self.now, id);
+            self.findings.push(format!(
+                "The deleted database {old} has taken commits since, so it was undeleted. It is back as {}.",
+                self.name_of(id)
+            ));
+        }
+    }
+
+    fn keep_if_trashed(&mut self, id: DatabaseId, is_doubtful: bool) {
+        if read::trashed(&self.table, id).is_none() {
+            return;
+        }
+        // The gap may have held its undeletion, or what refused its deletion.
+        let least_ms = if self.has_gap { DOUBTFUL_TRASH_MS } else { 0 };
+        renew_window(&mut self.table, Timestamp::now(), id, least_ms);
+        if is_doubtful {
+            self.findings.push(format!(
+                "Database {} is deleted, though that may once have been refused. Its id is {id}: undelete or erase it.",
+                self.name_of(id)
+            ));
+        }
+    }
+
+    /// Reports all that a row lacks of what was seen.
+    fn compare(&mut self, id: DatabaseId, seen: &Evidence, is_new: bool) {
+        let row = read::row(&self.table, id).expect("the row was listed");
+        self.findings.extend(report::renaming(&row, seen.rows.get(&id), is_new));
+        self.findings.extend(seen.salvaged.get(&id).into_iter().flat_map(|it| report::losses(&row.name, it)));
+    }
+
+    /// Pins the ancestor even if it has given up some of the packs, since it may have the rest.
     async fn pin_packs(&mut self, child: DatabaseId, ancestor: DatabaseId, packs: &Packs) {
         let (store, what) = (&self.member.store, "read a branch's ancestor");
-        let position = match read::entry(&self.table, ancestor).map(|entry| entry.row) {
+        let row = read::row(&self.table, ancestor);
+        let position = match &row {
+            None => None,
             // It may have been trimmed of its head. Any pin keeps all that is left.
             Some(row) if row.deleted => {
                 insist(what, || packs.are_in(store, ancestor)).await.then(|| row.floor())
             }
-            row => {
-                let head = row.and_then(|row| row.head);
-                let (heads, _) = insist(what, || Candidate::find(store, ancestor, head.as_ref())).await;
-                let recorded = heads.iter().find(|found| Some(found.head.reference()) == head.as_ref());
-                recorded.and_then(|head| head.position_using(packs))
+            Some(Row { head, .. }) => {
+                let find = || Candidate::find(store, ancestor, head.as_ref(), Generation(u64::MAX));
+                insist(what, find).await.heads.first().and_then(|head| head.position_using(packs))
             }
         };
-        match position {
-            Some(position) => pin_ancestor(&mut self.table, self.now, child, ancestor, position),
-            None => self.findings.push(format!(
+        if let Some(row) = row {
+            pin_ancestor(&mut self.table, self.now, child, ancestor, position.unwrap_or(row.floor()));
+        }
+        if position.is_none() {
+            self.findings.push(format!(
                 "Database {} may lack pages: it is a branch, and its ancestor has given them up.",
-                read::row(&self.table, child).expect("a database with a head has a row").name
-            )),
+                self.name_of(child)
+            ));
+        }
+    }
+}
+
+impl Evidence {
+    /// Whether a database has committed in a later wake than this row knows of.
+    fn has_woken(&self, row: &Row) -> bool {
+        let id = row.id;
+        let end = self.salvaged.get(&id).and_then(|it| Some(it.chain.as_ref()?.end.max(it.furthest)));
+        let has_later_record = self.census.holdings.get(&id).is_some_and(|it| it.last_written() > row.term);
+        let has_later_upload = self.objects.get(&id).is_some_and(|it| it.generation > row.generation);
+        // One that is deleted while awake may still be taken over, and commit until its compute has stopped.
+        row.owner.is_none()
+            && end > Some(row.position)
+            && (has_later_record || has_later_upload || self.rows.contains_key(&id))
+    }
+
+    fn take(&mut self, id: DatabaseId) -> Recovered {
+        let Objects { generation, uploads, .. } = self.objects.remove(&id).unwrap_or_default();
+        let salvage = self.salvaged.get_mut(&id);
+        let doubt = match salvage.as_deref().is_some_and(Salvage::falls_short) {
+            true => Doubt::Shortfall,
+            false if self.census.is_partial => Doubt::Unseen,
+            false => Doubt::None,
+        };
+        let (head, chain) = salvage.map(|it| (it.head.take(), it.chain.take())).unwrap_or_default();
+        Recovered {
+            head: head.map(|(head, _)| head),
+            chain,
+            term: self.census.holdings.get(&id).map(Holdings::highest_term).unwrap_or_default(),
+            generation,
+            uploads: uploads.into_iter().collect(),
+            may_go_on: !self.census.findings.is_empty(),
+            doubt,
         }
     }
 }

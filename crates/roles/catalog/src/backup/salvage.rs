@@ -8,10 +8,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_catalog_state::backup::{Chain, Holdings, Tip};
-use tidewell_core::{DatabaseId, HeadRef, NodeName, PageSize, Position, Term};
-use tidewell_layer_format::{Result, written_by};
+use tidewell_core::{DatabaseId, Generation, HeadRef, NodeName, PageSize, PinId, Position, Term};
+use tidewell_layer_format::{Point, Result, written_by};
 use tidewell_layer_reader::Store;
 use tidewell_layer_writer::{Candidate, Packs, is_undercut};
+use tidewell_wire::rebuild::{Need, lineage};
 use tidewell_wire::row::{self, Row};
 
 use super::census::{Census, is_given_up};
@@ -23,7 +24,7 @@ pub struct Salvage {
     pub head: Option<(HeadRef, PageSize)>,
     /// Absent if the row's head is gone, and none replaces it.
     pub chain: Option<Chain>,
-    /// The ancestors' packs that it uses. Only looked for if the backup lacks the database.
+    /// The ancestors' packs that it uses. Only looked for if the backup may lack its pins.
     pub borrowed: BTreeMap<DatabaseId, Packs>,
     /// Another head may have been recorded after this one.
     pub passed_over: bool,
@@ -32,6 +33,20 @@ pub struct Salvage {
     /// The row's segments need these log nodes' disks, which weren't read.
     pub awaits: BTreeSet<NodeName>,
     pub damage: Vec<String>,
+    /// The highest position of any head, chosen or not.
+    pub furthest: Position,
+}
+
+impl Salvage {
+    /// The last position that anything shows it to have had, if the chain ends before that.
+    pub fn lost_through(&self) -> Option<Position> {
+        let chain = self.chain.as_ref()?;
+        chain.lost_through.max(Some(self.furthest).filter(|furthest| *furthest > chain.end))
+    }
+
+    pub fn falls_short(&self) -> bool {
+        self.chain.is_none() || self.is_cut_short || !self.damage.is_empty() || self.lost_through().is_some()
+    }
 }
 
 pub struct Subject<'a> {
@@ -41,16 +56,71 @@ pub struct Subject<'a> {
     pub branches: &'a [Position],
     /// The backup lacks it.
     pub is_new: bool,
+    /// The pins of the large transactions that the store has.
+    pub uploads: &'a BTreeSet<PinId>,
+    /// Where and in which term an earlier rebuild ended it, if that couldn't vouch for it.
+    pub doubt: Option<(Position, Term)>,
+    /// It is a branch whose ancestors may have given up what its older history uses, in a gap of the backup.
+    pub shuns_history: bool,
+}
+
+impl Subject<'_> {
+    /// Only the row's own generation, or a later one, can have recorded a head since. But older ones may hold commits
+    /// that the log has lost, and one that an earlier rebuild gave up may be of any.
+    fn first_generation(&self) -> Generation {
+        let recorded = self.row.head.as_ref().and_then(|head| written_by(&head.object.key));
+        let recorded = recorded.filter(|_| self.doubt.is_none());
+        recorded.map_or(Generation(0), |(_, generation)| generation.min(self.row.generation))
+    }
+
+    /// The latest lineage that the head's last commit can be of.
+    fn lineage_of(&self, head: &Candidate) -> u64 {
+        let unwritten = self.doubt.filter(|(position, _)| head.end().position <= *position);
+        lineage(head.generation().0).min(unwritten.map_or(u64::MAX, |(_, term)| lineage(term.0)))
+    }
+
+    /// Whether the database has been written since a rebuild that went on without this head.
+    fn has_forsaken(&self, head: &Candidate, among: &[Candidate]) -> bool {
+        let own = lineage(head.generation().0);
+        Some(head.head.reference()) != self.row.head.as_ref()
+            && (self.holdings.fork_from(own).is_some_and(|fork| fork <= head.end().position)
+                || among.iter().any(|other| self.lineage_of(other) > own))
+    }
+
+    /// Leaves out the records that can't be replayed. A restarted log node offers even those that it had trimmed.
+    async fn strike_unmet(&self, holdings: &mut Holdings, heads: &[Candidate], tip: Tip) -> Result<()> {
+        'needs: for (position, need) in holdings.needs() {
+            match need {
+                Need::Upload(pin) if self.uploads.contains(&pin) => continue,
+                Need::Upload(_) => {}
+                Need::History(target) if position <= tip.position || target >= tip.position => continue,
+                Need::History(target) => {
+                    for head in heads {
+                        if head.has_history_at(target).await? {
+                            continue 'needs;
+                        }
+                    }
+                }
+            }
+            holdings.strike(position, need);
+        }
+        Ok(())
+    }
 }
 
 pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) -> Result<Salvage> {
     let (store, row) = (&member.store.with_own_cache(), subject.row);
-    let (found, damage) = Candidate::find(store, row.id, row.head.as_ref()).await?;
-    let mut salvage =
-        Salvage { damage: damage.iter().map(ToString::to_string).collect(), ..Salvage::default() };
+    let found = Candidate::find(store, row.id, row.head.as_ref(), subject.first_generation()).await?;
+    let damage = found.damage.iter().filter(|(object, _)| {
+        let is_recorded = row.head.as_ref().is_some_and(|head| head.object.key == object.key(row.id));
+        is_recorded || object.generation >= row.generation || subject.doubt.is_some()
+    });
+    let damage = damage.map(|(_, error)| error.to_string()).collect();
+    let mut salvage = Salvage { damage, furthest: found.furthest, ..Salvage::default() };
+    let forsaken: Vec<_> = found.heads.iter().map(|head| subject.has_forsaken(head, &found.heads)).collect();
     let mut heads = Vec::new();
-    for candidate in found {
-        if !undercuts_a_branch(store, subject, &candidate).await? {
+    for (candidate, is_forsaken) in found.heads.into_iter().zip(forsaken) {
+        if !is_forsaken && !undercuts_a_branch(store, subject, &candidate).await? {
             heads.push(candidate);
         }
     }
@@ -58,13 +128,15 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
         Some(last) => {
             let needs_term = subject.holdings.has_records() || row.open_segment().is_some();
             let term = if needs_term { last.last_term().await? } else { None };
-            Tip { position: last.end().position, timestamp: last.end().timestamp, term }
+            let Point { position, timestamp, .. } = last.end();
+            Tip { position, timestamp, term, lineage: subject.lineage_of(last) }
         }
         None if row.head.is_some() => return Ok(salvage),
         None => Tip { term: Some(Term(0)), ..Tip::default() },
     };
     let mut holdings = subject.holdings.clone();
     holdings.learn(row, &mut tip);
+    subject.strike_unmet(&mut holdings, &heads, tip).await?;
     let is_read = |held: &row::Member| census.log_nodes.iter().any(|node| node.disk == held.disk);
     if holdings.is_stranded(row, tip, is_read) {
         let unread = row.segments.iter().flat_map(|segment| &segment.members).filter(|held| !is_read(held));
@@ -76,9 +148,16 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
 
     // A page server that knows of a head as recorded deletes what that gives up, so only its successors are safe.
     let recorded_is_there = heads.iter().any(|head| Some(head.head.reference()) == row.head.as_ref());
-    let age = |head: &Candidate| (head.end().position, written_by(&head.head.reference().object.key));
+    let age = |head: &Candidate| (head.end().position, head.generation(), head.head.root.id);
     let rank = |head: &&Candidate| {
-        (head.is_intact, head.descends && recorded_is_there, Reverse(head.expired.clone()), age(head))
+        let shunned = subject.shuns_history.then(|| head.expired.clone());
+        (
+            head.is_intact,
+            head.descends && recorded_is_there,
+            shunned,
+            Reverse(head.expired.clone()),
+            age(head),
+        )
     };
     let chosen = heads.iter().filter(|head| holdings.bridges(row, head.end().position, tip)).max_by_key(rank);
     // A first head may have been refused too, and then the log has everything.
@@ -95,7 +174,7 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
         heads.iter().any(|other| other.is_intact && chosen.is_none_or(|head| !head.follows(other)));
     if let Some(chosen) = chosen {
         salvage.head = Some((chosen.head.reference().clone(), chosen.head.page_size()));
-        if subject.is_new {
+        if subject.is_new || subject.shuns_history {
             salvage.borrowed = chosen.borrowed().await?;
         }
     }
@@ -108,7 +187,7 @@ fn before_its_segments(row: &Row) -> Row {
     Row { term, position: row.uploaded(), segments: Vec::new(), ..row.clone() }
 }
 
-/// A branch's pin outlasts its objects, so the catalog can't have recorded such a head, whatever the log has.
+/// A branch gives up a pin only once the backup has a head of it that needs none, so the catalog can't have recorded such a head, whatever the log has.
 async fn undercuts_a_branch(store: &Store, subject: &Subject<'_>, candidate: &Candidate) -> Result<bool> {
     let later = candidate.head.reference();
     match subject.row.head.as_ref().filter(|earlier| *earlier != later && !subject.branches.is_empty()) {

@@ -48,7 +48,7 @@ impl Format for Packed {
 
 #[derive(Default)]
 pub struct Block {
-    from: Bytes,
+    pub from: Bytes,
     pub until: Option<Bytes>,
     pub pairs: Pairs,
 }

@@ -1,8 +1,9 @@
 //! A member's two files: `raft.log`, synced for every entry, and `state.redb`, synced every few seconds.
 //!
-//! A restart reads only the log whole. It replays the log from the state's last flush.
+//! A restart checks both whole, and replays the log from the state's last flush.
 
 mod blocks;
+mod checked;
 mod log;
 mod log_file;
 mod paced;
@@ -36,8 +37,9 @@ const LOG_STRETCH_BYTES: u64 = 4 << 20;
 fn open(folder: &Path, name: &str, cache_bytes: usize) -> io::Result<Database> {
     let path = folder.join(name);
     tidewell_node::create_atomically(&path, |draft| Database::create(draft).map(drop).or_io())?;
-    let file = paced::PacedFile::open(&path)?;
-    Database::builder().set_cache_size(cache_bytes).create_with_backend(file).or_io()
+    let file = checked::CheckedFile::new(paced::PacedFile::open(&path)?);
+    let mut builder = Database::builder();
+    builder.set_cache_size(cache_bytes).set_check_integrity_on_open(true).create_with_backend(file).or_io()
 }
 
 /// Raft's storage traits speak in `io::Error`.

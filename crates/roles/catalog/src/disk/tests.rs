@@ -201,3 +201,46 @@ fn a_first_start_that_was_cut_off_leaves_nothing_in_the_way() {
     std::fs::write(folder.path().join("state.redb.new"), vec![0; 1 << 20]).unwrap();
     assert_eq!(State::open(folder.path(), CACHE_BYTES).unwrap().applied_index(), 0);
 }
+
+/// A flushed state of several pages, none of which is cached.
+async fn with_rows(folder: &TempDir) -> (State, MemoryTable) {
+    let (mut state, mut model) = (State::open(folder.path(), 0).unwrap(), MemoryTable::new());
+    run(&mut state, &mut model, (0..2000).map(|id| create(id, format!("db-{id}"))).collect()).await;
+    state.flush().await.unwrap();
+    (state, model)
+}
+
+#[tokio::test]
+async fn a_file_whose_table_has_lost_its_name_does_not_open() {
+    let folder = TempDir::new().unwrap();
+    drop(with_rows(&folder).await);
+    let path = folder.path().join("state.redb");
+    let mut bytes = std::fs::read(&path).unwrap();
+    for at in 0..bytes.len() - 13 {
+        if bytes[at..].starts_with(b"progressstate") {
+            bytes[at + 12] ^= 1;
+        }
+    }
+    std::fs::write(&path, bytes).unwrap();
+    assert!(State::open(folder.path(), CACHE_BYTES).is_err());
+}
+
+#[tokio::test]
+async fn pages_that_go_back_while_the_file_is_open_are_never_believed() {
+    let folder = TempDir::new().unwrap();
+    let (mut state, mut model) = with_rows(&folder).await;
+    let (path, mut earlier) = (folder.path().join("state.redb"), Vec::new());
+    // The same pages are used again and again, so an earlier file has a sound table in the same places.
+    for epoch in 0..12 {
+        earlier.push(std::fs::read(&path).unwrap());
+        run(&mut state, &mut model, vec![Command::RevokeTokens { database: DatabaseId(7), epoch }.into()])
+            .await;
+        state.flush().await.unwrap();
+    }
+    let file = std::fs::File::options().write(true).open(&path).unwrap();
+    for bytes in earlier {
+        std::os::unix::fs::FileExt::write_all_at(&file, &bytes, 0).unwrap();
+        let read = std::panic::AssertUnwindSafe(|| state.read(|table| contents(table, b"")));
+        assert!(std::panic::catch_unwind(read).ok().is_none_or(|read| read == contents(&model, b"")));
+    }
+}

@@ -7,16 +7,20 @@ mod callers;
 mod store;
 
 pub use callers::{Callers, claim_store};
-pub use store::{check_store, find_probe, may_found};
+pub use store::{check_store, find_probe, has_passed, may_found};
 use tidewell_catalog_state::{Op, read};
 
 use crate::backup::{self, insist, marker, reach};
 use crate::member::Member;
+use crate::raft::witnesses;
 
 /// What a leader does before it answers anything: it founds or rebuilds the catalog if need be, and gives it an id.
 /// A later leader can carry on from any point. Gives the era.
 pub async fn establish(member: &Member) -> anyhow::Result<u64> {
     let era = || member.state.read(read::backup).map(|backup| backup.era);
+    if let Some(era) = era().filter(|era| !member.behind.is_in(*era)) {
+        witnesses::compare_rows(member, era).await?;
+    }
     loop {
         let sound = era().filter(|era| !member.behind.is_in(*era));
         if let (Some(era), Some(_)) = (sound, member.state.read(read::cluster)) {
@@ -39,12 +43,12 @@ pub async fn establish(member: &Member) -> anyhow::Result<u64> {
     }
 }
 
-/// Empties a table that is behind or half loaded, once the backup has all that it knows.
+/// Empties a table that is behind or half loaded, once the backup is seen to have all that it knows.
 async fn clear(member: &Member) -> anyhow::Result<()> {
     let backup = member.state.read(read::backup);
     if let Some(backup) = backup {
         tracing::warn!("rebuilding the catalog, which may lack its latest changes");
-        reach::save_if_newer(member, backup).await?;
+        reach::secure(member, backup).await?;
     }
     let op = Op::Clear { era: backup.map(|backup| backup.era) };
     while !member.state.read(read::is_empty) {

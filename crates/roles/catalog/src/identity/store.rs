@@ -4,6 +4,7 @@
 //! another store and an old copy, even if every member names it. A majority of the members must then find this one's
 //! probe, which rules out a fresh copy.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,15 +19,16 @@ use tidewell_store_client::{CheckError, Client, Error};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::fleet::Progress;
+use tidewell_wire::rebuild::{CheckProbe, NameStore};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
 use crate::Options;
-use crate::backup::reach::reaches;
+use crate::backup::reach::has_taken;
 use crate::backup::{insist, marker};
-use crate::member::Member;
+use crate::member::{Member, Slot};
 use crate::raft::gate::Gate;
-use crate::raft::history;
+use crate::raft::{Seat, history};
 
 /// How long an answer waits for this member's own check.
 const OWN_CHECK_TIME: Duration = Duration::from_secs(1);
@@ -41,6 +43,20 @@ struct SeeProbe(u128);
 impl Call for SeeProbe {
     const METHOD: u16 = 0x01c7;
     type Reply = Option<bool>;
+}
+
+/// Asks a member whether its store has passed its check.
+#[derive(Serialize, Deserialize)]
+struct HasPassed;
+
+impl Call for HasPassed {
+    const METHOD: u16 = 0x01b2;
+    type Reply = bool;
+}
+
+pub async fn has_passed(member: &Member, seat: &Seat) -> bool {
+    let answer = member.node.network.link(&member.directory.address(seat)).call(&HasPassed);
+    timeout(OWN_CHECK_TIME, answer).await == Ok(Ok(true))
 }
 
 async fn holds(store: &Client, probe: u128) -> Option<bool> {
@@ -58,7 +74,7 @@ pub async fn find_probe(member: &Member, probe: u128) -> Answer<bool> {
 }
 
 /// Starts this member's check, and adds its part in the others' to the router.
-pub fn check_store(router: Router, gate: &Arc<Gate>) -> Router {
+pub fn check_store(router: Router, gate: &Arc<Gate>, slot: &Slot) -> Router {
     let matches_disk = Arc::new(SetOnce::new());
     let (own, matched) = (gate.clone(), matches_disk.clone());
     tokio::spawn(async move {
@@ -75,7 +91,17 @@ pub fn check_store(router: Router, gate: &Arc<Gate>) -> Router {
         };
         tokio::join!(comparison, own.node.check_store(&own.store, is_found));
     });
-    let store = gate.store.clone();
+    let (name, guard) = (gate.node.args.store.to_string(), gate.node.store_guard().clone());
+    let router =
+        router.call(move |NameStore| ready(name.clone())).call(move |HasPassed| ready(guard.is_lifted()));
+    let (store, gate, slot) = (gate.store.clone(), gate.clone(), slot.clone());
+    let router = router.call(move |CheckProbe(probe)| {
+        let (gate, slot) = (gate.clone(), slot.clone());
+        async move {
+            gate.node.store_guard().is_lifted().then_some(())?;
+            holds(&gate.store, probe).await.filter(|is_found| *is_found || slot.leader().is_ok())
+        }
+    });
     router.call(move |SeeProbe(probe)| {
         let (store, matches_disk) = (store.clone(), matches_disk.clone());
         async move {
@@ -107,7 +133,7 @@ async fn compare_with_disk(gate: &Gate) {
     };
     let has_backup = async {
         let Some(through) = through else { return true };
-        insist("look for a backup", || reaches(&gate.store, through)).await
+        insist("look for a backup", || has_taken(&gate.store, through)).await
     };
     match tokio::join!(has_marker, has_backup) {
         (false, _) => refuse(format_args!(

@@ -129,6 +129,7 @@ impl Leader {
             let has_quorum =
                 raft.voter_ids().count() == 1 || acked.is_some_and(|at| at.elapsed() < QUORUM_SILENCE_MAX);
             self.has_quorum.store(has_quorum, Ordering::Relaxed);
+            self.member.metrics.leading.set(has_quorum.into());
 
             let desk = &mut *self.desk.lock();
             desk.placer.tick(elapsed);
@@ -206,7 +207,7 @@ impl Leader {
         let mut short_rounds = HashMap::new();
         loop {
             sleep(TEND_EVERY).await;
-            members::advance(&self.member.raft, &self.member.directory).await;
+            members::advance(&self.member).await;
             self.hand_over_if_leaving().await;
             {
                 let desk = self.desk.lock();

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
 use tidewell_node::metrics::{Family, Gauge};
 use tokio::time::{sleep, timeout};
 
 use super::gate::{ANSWER_TIME, Gate};
 use super::holdings::Holdings;
-use super::peers::Forget;
+use super::peers::{Forget, Told};
 use super::pledges::Pledge;
 use super::{Seat, counter};
 use crate::backup::{insist, marker};
@@ -20,6 +21,7 @@ const ASK_EVERY: Duration = Duration::from_millis(250);
 const SILENCE: Duration = Duration::from_millis(1200);
 /// A request to raise the epoch may land long after it was given up, and void a later pledge.
 const RENEW_EVERY: Duration = Duration::from_secs(5);
+const STORE_PATIENCE_MAX: Duration = Duration::from_secs(32);
 
 fn epoch_folder(id: u64) -> String {
     format!("catalog/pledges/{id}/")
@@ -39,7 +41,11 @@ async fn epoch(gate: &Gate, held: &Holdings, id: u64) -> anyhow::Result<u64> {
 }
 
 pub(super) async fn is_in_force(gate: &Gate, pledge: &Pledge) -> bool {
-    let epoch = timeout(2 * ANSWER_TIME, epoch(gate, &pledge.held, pledge.by)).await;
+    let patience = *gate.store_patience.lock();
+    let epoch = timeout(patience, epoch(gate, &pledge.held, pledge.by)).await;
+    if epoch.is_err() {
+        *gate.store_patience.lock() = STORE_PATIENCE_MAX.min(2 * patience);
+    }
     matches!(epoch, Ok(Ok(epoch)) if epoch <= pledge.epoch)
 }
 
@@ -77,6 +83,8 @@ pub async fn watch(gate: &Gate, me: u64) -> anyhow::Result<()> {
     let held: Family<[(&str, String); 1], Gauge> =
         gate.node.metrics.register("catalog_pledges_held", help, Family::default());
     let mut renewed_at = Instant::now();
+    // It goes on from round to round, so that a slow store holds up neither it nor them.
+    let mut reading: Option<BoxFuture<anyhow::Result<u64>>> = None;
     loop {
         let own = gate.holdings().await.context("Raft has stopped")?;
         let others: Vec<_> = own.voters().filter(|(id, _)| *id != me).collect();
@@ -98,17 +106,25 @@ pub async fn watch(gate: &Gate, me: u64) -> anyhow::Result<()> {
             let holders: Vec<_> = holders.iter().filter_map(|id| seats.get(id).cloned()).collect();
             withdraw(gate, &own, me, &holders).await;
             gate.pledges.lock().end_withdrawal();
+            reading = None;
             tracing::info!("talking to every member of the catalog again");
         }
         // Until its gate opens, a member's log may lack what its earlier processes promised.
         let is_due = !silent.is_empty() && gate.pledges.lock().pledged() != Some(&silent);
-        if is_due && has_majority && gate.is_open() {
-            pledge(gate, &own, me, silent).await?;
-        } else if gate.pledges.lock().pledged().is_some() && renewed_at.elapsed() > RENEW_EVERY {
-            renewed_at = Instant::now();
-            if let Ok(Ok(epoch)) = timeout(ANSWER_TIME, epoch(gate, &own, me)).await {
-                gate.pledges.lock().renew(epoch);
+        let is_due = is_due && has_majority && gate.is_open();
+        if is_due || gate.pledges.lock().pledged().is_some() && renewed_at.elapsed() > RENEW_EVERY {
+            // Without the store, a pledge could be neither used nor surely withdrawn.
+            let read = reading.get_or_insert_with(|| async move { epoch(gate, &own, me).await }.boxed());
+            if let Ok(epoch) = timeout(ANSWER_TIME, read).await {
+                (reading, renewed_at) = (None, Instant::now());
+                match epoch {
+                    Ok(epoch) if is_due => pledge(gate, me, silent, epoch).await?,
+                    Ok(epoch) => gate.pledges.lock().renew(epoch),
+                    Err(_) => {}
+                }
             }
+        } else {
+            reading = None;
         }
         sleep(ASK_EVERY).await;
     }
@@ -117,20 +133,20 @@ pub async fn watch(gate: &Gate, me: u64) -> anyhow::Result<()> {
 /// Gives the member's id if it answers.
 async fn collect_pledge(gate: &Gate, id: u64, seat: &Seat) -> Option<u64> {
     let ticket = gate.pledges.lock().ticket();
-    let reply = gate.ask(&gate.directory.address(seat), None).await.filter(|it| it.seat.name == seat.name)?;
+    let reply = gate
+        .ask(&gate.directory.address(seat), Told::default())
+        .await
+        .filter(|it| it.seat.name == seat.name)?;
     if let Some(pledge) = reply.pledge {
         gate.pledges.lock().hold(ticket, pledge);
     }
     Some(id)
 }
 
-async fn pledge(gate: &Gate, own: &Holdings, by: u64, absent: BTreeSet<u64>) -> anyhow::Result<()> {
-    // Without the store, a pledge could be neither used nor surely withdrawn.
-    if let Ok(Ok(epoch)) = timeout(ANSWER_TIME, epoch(gate, own, by)).await {
-        gate.pledges.lock().shun(&absent);
-        let held = gate.holdings().await.context("Raft has stopped")?;
-        tracing::info!(?absent, "going on without silent members of the catalog");
-        gate.pledges.lock().make(Pledge { by, absent, epoch, held });
-    }
+async fn pledge(gate: &Gate, by: u64, absent: BTreeSet<u64>, epoch: u64) -> anyhow::Result<()> {
+    gate.pledges.lock().shun(&absent);
+    let held = gate.holdings().await.context("Raft has stopped")?;
+    tracing::info!(?absent, "going on without silent members of the catalog");
+    gate.pledges.lock().make(Pledge { by, absent, epoch, held });
     Ok(())
 }

@@ -2,7 +2,7 @@
 //!
 //! An entry is committed on a majority, so it can be gone only if a majority has restarted since. If a majority has
 //! come back empty, the catalog counts as behind, since no witness can vouch for its very last entries. If their disks
-//! may merely be old, the witnesses decide: the other members, the store's backup, and what the log nodes last heard.
+//! may merely be old, the other members and the [witnesses](super::witnesses) decide.
 //!
 //! Every member records the finding before the one that made it takes part in Raft. So whoever leads next knows, and
 //! rebuilds the catalog before it answers anything.
@@ -11,27 +11,17 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewell_catalog_state::read;
 use tidewell_core::{ClusterId, Format};
 use tidewell_node::{read_label, write_atomically};
-use tidewell_wire::fleet::{Progress, ReadProgress, Role};
+use tidewell_wire::fleet::Progress;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
-use super::Membership;
 use super::gate::Gate;
-use crate::backup::marker;
-use crate::backup::reach::reaches;
-
-const LOG_NODE_TIME: Duration = Duration::from_secs(1);
-/// How long the store is waited for, if the log nodes have vouched without it.
-const STORE_TIME: Duration = Duration::from_secs(2);
+use super::{Membership, witnesses};
 
 /// What a member can say of all that it has ever acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,7 +36,9 @@ pub enum Memory {
 pub enum Verdict {
     Sound,
     Behind(String),
-    /// No witness answers.
+    /// Another catalog has been rebuilt on the store.
+    Supplanted,
+    /// Too few witnesses answer.
     Unknown,
 }
 
@@ -97,52 +89,8 @@ pub async fn judge(
         Memory::Unproven if applied > held.index => {
             Verdict::Behind("most of its members lack changes that another has applied".into())
         }
-        Memory::Unproven => ask_witnesses(gate, cluster, held).await,
+        Memory::Unproven => witnesses::ask(gate, cluster, held).await,
     }
-}
-
-async fn ask_witnesses(gate: &Gate, cluster: Option<ClusterId>, held: Progress) -> Verdict {
-    let next = Progress { index: held.index + 1, ..held };
-    let store = async {
-        let (is_ours, is_ahead) =
-            tokio::join!(marker::exists(&gate.store, cluster), reaches(&gate.store, next));
-        is_ahead.ok().filter(|_| is_ours == Ok(true))
-    };
-    let mut store = std::pin::pin!(futures::future::maybe_done(store));
-    let (_, (heard, asked)) = tokio::join!(timeout(STORE_TIME, &mut store), ask_log_nodes(gate, cluster));
-    let logs_vouch = 2 * heard.len() > asked;
-    if heard.iter().any(|heard| *heard > held) {
-        return Verdict::Behind("a log node has heard of later changes than most members hold".into());
-    }
-    if !logs_vouch {
-        (&mut store).await;
-    }
-    match store.take_output().flatten() {
-        Some(true) => {
-            Verdict::Behind("the backup in the store has later changes than most members hold".into())
-        }
-        None if !logs_vouch => {
-            tracing::warn!(
-                "waiting for the store, or most log nodes, to confirm that the members' disks aren't old"
-            );
-            tokio::time::sleep(LOG_NODE_TIME).await;
-            Verdict::Unknown
-        }
-        _ => Verdict::Sound,
-    }
-}
-
-/// Gives the answers, and how many were asked.
-async fn ask_log_nodes(gate: &Gate, cluster: Option<ClusterId>) -> (Vec<Progress>, usize) {
-    let nodes = gate.state.read(read::nodes).into_iter().map(|record| record.state);
-    let nodes =
-        nodes.filter(|node| node.info.role == Role::Log && !node.retired_disks.contains(&node.info.disk));
-    let answers = join_all(nodes.map(async |node| {
-        let answer = gate.node.network.link(&node.info.address).call(&ReadProgress(cluster?));
-        timeout(LOG_NODE_TIME, answer).await.ok()?.ok()?
-    }));
-    let answers = answers.await;
-    (answers.iter().flatten().copied().collect(), answers.len())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -161,13 +109,24 @@ impl Format for Finding {
 pub struct Behind {
     path: Arc<Mutex<PathBuf>>,
     era: watch::Sender<Option<u64>>,
+    /// Where the log ended when most members last restarted.
+    restarted_at: Arc<Mutex<Option<u64>>>,
 }
 
 impl Behind {
     pub fn load(folder: &Path) -> io::Result<Self> {
         let path = folder.join("behind");
         let era = watch::Sender::new(read_label(&path)?.map(|Finding { era }| era));
-        Ok(Self { path: Arc::new(Mutex::new(path)), era })
+        Ok(Self { path: Arc::new(Mutex::new(path)), era, restarted_at: Arc::default() })
+    }
+
+    pub fn restarted_at(&self) -> Option<u64> {
+        *self.restarted_at.lock()
+    }
+
+    pub fn note_restart(&self, index: Option<u64>) {
+        let mut known = self.restarted_at.lock();
+        *known = index.max(*known);
     }
 
     pub fn era(&self) -> Option<u64> {

@@ -17,7 +17,8 @@ use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use openraft::{RaftLogReader, StorageHelper};
 use parking_lot::Mutex;
 use tidewell_catalog_state::read;
-use tidewell_node::Node;
+use tidewell_core::NodeName;
+use tidewell_node::{Node, refuse};
 use tidewell_store_client::Client;
 use tidewell_wire::fleet::Progress;
 use tokio::time::{sleep, timeout};
@@ -25,12 +26,13 @@ use tokio::time::{sleep, timeout};
 use super::behind::{self, Behind, Memory, Recall, Verdict};
 use super::holdings::Holdings;
 use super::members::{self, Directory, Join};
-use super::peers::{Ask, Peers, Reply};
+use super::peers::{Ask, Peers, Reply, Told};
 use super::pledges::Pledges;
 use super::round::Round;
 use super::stall::Stall;
 use super::{LogId, Membership, Raft, Seat, Types, Vote, absence, history};
 use crate::disk::{LogStore, State};
+use crate::identity::Callers;
 
 pub(super) const ANSWER_TIME: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(25);
@@ -44,10 +46,15 @@ pub struct Gate {
     pub state: State,
     pub directory: Directory,
     pub behind: Behind,
+    pub callers: Callers,
+    /// The log nodes that the operator has said to go on without.
+    pub(super) given_up: Vec<NodeName>,
     pub(super) pledges: Arc<Mutex<Pledges>>,
     pub(super) stall: Stall,
     /// Has no guard, since it serves to check the store.
     pub store: Client,
+    /// How long a round waits for the store. It grows whenever that wasn't enough.
+    pub(super) store_patience: Mutex<Duration>,
     on_disk: Holdings,
     raft: OnceLock<Raft>,
     /// Absent once the gate is open.
@@ -57,7 +64,12 @@ pub struct Gate {
 }
 
 impl Gate {
-    pub async fn new(node: Arc<Node>, mut log: LogStore, mut state: State) -> anyhow::Result<Arc<Self>> {
+    pub async fn new(
+        node: Arc<Node>,
+        mut log: LogStore,
+        mut state: State,
+        given_up: Vec<NodeName>,
+    ) -> anyhow::Result<Arc<Self>> {
         let members = StorageHelper::<Types, _, _>::new(&mut log, &mut state).get_membership().await?;
         let on_disk = Holdings {
             vote: log.read_vote().await?,
@@ -68,6 +80,9 @@ impl Gate {
         Ok(Arc::new(Self {
             behind: Behind::load(&node.args.data_dir)?,
             store: node.args.store.connect(&node.credentials)?,
+            callers: Callers::default(),
+            given_up,
+            store_patience: Mutex::new(2 * ANSWER_TIME),
             suspected: Mutex::default(),
             pledges: Arc::default(),
             stall: Stall::default(),
@@ -133,9 +148,9 @@ impl Gate {
         Seat { name: self.node.info.name.to_string(), address: self.node.info.address.clone() }
     }
 
-    pub(super) async fn ask(&self, address: &str, behind: Option<u64>) -> Option<Reply> {
+    pub(super) async fn ask(&self, address: &str, told: Told) -> Option<Reply> {
         let nonce = rand::random();
-        let ask = Ask { nonce, from: self.seat(), cluster: self.node.cluster(), behind };
+        let ask = Ask { nonce, from: self.seat(), cluster: self.node.cluster(), told };
         let reply = timeout(ANSWER_TIME, self.node.network.link(address).call(&ask)).await.ok()?.ok()??;
         self.directory.learn(&reply.seat);
         (reply.nonce == nonce).then_some(reply)
@@ -146,18 +161,30 @@ impl Gate {
         if !missing.is_empty() {
             return Ok(false);
         }
-        let Some(era) = all.era.filter(|era| *told < Some(*era)) else { return Ok(true) };
+        let Some(era) = all.era.filter(|era| told.behind < Some(*era)) else { return Ok(true) };
         let weakest = behind::weakest_majority(&all.membership, &all.recalls);
         let held = Progress { era, index: weakest.index };
-        let cause = match behind::judge(self, weakest.memory, held, all.applied, all.cluster).await {
-            Verdict::Sound => return Ok(true),
-            Verdict::Unknown => return Ok(false),
-            Verdict::Behind(cause) => cause,
-        };
+        let end = all.last_log.map(|last| last.index);
+        if weakest.memory == Memory::Unproven && told.restarted_at < end {
+            self.behind.note_restart(end);
+            return Ok(false);
+        }
+        let verdict = behind::judge(self, weakest.memory, held, all.applied, all.cluster).await;
         // Answers come at different moments, so a catalog that is moving on can seem behind for one round.
-        if self.suspected.lock().replace(held) == Some(held) {
-            tracing::error!("the catalog may lack its latest changes, and will be rebuilt: {cause}");
-            self.behind.record(Some(era)).await?;
+        let is_sure = || self.suspected.lock().replace(held) == Some(held);
+        match verdict {
+            Verdict::Sound => return Ok(true),
+            Verdict::Behind(cause) if is_sure() => {
+                tracing::error!("the catalog may lack its latest changes, and will be rebuilt: {cause}");
+                self.behind.record(Some(era)).await?;
+            }
+            Verdict::Supplanted if is_sure() => refuse(format_args!(
+                "{} is not the store of this cluster: another catalog has been rebuilt on it, as in a drill, and no \
+                 log node has heard of that. Name the real store. If only this one is left, empty every member's \
+                 folder and start the first with --rebuild",
+                self.node.args.store
+            )),
+            _ => {}
         }
         Ok(false)
     }
@@ -194,7 +221,7 @@ impl Gate {
             if let Some(id) = id {
                 return Ok((id, round));
             }
-            if complained.elapsed() > COMPLAIN_EVERY && (place.is_none() || !round.missing.is_empty()) {
+            if complained.elapsed() > COMPLAIN_EVERY {
                 complained = Instant::now();
                 let (listed, silent) = (place.is_some(), &round.missing);
                 let advice = self.stall.advice();
@@ -202,7 +229,7 @@ impl Gate {
                     ?silent,
                     listed,
                     advice,
-                    "waiting for every other member of the catalog to answer"
+                    "waiting for the other members of the catalog, and for its witnesses"
                 );
             }
             sleep(PAUSE).await;
@@ -212,6 +239,7 @@ impl Gate {
     /// `may_found` is asked only if every member is empty, and gives the new history's number.
     pub async fn start_raft(&self, may_found: impl Future<Output = u64>) -> anyhow::Result<Raft> {
         let (id, round) = self.enter().await?;
+        self.stall.note_witnesses(Vec::new());
         if id == 1 && round.all.last_log.is_none() {
             let seat = |address| round.answered.get(address).cloned().unwrap_or_else(|| self.seat());
             let seats = self.node.args.catalog.iter().map(seat);
@@ -223,7 +251,8 @@ impl Gate {
                 self.log.clone().save_vote(&vote).await?;
             }
         }
-        if round.all.membership.get_node(&id).is_some() {
+        // No pledge is made until the cluster has an id.
+        if round.all.membership.get_node(&id).is_some() && round.all.cluster.is_some() {
             // This process doesn't know what its predecessors pledged, so it can't keep to that.
             let others = round.all.membership.nodes().filter(|(other, _)| **other != id);
             absence::withdraw(
@@ -257,6 +286,7 @@ impl Gate {
         }
         *self.floor.lock() = None;
         self.stall.note_awaited(Vec::new());
+        self.stall.note_witnesses(Vec::new());
         self.raft.get().expect("Raft has started").runtime_config().elect(true);
         tracing::info!("caught up with the catalog");
         self.node.refresh_fleet();

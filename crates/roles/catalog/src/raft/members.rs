@@ -1,8 +1,10 @@
-//! Changes of membership. A new member joins as a learner under a new id, and votes once it has caught up.
+//! Changes of membership. A new member joins as a learner under a new id, and votes once it has caught up and its
+//! store has passed its check.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
+use futures::future::join_all;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::RwLock;
@@ -11,6 +13,8 @@ use tidewell_wire::Call;
 use tidewell_wire::catalog::{Answer, CatalogError};
 
 use super::{Membership, Raft, Seat, not_leader};
+use crate::identity::has_passed;
+use crate::member::Member;
 
 /// How many entries behind a learner may be when it gets its vote.
 const LAG_MAX: u64 = 256;
@@ -66,20 +70,25 @@ pub async fn join(raft: &Raft, Join { id, seat }: Join) -> Answer<u64> {
 }
 
 /// Takes one step: ends a change that an earlier leader left half done, records a member's new address, or gives
-/// a learner that has caught up its vote.
-pub async fn advance(raft: &Raft, directory: &Directory) {
+/// a learner that is fit its vote.
+pub async fn advance(member: &Member) {
+    let Member { raft, directory, .. } = member;
     let metrics = raft.metrics().borrow_watched().clone();
     let members = metrics.membership_config.membership();
     let caught_up = |id: &u64| {
         let matched = metrics.replication.as_ref().and_then(|all| *all.get(id)?);
         matched.is_some_and(|matched| Some(matched.index + LAG_MAX) >= metrics.last_log_index)
     };
+    let learners =
+        members.non_write_voter_ids().filter(caught_up).filter_map(|id| Some((id, members.get_node(&id)?)));
+    let checks = learners.map(async |(id, seat)| has_passed(member, seat).await.then_some(id));
+    let fit = join_all(checks.collect::<Vec<_>>()).await.into_iter().flatten().next();
     let change = if let [_, goal] = &members.get_joint_config()[..] {
         ChangeMembers::ReplaceAllVoters(goal.clone())
     } else if let Some((id, seat)) = members.nodes().find(|(_, seat)| directory.address(seat) != seat.address)
     {
         ChangeMembers::SetNodes([(*id, Seat { address: directory.address(seat), ..seat.clone() })].into())
-    } else if let Some(learner) = members.non_write_voter_ids().find(caught_up) {
+    } else if let Some(learner) = fit {
         ChangeMembers::AddVoterIds([learner].into())
     } else {
         return;

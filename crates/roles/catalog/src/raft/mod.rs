@@ -13,6 +13,7 @@ mod pledges;
 mod round;
 mod stall;
 pub mod succession;
+pub mod witnesses;
 
 use std::fmt;
 

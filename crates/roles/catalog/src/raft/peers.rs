@@ -41,8 +41,14 @@ pub struct Ask {
     pub nonce: u64,
     pub from: Seat,
     pub cluster: Option<ClusterId>,
-    /// The latest era in which the catalog was found to be behind. The answer says that this is recorded.
+    pub told: Told,
+}
+
+/// What the asker knows of [`super::behind::Behind`]. The answer says that this is recorded.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Told {
     pub behind: Option<u64>,
+    pub restarted_at: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,11 +114,12 @@ pub fn routes(router: Router, gate: &Arc<Gate>) -> Router {
         move |request| handler(gate.clone(), request)
     }
     router
-        .call(with(gate, |gate, Ask { nonce, from, cluster, behind }| async move {
+        .call(with(gate, |gate, Ask { nonce, from, cluster, told }| async move {
             if gate.node.cluster().zip(cluster).is_some_and(|(ours, theirs)| ours != theirs) {
                 return None;
             }
-            gate.behind.record(behind).await.inspect_err(|error| tracing::warn!(%error)).ok()?;
+            gate.behind.note_restart(told.restarted_at);
+            gate.behind.record(told.behind).await.inspect_err(|error| tracing::warn!(%error)).ok()?;
             let holdings = gate.holdings().await?;
             gate.directory.learn(&from);
             let mut pledges = gate.pledges.lock();

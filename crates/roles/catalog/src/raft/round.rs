@@ -7,6 +7,7 @@ use futures::future::join_all;
 use super::behind::{Memory, Recall};
 use super::gate::Gate;
 use super::holdings::Holdings;
+use super::peers::Told;
 use super::pledges::Pledge;
 use super::{LogId, Seat, absence};
 
@@ -22,8 +23,7 @@ pub(super) struct Round {
     pub answered: BTreeMap<String, Seat>,
     /// The addresses of the voters that didn't, and that nothing else accounts for.
     pub missing: Vec<String>,
-    /// What they were told of [`super::behind::Behind`].
-    pub told: Option<u64>,
+    pub told: Told,
     /// Whether a voter counts as lost on the operator's word.
     pub has_given_up: bool,
 }
@@ -33,7 +33,8 @@ impl Round {
     pub async fn ask(gate: &Gate, own: Holdings) -> Self {
         let me = gate.seat();
         let listed: Vec<_> = gate.node.args.catalog.iter().filter(|at| **at != me.address).cloned().collect();
-        let mut round = Self { told: gate.behind.era(), ..Self::default() };
+        let told = Told { behind: gate.behind.era(), restarted_at: gate.behind.restarted_at() };
+        let mut round = Self { told, ..Self::default() };
         let (mut asked, mut excused, mut pledges) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         loop {
             round.all = round.others.clone().merge(own.clone());

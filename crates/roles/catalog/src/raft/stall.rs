@@ -23,8 +23,16 @@ struct Causes {
     silent_majority: Option<Vec<String>>,
     /// The minority that the restart gate waits for, and since when.
     awaited: Option<(Vec<String>, Instant)>,
+    /// The log nodes that it waits for, and since when.
+    witnesses: Option<(Vec<String>, Instant)>,
     /// Those whose disks the operator has declared lost.
     given_up: BTreeSet<String>,
+}
+
+fn note(wait: &mut Option<(Vec<String>, Instant)>, names: Vec<String>) {
+    if wait.as_ref().is_none_or(|(known, _)| *known != names) {
+        *wait = (!names.is_empty()).then(|| (names, Instant::now()));
+    }
 }
 
 impl Stall {
@@ -33,10 +41,11 @@ impl Stall {
     }
 
     pub(super) fn note_awaited(&self, names: Vec<String>) {
-        let mut causes = self.0.lock();
-        if causes.awaited.as_ref().is_none_or(|(known, _)| *known != names) {
-            causes.awaited = (!names.is_empty()).then(|| (names, Instant::now()));
-        }
+        note(&mut self.0.lock().awaited, names);
+    }
+
+    pub(super) fn note_witnesses(&self, names: Vec<String>) {
+        note(&mut self.0.lock().witnesses, names);
     }
 
     pub(super) fn is_given_up(&self, name: &str) -> bool {
@@ -58,6 +67,15 @@ impl Stall {
             return Some(format!(
                 "the catalog has no majority without {names}. Start them again, on empty folders if their disks are lost"
             ));
+        }
+        if let (None, Some((names, since))) = (&causes.awaited, &causes.witnesses) {
+            let names = names.join(",");
+            return (since.elapsed() > PATIENCE).then(|| {
+                format!(
+                    "the catalog waits for half of the log nodes to confirm that its members' disks aren't old. Start \
+                     them or, if they are lost for good, start every member with --rebuild-without {names}"
+                )
+            });
         }
         let (names, _) = causes.awaited.as_ref().filter(|(_, since)| since.elapsed() > PATIENCE)?;
         let name = &names[0];

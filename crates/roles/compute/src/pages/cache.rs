@@ -14,6 +14,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use tidewell_core::Term;
+use tidewell_wire::rebuild::lineage;
 use tokio::sync::{Notify, Semaphore};
 
 use super::ahead;
@@ -86,8 +88,11 @@ impl Budget {
     }
 }
 
+/// What one stay of a database has cached, and in which [`lineage`].
+type Stay = (u64, Arc<Mutex<Versions>>);
+
 pub struct Cache {
-    databases: Mutex<BTreeMap<Key, Arc<Mutex<Versions>>>>,
+    databases: Mutex<BTreeMap<Key, Stay>>,
     budget: Arc<Budget>,
     /// The bytes that snapshots may yet keep [`ahead`].
     pub room_ahead: Arc<Semaphore>,
@@ -106,12 +111,13 @@ impl Cache {
     /// The pages of a database that starts being served at `start`, which is committed.
     ///
     /// Pages from an earlier stay are kept if they are as of that very position. Only committed pages are ever
-    /// cached, and a database id and a committed position name one state for ever.
-    pub fn attach(&self, key: Key, start: Snapshot) -> Arc<Mutex<Versions>> {
-        let earlier = self.remove(key).and_then(|earlier| earlier.lock().take_pages_at(start.position));
+    /// cached, and a committed position names one state until the catalog is rebuilt.
+    pub fn attach(&self, key: Key, term: Term, start: Snapshot) -> Arc<Mutex<Versions>> {
+        let earlier = self.remove(key).filter(|(of, _)| *of == lineage(term.0));
+        let earlier = earlier.and_then(|(_, earlier)| earlier.lock().take_pages_at(start.position));
         let resident = earlier.unwrap_or_else(|| Resident::new(self.budget.clone()));
         let versions = Arc::new(Mutex::new(Versions::new(start, resident)));
-        if self.databases.lock().insert(key, versions.clone()).is_none() {
+        if self.databases.lock().insert(key, (lineage(term.0), versions.clone())).is_none() {
             self.budget.change(DATABASE_BYTES, 0);
         }
         versions
@@ -125,7 +131,7 @@ impl Cache {
     /// Drops all that is cached of a database. If it is being served, it goes on with an empty cache.
     pub fn evict(&self, key: Key) {
         let versions = self.databases.lock().get(&key).cloned();
-        if let Some(versions) = versions {
+        if let Some((_, versions)) = versions {
             versions.lock().drop_pages();
         }
         self.remove_if_unused(key);
@@ -151,7 +157,7 @@ impl Cache {
     }
 
     fn visit_after(&self, hand: Bound<Key>) -> Option<Key> {
-        let next = |(key, versions): (&Key, &Arc<_>)| (*key, Arc::clone(versions));
+        let next = |(key, (_, versions)): (&Key, &Stay)| (*key, Arc::clone(versions));
         let (key, versions): (_, Arc<Mutex<Versions>>) =
             self.databases.lock().range((hand, Bound::Unbounded)).next().map(next)?;
         versions.lock().sweep(Instant::now());
@@ -162,15 +168,14 @@ impl Cache {
 
     fn remove_if_unused(&self, key: Key) {
         let mut databases = self.databases.lock();
-        let unused =
-            |versions: &Arc<Mutex<Versions>>| Arc::strong_count(versions) == 1 && versions.lock().is_empty();
+        let unused = |(_, versions): &Stay| Arc::strong_count(versions) == 1 && versions.lock().is_empty();
         if databases.get(&key).is_some_and(unused) {
             databases.remove(&key);
             self.budget.change(0, DATABASE_BYTES);
         }
     }
 
-    fn remove(&self, key: Key) -> Option<Arc<Mutex<Versions>>> {
+    fn remove(&self, key: Key) -> Option<Stay> {
         self.databases.lock().remove(&key).inspect(|_| self.budget.change(0, DATABASE_BYTES))
     }
 }

@@ -186,11 +186,15 @@ pub async fn configure(
 ) -> Result<Json<DatabaseDetail>> {
     let settings = change.applied_to(&row.settings)?;
     let command = Command::Configure { database: row.id, version: row.version, settings: settings.clone() };
-    let applied = gateway.propose(&command).await?;
-    // A copy sent again finds its own change already made.
-    let Some(after) = applied.row.filter(|after| after.settings == settings) else {
-        return Err(applied.verdict.err().unwrap_or(Refusal::Superseded).into());
+    let change = async {
+        let applied = gateway.propose(&command).await?;
+        // A copy sent again finds its own change already made.
+        let Some(after) = applied.row.filter(|after| after.settings == settings) else {
+            return Err(applied.verdict.err().unwrap_or(Refusal::Superseded).into());
+        };
+        gateway.announce(&row, Some(after.clone())).await;
+        Ok(after)
     };
-    gateway.announce(&row, Some(after.clone())).await;
+    let after = gateway.durably(change).await?;
     Ok(DatabaseDetail::new(gateway.glance(after).await?, &grant))
 }

@@ -167,9 +167,8 @@ pub async fn create_team(
 ) -> Result<(StatusCode, Json<CreatedTeam>)> {
     check_name(&name)?;
     let id = rand::random();
-    gateway
-        .command(&Command::CreateTeam { name: name.clone(), id, quota: quota.unwrap_or_default().into() })
-        .await?;
+    let command = Command::CreateTeam { name: name.clone(), id, quota: quota.unwrap_or_default().into() };
+    gateway.durably(gateway.command(&command)).await?;
     let token = gateway.authority.issue(&Grant::Team { name: name.clone(), id, epoch: 0 });
     Ok((StatusCode::CREATED, Json(CreatedTeam { name, token })))
 }
@@ -208,10 +207,14 @@ pub async fn set_quota(
     Input(quota): Input<Quota>,
 ) -> Result<Json<Account>> {
     let (team, quota) = (gateway.team(&Grant::Admin, &name).await?, team::Quota::from(quota));
-    gateway.command(&Command::ConfigureTeam { name, quota_version: team.quota_version, quota }).await?;
-    if quota.stored_bytes.is_some() && team.quota.stored_bytes.is_none() {
-        gateway.for_each_database(&team.name, |row| gateway.tell_of_quota(row)).await.ok();
-    }
+    let change = async {
+        gateway.command(&Command::ConfigureTeam { name, quota_version: team.quota_version, quota }).await?;
+        if quota.stored_bytes.is_some() && team.quota.stored_bytes.is_none() {
+            gateway.for_each_database(&team.name, |row| gateway.tell_of_quota(row)).await.ok();
+        }
+        Ok(())
+    };
+    gateway.durably(change).await?;
     Ok(Json(Team { quota, ..team }.into()))
 }
 

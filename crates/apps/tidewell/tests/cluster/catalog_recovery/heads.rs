@@ -1,0 +1,140 @@
+//! Which of a database's heads a rebuild goes on from.
+
+use object_store::ObjectStoreExt;
+use serde_json::json;
+use tidewell_testkit::eventually;
+
+use super::{backup, flip, head_of, id_of, idle_piece, lose_and_rebuild, rebuild, reports};
+use crate::catalog::{keys, lose_the_catalog, upload_a_forgetful_head};
+use crate::rebuilds::{STAY_AWAKE, add, create, holds, restart_all};
+use crate::start;
+
+#[tokio::test]
+async fn a_copy_keeps_the_commits_that_it_uploaded_after_the_backup() {
+    let mut cluster = start(&[]).await;
+    let api = cluster.api();
+    create(&api, "source").await;
+    for x in 2..=5 {
+        // Each new page server raises its generation.
+        api.evict("source").await;
+        restart_all(&mut cluster, "page").await;
+        add(&api, "source", x).await;
+    }
+    api.evict("source").await;
+    api.post("databases", json!({"name": "copy", "from": {"database": "source", "copy": true}})).await;
+    let backup = backup(&cluster).await;
+    add(&api, "copy", 6).await;
+    api.evict("copy").await;
+    let head = head_of(&api, "copy").await;
+
+    let _members = lose_and_rebuild(&mut cluster, &backup).await;
+    assert_eq!(api.show("copy").await["head"]["position"], 7, "{head} is passed over");
+    holds(&api, "copy", 6).await;
+}
+
+#[tokio::test]
+async fn a_head_that_is_damaged_where_it_says_what_it_is_is_reported() {
+    let mut cluster = start(&[]).await;
+    let (api, names) = (cluster.api(), ["length", "seal", "cut"]);
+    for name in names {
+        create(&api, name).await;
+        api.suspend(name).await;
+    }
+    let (backup, mut heads) = (backup(&cluster).await, Vec::new());
+    for name in names {
+        add(&api, name, 2).await;
+        api.suspend(name).await;
+        heads.push((head_of(&api, name).await, api.show(name).await["head"]["object"]["length"].take()));
+    }
+    lose_the_catalog(&cluster, &backup).await;
+    let bucket = cluster.store().bucket();
+    let after_root = bucket.head(&heads[0].0).await.unwrap().size - heads[0].1.as_u64().unwrap();
+    flip(&cluster, &heads[0].0, after_root as usize + 4).await;
+    flip(&cluster, &heads[1].0, 8).await;
+    bucket.put(&heads[2].0, bucket.get_range(&heads[2].0, 0..50).await.unwrap().into()).await.unwrap();
+
+    let _members = rebuild(&mut cluster, &[]).await;
+    names.iter().for_each(|name| reports(&cluster, &format!("Database {name} may have lost commits")));
+}
+
+#[tokio::test]
+async fn damage_to_one_databases_history_holds_up_no_rebuild() {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    create(&api, "shop").await;
+    api.database("shop").run("UPDATE t SET pad = randomblob(2000000)").await;
+    api.evict("shop").await;
+    let mut chunks = 0;
+    for key in keys(&bucket, &format!("db/{}", id_of(&api, "shop").await)).await {
+        if bucket.get_range(&key, 0..4).await.unwrap() == "TWch" {
+            flip(&cluster, &key, 1000).await;
+            chunks += 1;
+        }
+    }
+    assert!(chunks > 0);
+    assert_eq!(api.database("shop").value("SELECT x FROM t").await, 1);
+    let backup = backup(&cluster).await;
+
+    let _members = lose_and_rebuild(&mut cluster, &backup).await;
+    holds(&api, "shop", 1).await;
+}
+
+#[tokio::test]
+async fn the_log_is_not_replayed_through_a_large_commit_whose_objects_are_gone() {
+    let flags = ["--log-disk-limit-mb", "16", "--log-nodes", "3", "--node-option", "page=--grace-ms=500"];
+    let mut cluster = start(&[&STAY_AWAKE[..], &flags].concat()).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    create(&api, "busy").await;
+    api.post("databases", json!({"name": "shop", "history_ms": 1000})).await;
+    let (backup, uploads) = (backup(&cluster).await, format!("db/{}/large", id_of(&api, "shop").await));
+    api.database("shop").run("CREATE TABLE t(x, pad); INSERT INTO t VALUES (1, randomblob(4000000))").await;
+    assert!(!keys(&bucket, &uploads).await.is_empty());
+    add(&api, "shop", 2).await;
+    api.suspend("shop").await;
+    eventually("its uploads and its first history are gone", async || {
+        // So that the log nodes keep the files that hold its trimmed records.
+        add(&api, "busy", 2).await;
+        api.show("shop").await["head"]["floor"] == 3 && keys(&bucket, &uploads).await.is_empty()
+    })
+    .await;
+    lose_the_catalog(&cluster, &backup).await;
+    restart_all(&mut cluster, "log").await;
+
+    let _members = rebuild(&mut cluster, &[]).await;
+    holds(&api, "shop", 2).await;
+}
+
+/// Gives the position of a head that drops what a pin in the backup holds, and the position after a rebuild.
+async fn rebuild_past_a_pin(has_gap: bool) -> (u64, u64, String) {
+    let mut cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await.run("CREATE TABLE t AS SELECT randomblob(8000000) AS x").await;
+    api.suspend("shop").await;
+    api.post("databases", json!({"name": "branch", "from": {"database": "shop"}})).await;
+    let position = api.database("shop").run("UPDATE t SET x = randomblob(8000000)").await;
+    api.suspend("shop").await;
+    let (piece, head) = (idle_piece(&cluster).await, head_of(&api, "shop").await);
+    lose_the_catalog(&cluster, &backup(&cluster).await).await;
+    upload_a_forgetful_head(&cluster, head.as_ref(), true).await;
+    if has_gap {
+        flip(&cluster, &piece, 10).await;
+    }
+    let _members = rebuild(&mut cluster, &[]).await;
+    let rebuilt = api.show("shop").await["head"]["position"].as_u64().unwrap();
+    (position + 1, rebuilt, crate::rebuilds::report(&cluster))
+}
+
+#[tokio::test]
+async fn a_pin_that_may_have_gone_in_a_gap_of_the_backup_costs_no_commit() {
+    let (uploaded, rebuilt, report) = rebuild_past_a_pin(true).await;
+    assert_eq!(rebuilt, uploaded, "{report}");
+}
+
+#[tokio::test]
+async fn the_commits_of_a_head_that_is_passed_over_are_reported() {
+    let (uploaded, rebuilt, report) = rebuild_past_a_pin(false).await;
+    assert!(
+        report.contains(&format!("shop has lost commits after position {rebuilt}, up to {uploaded}")),
+        "{report}"
+    );
+}

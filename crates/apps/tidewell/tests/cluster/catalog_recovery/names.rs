@@ -1,0 +1,116 @@
+//! Names, settings, tokens and the trash, when the backup lacks their latest change.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tidewell_testkit::eventually;
+use tokio::time::{sleep, timeout};
+
+use super::{backup, fail_writes, id_of, lose_and_rebuild, reports, with_new_token};
+use crate::catalog::{A_WHILE, BACKUP, keys, lose_the_catalog};
+use crate::rebuilds::{STAY_AWAKE, add, create, holds, recovered_name, start_members, until_it_serves};
+use crate::{sqlite_file, start};
+
+#[tokio::test]
+async fn an_import_that_a_rebuild_overtakes_gets_its_name_and_team() {
+    let cluster = start(&[]).await;
+    let (api, store) = (cluster.api(), cluster.store());
+    let team = with_new_token(&api, "teams", json!({"name": "acme"})).await;
+    let backup = backup(&cluster).await;
+    store.set_faults(json!({"latency_ms": [1500, 1500]})).await;
+    let rebuild = async {
+        sleep(Duration::from_millis(700)).await;
+        store.set_faults(json!({"latency_ms": [0, 2]})).await;
+        lose_the_catalog(&cluster, &backup).await;
+        let is_written = eventually("it is written", async || !keys(&store.bucket(), "db").await.is_empty());
+        // On a busy machine it may not have got that far, and then waits for the catalog first.
+        timeout(A_WHILE, is_written).await.ok();
+        start_members(&cluster, &[])
+    };
+    let file = sqlite_file("CREATE TABLE t(x, pad); INSERT INTO t (x) VALUES (1)");
+    let (imported, _members) = tokio::join!(team.import("shop", file), rebuild);
+    imported.unwrap();
+    holds(&team, "shop", 1).await;
+    assert_eq!(team.get("account").await["totals"]["databases"], 1);
+}
+
+#[tokio::test]
+async fn a_database_whose_name_has_gone_back_to_another_is_reported() {
+    let cluster = start(&STAY_AWAKE).await;
+    let api = cluster.api();
+    create(&api, "shop").await;
+    let backup = backup(&cluster).await;
+    api.delete("shop").await;
+    create(&api, "shop").await;
+    // An export waits for the page server, which therefore has the row.
+    api.export("shop").await.unwrap();
+    let new = recovered_name(&api, "shop").await;
+    lose_the_catalog(&cluster, &backup).await;
+    let _members = start_members(&cluster, &[]);
+    until_it_serves(&api).await;
+    reports(&cluster, &format!("Database {new} was last named shop"));
+}
+
+#[tokio::test]
+async fn a_database_that_has_committed_since_its_deletion_is_back_and_other_trash_gets_a_new_window() {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let (api, mut ids) = (cluster.api(), Vec::new());
+    for name in ["back", "deleted"] {
+        create(&api, name).await;
+        ids.push(id_of(&api, name).await);
+        api.delete(name).await;
+    }
+    let erased_at = async || api.get("deleted?name=deleted").await["deleted"][0]["erased_at"].take();
+    let (backup, before) = (backup(&cluster).await, erased_at().await);
+    api.post(&format!("deleted/{}/undelete", ids[0]), json!({})).await;
+    add(&api, "back", 2).await;
+
+    let _members = lose_and_rebuild(&mut cluster, &backup).await;
+    holds(&api, "back", 2).await;
+    reports(&cluster, "The deleted database back has taken commits since");
+    assert!(erased_at().await.as_str() > before.as_str());
+}
+
+#[tokio::test]
+async fn a_revocation_covers_the_tokens_of_a_catalog_that_is_lost() {
+    let mut cluster = start(&[]).await;
+    let (api, paths) = (cluster.api(), ["databases/shop/tokens", "teams/acme/tokens"]);
+    create(&with_new_token(&api, "teams", json!({"name": "acme"})).await, "app").await;
+    create(&api, "shop").await;
+    let revoke = async || {
+        for path in paths {
+            api.call("DELETE", path, Value::Null).await.unwrap();
+        }
+    };
+    let backup = backup(&cluster).await;
+    revoke().await;
+    let tokens = [
+        with_new_token(&api, paths[0], json!({"access": "read_only"})).await.database("shop"),
+        with_new_token(&api, paths[1], json!({})).await.database("app"),
+    ];
+    let _members = lose_and_rebuild(&mut cluster, &backup).await;
+    api.wait_until_healthy().await;
+    revoke().await;
+    for token in tokens {
+        assert_eq!(token.execute("SELECT 1", &[]).await.unwrap_err().status, 401);
+    }
+}
+
+#[tokio::test]
+async fn settings_and_teams_are_acknowledged_only_once_they_are_backed_up() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await;
+    api.post("teams", json!({"name": "acme"})).await;
+    fail_writes(&cluster, Some(BACKUP)).await;
+    let calls = [
+        ("PATCH", "databases/shop", json!({"delete_protection": true})),
+        ("POST", "teams", json!({"name": "other"})),
+        ("PUT", "teams/acme/quota", json!({"databases": 5})),
+    ];
+    let answers = calls.map(async |(method, path, body)| (path, api.call(method, path, body).await));
+    for (path, answer) in futures::future::join_all(answers).await {
+        assert!(answer.as_ref().is_err_and(|it| it.outcome_unknown()), "{path}: {answer:?}");
+    }
+    api.create("plain").await;
+}

@@ -1,0 +1,34 @@
+//! What a rebuild does about the trash. Its backup may lack an undeletion, so it lets nothing there run out at once.
+
+use tidewell_core::{DatabaseId, Timestamp};
+
+use super::recovered_name;
+use crate::entry::Grave;
+use crate::op::Machine;
+use crate::{TableMut, keys, read};
+
+/// Has a database that is in the trash stay there for its whole window from `now`, and for `least_ms` at least.
+pub fn renew_window(table: &mut impl TableMut, now: Timestamp, id: DatabaseId, least_ms: u64) {
+    let renewed = Machine::new(table, now).edit(id, |_, entry| {
+        if let Some(Grave::Trashed { until, .. }) = &mut entry.grave {
+            until.0 = until.0.max(now.0.saturating_add(entry.row.settings.history_ms.max(least_ms)));
+        }
+        Ok(())
+    });
+    renewed.expect("the row exists");
+}
+
+/// Takes a database out of the trash, whatever its team's quota, under its own name if that is free.
+pub fn bring_back(table: &mut impl TableMut, now: Timestamp, id: DatabaseId) {
+    let back = Machine::new(table, now).edit(id, |machine, entry| {
+        if read::lookup(machine.table, &entry.row.name).is_some_and(|other| other.row.id != id) {
+            entry.row.name = recovered_name(id);
+        }
+        machine.table.put(&keys::named(id), &now.0.to_be_bytes());
+        entry.grave = None;
+        entry.row.version += 1;
+        entry.configured = entry.row.version;
+        Ok(())
+    });
+    back.expect("the row exists");
+}

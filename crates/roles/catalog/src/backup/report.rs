@@ -1,0 +1,109 @@
+//! What a rebuild tells the operator. Every database that may lack a commit, its name or its team is named there.
+
+use tidewell_catalog_state::backup::{Chain, recovered_name};
+use tidewell_catalog_state::{MemoryTable, read};
+use tidewell_core::{DatabaseId, NodeName, Timestamp};
+use tidewell_layer_format::ROOT;
+use tidewell_wire::catalog::{Command, Refusal};
+use tidewell_wire::row::Row;
+
+use super::salvage::Salvage;
+use crate::member::Member;
+
+const FILE: &str = "rebuild-report.txt";
+
+pub fn write(
+    member: &Member,
+    table: &MemoryTable,
+    changed: Option<Timestamp>,
+    findings: &[String],
+) -> anyhow::Result<()> {
+    let source = match changed {
+        Some(time) => format!(
+            "a backup whose last change is from {}",
+            jiff::Timestamp::from_millisecond(time.0 as i64)?
+        ),
+        None => "no backup".into(),
+    };
+    let summary = format!(
+        "Rebuilt {} databases from the store, the log nodes and {source}. Later usage is lost. Findings: {}.",
+        read::totals(table).databases,
+        findings.len(),
+    );
+    let lines: Vec<_> = [&summary].into_iter().chain(findings).map(String::as_str).collect();
+    lines.iter().for_each(|finding| tracing::warn!(finding, "rebuild"));
+    let path = member.node.args.data_dir.join(FILE);
+    Ok(tidewell_node::write_atomically(&path, (lines.join("\n") + "\n").as_bytes())?)
+}
+
+/// What a database lacks, of all that was seen of it anywhere.
+pub fn losses(name: &str, salvage: &Salvage) -> Vec<String> {
+    let mut losses: Vec<_> =
+        salvage.damage.iter().map(|damage| format!("may have lost commits: {damage}")).collect();
+    match &salvage.chain {
+        None => losses.push("can't be read: its head is missing. It may have been deleted".into()),
+        Some(Chain { end, .. }) => {
+            let known = salvage
+                .lost_through()
+                .map(|last| format!("has lost commits after position {end}, up to {last}"));
+            let feared = salvage.is_cut_short.then(|| format!("may have lost commits after position {end}"));
+            losses.extend(known.or(feared));
+        }
+    }
+    if !salvage.awaits.is_empty() {
+        let nodes = Vec::from_iter(salvage.awaits.iter().map(NodeName::as_str)).join(",");
+        losses.push(format!(
+            "waits for missing log disks. If they are lost, rebuild again with --rebuild-without {nodes}"
+        ));
+    }
+    losses.iter().map(|loss| format!("Database {name} {loss}.")).collect()
+}
+
+/// For an id that the backup lacks, and of which nothing can be read.
+pub fn remnant(id: DatabaseId, salvage: &Salvage, has_objects: bool) -> Option<String> {
+    let lost = salvage.lost_through().map(|last| {
+        format!("A database with the id {id} has lost its commits up to position {last}: the store has no head of it.")
+    });
+    lost.or_else(|| {
+        has_objects
+            .then(|| format!("The objects under {ROOT}{id}/ make no whole database. They stay in the store."))
+    })
+}
+
+/// How a row's name and team differ from those that it was last `seen` with. `is_new` if the backup lacks it.
+pub fn renaming(row: &Row, seen: Option<&Row>, is_new: bool) -> Option<String> {
+    let name = &row.name;
+    match seen {
+        Some(seen) if seen.name != *name => Some(format!(
+            "Database {name} was last named {0}. Any database that is named {0} now is another.",
+            seen.name
+        )),
+        Some(Row { team: Some(team), .. }) if row.team.is_none() => {
+            Some(format!("Database {name} belonged to the team {team}, which is lost."))
+        }
+        _ => (is_new && *name == recovered_name(row.id)).then(|| {
+            format!(
+                "Database {name} was created after the backup. Its commits are there, but not its name, team or settings."
+            )
+        }),
+    }
+}
+
+/// For a command from beyond the backup's gap.
+pub fn refusal(table: &MemoryTable, command: &Command, refusal: &Refusal) -> Option<String> {
+    let database = |id: &DatabaseId| read::row(table, *id).map(|row| format!("database {}", row.name));
+    let (what, of) = match command {
+        Command::Create { row, .. } => ("creation", format!("database {}", row.name)),
+        Command::CreateTeam { name, .. } => ("creation", format!("team {name}")),
+        Command::ConfigureTeam { name, .. } => ("change to the quota", format!("team {name}")),
+        Command::Configure { database: id, .. } => ("change to the settings", database(id)?),
+        Command::Undelete { database: id, .. } => ("undeletion", database(id)?),
+        Command::Trash { database: id, .. }
+        | Command::Erase { database: id, .. }
+        | Command::Delete { database: id } => ("deletion", database(id)?),
+        _ => return None,
+    };
+    Some(format!(
+        "One {what} of {of} from after the gap is refused, though it may once have succeeded: {refusal}."
+    ))
+}
