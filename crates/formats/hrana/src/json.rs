@@ -1,6 +1,6 @@
 //! Reading and writing whole JSON bodies, and helpers for the fields that clients write in several ways.
 
-use std::fmt;
+use std::{fmt, io};
 
 use serde::de::{self, DeserializeOwned, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -22,13 +22,31 @@ pub fn to_json<T: Serialize>(value: &T) -> Vec<u8> {
     body
 }
 
+/// How long [`to_json`]'s result would be. Escapes can make a text six times as long.
+pub fn json_bytes<T: Serialize>(value: &T) -> usize {
+    struct Counter(usize);
+    impl io::Write for Counter {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.0 += bytes.len();
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+    let mut counter = Counter(0);
+    write_json(value, &mut counter);
+    counter.0
+}
+
 /// Appends one line of a cursor's response.
 pub fn write_json_line<T: Serialize>(value: &T, out: &mut Vec<u8>) {
     write_json(value, out);
     out.push(b'\n');
 }
 
-fn write_json<T: Serialize>(value: &T, out: &mut Vec<u8>) {
+fn write_json<T: Serialize>(value: &T, out: &mut impl io::Write) {
     serde_json::to_writer(out, value).expect("protocol types always serialize");
 }
 

@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use crate::Options;
 use crate::batches::Batches;
 use crate::pages::{Cache, Lateness, Meter};
-use crate::requests::Parts;
+use crate::requests::{Bulk, Parts};
 use crate::streams::Gateways;
 
 const SURVEYS_AT_ONCE: usize = 4;
@@ -41,6 +41,7 @@ pub struct Context {
     /// Only for requests that outlast what their gateway could vouch for.
     pub teams: TeamEpochs,
     pub parts: Parts,
+    pub bulk: Bulk,
     /// Large requests in progress and answers not yet read, in all databases.
     pub buffered_bytes: AtomicUsize,
     pub metrics: Metrics,
@@ -70,6 +71,7 @@ impl Context {
             gateways: Gateways::default(),
             teams: TeamEpochs::new(node.catalog.clone()),
             parts: Parts::default(),
+            bulk: Bulk::default(),
             buffered_bytes: AtomicUsize::new(0),
             metrics: Metrics::new(&node.metrics),
             node,

@@ -112,6 +112,15 @@ impl Failure {
     /// The hint is jittered, so that clients refused together don't come back together.
     fn refusal(status: StatusCode, code: &'static str, reason: impl Display, about_ms: u32) -> Self {
         let ms = (f64::from(about_ms) * rand::random_range(0.5..1.5)).ceil().max(1.0) as u32;
+        Self::refusal_for(status, code, reason, ms)
+    }
+
+    /// As [`Self::overloaded`], for a caller that spaces the returns out itself.
+    pub fn overloaded_for(reason: impl Display, ms: u32) -> Self {
+        Self::refusal_for(StatusCode::TOO_MANY_REQUESTS, code::OVERLOADED, reason, ms)
+    }
+
+    fn refusal_for(status: StatusCode, code: &'static str, reason: impl Display, ms: u32) -> Self {
         let message = Error::refusal(code, Error::shortened(reason), ms).text().into_owned();
         Self { status, code: code.into(), message, retry_after_ms: Some(ms) }
     }

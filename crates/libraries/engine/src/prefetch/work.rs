@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use tidewell_hrana::{Batch, Step, Stmt, StreamRequest};
 
 use super::Lookout;
-use crate::sql;
+use crate::sql::{self, Kind};
 
 const STATEMENTS_MAX: usize = 256;
 
@@ -50,20 +50,26 @@ impl<'a> Work<'a> {
         }
     }
 
-    /// Whether it has a `COMMIT`. One that it stores for itself is missed.
-    pub fn may_commit(self, stored: &BTreeMap<i32, Arc<str>>) -> bool {
-        let commits = |sql: &Option<String>, id: Option<i32>| {
-            let text = sql.as_deref().or_else(|| Some(stored.get(&id?)?));
-            sql::statements(text.unwrap_or_default()).any(|sql| sql::Kind::of(sql) == sql::Kind::Commit)
+    /// Whether it has a statement of such a kind, whatever its condition. A stored text is read once at most.
+    pub fn has(self, stored: &BTreeMap<i32, Arc<str>>, is_such: impl Fn(Kind) -> bool) -> bool {
+        let is_in = |text: &str| sql::statements(text).any(|sql| is_such(Kind::of(sql)));
+        let mut unread: BTreeMap<_, &str> = stored.iter().map(|(id, text)| (*id, &**text)).collect();
+        let look = |sql: &Option<String>, id: Option<i32>, unread: &mut BTreeMap<i32, &str>| {
+            sql.as_deref().or_else(|| unread.remove(&id?)).is_some_and(is_in)
         };
-        let in_batch =
-            |batch: &Batch| batch.steps.iter().rev().any(|it| commits(&it.stmt.sql, it.stmt.sql_id));
+        let in_batch = |batch: &Batch, unread: &mut BTreeMap<i32, &str>| {
+            batch.steps.iter().rev().any(|step| look(&step.stmt.sql, step.stmt.sql_id, unread))
+        };
         match self {
-            Self::Cursor(batch) => in_batch(batch),
-            Self::Pipeline(requests) => requests.iter().rev().any(|request| match request {
-                StreamRequest::Execute { stmt } => commits(&stmt.sql, stmt.sql_id),
-                StreamRequest::Batch { batch } => in_batch(batch),
-                StreamRequest::Sequence { sql, sql_id } => commits(sql, *sql_id),
+            Self::Cursor(batch) => in_batch(batch, &mut unread),
+            Self::Pipeline(requests) => requests.iter().any(|request| match request {
+                StreamRequest::Execute { stmt } => look(&stmt.sql, stmt.sql_id, &mut unread),
+                StreamRequest::Batch { batch } => in_batch(batch, &mut unread),
+                StreamRequest::Sequence { sql, sql_id } => look(sql, *sql_id, &mut unread),
+                StreamRequest::StoreSql { sql_id, sql } => {
+                    unread.insert(*sql_id, sql);
+                    false
+                }
                 _ => false,
             }),
         }
@@ -91,7 +97,8 @@ impl<'a> Work<'a> {
                 }
             }
             Self::Pipeline(requests) => {
-                for (index, request) in requests.iter().enumerate() {
+                // A request may name a long text that holds no statement.
+                for (index, request) in requests.iter().enumerate().take(first_request + 2 * STATEMENTS_MAX) {
                     match request {
                         StreamRequest::StoreSql { sql_id, sql } => _ = stored.insert(*sql_id, sql),
                         _ if index < first_request => {}

@@ -108,6 +108,8 @@ struct Stream {
     may_commit: OnceCell<bool>,
     report: Report,
     commit_marks: Vec<CommitMark>,
+    /// The last answer counts until the host has had time to write it out, and to count that.
+    answer: Option<room::Room>,
     lookout: Arc<Lookout>,
     tracker: Tracker,
 }
@@ -132,6 +134,7 @@ impl Session {
             may_commit: OnceCell::new(),
             report: Report::default(),
             commit_marks: Vec::new(),
+            answer: None,
             lookout,
         };
         Self { stream, cpu: Duration::ZERO }
@@ -140,6 +143,16 @@ impl Session {
     /// Gives a new session the standing in its baton, which a gateway may have changed since a compute wrote the state.
     pub fn inherit(&mut self, standing: Standing) {
         self.stream.stand(if standing == Standing::Open { Standing::Aborted } else { standing }, "");
+    }
+
+    /// Lets go of all that a session needn't hold while it waits. Its stored SQL is in its baton.
+    pub fn shed(&mut self) {
+        (self.stream.answer, self.stream.state.stored_sql) = Default::default();
+    }
+
+    /// Takes back what it has shed, from the state in its baton.
+    pub fn recall(&mut self, state: SessionState) {
+        self.stream.state.stored_sql = state.stored_sql;
     }
 
     /// Says what is known of the next request's client.
@@ -180,6 +193,7 @@ impl Session {
     ) -> Result<T, Error> {
         (self.cpu, self.stream.report, self.stream.is_closed) = Default::default();
         self.stream.commit_marks.clear();
+        self.stream.answer = None;
         self.stream.standing = self.stream.standing.for_request(self.stream.manner);
         (self.stream.is_single, self.stream.may_commit) = (work.is_single(), OnceCell::new());
         self.stream.lookout.begin_request();
@@ -334,7 +348,7 @@ impl Stream {
     }
 
     fn may_commit(&self, work: Work<'_>) -> bool {
-        *self.may_commit.get_or_init(|| work.may_commit(&self.state.stored_sql))
+        *self.may_commit.get_or_init(|| work.has(&self.state.stored_sql, |kind| kind == Kind::Commit))
     }
 
     fn abort(&mut self, reason: &str) {

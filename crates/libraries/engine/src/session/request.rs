@@ -1,7 +1,8 @@
 //! One pipeline or cursor, from taking a connection to giving it back.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use tidewell_core::Position;
 use tidewell_hrana::{
@@ -17,6 +18,9 @@ use crate::ffi::fiber::{self, Cancelled};
 use crate::prefetch::Work;
 use crate::sql::{self, Kind};
 use crate::{Snapshot, WriteLock};
+
+/// A request that has run for less may finish on a database that has been stopped.
+const STOPPED_TIME_MAX: Duration = Duration::from_secs(1);
 
 pub(super) struct Request<'a> {
     pub stream: &'a mut Stream,
@@ -67,6 +71,7 @@ impl<'a> Request<'a> {
         };
         let answer = respond(&mut request);
         let stream = request.stream;
+        stream.answer = Some(request.room);
         if answer.is_err() && is_refusable {
             stream.drop_connection();
             (stream.state, stream.standing, stream.is_readonly_transaction) = (before, standing, false);
@@ -80,7 +85,7 @@ impl<'a> Request<'a> {
     }
 
     pub fn pipeline(&mut self, requests: &[StreamRequest]) -> Result<Vec<StreamResult>, Error> {
-        if self.access == Access::Resent && self.pipeline_may_write(requests) {
+        if self.may_have_written() {
             return Err(maybe_committed());
         }
         let mut results = Vec::with_capacity(requests.len());
@@ -136,6 +141,14 @@ impl<'a> Request<'a> {
 
     /// A script has one result, which must speak for all that it has committed and seen.
     fn script(&mut self, script: &str) -> Result<(), Error> {
+        if self.stream.database.budget().is_stopped.load(Relaxed) && fiber::cpu_time_now() > STOPPED_TIME_MAX
+        {
+            // One with no statement would never be stopped otherwise.
+            let refusal = Error::refusal(code::UNAVAILABLE, "the database is being suspended", 1000);
+            if self.refuses(&refusal) {
+                return Err(refusal);
+            }
+        }
         let (discard, marks) =
             (Stmt { want_rows: Some(false), ..Stmt::default() }, self.stream.commit_marks.len());
         let result = (0..).zip(sql::statements(script)).try_for_each(|(place, sql)| {
@@ -188,10 +201,7 @@ impl<'a> Request<'a> {
     }
 
     pub fn cursor(&mut self, batch: &Batch, mut cursor: Cursor<'_>) -> Result<Vec<CursorEntry>, Error> {
-        let stored = &self.stream.state.stored_sql;
-        if self.access == Access::Resent
-            && batch.steps.iter().any(|step| may_write(&step.stmt.sql, step.stmt.sql_id, stored))
-        {
+        if self.may_have_written() {
             return Err(maybe_committed());
         }
         let queries_from = self.last_queries(batch)?;
@@ -249,7 +259,8 @@ impl<'a> Request<'a> {
         match (sql, sql_id) {
             (Some(_), None) => Ok(None),
             (None, Some(id)) => match self.stream.state.stored_sql.get(&id) {
-                Some(text) => Ok(Some(text.clone())),
+                // Naming a text costs the client nothing, however long it takes to read.
+                Some(text) => Ok(fiber::share_thread().map(|()| Some(text.clone()))?),
                 None => Err(Error::new(code::SQL_NOT_STORED, format!("no SQL text is stored under id {id}"))),
             },
             _ => Err(Error::new(code::PROTOCOL_ERROR, "exactly one of `sql` and `sql_id` must be given")),
@@ -272,20 +283,8 @@ impl<'a> Request<'a> {
 
     /// Goes by the text alone. What a write does this time says nothing about the first time: it may fail, or be
     /// skipped, just because it has already committed.
-    fn pipeline_may_write(&self, requests: &[StreamRequest]) -> bool {
-        let mut stored = self.stream.state.stored_sql.clone();
-        requests.iter().any(|request| match request {
-            StreamRequest::Execute { stmt } => may_write(&stmt.sql, stmt.sql_id, &stored),
-            StreamRequest::Batch { batch } => {
-                batch.steps.iter().any(|step| may_write(&step.stmt.sql, step.stmt.sql_id, &stored))
-            }
-            StreamRequest::Sequence { sql, sql_id } => may_write(sql, *sql_id, &stored),
-            StreamRequest::StoreSql { sql_id, sql } => {
-                stored.insert(*sql_id, sql.as_str().into());
-                false
-            }
-            _ => false,
-        })
+    fn may_have_written(&self) -> bool {
+        self.access == Access::Resent && self.work.has(&self.stream.state.stored_sql, |kind| kind.may_write())
     }
 }
 
@@ -340,9 +339,4 @@ impl Stream {
 
 fn text<'a>(sql: &'a Option<String>, stored: &'a Option<Arc<str>>) -> &'a str {
     stored.as_deref().or(sql.as_deref()).unwrap_or_default()
-}
-
-fn may_write(sql: &Option<String>, sql_id: Option<i32>, stored: &BTreeMap<i32, Arc<str>>) -> bool {
-    let stored = sql_id.and_then(|id| stored.get(&id).cloned());
-    sql::statements(text(sql, &stored)).any(|statement| Kind::of(statement).may_write())
 }

@@ -43,7 +43,7 @@ pub async fn survey(
     let header = Header::parse(&trees.read(PageNo(1)).await?)?;
     let walker = Walker { trees, header };
     let rows = walker.schema().await?;
-    let tables = work(move || {
+    let tables = crate::work_alone(move || {
         with_schema(&rows, |schema| {
             let tables = rows.iter().filter(|row| row.kind == "table" && row.root != 0);
             Ok(tables.filter_map(|table| indexes::of_table(schema, &rows, table).ok()?).collect::<Vec<_>>())

@@ -29,7 +29,7 @@ const GATHERED_BYTES_MAX: usize = 160 << 20;
 const STANDOFF_TIME_MAX: Duration = Duration::from_secs(2);
 const UNREAD: &str = "its cursor was not read to the end";
 
-pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
+pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link, paid: super::bulk::Paid) -> Reply {
     let CursorRequest { baton, batch } = parse(sql.body.clone()).await?;
     batch.validate().map_err(failure::for_request)?;
     crate::wake::send_clues(&host.context, &sql.target, batch.steps.iter().map(|step| &step.stmt));
@@ -49,6 +49,7 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
             started: false,
         };
         blamed(sql.target.database, response.run(session, batch)).await;
+        drop(paid);
     });
     reply.await.unwrap_or(Err(ComputeError::OutcomeUnknown))
 }

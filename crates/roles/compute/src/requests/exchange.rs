@@ -83,6 +83,9 @@ impl Exchange {
         }
 
         let Resumed { mut session, ticket, listed } = resume(&visit, sql, baton.as_ref(), &gateway).await?;
+        if let Some(baton) = baton.as_ref().filter(|_| listed) {
+            session.recall(postcard::from_bytes(&baton.session).expect("this process wrote it"));
+        }
         session.begin_request(sql.request);
         session.expect(sql.manner);
         let was_in_transaction = session.state().in_transaction();

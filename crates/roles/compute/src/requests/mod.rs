@@ -5,6 +5,7 @@
 //! request arrived. A commit of the request's own is such a confirmation.
 
 mod abandoned;
+mod bulk;
 mod cursor;
 mod exchange;
 mod guess;
@@ -27,6 +28,7 @@ use tidewell_wire::row::Row;
 use tokio::time::timeout;
 
 pub use self::abandoned::Abandoned;
+pub use self::bulk::Bulk;
 pub use self::parts::Parts;
 use self::parts::Reply;
 use crate::database::Database;
@@ -60,9 +62,12 @@ pub async fn sql(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
 
 async fn answer(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
     let database = sql.target.database;
-    let reply = match sql.endpoint {
-        Endpoint::Pipeline => blamed(database, pipeline::answer(&host, sql, gateway)).await,
-        Endpoint::Cursor => blamed(database, Box::pin(cursor::answer(&host, sql, gateway))).await,
+    let reply = match (bulk::pay(&host, &sql).await, sql.endpoint) {
+        (Ok(_paid), Endpoint::Pipeline) => blamed(database, pipeline::answer(&host, sql, gateway)).await,
+        (Ok(paid), Endpoint::Cursor) => {
+            blamed(database, Box::pin(cursor::answer(&host, sql, gateway, paid))).await
+        }
+        (Err(refusal), _) => Err(refusal),
     };
     host.context.metrics.requests.inc();
     if let Err(ComputeError::Overloaded { .. } | ComputeError::Unavailable { .. }) = reply {

@@ -209,7 +209,8 @@ impl Streams {
     }
 
     /// Keeps a running stream's session for `ticket`, unless the stream was given up or discarded meanwhile.
-    pub fn park(&self, ticket: Ticket, session: Session) {
+    pub fn park(&self, ticket: Ticket, mut session: Session) {
+        session.shed();
         let mut table = self.table.lock();
         let Some(held) = table.held.get_mut(&ticket.stream) else { return };
         if held.given_up {

@@ -1,21 +1,24 @@
 //! The audit log. A call is recorded before it runs, so nothing is done without a record, and its status afterwards.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::{Request, State};
-use axum::http::Method;
+use axum::extract::rejection::RawPathParamsRejection;
+use axum::extract::{MatchedPath, RawPathParams, Request, State};
+use axum::http::{Method, Uri};
 use axum::middleware::Next;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use tidewell_core::Timestamp;
 use tidewell_wire::audit::{AuditEntry, ReadAudit};
-use tidewell_wire::catalog::Command;
+use tidewell_wire::catalog::{Command, Lookup};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Caller, Query, Time, page_length, read_body, rfc3339};
+use super::extract::{Caller, Query, Time, json_in, page_length, read_body, rfc3339};
 use crate::auth::{Grant, bearer};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -27,11 +30,17 @@ fn start_of(text: &str) -> String {
 }
 
 /// Records each call that changes something, and each export.
-pub async fn record(State(gateway): Shared, mut request: Request, next: Next) -> Result<Response> {
+pub async fn record(
+    State(gateway): Shared,
+    route: MatchedPath,
+    parameters: Result<RawPathParams, RawPathParamsRejection>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response> {
     let (method, uri) = (request.method().clone(), request.uri().clone());
-    let segments: Vec<_> = uri.path().split('/').skip(3).collect();
-    let is_file = matches!(segments[..], ["databases", _, "file"]);
-    if method == Method::GET && !is_file {
+    let route = route.as_str().trim_start_matches("/api/v1/");
+    let is_file = route == "databases/{name}/file";
+    if matches!(method, Method::GET | Method::HEAD) && !is_file {
         return Ok(next.run(request).await);
     }
     let grant = match gateway.authority.authenticate(bearer(request.headers())).await? {
@@ -43,31 +52,77 @@ pub async fn record(State(gateway): Shared, mut request: Request, next: Next) ->
         body = read_body(&gateway, std::mem::take(request.body_mut())).await?;
         *request.body_mut() = Body::from(body.clone());
     }
-    let named = || Some(start_of(serde_json::from_slice::<serde_json::Value>(&body).ok()?["name"].as_str()?));
-    let subject = |kind| {
-        segments
-            .first()
-            .filter(|first| **first == kind)
-            .and(segments.get(1).map(|it| start_of(it)).or_else(named))
-    };
     let mut entry = AuditEntry {
         id: (Timestamp::now(), rand::random()),
         by_admin: grant == Grant::Admin,
-        team: grant.team().map(Into::into).or_else(|| subject("teams")),
-        database: subject("databases"),
+        team: grant.team().map(Into::into),
+        database: None,
         method: method.to_string(),
         path: start_of(uri.path_and_query().map_or("", |it| it.as_str())),
         body: start_of(String::from_utf8_lossy(&body).trim()),
         status: None,
     };
-    // A call on a node may be what brings the catalog back.
-    if segments.first() != Some(&"nodes") {
-        gateway.node.catalog.call(&Command::Audit(Box::new(entry.clone()))).await?;
+    let mut for_source = None;
+    if entry.by_admin {
+        let named = parameters.ok().and_then(|all| Some(start_of(all.iter().next()?.1)));
+        for_source = gateway.attribute(&mut entry, (route, named), &uri, &body).await?;
+    }
+    let mut entries = scopeguard::guard(Vec::new(), |entries| {
+        // Even if the client has gone, and this with it.
+        entries.into_iter().for_each(|entry| record_status(&gateway, entry));
+    });
+    for entry in [entry].into_iter().chain(for_source) {
+        // A call on a node may be what brings the catalog back.
+        if !route.starts_with("nodes") {
+            gateway.node.catalog.call(&Command::Audit(Box::new(entry.clone()))).await?;
+        }
+        entries.push(entry);
     }
     let response = next.run(request).await;
-    entry.status = Some(response.status().as_u16());
-    record_status(&gateway, entry);
+    entries.iter_mut().for_each(|entry| entry.status = Some(response.status().as_u16()));
     Ok(response)
+}
+
+impl Gateway {
+    /// Says whose log the admin's call belongs in. `named` is the name or id in its path. If it branches or copies a
+    /// database for another team, this gives the entry for the source's log, which tells nothing of that team.
+    async fn attribute(
+        &self,
+        entry: &mut AuditEntry,
+        (route, named): (&str, Option<String>),
+        uri: &Uri,
+        body: &[u8],
+    ) -> Result<Option<AuditEntry>> {
+        let json: Value = serde_json::from_slice(json_in(body)).unwrap_or_default();
+        let text = |value: &Value| value.as_str().map(start_of);
+        let catalog = &self.node.catalog;
+        match (route, route.split('/').next()) {
+            (_, Some("teams")) => entry.team = named.or_else(|| text(&json["name"])),
+            (_, Some("deleted")) if let Some(id) = named.as_ref().and_then(|id| id.trim().parse().ok()) => {
+                entry.team = catalog.row(id).await?.and_then(|row| row.team);
+            }
+            // A new database's name may be taken, by a team that the call doesn't concern.
+            ("databases/{name}/file", _) if entry.method == "PUT" => {
+                let query = axum::extract::Query::<HashMap<String, String>>::try_from_uri(uri);
+                entry.team = query.ok().and_then(|query| query.get("team").map(|team| start_of(team)));
+            }
+            ("databases", _) => {
+                entry.team = text(&json["team"]);
+                let Some(source) = text(&json["from"]["database"]) else { return Ok(None) };
+                let team = catalog.call(&Lookup(source)).await?.and_then(|row| row.team);
+                if entry.team.is_none() {
+                    entry.team = team;
+                } else if team.is_some() && team != entry.team {
+                    let (id, body) =
+                        ((entry.id.0, rand::random()), json!({"from": json["from"]}).to_string());
+                    return Ok(Some(AuditEntry { id, team, body: start_of(&body), ..entry.clone() }));
+                }
+            }
+            (_, Some("databases")) => entry.database = named,
+            _ => {}
+        }
+        Ok(None)
+    }
 }
 
 fn record_status(gateway: &Arc<Gateway>, entry: AuditEntry) {

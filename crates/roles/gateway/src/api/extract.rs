@@ -115,8 +115,7 @@ impl<T: DeserializeOwned> FromRequest<Arc<Gateway>> for Input<T> {
         let body = read_body(gateway, request.into_body()).await?;
         // A body can be held back until long after its head was let in.
         gateway.authority.authenticate(&token).await?;
-        let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii();
-        serde_json::from_slice(if json.is_empty() { b"{}" } else { json })
+        serde_json::from_slice(json_in(&body))
             .map(Self)
             .map_err(|error| Failure::bad_request(format_args!("the JSON body is not valid: {error}")))
     }
@@ -147,6 +146,12 @@ impl<'de> Deserialize<'de> for Time {
         })?;
         Ok(Self(Timestamp(time.as_millisecond().max(0) as u64)))
     }
+}
+
+/// An empty body counts as `{}`.
+pub(super) fn json_in(body: &[u8]) -> &[u8] {
+    let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body).trim_ascii();
+    if json.is_empty() { b"{}" } else { json }
 }
 
 pub(super) async fn read_body(gateway: &Gateway, body: axum::body::Body) -> Result<bytes::Bytes> {

@@ -12,6 +12,7 @@ mod nodes;
 mod set_aside;
 mod slow;
 mod state;
+mod strays;
 mod suspend;
 mod teams;
 mod tokens;
@@ -80,8 +81,10 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(nodes::retire))
         .split_for_parts();
     describe_common_parts(&mut description);
+    let calls = strays::Calls::new(gateway.clone(), &description);
     let description = Bytes::from(description.to_pretty_json()?);
     Ok(router
+        .route_layer(axum::middleware::from_fn_with_state(calls, strays::refuse))
         .route_layer(axum::middleware::from_fn_with_state(gateway.clone(), audit::record))
         .route("/api/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], description)))
         .merge(crate::console::router())

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use axum::response::Response;
 use serde_json::json;
-use tidewell_hrana::{Manner, protobuf, to_json};
+use tidewell_hrana::{Manner, PART_BYTES, protobuf, to_json};
 use tidewell_wire::compute::Endpoint;
 
 use super::http::{respond, streamed};
 use super::stranded;
-use super::translate::{Translator, parse_answer, parse_request};
+use super::translate::{Translator, parse_answer};
 use crate::body::{Charge, SMALL_BYTES};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -18,13 +18,17 @@ use crate::routing::Destination;
 const PROTOBUF: &str = "application/x-protobuf";
 
 pub async fn pipeline(translator: Translator<'_>, body: &[u8]) -> Result<Response> {
-    let (request, mut charge) = (parse_request(body, protobuf::decode_pipeline)?, Charge::default());
+    let (request, _parsed) =
+        translator.parse(body, |bytes| Ok(bytes.len() / PART_BYTES), protobuf::decode_pipeline)?;
+    let mut charge = Charge::default();
     let (position, response) = translator.pipeline(&request, &mut charge).await?;
     Ok(respond(position, PROTOBUF, charge.attach(protobuf::encode_pipeline(response)).into()))
 }
 
 pub async fn cursor(translator: Translator<'_>, body: &[u8]) -> Result<Response> {
-    let (start, cursor) = translator.cursor(&parse_request(body, protobuf::decode_cursor)?).await?;
+    let (request, _parsed) =
+        translator.parse(body, |bytes| Ok(bytes.len() / PART_BYTES), protobuf::decode_cursor)?;
+    let (start, cursor) = translator.cursor(&request).await?;
     let position = cursor.position();
     let start = Some(protobuf::encode_cursor_start(start));
     let parts = futures::stream::try_unfold((start, cursor), async |(start, mut cursor)| {

@@ -9,15 +9,15 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use tidewell_hrana::{
-    CursorEntry, CursorResponse, Error, Manner, PipelineResponse, StmtResult, code, from_json, to_json,
-    write_json_line,
+    CursorEntry, CursorResponse, Error, Manner, PipelineResponse, StmtResult, code, from_json, json_parts,
+    to_json, write_json_line,
 };
 use tidewell_wire::baton::{Baton, REPLAYED};
 use tidewell_wire::compute::Endpoint;
 
 use super::forward::Answer;
 use super::outline::{Outline, Walk};
-use crate::body::{Payer, SMALL_BYTES, chew};
+use crate::body::chew;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::Destination;
@@ -37,7 +37,8 @@ pub fn answer(
     failure: Failure,
 ) -> Result<Answer> {
     let Some(baton) = baton_in(gateway, body) else { return Err(failure) };
-    let outline: Outline = chew(body.len(), || from_json(body)).unwrap_or_default();
+    let outline: Outline =
+        chew(body.len(), || json_parts(body).ok().and_then(|_| from_json(body).ok())).unwrap_or_default();
     let has_say = has_say(&failure);
     if !baton.in_transaction() && (outline.closes() || !has_say) {
         return Err(failure);
@@ -46,9 +47,9 @@ pub fn answer(
     let is_copy = failure.status == REPLAYED && failure.code == code::OUTCOME_UNKNOWN;
     let error = error_for(&baton, failure);
     let bytes = outline.errors_max().saturating_mul(to_json(&error).len() + ENTRY_BYTES);
-    let charge = (bytes <= ANSWER_BYTES_MAX)
-        .then(|| gateway.bodies.charge(Payer::default(), bytes.saturating_sub(SMALL_BYTES)).ok())
-        .flatten();
+    let payer = to.map(|to| gateway.bodies.payer(to)).unwrap_or_default();
+    let charge =
+        (bytes <= ANSWER_BYTES_MAX).then(|| gateway.bodies.charge_if_large(payer, bytes).ok()).flatten();
     let outline = if charge.is_some() { outline } else { Outline::default() };
 
     let mut walk = Walk::new(baton.standing, manner, &error, has_say);

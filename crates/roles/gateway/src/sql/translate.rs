@@ -3,6 +3,7 @@
 //! An answer is parsed here, so a pipeline's must fit in memory. A cursor's is translated as it streams, a row at a
 //! time. Each part of either is added to the caller's `charge`, which must last until the client has taken it.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use axum::response::Response;
@@ -12,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
 use tidewell_hrana::{
-    Batch, CursorEntry, CursorRequest, CursorResponse, Manner, PipelineRequest, PipelineResponse, Stmt,
-    StreamRequest, StreamResponse, from_json, to_json,
+    Batch, CursorEntry, CursorRequest, CursorResponse, Manner, PART_BYTES, PipelineRequest, PipelineResponse,
+    Stmt, StreamRequest, StreamResponse, from_json, json_bytes, json_parts, to_json,
 };
 use tidewell_wire::compute::Endpoint;
 
@@ -55,10 +56,8 @@ pub struct Cursor {
     searched: usize,
 }
 
-pub fn parse_request<T, E: std::fmt::Display>(body: &[u8], parse: fn(&[u8]) -> Result<T, E>) -> Result<T> {
-    chew(body.len(), || parse(body))
-        .map_err(|error| Failure::violation(format_args!("the request is malformed: {error}")))
-}
+/// Counts a request's parts.
+pub type Counter = fn(&[u8]) -> Result<usize, String>;
 
 pub fn parse_answer<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
     chew(json.len(), || from_json(json))
@@ -66,14 +65,33 @@ pub fn parse_answer<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
 }
 
 impl Translator<'_> {
+    /// The charge must last as long as the request does.
+    pub fn parse<T, E: Display>(
+        self,
+        body: &[u8],
+        count: Counter,
+        parse: fn(&[u8]) -> Result<T, E>,
+    ) -> Result<(T, Charge)> {
+        let malformed =
+            |why: &dyn Display| Failure::violation(format_args!("the request is malformed: {why}"));
+        let bodies = &self.gateway.bodies;
+        chew(body.len(), || {
+            let parts = count(body).map_err(|why| malformed(&why))?;
+            let charge = bodies.charge_if_large(bodies.payer(self.to), body.len() + parts * PART_BYTES)?;
+            Ok((parse(body).map_err(|why| malformed(&why))?, charge))
+        })
+    }
+
     async fn forward(self, endpoint: Endpoint, request: &impl Serialize) -> Result<Answer> {
         let Self { id, gateway, to, manner, min_position, .. } = self;
-        let body = to_json(request);
-        if body.len() > JSON_BYTES_MAX {
+        let bytes = json_bytes(request);
+        if bytes > JSON_BYTES_MAX {
             let why = format_args!("the request is too large: as JSON it is over {JSON_BYTES_MAX} bytes");
-            return stranded::answer(gateway, Some(to), (endpoint, manner), &body, Failure::too_large(why));
+            return Err(Failure::too_large(why));
         }
-        gateway.forward(Query { id, to, endpoint, manner, body: body.into(), min_position }).await
+        let charge = gateway.bodies.charge_if_large(gateway.bodies.payer(to), bytes)?;
+        let body = charge.attach(chew(bytes, || to_json(request)));
+        gateway.forward(Query { id, to, endpoint, manner, body, min_position }).await
     }
 
     pub async fn pipeline(
@@ -131,7 +149,8 @@ impl Translator<'_> {
         struct Request {
             stmt: Stmt,
         }
-        self.v1(StreamRequest::Execute { stmt: parse_request(body, from_json::<Request>)?.stmt }).await
+        let (Request { stmt }, _charge) = self.parse(body, json_parts, from_json)?;
+        self.v1(StreamRequest::Execute { stmt }).await
     }
 
     pub async fn v1_batch(self, body: &[u8]) -> Result<Response> {
@@ -139,7 +158,8 @@ impl Translator<'_> {
         struct Request {
             batch: Batch,
         }
-        self.v1(StreamRequest::Batch { batch: parse_request(body, from_json::<Request>)?.batch }).await
+        let (Request { batch }, _charge) = self.parse(body, json_parts, from_json)?;
+        self.v1(StreamRequest::Batch { batch }).await
     }
 
     /// Version 1 has no streams, and tells of a failed statement by status.

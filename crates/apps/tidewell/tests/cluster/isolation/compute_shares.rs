@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use serde_json::json;
 use tidewell_testkit::{Api, Cluster, eventually};
 
-use super::{series, team};
+use super::{peak_mib, series, team};
 use crate::start;
 
 async fn one_compute(sql_memory_mb: u64) -> Cluster {
@@ -93,4 +94,42 @@ async fn a_database_for_whose_memory_computes_are_killed_is_set_aside() {
         eventually("the note is read", async || !note.exists()).await;
     }
     eventually("it is set aside", async || api.show("hog").await["set_aside_at"].is_string()).await;
+}
+
+#[tokio::test]
+async fn a_kept_streams_stored_sql_waits_in_its_baton() {
+    let cluster = one_compute(8192).await;
+    let shop = team(&cluster, "red").await.create("shop").await;
+    let store =
+        json!({"type": "store_sql", "sql_id": 1, "sql": format!("SELECT 7 --{}", "x".repeat(1_000_000))});
+    let run = |stmt| json!({"type": "execute", "stmt": stmt});
+    let (before, mut stream) = (peak_mib(&cluster, "compute-1"), shop.stream());
+    for _ in 0..150 {
+        stream = shop.stream();
+        stream.send(vec![store.clone(), run(json!({"sql": "BEGIN"}))]).await.unwrap();
+    }
+    let grown = peak_mib(&cluster, "compute-1") - before;
+    assert!(grown < 120, "the compute grew by {grown} MiB");
+    assert_eq!(stream.send(vec![run(json!({"sql_id": 1}))]).await.unwrap().rows, json!([[7]]));
+}
+
+#[tokio::test]
+async fn a_teams_requests_of_many_steps_wait_for_its_share_unparsed() {
+    let cluster = start(&["--computes", "1", "--node-option=compute=--buffer-mb=2"]).await;
+    let (red, blue) = (team(&cluster, "red").await, team(&cluster, "blue").await.create("blue").await);
+    red.create("shop").await.run("CREATE TABLE t (x)").await;
+    // Each is all of a share.
+    let many = |sql| vec![json!({"type": "execute", "stmt": {"sql": sql}}); 2100];
+    let mut holder = red.database("shop").stream();
+    holder.rows("BEGIN IMMEDIATE").await;
+    let writers =
+        join_all([(); 3].map(async |()| red.database("shop").stream().send(many("DELETE FROM t")).await));
+    let meanwhile = async {
+        eventually("one waits for the lock", async || running(&red, "shop").await >= 2).await;
+        blue.stream().send(many("SELECT 1")).await.unwrap();
+        holder.send(many("SELECT 1")).await.unwrap();
+        assert_eq!(running(&red, "shop").await, 2, "the holder, and one writer");
+        holder.rows("COMMIT").await;
+    };
+    assert!(tokio::join!(writers, meanwhile).0.iter().all(Result::is_ok));
 }

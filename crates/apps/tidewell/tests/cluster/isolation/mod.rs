@@ -1,8 +1,11 @@
 //! A request reaches only the database that it means, and one team can't use up a node.
 
 mod compute_shares;
+mod gateway_shares;
+mod management;
 mod names;
 mod schemas;
+mod stopping;
 mod tokens;
 
 use serde_json::{Value, json};

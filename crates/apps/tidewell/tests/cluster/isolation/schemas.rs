@@ -40,7 +40,10 @@ async fn a_teams_slow_schemas_hold_up_no_other_import() {
         eventually("they are loading", async || cpu_ticks(&cluster, "gateway-1") > before + 500).await;
         let import =
             async |name| blue.import(name, sqlite_file("CREATE TABLE t (x)")).await.map(drop).unwrap();
+        // Measured in the gateway's CPU time, which a busy machine doesn't stretch. The slow ones take minutes of it.
+        let began = cpu_ticks(&cluster, "gateway-1");
         join_all(["a", "b"].map(import)).await;
+        assert!(cpu_ticks(&cluster, "gateway-1") < began + 4000, "they waited for the slow ones");
     };
     tokio::select! {
         (outcome, ..) = slow => panic!("a slow import ended first: {:?}", outcome.map(drop)),

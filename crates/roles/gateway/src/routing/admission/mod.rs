@@ -77,7 +77,7 @@ impl WakeQueue {
         };
         if !has_turn {
             let hint = self.next_return(Instant::now());
-            return Err(Failure::overloaded(
+            return Err(Failure::overloaded_for(
                 "too many databases are waking at once",
                 hint.as_millis() as u32,
             ));

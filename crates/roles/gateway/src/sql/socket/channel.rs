@@ -6,6 +6,8 @@
 
 use std::io::{self, Cursor};
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use futures::{FutureExt, Sink, SinkExt, Stream, StreamExt};
@@ -22,6 +24,29 @@ const BUFFER_BYTES: usize = 4096;
 /// How much may pass through the buffers before they are given back.
 const WEAR_BYTES_MAX: usize = 32 << 10;
 const HEADER_BYTES_MAX: usize = 14;
+/// The library queues a pong for each ping, without limit. After this many, they must leave before more is read.
+const PONGS_OWED_MAX: usize = 64;
+
+/// How much of a message has been read, and how much may be. Reading pauses past that.
+#[derive(Default)]
+pub struct Gauge {
+    read_bytes: AtomicUsize,
+    allowed_bytes: AtomicUsize,
+}
+
+impl Gauge {
+    pub fn allow(&self, bytes: usize) {
+        self.allowed_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn allow_more(&self, bytes: usize) {
+        self.allowed_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn excess(&self) -> Option<usize> {
+        self.read_bytes.load(Relaxed).checked_sub(self.allowed_bytes.load(Relaxed)).filter(|bytes| *bytes > 0)
+    }
+}
 
 pub struct Channel<S> {
     /// Absent only while it is replaced.
@@ -32,12 +57,25 @@ pub struct Channel<S> {
     /// The last read found no whole message.
     is_drained: bool,
     is_closing: bool,
+    pongs_owed: usize,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Channel<S> {
     pub fn new(stream: S) -> Self {
-        let end = Some(Self::open(Tracked { stream, frames: Frames::default() }));
-        Self { end, wear_bytes: 0, unflushed_bytes: None, is_drained: false, is_closing: false }
+        let gauge = Arc::new(Gauge { allowed_bytes: usize::MAX.into(), ..Gauge::default() });
+        let end = Some(Self::open(Tracked { stream, frames: Frames::default(), gauge }));
+        Self {
+            end,
+            wear_bytes: 0,
+            unflushed_bytes: None,
+            is_drained: false,
+            is_closing: false,
+            pongs_owed: 0,
+        }
+    }
+
+    pub fn gauge(&self) -> Arc<Gauge> {
+        self.end.as_ref().expect("it has been replaced").get_ref().gauge.clone()
     }
 
     fn open(stream: Tracked<S>) -> WebSocketStream<Tracked<S>> {
@@ -72,11 +110,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream for Channel<S> {
     type Item = Result<Message, Error>;
 
     fn poll_next(mut self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        if self.pongs_owed >= PONGS_OWED_MAX {
+            ready!(self.end().poll_flush_unpin(task))?;
+            self.pongs_owed = 0;
+        }
         let next = self.end().poll_next_unpin(task);
         self.is_drained = next.is_pending();
         match &next {
             Poll::Pending => self.renew_if_due(task),
             Poll::Ready(Some(Ok(message))) if !message.is_close() => {
+                self.pongs_owed += usize::from(message.is_ping());
                 self.wear_bytes = self.wear_bytes.max(message.len())
             }
             Poll::Ready(_) => self.is_closing = true,
@@ -117,6 +160,10 @@ struct Frames {
     /// The start of a header that a read cut short.
     header: Vec<u8>,
     payload_left: u64,
+    /// The frame is part of a message, and no ping or the like.
+    is_data: bool,
+    /// What has been read of the unfinished message, without its headers.
+    message_bytes: usize,
     /// A message has had a frame that wasn't its last.
     is_fragmented: bool,
     /// The bytes since a message last ended, unless it `is_long`. A long one must keep up its pace, and so ends.
@@ -131,6 +178,7 @@ impl Frames {
             if self.payload_left > 0 {
                 let taken = self.payload_left.min(rest.len() as u64);
                 (rest, self.payload_left) = (&rest[taken as usize..], self.payload_left - taken);
+                self.message_bytes += if self.is_data { taken as usize } else { 0 };
             } else {
                 let known = self.header.len();
                 self.header.extend(rest.iter().take(HEADER_BYTES_MAX));
@@ -138,13 +186,15 @@ impl Frames {
                 // The library closes the socket on a header that is wrong.
                 let Ok(Some((header, length))) = FrameHeader::parse(&mut cursor) else { break };
                 (rest, self.payload_left) = (&rest[cursor.position() as usize - known..], length);
-                if let OpCode::Data(_) = header.opcode {
+                self.is_data = matches!(header.opcode, OpCode::Data(_));
+                if self.is_data {
                     self.is_fragmented = !header.is_final;
                 }
                 self.header.clear();
             }
             if self.payload_left == 0 && !self.is_fragmented {
                 (unfinished, self.unfinished, self.is_long) = (rest, Vec::new(), false);
+                self.message_bytes = 0;
             }
         }
         self.is_long |= self.unfinished.len() + unfinished.len() > SMALL_BYTES;
@@ -157,6 +207,7 @@ impl Frames {
 struct Tracked<S> {
     stream: S,
     frames: Frames,
+    gauge: Arc<Gauge>,
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Tracked<S> {
@@ -165,9 +216,14 @@ impl<S: AsyncRead + Unpin> AsyncRead for Tracked<S> {
         task: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.gauge.excess().is_some() {
+            task.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(task, buffer))?;
         self.frames.note(&buffer.filled()[before..]);
+        self.gauge.read_bytes.store(self.frames.message_bytes, Relaxed);
         Poll::Ready(Ok(()))
     }
 }

@@ -16,15 +16,16 @@ use super::intake::Intake;
 use super::stored::StoredSql;
 use super::stream::{Job, Stream, Work, no_cursor};
 use super::{Share, Socket};
-use crate::body::{Charge, Payer, SMALL_BYTES};
+use crate::body::{Charge, Payer, SLIGHT_BYTES, SMALL_BYTES};
+use crate::failure::Failure;
 use crate::routing::Meant;
 
 const STREAMS_MAX: usize = 1024;
 /// Requests in flight hold at most this much, and reading stops until some are answered. The rest of a
 /// large one is charged to the gateway's budget, so that one alone can't stop the socket.
 const IN_FLIGHT_BYTES: usize = 8 << 20;
-/// What the smallest request counts for, which bounds their number too.
-const SHARE_BYTES_MIN: usize = 4096;
+/// What a stream with no request takes.
+const STREAM_BYTES: usize = 4096;
 const MESSAGES_PER_TURN: u64 = 16;
 const CLOSE_REASON_BYTES_MAX: usize = 123;
 const FAREWELL_TIME: Duration = Duration::from_secs(1);
@@ -39,6 +40,11 @@ impl Closing {
         Self(CloseFrame { code, reason: reason.into() })
     }
 
+    /// There is no room for what the client has sent, and no way to refuse just that.
+    pub fn busy(failure: Failure) -> Self {
+        Self::new(CloseCode::Again, failure.message)
+    }
+
     pub fn violation(reason: impl Display) -> Self {
         Self::new(CloseCode::Policy, reason)
     }
@@ -48,7 +54,7 @@ pub struct Connection {
     socket: Arc<Socket>,
     /// From the latest `hello`. It is checked again for each request.
     token: Option<(Arc<str>, Payer)>,
-    streams: HashMap<i32, mpsc::UnboundedSender<Job>>,
+    streams: HashMap<i32, (mpsc::UnboundedSender<Job>, Charge)>,
     /// Each cursor's stream. An id stays taken until it is closed, even if the cursor failed to open.
     cursors: HashMap<i32, i32>,
     stored: StoredSql,
@@ -103,12 +109,13 @@ impl Connection {
             if count.is_multiple_of(MESSAGES_PER_TURN) {
                 tokio::task::yield_now().await;
             }
+            let payer = self.token.as_ref().map(|(_, payer)| *payer);
             let next = tokio::select! {
                 biased;
-                next = intake.next(&gateway.bodies, self.token.as_ref().map(|(_, payer)| *payer)) => next?,
-                () = sleep_until(hello_by), if self.token.is_none() => {
+                () = sleep_until(hello_by), if payer.is_none() => {
                     return Err(Closing::violation("no hello arrived"));
                 }
+                next = intake.next(&gateway.bodies, payer) => next?,
                 () = async { stopping.cancelled().await; self.quiet().await } => {
                     return Err(Closing::new(CloseCode::Away, "the gateway is stopping"));
                 }
@@ -117,10 +124,10 @@ impl Connection {
             if let Message::Pong(number) = &message {
                 self.pong = self.pong.max(number[..].try_into().map_or(0, u64::from_be_bytes));
             }
-            match self.socket.decode(&message)? {
-                Some(ClientMessage::Hello { jwt }) => self.hello(jwt.unwrap_or_default()).await?,
-                Some(ClientMessage::Request { request_id, request }) => {
-                    self.request(request_id, request, message.into_data().len()).await?;
+            match self.socket.decode(message, payer.unwrap_or_default())? {
+                Some((ClientMessage::Hello { jwt }, _)) => self.hello(jwt.unwrap_or_default()).await?,
+                Some((ClientMessage::Request { request_id, request }, bytes)) => {
+                    self.request(request_id, request, bytes).await?;
                 }
                 None => {}
             }
@@ -164,19 +171,24 @@ impl Connection {
         let (token, payer) =
             self.token.clone().ok_or_else(|| Closing::violation("a request came before hello"))?;
         let meant = Meant::now();
-        match self.sort(request)? {
+        match self.sort(request, payer)? {
             Sorted::Answered(result) => self.answer(request_id, result).await,
             Sorted::Queued { stream, work, inlined_bytes } => {
                 let bytes = bytes + inlined_bytes;
-                let charge = (bytes > SMALL_BYTES).then(|| self.socket.gateway.bodies.charge(payer, bytes));
-                let (work, charge) = match charge.transpose() {
-                    Ok(charge) => (work, charge.unwrap_or_default()),
+                let charge = match work {
+                    // These free what the socket holds, and are too small to matter.
+                    Work::Close | Work::CloseCursor { .. } | Work::FetchCursor { .. } => {
+                        Ok(Charge::default())
+                    }
+                    _ if bytes > SMALL_BYTES => self.socket.gateway.bodies.charge(payer, bytes),
+                    _ => self.socket.keep(payer, bytes.max(SLIGHT_BYTES)),
+                };
+                let (work, charge) = match charge {
+                    Ok(charge) => (work, charge),
                     Err(failure) => (work.refused(failure.into()), Charge::default()),
                 };
-                let allowed = self
-                    .in_flight
-                    .clone()
-                    .acquire_many_owned(bytes.clamp(SHARE_BYTES_MIN, SMALL_BYTES) as u32);
+                let allowed =
+                    self.in_flight.clone().acquire_many_owned(bytes.clamp(SLIGHT_BYTES, SMALL_BYTES) as u32);
                 let share = (allowed.await.ok(), charge);
                 stream.send(Job { request_id, token, work, meant, pong: self.pong, share }).ok();
             }
@@ -188,7 +200,7 @@ impl Connection {
         self.socket.send(ServerMessage::response(request_id, result), Share::default()).await;
     }
 
-    fn sort(&mut self, request: SocketRequest) -> Result<Sorted, Closing> {
+    fn sort(&mut self, request: SocketRequest, payer: Payer) -> Result<Sorted, Closing> {
         let shared = SocketResponse::Shared;
         Ok(match request {
             SocketRequest::OpenStream { stream_id } => {
@@ -200,7 +212,8 @@ impl Connection {
                         "a socket has at most {STREAMS_MAX} streams"
                     )));
                 }
-                self.streams.insert(stream_id, Stream::start(self.socket.clone()));
+                let charge = self.socket.keep(payer, STREAM_BYTES).map_err(Closing::busy)?;
+                self.streams.insert(stream_id, (Stream::start(self.socket.clone()), charge));
                 Sorted::Answered(Ok(SocketResponse::OpenStream))
             }
             SocketRequest::CloseStream { stream_id } => {
@@ -214,7 +227,8 @@ impl Connection {
                 self.queue(stream_id, Work::Run(request), inlined)?
             }
             SocketRequest::StoreSql { sql_id, sql } => {
-                Sorted::Answered(self.stored.store(sql_id, sql).map(|()| shared(StreamResponse::StoreSql)))
+                let stored = self.stored.store(sql_id, sql, |bytes| self.socket.keep(payer, bytes));
+                Sorted::Answered(stored.map(|()| shared(StreamResponse::StoreSql)))
             }
             SocketRequest::CloseSql { sql_id } => {
                 self.stored.close(sql_id);
@@ -244,7 +258,7 @@ impl Connection {
     }
 
     fn queue(&self, stream_id: i32, work: Work, inlined: Result<usize, Error>) -> Result<Sorted, Closing> {
-        let stream = self.streams.get(&stream_id);
+        let stream = self.streams.get(&stream_id).map(|(stream, _)| stream);
         let stream =
             stream.ok_or_else(|| Closing::violation(format_args!("stream {stream_id} is not open")))?;
         let (work, inlined_bytes) = match inlined {

@@ -24,7 +24,7 @@ use futures::{SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use tidewell_core::Position;
-use tidewell_hrana::{ClientMessage, ServerMessage, from_json, protobuf, to_json};
+use tidewell_hrana::{ClientMessage, PART_BYTES, ServerMessage, from_json, json_parts, protobuf, to_json};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
@@ -35,13 +35,17 @@ use self::connection::{Closing, Connection};
 use self::intake::Intake;
 use super::address::Address;
 use super::http::min_position;
-use crate::body::{Allowance, Charge, chew};
+use super::translate::Counter;
+use crate::body::{Allowance, Charge, Payer, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::server::Place;
 
 /// The best first. Each JSON version takes the later ones' requests too.
 const SUBPROTOCOLS: [&str; 4] = ["hrana3-protobuf", "hrana3", "hrana2", "hrana1"];
+
+/// A message is parsed before it is paid for if its parts take less, so that a refusal needn't close its socket.
+const UNPAID_PARTS_BYTES_MAX: usize = 4 << 20;
 
 type WebSocket = Channel<TokioIo<Upgraded>>;
 
@@ -97,8 +101,9 @@ pub async fn upgrade(
     let (upgraded, running) = (hyper::upgrade::on(request), gateway.tasks.token());
     gateway.node.network.executor().spawn(async move {
         let (Ok(connection), _running) = (upgraded.await, running) else { return };
-        let (sink, source) = Channel::new(TokioIo::new(connection)).split();
-        let intake = Intake { source, place: socket.place.clone() };
+        let channel = Channel::new(TokioIo::new(connection));
+        let (gauge, (sink, source)) = (channel.gauge(), channel.split());
+        let intake = Intake::new(source, gauge);
         tokio::join!(Connection::new(socket).run(intake), write(sink, outgoing));
     });
     Ok(response)
@@ -116,12 +121,15 @@ async fn write(mut sink: SplitSink<WebSocket, Message>, mut outgoing: mpsc::Rece
 }
 
 impl Socket {
-    fn decode(&self, message: &Message) -> Result<Option<ClientMessage>, Closing> {
-        let decoded = match (message, self.protobuf) {
-            (Message::Text(text), false) => {
-                chew(text.len(), || from_json(text.as_bytes())).map_err(|error| error.to_string())
+    /// Also gives what the message takes to hold.
+    fn decode(&self, message: Message, payer: Payer) -> Result<Option<(ClientMessage, usize)>, Closing> {
+        let (count, parse): (Counter, fn(&[u8]) -> _) = match (&message, self.protobuf) {
+            (Message::Text(_), false) => {
+                (json_parts, |text| from_json(text).map_err(|error| error.to_string()))
             }
-            (Message::Binary(bytes), true) => chew(bytes.len(), || protobuf::decode_client_message(bytes)),
+            (Message::Binary(_), true) => {
+                (|bytes| Ok(bytes.len() / PART_BYTES), protobuf::decode_client_message)
+            }
             (Message::Text(_), true) => {
                 return Err(Closing::new(CloseCode::Unsupported, "expected a binary frame"));
             }
@@ -132,9 +140,18 @@ impl Socket {
                 return Ok(None);
             }
         };
-        decoded
-            .map(Some)
-            .map_err(|error| Closing::new(CloseCode::Invalid, format_args!("malformed message: {error}")))
+        let malformed = |why| Closing::new(CloseCode::Invalid, format_args!("malformed message: {why}"));
+        let bytes = message.into_data();
+        chew(bytes.len(), || {
+            let parts_bytes = count(&bytes).map_err(malformed)? * PART_BYTES;
+            let unpaid_bytes = parts_bytes.saturating_sub(UNPAID_PARTS_BYTES_MAX);
+            let _parsing = self.gateway.bodies.charge(payer, unpaid_bytes).map_err(Closing::busy)?;
+            Ok(Some((parse(&bytes).map_err(malformed)?, bytes.len() + parts_bytes)))
+        })
+    }
+
+    fn keep(&self, payer: Payer, bytes: usize) -> Result<Charge> {
+        self.gateway.bodies.charge_kept(&self.allowance, payer, bytes)
     }
 
     /// Gives the ping's number. Whatever arrives before its pong was sent before the client read what follows the ping.

@@ -4,19 +4,27 @@ use std::collections::HashMap;
 
 use tidewell_hrana::{Batch, Error, StreamRequest, code};
 
-use crate::body::SQL_BYTES_MAX;
+use crate::body::{Charge, SQL_BYTES_MAX};
+use crate::failure::Failure;
 
 const TEXTS_MAX: usize = 1024;
 const BYTES_MAX: usize = 4 << 20;
+/// What keeping a text takes, apart from its bytes.
+const ENTRY_BYTES: usize = 256;
 
 #[derive(Default)]
 pub struct StoredSql {
-    texts: HashMap<i32, String>,
+    texts: HashMap<i32, (String, Charge)>,
     bytes: usize,
 }
 
 impl StoredSql {
-    pub fn store(&mut self, id: i32, sql: String) -> Result<(), Error> {
+    pub fn store(
+        &mut self,
+        id: i32,
+        sql: String,
+        pay: impl FnOnce(usize) -> Result<Charge, Failure>,
+    ) -> Result<(), Error> {
         self.close(id);
         if self.texts.len() >= TEXTS_MAX {
             return Err(Error::new(
@@ -30,13 +38,14 @@ impl StoredSql {
                 format!("a socket stores at most {BYTES_MAX} bytes of SQL"),
             ));
         }
+        let charge = pay(ENTRY_BYTES + sql.len())?;
         self.bytes += sql.len();
-        self.texts.insert(id, sql);
+        self.texts.insert(id, (sql, charge));
         Ok(())
     }
 
     pub fn close(&mut self, id: i32) {
-        self.bytes -= self.texts.remove(&id).map_or(0, |sql| sql.len());
+        self.bytes -= self.texts.remove(&id).map_or(0, |(sql, _)| sql.len());
     }
 
     /// Gives the number of bytes that the request has grown by.
@@ -64,6 +73,6 @@ impl StoredSql {
     fn inline_text(&self, sql: &mut Option<String>, id: &mut Option<i32>) -> Result<usize, Error> {
         let Some(id) = id.take_if(|_| sql.is_none()) else { return Ok(0) };
         let unknown = || Error::new(code::SQL_NOT_STORED, format!("no SQL text is stored under id {id}"));
-        Ok(sql.insert(self.texts.get(&id).ok_or_else(unknown)?.clone()).len())
+        Ok(sql.insert(self.texts.get(&id).ok_or_else(unknown)?.0.clone()).len())
     }
 }

@@ -1,31 +1,23 @@
 //! Reading request bodies within limits on their size, their pace, and the memory that all of them hold.
 
-use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+mod budget;
+
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
 use tokio::time::{Instant, timeout};
 
+use self::budget::Budgets;
+pub use self::budget::{Allowance, Charge, Payer, SLIGHT_BYTES};
 use crate::failure::{Failure, Result};
-use crate::routing::Destination;
 
 pub const SQL_BYTES_MAX: usize = 32 << 20;
 /// A body up to this size is covered by the limit on connections. The rest of a larger one draws on the budget.
 pub const SMALL_BYTES: usize = 64 << 10;
-const BUDGET_BYTES: usize = 512 << 20;
-/// What one team's clients may hold of that.
-const SHARE_BYTES: usize = BUDGET_BYTES / 2;
-/// What the answers on one connection may hold before they draw on the budget. It has room for any two parts.
-const ALLOWANCE_BYTES: usize = 2 << 20;
-/// A part up to this size is covered by the limit on streams, so a write's answer is never lost for want of room.
-const SLIGHT_BYTES: usize = 4 << 10;
-/// Teams are hashed to shares, so that none needs a record here.
-const SHARES: usize = 4096;
 /// Each stretch of this many bytes must arrive within the stall time, so a trickle can't hold the budget.
 pub const PACE_BYTES: usize = 256 << 10;
 const LINGER_TIME: Duration = Duration::from_secs(10);
@@ -36,44 +28,8 @@ pub fn chew<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
 }
 
 pub struct Bodies {
-    budget: Arc<Semaphore>,
-    shares: Vec<Arc<Semaphore>>,
-    hasher: RandomState,
+    budgets: Budgets,
     pub stall_time: Duration,
-}
-
-/// The share that a request draws on. The default is for one that names no database.
-#[derive(Clone, Copy, Default)]
-pub struct Payer(usize);
-
-/// One connection's own room for translated answers. A socket's streams and cursors share it.
-#[derive(Clone)]
-pub struct Allowance(Arc<Semaphore>);
-
-impl Default for Allowance {
-    fn default() -> Self {
-        Self(Semaphore::new(ALLOWANCE_BYTES).into())
-    }
-}
-
-/// Bytes taken from a share and from the budget, until it is dropped.
-#[derive(Default)]
-pub struct Charge(Vec<OwnedSemaphorePermit>);
-
-impl Charge {
-    pub fn merge(&mut self, more: Self) {
-        for more in more.0 {
-            match self.0.iter_mut().find(|held| Arc::ptr_eq(held.semaphore(), more.semaphore())) {
-                Some(held) => held.merge(more),
-                None => self.0.push(more),
-            }
-        }
-    }
-
-    /// Lasts until the last reference to the bytes has gone.
-    pub fn attach(self, bytes: impl Into<Bytes>) -> Bytes {
-        if self.0.is_empty() { bytes.into() } else { Bytes::from_owner(Charged(bytes.into(), self)) }
-    }
 }
 
 /// A body that wasn't read to its end.
@@ -83,23 +39,9 @@ pub struct Unread {
     pub start: Bytes,
 }
 
-struct Charged(Bytes, #[expect(dead_code, reason = "held for its drop")] Charge);
-
-impl AsRef<[u8]> for Charged {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
-}
-
 impl Bodies {
     pub fn new(stall_time: Duration) -> Self {
-        let shares = (0..SHARES).map(|_| Semaphore::new(SHARE_BYTES).into()).collect();
-        Self { budget: Semaphore::new(BUDGET_BYTES).into(), shares, hasher: RandomState::new(), stall_time }
-    }
-
-    /// The token's team pays. A database that has none, or that the admin asks for, has a share of its own.
-    pub fn payer(&self, to: Destination) -> Payer {
-        Payer(self.hasher.hash_one(to.grant.owner().ok_or(to.name)) as usize % SHARES)
+        Self { budgets: Budgets::default(), stall_time }
     }
 
     pub async fn read(&self, payer: Payer, mut body: Lingering, bytes_max: usize) -> Result<Bytes, Unread> {
@@ -132,25 +74,6 @@ impl Bodies {
             }
         }
         Ok(charge.attach(std::mem::take(gathered)))
-    }
-
-    pub fn charge(&self, payer: Payer, bytes: usize) -> Result<Charge> {
-        let take = |from: &Arc<Semaphore>, holder| {
-            let permit = from.clone().try_acquire_many_owned(bytes as u32);
-            permit.map_err(|_| {
-                Failure::overloaded(format_args!("the {holder} has too many large requests"), 1000)
-            })
-        };
-        Ok(Charge(vec![take(&self.shares[payer.0], "team")?, take(&self.budget, "gateway")?]))
-    }
-
-    /// Pays for a part of an answer: from its connection's allowance while that lasts, and then from the budget.
-    pub fn charge_answer(&self, allowance: &Allowance, payer: Payer, bytes: usize) -> Result<Charge> {
-        if bytes <= SLIGHT_BYTES {
-            return Ok(Charge::default());
-        }
-        let own = allowance.0.clone().try_acquire_many_owned(bytes as u32);
-        own.map(|permit| Charge(vec![permit])).or_else(|_| self.charge(payer, bytes))
     }
 
     pub fn pace(&self) -> Pace {
@@ -206,19 +129,4 @@ impl Drop for Lingering {
             }));
         }
     }
-}
-
-#[test]
-fn a_teams_databases_draw_on_one_share() {
-    use crate::auth::Grant;
-
-    let bodies = Bodies::new(Duration::ZERO);
-    let payer = |team: &str, name| {
-        let grant = &Grant::Team { name: team.into(), id: 1, epoch: 0 };
-        bodies.payer(Destination { grant, name, meant: crate::routing::Meant::now(), replica: false })
-    };
-    let _all = bodies.charge(payer("red", "a"), SHARE_BYTES).unwrap();
-    assert!(bodies.charge(payer("red", "b"), 1).is_err());
-    // Two teams may be hashed to one share, so this tries several.
-    assert!(["blue", "green", "grey"].iter().any(|team| bodies.charge(payer(team, "a"), 1).is_ok()));
 }

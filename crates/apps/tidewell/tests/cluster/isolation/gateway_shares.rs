@@ -1,0 +1,191 @@
+//! What a client can make a gateway hold. These write WebSocket frames by hand, since a library keeps its manners.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tidewell_testkit::{Api, Cluster};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::{peak_mib, send_head, team};
+use crate::start;
+
+const MIB: usize = 1 << 20;
+const TEXT: u8 = 0x81;
+const PING: u8 = 0x89;
+const PONG: u8 = 0x8a;
+
+fn frame(first: u8, payload: &[u8]) -> Vec<u8> {
+    let length = match payload.len() {
+        short @ ..126 => vec![0x80 | short as u8],
+        long => [&[0xff][..], &(long as u64).to_be_bytes()].concat(),
+    };
+    [&[first][..], &length, &[0; 4], payload].concat()
+}
+
+struct Socket(BufReader<TcpStream>);
+
+impl Socket {
+    async fn upgraded(api: &Api) -> Self {
+        let mut stream =
+            BufReader::new(TcpStream::connect(api.url.trim_start_matches("http://")).await.unwrap());
+        let head = "GET /db/shop/ HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+                    Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
+        stream.write_all(head.as_bytes()).await.unwrap();
+        while stream.read_line(&mut String::new()).await.unwrap() > 2 {}
+        Self(stream)
+    }
+
+    async fn greeted(api: &Api) -> Self {
+        let mut socket = Self::upgraded(api).await;
+        assert_eq!(socket.exchange(json!({"type": "hello", "jwt": api.token})).await["type"], "hello_ok");
+        socket
+    }
+
+    async fn exchange(&mut self, message: Value) -> Value {
+        self.0.write_all(&frame(TEXT, message.to_string().as_bytes())).await.unwrap();
+        loop {
+            let first = self.0.read_u8().await.unwrap();
+            let length = match self.0.read_u8().await.unwrap() {
+                126 => self.0.read_u16().await.unwrap().into(),
+                short => usize::from(short),
+            };
+            let mut payload = vec![0; length];
+            self.0.read_exact(&mut payload).await.unwrap();
+            if first != PING {
+                return serde_json::from_slice(&payload)
+                    .unwrap_or_else(|_| panic!("{first:x}: {}", String::from_utf8_lossy(&payload)));
+            }
+        }
+    }
+
+    async fn ask(&mut self, request: Value) -> Value {
+        self.exchange(json!({"type": "request", "request_id": 1, "request": request})).await
+    }
+
+    /// Sends `bytes` over and over until the gateway stops taking them, and gives how many MiB it took.
+    async fn flood(&mut self, bytes: &[u8], mib_max: usize) -> usize {
+        let mut sent = 0;
+        while sent < mib_max * MIB
+            && matches!(timeout(Duration::from_secs(2), self.0.write_all(bytes)).await, Ok(Ok(())))
+        {
+            sent += bytes.len();
+        }
+        sent / MIB
+    }
+}
+
+async fn with_shop() -> (Cluster, Api) {
+    let cluster = start(&["--computes", "1"]).await;
+    let red = team(&cluster, "red").await;
+    red.create("shop").await;
+    (cluster, red)
+}
+
+/// Leaves the team about 7 MiB of its share for large requests, for as long as these are kept.
+async fn fill_share(api: &Api) -> Vec<TcpStream> {
+    let mut held = Vec::new();
+    for _ in 0..8 {
+        let mut socket = send_head(api, "POST /db/shop/v3/pipeline", 32 * MIB).await;
+        socket.write_all(&vec![b' '; 31 * MIB + MIB / 8]).await.unwrap();
+        held.push(socket);
+    }
+    held
+}
+
+#[tokio::test]
+async fn pings_are_not_read_while_their_pongs_are_not() {
+    let (_cluster, red) = with_shop().await;
+    let taken = Socket::upgraded(&red).await.flood(&frame(PING, &[0; 125]).repeat(8000), 100).await;
+    assert!(taken < 100, "the gateway holds pongs for {taken} MiB");
+}
+
+#[tokio::test]
+async fn pongs_between_fragments_do_not_hide_a_messages_size() {
+    let (_cluster, red) = with_shop().await;
+    let fragment = |first| [frame(first, &[b' '; 32 << 10]), frame(PONG, &[])].concat();
+    let mut stranger = Socket::upgraded(&red).await;
+    stranger.0.write_all(&fragment(1)).await.unwrap();
+    assert!(stranger.flood(&fragment(0), 30).await < 30, "a socket with no token sent 30 MiB");
+
+    let _held = fill_share(&red).await;
+    let mut member = Socket::greeted(&red).await;
+    member.0.write_all(&fragment(1)).await.unwrap();
+    member.flood(&fragment(0), 30).await;
+    let mut farewell = Vec::new();
+    timeout(Duration::from_secs(20), member.0.read_to_end(&mut farewell)).await.expect("it is closed").ok();
+}
+
+#[tokio::test]
+async fn stored_sql_counts_against_its_teams_share() {
+    let (cluster, red) = with_shop().await;
+    let store = json!({"type": "store_sql", "sql_id": 1, "sql": " ".repeat(4 * MIB - 1000)});
+    let mut sockets = Vec::new();
+    for _ in 0..64 {
+        let mut socket = Socket::greeted(&red).await;
+        assert_eq!(socket.ask(store.clone()).await["type"], "response_ok");
+        sockets.push(socket);
+    }
+    let mut last = Socket::greeted(&red).await;
+    assert_eq!(last.ask(store.clone()).await["error"]["code"], "OVERLOADED");
+    assert_eq!(Socket::greeted(&cluster.api()).await.ask(store.clone()).await["type"], "response_ok");
+    sockets[0].ask(json!({"type": "close_sql", "sql_id": 1})).await;
+    assert_eq!(last.ask(store).await["type"], "response_ok");
+}
+
+#[tokio::test]
+async fn a_translated_request_counts_for_its_json() {
+    let (_cluster, red) = with_shop().await;
+    let mut socket = Socket::greeted(&red).await;
+    socket.ask(json!({"type": "open_stream", "stream_id": 1})).await;
+    for (id, filler) in [(1, "x"), (2, "\x01")] {
+        socket.ask(json!({"type": "store_sql", "sql_id": id, "sql": format!("/*{}*/ SELECT 1", filler.repeat(MIB))})).await;
+    }
+    let _held = fill_share(&red).await;
+    let mut run = async |id| {
+        let steps = [json!({"stmt": {"sql_id": id}}), json!({"stmt": {"sql_id": id}})];
+        socket.ask(json!({"type": "batch", "stream_id": 1, "batch": {"steps": steps}})).await
+    };
+    // The last of the bodies may still be on its way.
+    tidewell_testkit::eventually("the escapes don't fit", async || {
+        run(2).await["error"]["code"] == "OVERLOADED"
+    })
+    .await;
+    assert_eq!(run(1).await["type"], "response_ok");
+}
+
+#[tokio::test]
+async fn a_request_of_millions_of_steps_is_refused_unparsed() {
+    let (cluster, red) = with_shop().await;
+    let batch = format!(r#""batch":{{"steps":[{}{{"stmt":{{}}}}]}}"#, r#"{"stmt":{}},"#.repeat(1_100_000));
+    for (path, body) in [
+        ("v3/pipeline", format!(r#"{{"requests":[{{"type":"batch",{batch}}}]}}"#)),
+        ("v3/cursor", format!("{{{batch}}}")),
+        ("v1/batch", format!("{{{batch}}}")),
+    ] {
+        let refusal =
+            Api::send(red.request("POST", &format!("/db/shop/{path}")).body(body)).await.expect_err(path);
+        assert!(refusal.status == 400 && refusal.message.contains("2000000"), "{path}: {refusal:?}");
+    }
+    assert!(peak_mib(&cluster, "compute-1") < 200);
+}
+
+#[tokio::test]
+async fn the_errors_of_a_failed_request_count_against_its_own_team() {
+    let (_cluster, red) = with_shop().await;
+    let mut stream = red.database("shop").stream();
+    stream.rows("BEGIN").await;
+    let _held = fill_share(&red).await;
+    let steps = vec![json!({"stmt": {"sql_id": "malformed"}}); 40_000];
+    let body = json!({"baton": stream.baton, "requests": [{"type": "batch", "batch": {"steps": steps}}]})
+        .to_string();
+    let answer_bytes = async || {
+        let answer = Api::send(red.request("POST", "/db/shop/v3/pipeline").body(body.clone())).await.unwrap();
+        answer.bytes().await.unwrap().len()
+    };
+    tidewell_testkit::eventually("there is no room for an error for each", async || {
+        answer_bytes().await < 4096
+    })
+    .await;
+}

@@ -1,0 +1,90 @@
+//! Management calls do what they were asked to or nothing, and are recorded where they belong.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tidewell_testkit::{Api, eventually};
+
+use super::{delete, send_head, team};
+use crate::{sqlite_file, start};
+
+async fn calls(api: &Api) -> Vec<Value> {
+    api.get("audit").await["calls"].as_array().unwrap().clone()
+}
+
+#[tokio::test]
+async fn input_that_a_call_would_ignore_is_refused() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await;
+    for (method, path, body, cause) in [
+        ("GET", "databases/shop/file?position=1", Value::Null, "position"),
+        ("GET", "databases?prefx=s", Value::Null, "prefix"),
+        ("GET", "databases?prefx=", Value::Null, "prefix"),
+        ("PUT", "databases/new/file?tema=red", Value::Null, "tema"),
+        ("POST", "databases?from=shop", json!({"name": "new"}), "from"),
+        ("DELETE", "databases/shop?erase", Value::Null, "erase"),
+        ("DELETE", "databases/shop", json!({"erase": true}), "body"),
+    ] {
+        let refusal = api.call(method, path, body).await.expect_err(path);
+        assert!(refusal.status == 400 && refusal.message.contains(cause), "{path}: {refusal:?}");
+    }
+    assert_eq!(api.get("databases?prefix=&limit=5").await["databases"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_teams_log_has_the_admins_calls_on_its_databases_and_nothing_of_other_teams() {
+    let cluster = start(&[]).await;
+    let (admin, red) = (cluster.api(), team(&cluster, "red").await);
+    team(&cluster, "secret").await;
+    red.create("data").await;
+    let undelete = delete(&red, "data").await;
+    let before = calls(&red).await.len();
+    admin.post(&undelete, json!({})).await;
+    admin.export("%64ata").await.unwrap();
+    admin.post("databases", json!({"name": "a", "from": {"database": "data"}})).await;
+    admin.post("databases", json!({"name": "b", "team": "secret", "from": {"database": "data"}})).await;
+    admin.call("POST", "databases", json!({"name": "data", "team": "secret"})).await.unwrap_err();
+    let import = admin.request("PUT", "/api/v1/databases/data/file?team=secret");
+    Api::send(import.body(sqlite_file("CREATE TABLE t (x)"))).await.unwrap_err();
+
+    let calls = &calls(&red).await[before..];
+    let mut paths: Vec<_> =
+        calls.iter().map(|call| &call["path"].as_str().unwrap()["/api/v1/".len()..]).collect();
+    paths.sort_unstable();
+    assert_eq!(paths, ["databases", "databases", "databases/%64ata/file", &undelete]);
+    assert!(!json!(calls).to_string().contains("secret"), "{calls:?}");
+}
+
+#[tokio::test]
+async fn a_call_on_a_node_is_recorded_though_its_client_hangs_up() {
+    let cluster = start(&[]).await;
+    let (api, members) = (cluster.api(), cluster.names("catalog"));
+    members.iter().for_each(|member| cluster.pause(member));
+    let call = send_head(&api, "POST /api/v1/nodes/compute-2/drain", 0).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    drop(call);
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    members.iter().for_each(|member| cluster.resume(member));
+    let is_drain = |call: &Value| call["path"] == "/api/v1/nodes/compute-2/drain";
+    eventually("it is recorded", async || calls(&api).await.iter().any(is_drain)).await;
+}
+
+#[tokio::test]
+async fn a_refused_wake_is_told_to_stay_away_for_three_seconds_or_more() {
+    let options = ["--node-option=gateway=--wakes-max=1", "--node-option=gateway=--wake-queue-max=1"];
+    let cluster = start(&options).await;
+    let (api, members) = (cluster.api(), cluster.names("compute"));
+    let databases = join_all((0..30).map(async |number| api.create(&format!("db-{number}")).await)).await;
+    members.iter().for_each(|member| cluster.pause(member));
+    let mut wakes: futures::stream::FuturesUnordered<_> =
+        databases.iter().map(|it| it.script("SELECT 1")).collect();
+    for _ in 0..20 {
+        let refusal = futures::StreamExt::next(&mut wakes).await.unwrap().unwrap_err();
+        let hint =
+            refusal.message.strip_suffix(" ms").and_then(|it| it.rsplit(' ').next()?.parse::<u32>().ok());
+        assert!(refusal.status == 429 && hint.is_some_and(|ms| (3000..=12_000).contains(&ms)), "{refusal:?}");
+    }
+    members.iter().for_each(|member| cluster.resume(member));
+}

@@ -1,0 +1,87 @@
+//! Makes a request with many parts pay for them before it is parsed.
+//!
+//! A step can take twelve bytes to send, and forty times that to parse and answer. So such requests wait, unparsed, until
+//! their team's share of the compute's buffers has room. Those that continue a held stream have a share of their own,
+//! since the others may be waiting for its lock.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Deserialize;
+use tidewell_hrana::{code, from_json, json_parts};
+use tidewell_wire::compute::{ComputeError, Sql};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use super::INLINE_BYTES_MAX;
+use crate::failure;
+use crate::host::Host;
+
+/// Fewer are bounded by the number of requests.
+const PARTS_FEW: usize = 1024;
+/// A part takes about a quarter of this: parsed, in the results, and in their JSON.
+const UNIT_BYTES: usize = 1024;
+const PARTS_A_UNIT: usize = 4;
+const WAIT_MAX: Duration = Duration::from_secs(20);
+
+/// Whether it is for held streams, and its team's group. The whole process has none.
+type Lane = (bool, Option<u32>);
+
+#[derive(Default)]
+pub struct Bulk(Mutex<HashMap<Lane, Arc<Semaphore>>>);
+
+/// Dropped with the parsed request.
+pub type Paid = Vec<OwnedSemaphorePermit>;
+
+impl Bulk {
+    fn lane(&self, lane: Lane, units: usize) -> Arc<Semaphore> {
+        let mut lanes = self.0.lock();
+        lanes.retain(|_, lane| Arc::strong_count(lane) > 1);
+        lanes.entry(lane).or_insert_with(|| Semaphore::new(units).into()).clone()
+    }
+}
+
+fn look<T>(sql: &Sql, read: impl FnOnce(&[u8]) -> T) -> T {
+    if sql.body.len() > INLINE_BYTES_MAX {
+        tidewell_executor::block_in_place(|| read(&sql.body))
+    } else {
+        read(&sql.body)
+    }
+}
+
+pub async fn pay(host: &Host, sql: &Sql) -> Result<Paid, ComputeError> {
+    let too_many =
+        |why| failure::invalid(400, code::PROTOCOL_ERROR, format_args!("the body is not valid: {why}"));
+    match look(sql, json_parts).map_err(too_many)? {
+        ..=PARTS_FEW => Ok(Paid::new()),
+        parts => Box::pin(wait_for_room(host, sql, parts)).await,
+    }
+}
+
+async fn wait_for_room(host: &Host, sql: &Sql, parts: usize) -> Result<Paid, ComputeError> {
+    #[derive(Deserialize)]
+    struct OnlyBaton {
+        baton: String,
+    }
+    let (context, target) = (&host.context, &sql.target);
+    let baton = look(sql, from_json::<OnlyBaton>).ok().and_then(|it| context.batons.read(&it.baton));
+    let continues =
+        baton.is_some_and(|baton| host.awake(target.database).any(|it| it.streams.holds(baton.stream)));
+    let placed = || Some(crate::wake::group(Some(target.placement.as_ref()?.row.team.as_ref()?)));
+    let team = host.group(target).or_else(placed).unwrap_or(target.database.0 as u32);
+
+    let share = ((context.options.buffer_mb << 20) / UNIT_BYTES / 2).clamp(1, u32::MAX as usize);
+    let units = (parts / PARTS_A_UNIT).min(share) as u32;
+    let paid = async {
+        let mut paid = Paid::new();
+        for (group, size) in [(Some(team), share), (None, 2 * share)] {
+            paid.extend(context.bulk.lane((continues, group), size).acquire_many_owned(units).await);
+        }
+        paid
+    };
+    let refusal =
+        |_| failure::overloaded("the team has too many requests of many statements or values in progress");
+    timeout(WAIT_MAX, paid).await.map_err(refusal)
+}
