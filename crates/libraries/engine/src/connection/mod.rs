@@ -215,6 +215,8 @@ impl Connection {
             (false, true) => BUSY_PAGE_CACHE_BYTES_MAX,
             (false, false) => IDLE_PAGE_CACHE_BYTES_MAX,
         };
+        // It counts against the database's memory.
+        self.hooks().drops.take();
         if self.handle().page_cache_bytes() > bytes_max {
             self.handle().empty_page_cache();
         }

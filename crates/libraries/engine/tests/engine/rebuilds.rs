@@ -438,3 +438,20 @@ async fn the_tables_behind_a_virtual_one_are_parents_like_any() {
         assert_eq!(stream.ok("SELECT * FROM tags").await, "1");
     }
 }
+
+#[tokio::test]
+async fn a_child_whose_name_is_not_utf8_keeps_its_rows() {
+    let db = TestDb::new(
+        "CREATE TABLE parent (id INTEGER PRIMARY KEY); INSERT INTO parent VALUES (1); CREATE TABLE unrelated (x);
+        CREATE TABLE cafe (p REFERENCES parent ON DELETE CASCADE); INSERT INTO cafe VALUES (1)",
+    )
+    .await;
+    let mut file = db.storage.file().to_vec();
+    while let Some(at) = file.windows(4).position(|bytes| bytes == b"cafe") {
+        file[at + 3] = 0xe9;
+    }
+    db.storage.load(&file.into());
+    let error = db.stream().run(Stmt::new("DROP TABLE parent")).await.unwrap_err();
+    assert!(error.message.contains("UTF-8"), "{error}");
+    db.stream().ok("DROP TABLE unrelated").await;
+}

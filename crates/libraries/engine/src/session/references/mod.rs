@@ -6,7 +6,7 @@
 mod orphans;
 
 pub(super) use orphans::Orphans;
-use tidewell_hrana::Error;
+use tidewell_hrana::{Error, code};
 
 use super::schema::{self, columns, inspect, primary_key, text};
 use crate::connection::Connection;
@@ -30,12 +30,21 @@ pub(super) fn involving(
     table: &str,
 ) -> Result<Vec<Reference>, Error> {
     let children = format!(
-        "SELECT lower(name) FROM {schema}.sqlite_schema
+        "SELECT lower(name), instr(lower(sql), ?) FROM {schema}.sqlite_schema
         WHERE type = 'table' AND rootpage > 0 AND instr(lower(sql), 'references')"
     );
     let mut found = Vec::new();
-    for child in connection.run_own(&children, &[])? {
-        let child = text(&child[0]);
+    for row in connection.run_own(&children, &[table.into()])? {
+        let child = text(&row[0]);
+        // Reading has replaced its bad bytes, so no SQL can reach it.
+        let is_garbled =
+            child.contains(char::REPLACEMENT_CHARACTER) && !schema::has_table(connection, schema, &child)?;
+        if is_garbled && row[1].as_integer() > Some(0) {
+            let message = format!(
+                "{child} may refer to {table}, and can't be checked, since its name is not valid UTF-8"
+            );
+            return Err(Error::new(code::SQLITE_UNKNOWN, message));
+        }
         let rows = inspect(connection, schema, "foreign_key_list", &child)?;
         for key in rows.chunk_by(|a, b| a[0] == b[0]) {
             let names = |at: usize| {
