@@ -58,6 +58,8 @@ pub(crate) struct DatabaseFile {
     pub reads_everything: bool,
     /// The running statement may begin to write without the lock.
     pub may_write_tentatively: bool,
+    /// The transaction keeps a lock that it was lent, though it has yet to write.
+    pub keeps_write_lock: bool,
     /// To be taken in place of the newest.
     pub next_snapshot: Option<Arc<dyn Snapshot>>,
     /// The pages that the running statement has read or written, and whether it has written any.
@@ -109,6 +111,7 @@ impl DatabaseFile {
             nearby: Nearby::default(),
             reads_everything: false,
             may_write_tentatively: false,
+            keeps_write_lock: false,
             next_snapshot: None,
             trail: Default::default(),
             snapshot: None,
@@ -129,7 +132,7 @@ impl DatabaseFile {
     pub fn begin_statement(&mut self) -> Result<bool, Error> {
         (self.failure, self.was_stale) = (None, false);
         fiber::set_urgent(self.keeps_writers_waiting());
-        self.is_fresh = !self.is_shared && !self.is_observed;
+        self.is_fresh = !self.is_bound();
         if !self.is_fresh {
             return Ok(false);
         }
@@ -174,7 +177,7 @@ impl DatabaseFile {
 
     /// Whether the statement failed only because others committed while it waited for the lock, which it now has.
     pub fn should_restart(&self) -> bool {
-        self.was_stale && self.is_fresh && !self.is_shared && !self.is_observed
+        self.was_stale && self.is_fresh && !self.is_bound()
     }
 
     pub fn end_statement(&mut self, is_autocommit: bool) {
@@ -184,14 +187,15 @@ impl DatabaseFile {
             snapshot.note_statement(listed, wrote || self.writes.is_some(), is_autocommit);
         }
         pages.clear();
-        if self.writes.is_none() {
+        self.keeps_write_lock &= !is_autocommit;
+        if self.writes.is_none() && !self.keeps_write_lock {
             (self.write_lock, self.nearby) = Default::default();
         }
         self.read_ahead.end_statement();
         (self.needs_no_scout, self.reads_everything, self.routes) = Default::default();
         (self.may_write_tentatively, self.next_snapshot, self.was_stale) = Default::default();
         self.is_observed &= !is_autocommit;
-        if !self.is_shared && !self.is_observed {
+        if !self.is_bound() {
             self.snapshot = None;
         }
     }
@@ -199,6 +203,10 @@ impl DatabaseFile {
     /// The transaction must keep the running statement's snapshot, if that got one.
     pub fn bind(&mut self) {
         self.is_observed |= self.snapshot.is_some();
+    }
+
+    pub fn is_bound(&self) -> bool {
+        self.is_shared || self.is_observed
     }
 
     /// The position that the transaction sees, which it must see from now on.
@@ -222,6 +230,12 @@ impl DatabaseFile {
     /// Gives up the lock if no statement has begun to write.
     pub fn take_back_write_lock(&mut self) -> Option<Box<dyn WriteLock>> {
         self.write_lock.take_if(|_| self.writes.is_none())
+    }
+
+    /// Whether it had kept one for a write that never came.
+    pub fn give_up_unused_lock(&mut self) -> bool {
+        self.keeps_write_lock = false;
+        self.take_back_write_lock().is_some()
     }
 
     /// Whether the transaction has begun to write without the lock.

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use tokio::sync::Notify;
 
+use super::Place;
 use super::usage::Usage;
 use crate::monitor::Watch;
 use crate::random::Random;
@@ -46,7 +47,7 @@ impl Lookout {
     }
 
     /// The request and the step that it has reached.
-    pub(super) fn progress(&self) -> (usize, usize) {
+    pub fn progress(&self) -> Place {
         let progress = self.progress.load(Relaxed);
         ((progress >> 32) as usize, progress as u32 as usize)
     }

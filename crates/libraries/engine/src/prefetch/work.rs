@@ -1,6 +1,6 @@
 //! A request as a list of statements, for those that look ahead in it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use tidewell_hrana::{Batch, Step, Stmt, StreamRequest};
@@ -11,6 +11,9 @@ use crate::sql::{self, Kind};
 const STATEMENTS_MAX: usize = 256;
 
 static NO_ARGUMENTS: LazyLock<Stmt> = LazyLock::new(Stmt::default);
+
+/// The index in a pipeline, and that of a batch's step or a script's statement.
+pub(crate) type Place = (usize, usize);
 
 /// What the real run is working through.
 #[derive(Clone, Copy)]
@@ -50,29 +53,51 @@ impl<'a> Work<'a> {
         }
     }
 
-    /// Whether it has a statement of such a kind, whatever its condition. A stored text is read once at most.
-    pub fn has(self, stored: &BTreeMap<i32, Arc<str>>, is_such: impl Fn(Kind) -> bool) -> bool {
-        let is_in = |text: &str| sql::statements(text).any(|sql| is_such(Kind::of(sql)));
-        let mut unread: BTreeMap<_, &str> = stored.iter().map(|(id, text)| (*id, &**text)).collect();
-        let look = |sql: &Option<String>, id: Option<i32>, unread: &mut BTreeMap<i32, &str>| {
-            sql.as_deref().or_else(|| unread.remove(&id?)).is_some_and(is_in)
-        };
-        let in_batch = |batch: &Batch, unread: &mut BTreeMap<i32, &str>| {
-            batch.steps.iter().rev().any(|step| look(&step.stmt.sql, step.stmt.sql_id, unread))
+    /// Whether it has a statement of such a kind, whatever its condition.
+    pub fn has(self, stored: &'a BTreeMap<i32, Arc<str>>, is_such: impl Fn(Kind) -> bool) -> bool {
+        self.last(stored, |sql| is_such(Kind::of(sql))).is_some()
+    }
+
+    /// The last such statement, whatever its condition. A stored text is read once at most.
+    pub fn last(
+        self,
+        stored: &'a BTreeMap<i32, Arc<str>>,
+        mut is_such: impl FnMut(&str) -> bool,
+    ) -> Option<Place> {
+        let mut stored: BTreeMap<_, &str> = stored.iter().map(|(id, text)| (*id, &**text)).collect();
+        let mut texts = Vec::new();
+        let mut add = |place, sql: &'a Option<String>, id: Option<i32>, stored: &BTreeMap<i32, &'a str>| {
+            texts.extend(sql.as_deref().or_else(|| stored.get(&id?).copied()).map(|text| (place, text)));
         };
         match self {
-            Self::Cursor(batch) => in_batch(batch, &mut unread),
-            Self::Pipeline(requests) => requests.iter().any(|request| match request {
-                StreamRequest::Execute { stmt } => look(&stmt.sql, stmt.sql_id, &mut unread),
-                StreamRequest::Batch { batch } => in_batch(batch, &mut unread),
-                StreamRequest::Sequence { sql, sql_id } => look(sql, *sql_id, &mut unread),
-                StreamRequest::StoreSql { sql_id, sql } => {
-                    unread.insert(*sql_id, sql);
-                    false
+            Self::Cursor(batch) => {
+                for (step, Step { stmt, .. }) in batch.steps.iter().enumerate() {
+                    add((0, step), &stmt.sql, stmt.sql_id, &stored);
                 }
-                _ => false,
-            }),
+            }
+            Self::Pipeline(requests) => {
+                for (index, request) in requests.iter().enumerate() {
+                    match request {
+                        StreamRequest::Execute { stmt } => add((index, 0), &stmt.sql, stmt.sql_id, &stored),
+                        StreamRequest::Sequence { sql, sql_id } => add((index, 0), sql, *sql_id, &stored),
+                        StreamRequest::Batch { batch } => {
+                            for (step, Step { stmt, .. }) in batch.steps.iter().enumerate() {
+                                add((index, step), &stmt.sql, stmt.sql_id, &stored);
+                            }
+                        }
+                        StreamRequest::StoreSql { sql_id, sql } => _ = stored.insert(*sql_id, sql),
+                        _ => {}
+                    }
+                }
+            }
         }
+        let mut read = BTreeSet::new();
+        texts.into_iter().rev().filter(|(_, text)| read.insert(text.as_ptr())).find_map(
+            |((index, step), text)| {
+                let (within, _) = sql::statements(text).enumerate().filter(|(_, sql)| is_such(sql)).last()?;
+                Some((index, step + within))
+            },
+        )
     }
 
     /// The statements from the lookout's progress on, whatever their conditions.

@@ -5,6 +5,7 @@
 
 mod alter;
 mod cursor;
+mod foresight;
 mod rebuild;
 mod references;
 mod replay;

@@ -54,6 +54,10 @@ impl Request<'_> {
         mut cursor: Option<&mut Cursor<'_>>,
     ) -> Result<Result<StmtResult, Error>, Setback> {
         self.stream.begin_transcript(kind, self.access).map_err(Setback::Refused)?;
+        if let Err(error) = self.lock_for_later_write(kind) {
+            self.stream.roll_back();
+            return Err(Setback::Lost(error));
+        }
         let has_room = self.stream.transcript.as_mut().is_some_and(|it| it.make_room(text, stmt));
         let is_concurrent = self.stream.transcript.as_ref().is_some_and(|it| it.is_concurrent);
         if is_concurrent {
@@ -129,7 +133,11 @@ impl Stream {
         described
     }
 
-    fn held(&mut self) -> &mut Connection {
+    pub(super) fn wait_for_lock(&self) -> Result<Box<dyn WriteLock>, Error> {
+        fiber::block_on(self.lookout.watch.lock(self.database.storage().lock()))?
+    }
+
+    pub(super) fn held(&mut self) -> &mut Connection {
         self.connection.as_mut().expect("a running statement has a connection")
     }
 
@@ -251,11 +259,7 @@ impl Stream {
         if !was_current {
             rewind(self.held(), &transcript.start)?;
         }
-        let mut lock =
-            Some(lock.map_or_else(
-                || fiber::block_on(self.lookout.watch.lock(self.database.storage().lock()))?,
-                Ok,
-            )?);
+        let mut lock = Some(lock.map_or_else(|| self.wait_for_lock(), Ok)?);
         if !is_current(self)? {
             if was_current {
                 rewind(self.held(), &transcript.start)?;
@@ -338,7 +342,7 @@ fn reset(connection: &mut Connection, to: &SessionState) -> Result<(), Error> {
 }
 
 /// Whether the same statement on the same data might not fail so.
-fn is_circumstantial(error: &Error) -> bool {
+pub(super) fn is_circumstantial(error: &Error) -> bool {
     let others = [code::CURSOR_NOT_OPEN, code::UNAVAILABLE, code::OVERLOADED, code::DAMAGED];
     LIMIT_CODES.iter().chain(&others).any(|code| error.code == *code)
 }

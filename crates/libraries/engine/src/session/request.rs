@@ -15,7 +15,7 @@ use super::room::Room;
 use super::{Access, CommitMark, Stream, maybe_committed};
 use crate::connection::Connection;
 use crate::ffi::fiber::{self, Cancelled};
-use crate::prefetch::Work;
+use crate::prefetch::{Place, Work};
 use crate::sql::{self, Kind};
 use crate::{Snapshot, WriteLock};
 
@@ -40,6 +40,8 @@ pub(super) struct Request<'a> {
     pub continues_transaction: bool,
     /// The first failure in that transaction, unless it has committed nonetheless.
     pub setback: Option<Error>,
+    /// Its last statement that may write, once that has been looked for.
+    pub last_write: Option<Option<Place>>,
 }
 
 impl<'a> Request<'a> {
@@ -68,6 +70,7 @@ impl<'a> Request<'a> {
             is_refusable,
             continues_transaction: before.in_transaction,
             setback: None,
+            last_write: None,
         };
         let answer = respond(&mut request);
         let stream = request.stream;
@@ -325,6 +328,11 @@ impl Stream {
     fn finish_request(&mut self) {
         if self.is_closed {
             self.roll_back();
+        }
+        if let Some(connection) = &self.connection
+            && connection.file().give_up_unused_lock()
+        {
+            self.lookout.watch.holds_lock.store(false, Relaxed);
         }
         self.report = self.report();
         let is_needed = self.record_state().needs_connection && !self.is_closed;

@@ -1,9 +1,13 @@
 //! A transaction is bound to whatever it has been told, and to nothing once it has ended.
 
+use std::time::Duration;
+
 use tidewell_engine::{Access, Session};
 use tidewell_hrana::{Error, Stmt, StreamRequest, StreamResponse, Value};
 
-use crate::host::{Client, TestDb, execute};
+use tokio::time::timeout;
+
+use crate::host::{Client, TestDb, batch, execute, side_by_side};
 
 fn describe(sql: &str) -> StreamRequest {
     StreamRequest::Describe { sql: Some(sql.into()), sql_id: None }
@@ -111,4 +115,49 @@ async fn a_script_is_bound_only_to_its_success() {
         assert_eq!(stream.run(Stmt::new("COMMIT")).await.is_ok(), commits);
     }
     assert_eq!(db.stream().ok("SELECT * FROM jobs").await, "1;1;8");
+}
+
+/// Each read waits for pages, so that the others commit meanwhile.
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_reads_before_it_writes_never_conflicts() {
+    let add = ["SELECT n FROM counter", "SELECT count(*) FROM seen", "UPDATE counter SET n = n + 1"];
+    for (begin, end) in [
+        ("BEGIN", "COMMIT"),
+        ("BEGIN CONCURRENT", "COMMIT"),
+        ("SAVEPOINT s", "RELEASE s"),
+        ("BEGIN IMMEDIATE", "COMMIT"),
+    ] {
+        let warm =
+            TestDb::new("CREATE TABLE counter (n); INSERT INTO counter VALUES (0); CREATE TABLE seen (x)")
+                .await;
+        let db = TestDb::on(warm.storage.clone(), |_| {});
+        db.conditions.lock().latency = Some(Duration::from_millis(100));
+        db.conditions.lock().has_concurrent_transactions = begin == "BEGIN IMMEDIATE";
+        let send = async |_| {
+            let mut batch = batch(&[&[begin][..], &add, &[end]].concat());
+            batch.steps[4].stmt = Stmt { sql_id: Some(1), ..Stmt::default() };
+            let requests =
+                [StreamRequest::StoreSql { sql_id: 1, sql: end.into() }, StreamRequest::Batch { batch }];
+            db.stream().pipeline(&requests, Access::ReadWrite).await.unwrap();
+        };
+        side_by_side((0..4).map(send)).await;
+        assert_eq!(db.stream().ok("SELECT n FROM counter").await, "4", "{begin}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_takes_the_lock_only_for_a_write_that_is_still_to_come() {
+    let db = TestDb::new("CREATE TABLE seen (x)").await;
+    let (mut stream, mut writer) = (db.stream(), db.stream());
+    stream.script("INSERT INTO seen VALUES (1); BEGIN; SELECT * FROM seen").await;
+    assert!(!stream.holds_write_lock());
+    let script = "ROLLBACK; BEGIN; SELECT * FROM missing; INSERT INTO seen VALUES (2)";
+    stream.request(StreamRequest::Sequence { sql: Some(script.into()), sql_id: None }).await.unwrap_err();
+    assert!(!stream.holds_write_lock());
+
+    writer.ok("BEGIN IMMEDIATE").await;
+    let private = "ROLLBACK; BEGIN; SELECT * FROM seen; CREATE TEMP TABLE mine (x); INSERT INTO mine VALUES (1); COMMIT";
+    timeout(Duration::from_secs(1), stream.script(private)).await.unwrap();
+    let private = "BEGIN; SELECT * FROM seen; UPDATE mine SET x = 2; DROP TABLE mine; COMMIT";
+    timeout(Duration::from_secs(1), stream.script(private)).await.unwrap();
 }
