@@ -7,12 +7,13 @@
 //! The catalog may be moved to another store while a node is paused or out of reach. So a node uses no member that names
 //! a store which is new to it, until that member has found a new probe.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewell_core::Incarnation;
 use tidewell_net::Link;
 use tidewell_store_client::{Client, Error, Guard};
 use tidewell_wire::fleet::{FindProbe, Role};
@@ -37,8 +38,10 @@ pub(crate) struct StoreCheck {
     name: String,
     /// Has no guard. Absent until the first check begins.
     client: OnceLock<Client>,
-    /// Whether each name that members have for their store is known to lead to this one.
-    other_names: Mutex<HashMap<String, bool>>,
+    /// The other names that members have for it.
+    other_names: Mutex<HashSet<String>>,
+    /// The members that are being asked for a probe. Each is, since only the one that leads can say no.
+    asked: Mutex<HashSet<Incarnation>>,
 }
 
 impl StoreCheck {
@@ -51,6 +54,7 @@ impl StoreCheck {
             name,
             client: OnceLock::new(),
             other_names: Mutex::default(),
+            asked: Mutex::default(),
         }
     }
 
@@ -63,34 +67,36 @@ impl StoreCheck {
         if self.is_exempt {
             return true;
         }
-        let Ok(theirs) = link.call(&NameStore).await else { return false };
-        if theirs == self.name {
+        let (Ok(theirs), Some(peer)) = (link.call(&NameStore).await, link.peer()) else { return false };
+        if theirs == self.name || self.other_names.lock().contains(&theirs) {
             return true;
         }
-        let has_passed = *self.other_names.lock().entry(theirs.clone()).or_insert_with(|| {
-            // A first check that is still to begin covers it.
-            let client = self.client.get().cloned();
-            client
-                .map(|client| tokio::spawn(self.clone().check_again(client, link.clone(), theirs)))
-                .is_none()
-        });
-        has_passed || !self.guard.is_lifted()
+        match self.client.get() {
+            // The first check, which is still to begin, covers it.
+            None => self.other_names.lock().extend([theirs]),
+            Some(client) if self.asked.lock().insert(peer.incarnation) => {
+                tokio::spawn(self.clone().check_again(
+                    client.clone(),
+                    link.clone(),
+                    peer.incarnation,
+                    theirs,
+                ));
+            }
+            Some(_) => {}
+        }
+        !self.guard.is_lifted()
     }
 
-    async fn check_again(self: Arc<Self>, client: Client, link: Link, theirs: String) {
+    async fn check_again(self: Arc<Self>, client: Client, link: Link, member: Incarnation, theirs: String) {
         // The first check may yet end the process, and would leave this one's probe behind.
         self.guard.until_lifted().await;
         let link = &link;
         let is_found = |probe| async move { link.call(&CheckProbe(probe)).await.ok().flatten() };
-        let closed = async {
-            while !link.is_closed() {
-                sleep(10 * PAUSE).await;
-            }
-        };
         tokio::select! {
-            () = self.probe(&client, is_found, || (), || ()) => self.other_names.lock().insert(theirs, true),
-            () = closed => self.other_names.lock().remove(&theirs),
-        };
+            () = self.probe(&client, is_found, || (), || ()) => self.other_names.lock().extend([theirs]),
+            () = link.closed() => {}
+        }
+        self.asked.lock().remove(&member);
     }
 
     /// Returns once a new probe is found, and ends the process if it isn't.
