@@ -92,6 +92,7 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
         tokio::try_join!(
             elections,
             succession.watch(raft),
+            raft::succession::store::watch(&watched, &gate.store),
             raft::absence::watch(&gate, *raft.node_id()),
             watched.watch_raft()
         )

@@ -8,6 +8,7 @@ use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::Node;
 use tidewell_node::metrics::{Counter, Family, Gauge};
 use tidewell_wire::catalog::{Answer, CatalogError};
+use tokio::sync::Notify;
 
 use crate::Options;
 use crate::attendants::Attendants;
@@ -36,6 +37,8 @@ pub struct Member {
     pub proposer: Arc<Proposer>,
     pub barrier: Barrier,
     pub saved: Saved,
+    /// A request of the leader's to the store is slow, or has failed.
+    pub store_doubted: Notify,
     pub leader: RwLock<Option<Arc<Leader>>>,
     pub metrics: Metrics,
 }
@@ -91,6 +94,7 @@ impl Member {
             proposer: Proposer::start(raft.clone(), &node),
             barrier: Barrier::start(raft.clone(), node.clone()),
             saved: Saved::default(),
+            store_doubted: Notify::new(),
             leader: RwLock::default(),
             node,
             raft,

@@ -39,6 +39,7 @@ use tokio::time::{sleep, timeout};
 use crate::disk::Pairs;
 use crate::member::Member;
 use crate::raft::Batch;
+use crate::raft::succession::store::minding;
 
 const FOLDER: &str = "catalog/backup/";
 const EVERY: Duration = Duration::from_secs(1);
@@ -146,7 +147,7 @@ pub async fn keep(member: &Member) -> anyhow::Result<()> {
             None => true,
         };
         if news {
-            match save(member, backup, applied).await {
+            match minding(member, save(member, backup, applied)).await {
                 Ok(saved) => backup = saved,
                 Err(error) => {
                     tracing::warn!(%error, "can't back the catalog up");

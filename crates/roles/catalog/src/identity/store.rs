@@ -28,6 +28,7 @@ use crate::backup::reach::has_taken;
 use crate::backup::{insist, marker};
 use crate::member::{Member, Slot};
 use crate::raft::gate::Gate;
+use crate::raft::succession::store::minding;
 use crate::raft::{Seat, history};
 
 /// How long an answer waits for this member's own check.
@@ -69,8 +70,11 @@ async fn holds(store: &Client, probe: u128) -> Option<bool> {
 /// The leader's answer to another node's probe.
 pub async fn find_probe(member: &Member, probe: u128) -> Answer<bool> {
     let unknown = || CatalogError::Unavailable("the catalog can't check the store yet".into());
-    timeout(OWN_CHECK_TIME, member.node.store_guard().until_lifted()).await.map_err(|_| unknown())?;
-    holds(member.store.client(), probe).await.ok_or_else(unknown)
+    let look = async {
+        timeout(OWN_CHECK_TIME, member.node.store_guard().until_lifted()).await.map_err(|_| unknown())?;
+        holds(member.store.client(), probe).await.ok_or_else(unknown)
+    };
+    minding(member, look).await
 }
 
 /// Starts this member's check, and adds its part in the others' to the router.

@@ -1,13 +1,14 @@
 //! Catalogs that must go on, or say that they can't, with members that are dead or unfit.
 
 use std::net::TcpListener;
+use std::process::Stdio;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewell_testkit::{Cluster, eventually};
 use tokio::time::sleep;
 
 use super::fail_writes;
-use crate::catalog::{A_WHILE, members};
+use crate::catalog::{A_WHILE, command_of, members};
 use crate::identity::{COPY, copy_bucket, spawn, with_a_row};
 use crate::rebuilds::{kill_all, restart_all, until_it_serves};
 use crate::start;
@@ -99,4 +100,37 @@ async fn a_leader_without_a_majority_does_not_count_as_one() {
     }
     eventually("it says so", async || cluster.metric(&leader, "tidewell_catalog_leader ").await == Some(0.0))
         .await;
+}
+
+#[tokio::test]
+async fn a_leader_that_alone_cannot_reach_the_store_hands_over() {
+    let cluster = with_a_row(&[]).await;
+    let (api, [_, cut_off, _]) = (cluster.api(), members(&cluster).await);
+    let store = cluster.manifest().store_url.replace("http://", "");
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let relay = tokio::spawn(async move {
+        let mut carried = tokio::task::JoinSet::new();
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = tokio::net::TcpStream::connect(&store).await.unwrap();
+            carried.spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    cluster.kill(&cut_off).await;
+    let _member =
+        command_of(&cluster, &cut_off, &[("--store-url", &url)]).stderr(Stdio::null()).spawn().unwrap();
+    let mut others = cluster.names("catalog");
+    others.retain(|name| *name != cut_off);
+    for name in &others {
+        api.post(&format!("nodes/{name}/drain"), Value::Null).await;
+    }
+    eventually("it leads", async || cluster.catalog_leader().await == cut_off).await;
+    for name in &others {
+        api.call("DELETE", &format!("nodes/{name}/drain"), Value::Null).await.unwrap();
+    }
+
+    relay.abort();
+    let revoke = async || api.call("DELETE", "databases/shop/tokens", Value::Null).await.is_ok();
+    eventually("a revocation is backed up", revoke).await;
+    assert_ne!(cluster.catalog_leader().await, cut_off);
 }

@@ -4,6 +4,7 @@
 //! exactly as in any transfer of leadership, so a wrong decision costs an election and nothing else.
 
 mod board;
+pub mod store;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -47,7 +48,7 @@ impl Succession {
 
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
         let this = self.clone();
-        router.call(move |TakePulse(id)| {
+        store::routes(self, router).call(move |TakePulse(id)| {
             std::future::ready(this.gate.raft_for(id).map(|raft| this.pulse(raft)))
         })
     }
