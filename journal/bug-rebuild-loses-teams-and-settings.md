@@ -1,0 +1,16 @@
+# A rebuild lost acknowledged teams and settings
+
+It was a limit in the manual.
+
+**It showed** as changes of the last second, or of a whole outage of the store, that a rebuild undid without a word. A lost `delete_protection` or a longer
+`history_ms` could then lose data.
+
+**Cause.** Only revocations and deletions waited for the backup.
+
+**Fix.** A new team, a quota and a change of settings wait for it too, and are replayed from beyond a gap. Creating a database doesn't wait, since that must
+work while the store is down. One that loses its name and settings is reported, as before.
+
+**Cost.** Those calls take a write to the store longer, and get `OUTCOME_UNKNOWN` while it takes none, though they take effect. A team's first token then has to
+be asked for.
+
+**Test.** `catalog_recovery::names::settings_and_teams_are_acknowledged_only_once_they_are_backed_up`.
