@@ -70,7 +70,11 @@ fn run(command: Command) -> Result<()> {
     match command {
         Command::Up(options) => prepare_to_serve().and_then(|()| block_on(up::run(options))),
         Command::Db(manage) => block_on(manage.run(cli::db::run)),
-        Command::Sql(options) => block_on(cli::shell::run(options)),
+        Command::Sql(options) => {
+            let runtime =
+                tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+            runtime.block_on(cli::shell::run(options))
+        }
         Command::Teams(manage) => block_on(manage.run(cli::teams::run)),
         Command::Usage(options) => block_on(cli::usage::run(options)),
         Command::Top(options) => block_on(cli::top::run(options)),

@@ -2,6 +2,7 @@
 //!
 //! A page server drives a [`Timeline`]. Everything that changes a snapshot is a *checkpoint*, and ends in a new head.
 
+mod audit;
 mod checkpoint;
 mod discover;
 mod draft;
@@ -24,6 +25,7 @@ mod sweep;
 mod timeline;
 mod wake_set;
 
+pub use audit::Audit;
 pub use discover::{Candidate, Packs, discover, is_undercut};
 pub use fork::{Import, branch, copy_to};
 pub use large::LargeWriter;

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{PageNo, PageSize, ReadClass};
-use tidewell_layer_format::{Block, Entry, Error, Extent, Point, Records, Result, flatten};
+use tidewell_layer_format::{
+    Block, Directory, Entry, Error, Extent, GroupKey, Point, Records, Result, flatten,
+};
 use tidewell_layer_reader::{View, blocking, fetch_many};
 
 use crate::Spool;
@@ -18,20 +20,29 @@ const READS_IN_FLIGHT: usize = 16;
 
 /// Copies every page to a spool, from which they can be read in order. It goes past the cache.
 pub async fn to_spool(view: &View, folder: impl AsRef<Path>) -> Result<Arc<Spool>> {
+    scan(view, folder, None).await
+}
+
+/// With a directory, it also checks that each page is in the group that this names.
+pub(crate) async fn scan(
+    view: &View,
+    folder: impl AsRef<Path>,
+    directory: Option<Arc<Directory>>,
+) -> Result<Arc<Spool>> {
     view.reader.load_parts().await?;
     let spool = Arc::new(Spool::new(folder, view.page_size(), None));
     let (size, point, records) = (view.page_size(), view.point, view.records());
     let stored_pages = view.reader.snapshot.outline.page_count;
     let mut batches = vec![Batch::default()];
     let mut bytes = 0;
-    for stack in view.reader.snapshot.groups().into_values() {
+    for (group, stack) in view.reader.snapshot.groups() {
         if bytes >= SCAN_BATCH_BYTES {
             batches.push(Batch::default());
             bytes = 0;
         }
         bytes += stack.last().map_or(0, |top| usize::from(top.members)) * size.bytes();
         let batch = batches.last_mut().expect("there is a batch");
-        batch.stacks.push(stack.iter().map(|layer| layer.extent).collect());
+        batch.stacks.push((group, stack.iter().map(|layer| layer.extent).collect()));
     }
     let added: Vec<_> = (stored_pages..point.page_count).map(|before| PageNo(before + 1)).collect();
     let added = added.chunks(SCAN_BATCH_BYTES / size.bytes());
@@ -42,10 +53,17 @@ pub async fn to_spool(view: &View, folder: impl AsRef<Path>) -> Result<Arc<Spool
     let target = spool.clone();
     let copy = move |batch: Batch| {
         let (store, records, spool) = (store.clone(), records.clone(), target.clone());
+        let directory = directory.clone();
         async move {
-            let extents = batch.stacks.concat();
+            let extents = batch.stacks.iter().flat_map(|(_, stack)| stack).copied().collect();
             let blocks = fetch_many(&store, extents, |extent| extent.key(database), Block::decode).await?;
-            let images = move || batch.images(&blocks.into_iter().collect(), &records, point, size);
+            let is_home = move |page: PageNo, group| {
+                let listed = |it: &Directory| {
+                    if it.lists(page) { it.home(page) } else { GroupKey::bucket_of(page, size) }
+                };
+                page.0 > stored_pages || directory.as_deref().is_none_or(|it| listed(it) == group)
+            };
+            let images = move || batch.images(&blocks.into_iter().collect(), &records, point, size, is_home);
             let target = spool.clone();
             let write = move || {
                 let (images, borrowers) = images()?;
@@ -64,7 +82,7 @@ pub async fn to_spool(view: &View, folder: impl AsRef<Path>) -> Result<Arc<Spool
 /// Part of a scan: some groups, or some pages that only the records hold.
 #[derive(Default)]
 struct Batch {
-    stacks: Vec<Vec<Extent>>,
+    stacks: Vec<(GroupKey, Vec<Extent>)>,
     added: Vec<PageNo>,
 }
 
@@ -76,11 +94,19 @@ impl Batch {
         records: &Records,
         point: Point,
         size: PageSize,
+        is_home: impl Fn(PageNo, GroupKey) -> bool,
     ) -> Result<(BTreeMap<PageNo, Entry>, Vec<PageNo>)> {
         let mut stored = BTreeMap::new();
-        for stack in &self.stacks {
+        for (group, stack) in &self.stacks {
             let layers: Vec<_> = stack.iter().map(|extent| blocks[extent].entries().collect()).collect();
-            stored.extend(flatten(&layers, true, size)?);
+            let pages = flatten(&layers, true, size)?;
+            if let Some(page) = pages.keys().find(|&&page| !is_home(page, *group)) {
+                return Err(Error::damaged(
+                    format_args!("page {page}"),
+                    "the directory lists it in another group",
+                ));
+            }
+            stored.extend(pages);
         }
         let (mut changed, mut borrowers) = (BTreeMap::new(), Vec::new());
         for &page in stored.keys().filter(|page| page.0 <= point.page_count).chain(&self.added) {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use tidewell_core::{DatabaseId, HeadRef, PageNo, Position};
 use tidewell_layer_reader::{Head, Store};
-use tidewell_layer_writer::{Spool, to_spool};
+use tidewell_layer_writer::{Audit, Spool, to_spool};
 
 use crate::file::{Pages, Verified, empty_database, normalize};
 use crate::{Error, resolve, walk, work};
@@ -79,18 +79,20 @@ pub async fn export(
     Ok(Export { size_bytes: u64::from(page_count) * page_bytes as u64, stream: stream.boxed() })
 }
 
-/// Rebuilds the database at its head's position, and verifies every checksum and the file's structure.
+/// Rebuilds the database at its head's position, and verifies every page's checksum and the file's structure.
+/// [`Audit::the_rest`] reads what else the head needs.
 pub async fn check(
     store: &Store,
     database: DatabaseId,
     head: &HeadRef,
     temp_dir: &Path,
+    audit: &mut Audit,
 ) -> Result<Verified, Error> {
-    match rebuild(store, database, Some(head), head.position, temp_dir).await? {
-        Some(Rebuilt { spool, page_count, .. }) => {
-            let (verified, doubts) = walk(&spool, page_count).await?;
-            resolve(&spool, doubts, temp_dir).await.map(|()| verified)
-        }
-        None => Ok(Verified::default()),
+    let view = Head::open(store, database, head).await?.view(head.position).await?;
+    if view.page_count() == 0 {
+        return Ok(Verified::default());
     }
+    let spool = audit.pages(&view, temp_dir).await?;
+    let (verified, doubts) = walk(&spool, view.page_count()).await?;
+    resolve(&spool, doubts, temp_dir).await.map(|()| verified)
 }

@@ -2,7 +2,7 @@
 //!
 //! Layers are in tree order and files in page order, so each direction passes through a spool: a compressed
 //! temporary file of pages. Memory stays bounded, and the disk holds only the compressed size. The catalog is
-//! the caller's business: it creates the row after an import, and pins the position during an export or a check.
+//! the caller's business: it creates the row after an import, and pins the position during an export.
 
 mod export;
 mod file;

@@ -47,7 +47,7 @@ async fn round_trip(file: &[u8], bytes_max: u64) -> Result<Vec<u8>, Error> {
                 return Err(error);
             }
         };
-    check(&store, database, &head, &temp).await.unwrap();
+    check(&store, database, &head, &temp, &mut Default::default()).await.unwrap();
     let exported = export(&store, database, Some(&head), Position(0), &temp).await.unwrap();
     let bytes = exported.stream.try_collect::<Vec<_>>().await.unwrap().concat();
     assert_eq!(bytes.len() as u64, exported.size_bytes);

@@ -2,17 +2,21 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
 use tidewell_core::{DatabaseId, HeadRef};
-use tidewell_layer_format::ROOT;
-use tidewell_layer_reader::{Store, StoreOptions};
+use tidewell_layer_format::{Error as Layers, ROOT};
+use tidewell_layer_reader::{Head, Store, StoreOptions};
+use tidewell_layer_writer::Audit;
 use tidewell_node::{Credentials, StoreArgs};
+use tidewell_transfer::Error;
 
-use super::Target;
 use super::print::Report;
+use super::{Client, Target};
 use crate::manifest::{Manifest, credentials_path};
+
+const ATTEMPTS_MAX: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -30,11 +34,58 @@ pub struct Options {
     target: Target,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 struct Shown {
     id: String,
     position: u64,
     head: Option<HeadRef>,
+}
+
+/// The database, as the catalog last showed it.
+struct Subject<'a> {
+    client: Client,
+    name: &'a str,
+    shown: Shown,
+}
+
+impl<'a> Subject<'a> {
+    async fn find(client: Client, name: &'a str) -> Result<Self> {
+        let shown = serde_json::from_value(client.get(&["databases", name]).await?)
+            .context("this needs the admin token")?;
+        Ok(Self { client, name, shown })
+    }
+
+    /// Does work on the head. A newer head may let its objects go meanwhile, and the work is then done on that one.
+    /// An object is lost only if a head still needs it after it was seen to be missing.
+    async fn read<T: Default>(
+        &mut self,
+        mut work: impl AsyncFnMut(DatabaseId, &HeadRef) -> Result<T, Error>,
+    ) -> Result<T> {
+        let (name, database, mut missed) = (self.name, self.shown.id.parse()?, Vec::new());
+        let failed = || format!("{name} fails its check, in {ROOT}{database}/");
+        while let Some(head) = &self.shown.head {
+            match work(database, head).await {
+                Err(Error::Layers(Layers::Missing(object))) if !missed.contains(&object) => {
+                    let Self { shown, .. } = Self::find(self.client.clone(), name).await?;
+                    ensure!(shown.id == self.shown.id, "{name} was deleted during its check");
+                    if shown.head.as_ref().is_some_and(|newest| newest.object == head.object) {
+                        return Err(Layers::Missing(object)).with_context(failed);
+                    }
+                    missed.push(object);
+                    ensure!(
+                        missed.len() < ATTEMPTS_MAX,
+                        "{name} could not be checked, since its objects are replaced too fast: check a copy of it"
+                    );
+                    self.shown = shown;
+                }
+                Err(error @ Error::Layers(Layers::Unavailable(_) | Layers::Scratch(_))) => {
+                    return Err(error).context(format!("{name} could not be checked"));
+                }
+                outcome => return outcome.with_context(failed),
+            }
+        }
+        Ok(T::default())
+    }
 }
 
 pub async fn run(Options { name, json, mut credentials, mut store, target }: Options) -> Result<()> {
@@ -46,16 +97,17 @@ pub async fn run(Options { name, json, mut credentials, mut store, target }: Opt
     }
     let credentials = Credentials::load(&credentials.context("--credentials is needed")?)?;
     let store = Store::new(store.connect(&credentials)?, StoreOptions::default());
-    let shown = target.connect()?.get(&["databases", &name]).await?;
-    let Shown { id, position, head } = serde_json::from_value(shown).context("this needs the admin token")?;
-    let database: DatabaseId = id.parse()?;
-
-    let verified = match &head {
-        Some(head) => tidewell_transfer::check(&store, database, head, &std::env::temp_dir()).await,
-        None => Ok(Default::default()),
+    let (mut subject, mut audit) = (Subject::find(target.connect()?, &name).await?, Audit::default());
+    let temp_dir = std::env::temp_dir();
+    let check = async |database, head: &HeadRef| {
+        tidewell_transfer::check(&store, database, head, &temp_dir, &mut audit).await
     };
-    let tidewell_transfer::Verified { tables, rows, .. } =
-        verified.with_context(|| format!("{name} fails its check, in {ROOT}{database}/"))?;
+    let tidewell_transfer::Verified { tables, rows, .. } = subject.read(check).await?;
+    let Shown { position, head, .. } = subject.shown.clone();
+    subject
+        .read(async |database, head| Ok(audit.the_rest(&Head::open(&store, database, head).await?).await?))
+        .await?;
+
     let (checked, pages) = head.map_or((0, 0), |head| (head.position.0, head.page_count));
     let mut text =
         format!("{name} is sound at position {checked}: {pages} pages, {tables} tables, {rows} rows");

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use reqwest::header::HeaderMap;
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde_json::Value;
+use tidewell_hrana::code;
 
 use crate::manifest::{DEFAULT_DIR, Manifest};
 
@@ -84,6 +85,11 @@ fn is_own(path: &Path) -> bool {
     path.metadata().is_ok_and(|file| file.uid() == nix::unistd::geteuid().as_raw())
 }
 
+/// The failure of a request that never left, or that the cluster itself turned down.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refused(String);
+
 #[derive(Clone)]
 pub struct Client {
     base: Url,
@@ -130,15 +136,25 @@ impl Client {
     /// Sends a request, and turns a refusal into an error with the server's own words.
     pub async fn send(&self, request: RequestBuilder) -> Result<Response> {
         let response = request.send().await.map_err(|error| {
-            let what = if error.is_connect() { "can't reach" } else { "got no answer from" };
-            anyhow!("{what} {}: {}", self.base, anyhow!(error).root_cause())
+            let is_unsent = error.is_connect();
+            let failure = format!("{}: {}", self.base, anyhow!(error).root_cause());
+            match is_unsent {
+                true => Refused(format!("can't reach {failure}")).into(),
+                false => anyhow!("got no answer from {failure}"),
+            }
         })?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);
         }
         let body: Value = response.json().await.unwrap_or_default();
-        bail!("{}", body["message"].as_str().unwrap_or(&format!("{} answered {status}", self.base)))
+        match body["message"].as_str() {
+            Some(message) if body["code"].as_str().is_some_and(|code| code != code::OUTCOME_UNKNOWN) => {
+                bail!(Refused(message.into()))
+            }
+            Some(message) => bail!("{message}"),
+            None => bail!("{} answered {status}", self.base),
+        }
     }
 
     pub async fn json(&self, request: RequestBuilder) -> Result<Value> {

@@ -281,7 +281,12 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             Report::list(list, "deleted", &["name", "id", "size_bytes", "deleted_at", "erased_at"])
         }
         Command::Undelete { name, new_name, id } => {
-            let id = id.unwrap_or(deleted_ids(client, &name).await?.remove(0));
+            let ids = deleted_ids(client, &name).await?;
+            let id = id.map_or_else(|| ids[0].clone(), |id| id.trim().to_lowercase());
+            ensure!(
+                ids.contains(&id),
+                "no deleted database named {name} has the id {id}: `db deleted` lists them"
+            );
             let answer = client.post(&["deleted", &id, "undelete"], json!({"name": new_name})).await?;
             located(client, new_name.as_ref().unwrap_or(&name), "Undeleted", answer)?
         }

@@ -1,26 +1,26 @@
 //! Runs a SQL dump into a local database, which is then imported like any other. So a bad dump creates nothing.
 
+use std::collections::VecDeque;
 use std::io::Read;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::types::Null;
 use tidewell_engine::tokens;
 
-use super::statements::{Piece, Script};
+use super::statements::{Piece, RECOVERY_OPENING, Script};
 
-/// The first line of what sqlite3's `.recover` writes.
-pub const RECOVERY_OPENING: &str = ".dbconfig defensive off";
-
-/// Whether a file that starts so is text, in UTF-8 or with the mark of UTF-16.
+/// Whether a file that starts so is text, in UTF-8 or UTF-16.
 pub fn is_text(start: &[u8]) -> bool {
     let marked = start.starts_with(&[0xff, 0xfe]) || start.starts_with(&[0xfe, 0xff]);
     // A dump's strings may hold control characters.
     let is_utf8 = str::from_utf8(start).err().is_none_or(|error| error.error_len().is_none());
-    let is_plain = |byte: &u8| !byte.is_ascii_control() || byte.is_ascii_whitespace();
-    marked || !start.is_empty() && (start.iter().all(is_plain) || is_utf8 && !start.contains(&0))
+    let is_plain = |byte: &u8| !byte.is_ascii_control() || byte.is_ascii_whitespace() || *byte == 0;
+    let nuls = start.iter().filter(|byte| **byte == 0).count();
+    marked || !start.is_empty() && nuls <= start.len() / 2 && (is_utf8 || start.iter().all(is_plain))
 }
 
 pub fn load(text: impl Read, database: &mut Connection) -> Result<()> {
@@ -36,13 +36,13 @@ pub fn load(text: impl Read, database: &mut Connection) -> Result<()> {
         AuthAction::Attach { .. } | AuthAction::Unknown { .. } => Authorization::Deny,
         _ => Authorization::Allow,
     }))?;
-    let mut script = Script::new(text);
+    let (mut script, mut own_tables) = (Script::new(text), OwnTables::default());
     while let Some((line, piece)) = script.next()? {
         match piece {
-            Piece::Sql(sql) => match run(database, &sql) {
-                Err(error) if !is_harmless(&sql, &error) => return Err(error.context(format!("line {line}"))),
-                _ => {}
-            },
+            Piece::Sql(sql) => {
+                let outcome = own_tables.execute(&sql, async |sql| run(database, sql)).now_or_never();
+                outcome.expect("nothing is awaited").with_context(|| format!("line {line}"))?;
+            }
             Piece::Command(command) if command == RECOVERY_OPENING => {}
             Piece::Command(_) => anyhow::bail!("line {line} is a command of the sqlite3 shell, not SQL"),
         }
@@ -54,19 +54,49 @@ pub fn load(text: impl Read, database: &mut Connection) -> Result<()> {
     Ok(())
 }
 
-/// Whether a statement failed only because SQLite makes its own tables when it needs them. Dumps create those, and
-/// fill `sqlite_sequence` even if the last table that used it has been dropped.
-pub fn is_harmless(sql: &str, error: &anyhow::Error) -> bool {
-    let mut words = tokens(sql).filter(|token| !token.is_any(&["IF", "NOT", "EXISTS"]));
-    let [Some(verb), Some(_), Some(table)] = [(); 3].map(|()| words.next()) else { return false };
-    let (table, cause) = (table.name(), error.to_string());
-    if verb.is("CREATE") {
-        ["sqlite_sequence", "sqlite_stat1", "sqlite_stat4"].contains(&&*table)
-            && cause.contains("reserved for internal use")
-    } else {
-        verb.is_any(&["INSERT", "DELETE"])
-            && table == "sqlite_sequence"
-            && cause == "no such table: sqlite_sequence"
+/// Sees to a dump's statements on the tables that SQLite makes by itself, when it needs them.
+///
+/// Dumps create those. They also fill `sqlite_sequence` before the first table that uses it, or after the last is gone.
+#[derive(Default)]
+pub struct OwnTables {
+    /// What is to be done to `sqlite_sequence` as soon as it exists.
+    waiting: VecDeque<String>,
+}
+
+impl OwnTables {
+    pub async fn execute<T: Default>(
+        &mut self,
+        sql: &str,
+        mut run: impl AsyncFnMut(&str) -> Result<T>,
+    ) -> Result<T> {
+        let mut words = tokens(sql).filter(|token| !token.is_any(&["IF", "NOT", "EXISTS"]));
+        let [Some(verb), Some(_), Some(table)] = [(); 3].map(|()| words.next()) else {
+            return run(sql).await;
+        };
+        let is_own = ["sqlite_sequence", "sqlite_stat1", "sqlite_stat4"].contains(&&*table.name());
+        let is_early = |error: &anyhow::Error| error.to_string() == "no such table: sqlite_sequence";
+        let result = match run(sql).await {
+            Err(error)
+                if is_own && verb.is("CREATE") && error.to_string().contains("reserved for internal use") =>
+            {
+                T::default()
+            }
+            Err(error) if is_own && verb.is_any(&["INSERT", "DELETE"]) && is_early(&error) => {
+                self.waiting.push_back(sql.into());
+                T::default()
+            }
+            outcome => outcome?,
+        };
+        while verb.is("CREATE")
+            && let Some(early) = self.waiting.front()
+        {
+            match run(early).await {
+                Err(error) if is_early(&error) => break,
+                outcome => outcome.context("an earlier statement on sqlite_sequence")?,
+            };
+            self.waiting.pop_front();
+        }
+        Ok(result)
     }
 }
 

@@ -4,10 +4,18 @@
 //! `; END ;` closes. Each byte is looked at once, so a statement of any length is cheap.
 
 use std::collections::VecDeque;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Read};
+use std::ops::Range;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, ensure};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+
+use super::literal;
+
+/// The first line of what sqlite3's `.recover` writes.
+pub const RECOVERY_OPENING: &str = ".dbconfig defensive off";
+/// And that of its `.dump`.
+const DUMP_OPENING: &str = "PRAGMA foreign_keys=OFF;";
 
 #[derive(Debug, PartialEq)]
 pub enum Piece {
@@ -33,7 +41,12 @@ pub struct Splitter {
     phase: Phase,
     /// What ends the quote or comment that an earlier line left open.
     closer: Option<&'static str>,
-    text: String,
+    text: Vec<u8>,
+    /// Where `text` has strings, with their quotes.
+    strings: Vec<Range<usize>>,
+    /// sqlite3 wrote it, so a string that isn't UTF-8 has the bytes that were stored, and no editor is to blame.
+    is_dump: bool,
+    has_noted_bytes: bool,
     lines: usize,
     first_line: usize,
     /// Finished pieces, each with the number of the line that it starts on.
@@ -46,44 +59,84 @@ impl Splitter {
     }
 
     /// Takes one line, with its line ending.
-    pub fn feed(&mut self, line: &str) {
+    pub fn feed(&mut self, line: &[u8]) -> Result<()> {
         self.lines += 1;
-        if self.is_between_statements() && line.trim_start().starts_with('.') {
-            return self.ready.push_back((self.lines, Piece::Command(line.trim().into())));
+        self.is_dump |= self.lines == 1
+            && [DUMP_OPENING, RECOVERY_OPENING].map(str::as_bytes).contains(&line.trim_ascii());
+        let is_plain = literal::is_plain(line);
+        if self.is_between_statements() && line.trim_ascii_start().starts_with(b".") {
+            self.check(line, false)?;
+            self.ready.push_back((self.lines, Piece::Command(str::from_utf8(line)?.trim().into())));
+            return Ok(());
         }
         let mut rest = line;
         while !rest.is_empty() {
-            let before = self.phase;
+            let (before, in_string) = (self.phase, self.closer == Some("'"));
             let token;
             (token, rest) = rest.split_at(self.scan(rest));
+            if !is_plain {
+                self.check(token, in_string)?;
+            }
             if before != Phase::Between || self.phase != Phase::Between {
-                self.text.push_str(token);
+                let place = self.text.len()..self.text.len() + token.len();
+                self.text.extend_from_slice(token);
+                match self.strings.last_mut() {
+                    _ if !in_string && self.closer != Some("'") => {}
+                    Some(string) if string.end == place.start => string.end = place.end,
+                    _ => self.strings.push(place),
+                }
             }
             if before == Phase::Between {
                 self.first_line = self.lines;
             } else if self.phase == Phase::Between {
-                self.finish();
+                self.finish()?;
             }
         }
+        Ok(())
+    }
+
+    /// SQLite takes a NUL for the end of its text, and would drop whatever follows.
+    fn check(&mut self, token: &[u8], in_string: bool) -> Result<()> {
+        let line = self.lines;
+        ensure!(
+            in_string || !token.contains(&0),
+            "line {line} has a NUL byte outside a string: the file is damaged, or is UTF-16 with no byte-order mark"
+        );
+        ensure!(!literal::has_hole(token), "line {line} has a block of zero bytes: the file is damaged");
+        if str::from_utf8(token).is_err() {
+            ensure!(
+                in_string && self.is_dump,
+                "line {line} is not UTF-8: save the file as UTF-8, or convert it with iconv"
+            );
+            if !std::mem::replace(&mut self.has_noted_bytes, true) {
+                eprintln!(
+                    "note: line {line} has a string that is not UTF-8. Such strings keep their bytes, as in sqlite3"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Ends the statement under way, as the end of the input does.
-    pub fn finish(&mut self) {
-        if !self.text.is_empty() {
-            self.ready.push_back((self.first_line, Piece::Sql(std::mem::take(&mut self.text))));
+    fn finish(&mut self) -> Result<()> {
+        let (text, strings) = (std::mem::take(&mut self.text), std::mem::take(&mut self.strings));
+        ensure!(self.closer != Some("'"), "line {}: the text ends inside a string", self.first_line);
+        if !text.is_empty() {
+            self.ready.push_back((self.first_line, Piece::Sql(literal::spell_out(text, &strings)?)));
         }
         (self.phase, self.closer) = (Phase::Between, None);
+        Ok(())
     }
 
     /// Moves past the next token, and gives its length.
-    fn scan(&mut self, text: &str) -> usize {
+    fn scan(&mut self, text: &[u8]) -> usize {
         if let Some(closer) = self.closer {
-            let Some(at) = text.find(closer) else { return text.len() };
+            let Some(at) = memchr::memmem::find(text, closer.as_bytes()) else { return text.len() };
             self.closer = None;
             return at + closer.len();
         }
         let in_word = |byte: &u8| byte.is_ascii_alphanumeric() || b"_$".contains(byte) || !byte.is_ascii();
-        let length = match text.as_bytes() {
+        let length = match text {
             [b'-', b'-', ..] => return text.len(),
             [b'/', b'*', ..] => {
                 self.closer = Some("*/");
@@ -95,9 +148,9 @@ impl Splitter {
         let token = &text[..length];
         self.closer = [("'", "'"), ("\"", "\""), ("`", "`"), ("[", "]")]
             .iter()
-            .find(|pair| pair.0 == token)
+            .find(|pair| pair.0.as_bytes() == token)
             .map(|pair| pair.1);
-        let is = |word: &str| token.eq_ignore_ascii_case(word);
+        let is = |word: &str| token.eq_ignore_ascii_case(word.as_bytes());
         self.phase = match self.phase {
             Phase::Trigger | Phase::TriggerSemicolon if is(";") => Phase::TriggerSemicolon,
             _ if is(";") => Phase::Between,
@@ -127,26 +180,17 @@ impl<R: Read> Script<R> {
     }
 
     pub fn next(&mut self) -> Result<Option<(usize, Piece)>> {
-        let mut line = String::new();
+        let mut line = Vec::new();
         while self.splitter.ready.is_empty() {
             line.clear();
             let number = self.splitter.lines + 1;
-            if self.text.read_line(&mut line).map_err(|error| unreadable(number, error))? == 0 {
-                self.splitter.finish();
+            if self.text.read_until(b'\n', &mut line).with_context(|| format!("line {number}"))? == 0 {
+                self.splitter.finish()?;
                 break;
             }
-            self.splitter.feed(&line);
+            self.splitter.feed(&line)?;
         }
         Ok(self.splitter.ready.pop_front())
-    }
-}
-
-fn unreadable(line: usize, error: io::Error) -> anyhow::Error {
-    match error.kind() {
-        io::ErrorKind::InvalidData => {
-            anyhow!("line {line} is not UTF-8: save the file as UTF-8, or convert it with iconv")
-        }
-        _ => anyhow!(error).context(format!("line {line}")),
     }
 }
 

@@ -26,7 +26,7 @@ fn wrapped(statements: &str) -> String {
     format!("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n{statements}COMMIT;\n")
 }
 
-fn fed(cluster: &Cluster, arguments: &[&str], input: impl AsRef<[u8]>) -> Command {
+pub fn fed(cluster: &Cluster, arguments: &[&str], input: impl AsRef<[u8]>) -> Command {
     let (mut command, path) = (cluster.command(arguments), cluster.dir().join("input"));
     fs::write(&path, input).unwrap();
     command.stdin(fs::File::open(path).unwrap());

@@ -1,8 +1,11 @@
 //! `tidewell sql`: statements from the command line, from a script or from a prompt, on one stream.
+//!
+//! Reading and printing block this thread. The runtime has another, which notices Ctrl-C and closed connections.
 
 mod replay;
 mod rows;
 mod stream;
+mod terminal;
 
 use std::io::{BufRead, BufReader, IsTerminal, Read};
 use std::path::Path;
@@ -14,12 +17,13 @@ use rustyline::error::ReadlineError;
 use tidewell_hrana::Value;
 
 use super::Target;
-use super::dump::RECOVERY_OPENING;
 use super::print::{line, printable};
-use super::statements::{Piece, Script, Splitter};
+use super::source::DATABASE_MAGIC;
+use super::statements::{Piece, RECOVERY_OPENING, Script, Splitter};
 use replay::{Replay, to_import};
 use rows::Mode;
 use stream::Stream;
+use terminal::{Terminal, next_interrupt};
 
 const HELP: &str = "\
 .tables [PATTERN]     list tables and views
@@ -57,6 +61,8 @@ struct Shell {
     mode: Mode,
     timer: bool,
     done: bool,
+    /// Where a script began the transaction that it hasn't ended itself.
+    began_on_line: Option<usize>,
 }
 
 pub async fn run(options: Options) -> Result<()> {
@@ -79,24 +85,35 @@ pub async fn run(options: Options) -> Result<()> {
         mode: mode.map_or(Mode::Table, |choice| choice.1),
         timer: false,
         done: false,
+        began_on_line: None,
     };
     let ended = match &options.sql {
         Some(sql) => shell.script(sql.as_bytes(), sql.contains('\n')).await,
-        None if std::io::stdin().is_terminal() => shell.prompt(&options.name).await,
+        None if std::io::stdin().is_terminal() => {
+            let ended = shell.prompt(&options.name).await;
+            return ended.and(shell.stream.close().await);
+        }
         None => shell.script(std::io::stdin(), true).await,
     };
-    let left_open = shell.stream.in_transaction;
-    shell.stream.close().await;
-    ended?;
-    anyhow::ensure!(!left_open, "a transaction was left open, and has been rolled back");
-    Ok(())
+    let committed = (shell.stream.commits > 0).then(|| match shell.began_on_line {
+        Some(line) => {
+            format!("what came before the transaction that began on line {line} has been committed")
+        }
+        None => "what came before that has been committed".into(),
+    });
+    let (error, left_open) = match (ended, shell.stream.close().await) {
+        (Ok(()), Ok(())) => return Ok(()),
+        (Ok(()), Err(left_open)) => (left_open, None),
+        (Err(error), closed) => (error, closed.err().map(|it| it.to_string())),
+    };
+    Err(left_open.into_iter().chain(committed).fold(error, |error, note| anyhow!("{error:#}\nnote: {note}")))
 }
 
 impl Shell {
     /// Stops at the first error.
     async fn script(&mut self, text: impl Read, name_lines: bool) -> Result<()> {
         let mut text = BufReader::new(text);
-        if text.fill_buf()?.starts_with(b"SQLite format 3\0") {
+        if text.fill_buf()?.starts_with(DATABASE_MAGIC) {
             return Err(to_import(anyhow!("this is a database file, not SQL"), ""));
         }
         let mut script = Script::new(text);
@@ -104,7 +121,11 @@ impl Shell {
         while !self.done
             && let Some((number, piece)) = script.next()?
         {
+            let commits = self.stream.commits;
             let result = self.perform(piece).await;
+            let is_open = self.stream.in_transaction();
+            let has_ended = self.stream.commits > commits || result.is_ok() && !is_open;
+            self.began_on_line = self.began_on_line.filter(|_| !has_ended).or(is_open.then_some(number));
             if name_lines { result.with_context(|| format!("line {number}"))? } else { result? }
         }
         self.replay.take().unwrap_or_default().finish(&mut self.stream).await
@@ -113,41 +134,51 @@ impl Shell {
     async fn prompt(&mut self, name: &str) -> Result<()> {
         self.stream.execute("SELECT 1", Vec::new()).await?;
         line(&format!("Connected to {name}. Type .help for help."))?;
-        let mut editor = rustyline::DefaultEditor::new()?;
-        let history = std::env::home_dir().unwrap_or_default().join(".tidewell_history");
-        let _ = editor.load_history(&history);
+        let mut terminal = Terminal::open()?;
         let (mut splitter, mut entry) = (Splitter::default(), String::new());
         while !self.done {
-            let mark = if self.stream.in_transaction { "*" } else { "" };
+            let mark = if self.stream.in_transaction() { "*" } else { "" };
             let prompt = match splitter.is_between_statements() {
                 true => format!("{name}{mark}> "),
                 false => format!("{:>1$}> ", "...", name.len() + mark.len()),
             };
-            match editor.readline(&prompt) {
-                Ok(typed) => {
-                    let typed = typed + "\n";
-                    typed.split_inclusive('\n').for_each(|line| splitter.feed(line));
-                    entry += &typed;
+            let typed = match terminal.read_line(&prompt) {
+                Ok(typed) => typed + "\n",
+                Err(ReadlineError::Interrupted) => {
+                    (splitter, entry) = Default::default();
+                    continue;
                 }
-                Err(ReadlineError::Interrupted) => (splitter, entry) = Default::default(),
                 Err(ReadlineError::Eof) => break,
                 Err(error) => return Err(error.into()),
-            }
+            };
+            let fed = typed.split_inclusive('\n').try_for_each(|line| splitter.feed(line.as_bytes()));
+            entry += &typed;
             if splitter.is_between_statements() {
-                editor.add_history_entry(std::mem::take(&mut entry).trim())?;
-                let _ = editor.append_history(&history);
+                terminal.remember(&std::mem::take(&mut entry))?;
             }
-            while let Some((_, piece)) = splitter.ready.pop_front() {
-                let result = tokio::select! {
-                    result = self.perform(piece) => result,
-                    _ = tokio::signal::ctrl_c() => Err(self.stream.abandon()),
-                };
-                if let Err(error) = result {
-                    eprintln!("error: {}", printable(&format!("{error:#}")));
-                    // What was pasted after it may depend on it.
-                    splitter = Splitter::default();
+            self.stream.interrupt = next_interrupt()?;
+            let outcome = if fed.is_ok() { self.perform_all(&mut splitter).await } else { fed };
+            if let Err(error) = &outcome {
+                eprintln!("error: {}", printable(&format!("{error:#}")));
+            }
+            // What was pasted or typed after it may depend on it.
+            if outcome.is_err() || self.stream.interrupt.is_cancelled() {
+                let had_more = !splitter.ready.is_empty() || !splitter.is_between_statements();
+                (splitter, entry) = Default::default();
+                if terminal.drop_typed_ahead()? || had_more {
+                    eprintln!("note: what was entered after that has not been run");
                 }
             }
+            self.stream.interrupt.cancel();
+        }
+        Ok(())
+    }
+
+    async fn perform_all(&mut self, splitter: &mut Splitter) -> Result<()> {
+        while !self.done
+            && let Some((_, piece)) = splitter.ready.pop_front()
+        {
+            self.perform(piece).await?;
         }
         Ok(())
     }
@@ -164,7 +195,7 @@ impl Shell {
                     None => self.stream.execute(&sql, Vec::new()).await?,
                 };
                 let took = started.elapsed();
-                rows::print(&result, self.mode)?;
+                rows::print(&result, self.mode, &self.stream.interrupt)?;
                 if self.timer {
                     eprintln!("{:.1} ms", took.as_secs_f64() * 1e3);
                 }

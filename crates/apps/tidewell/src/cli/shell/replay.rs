@@ -3,12 +3,16 @@
 //! A dump expects the sqlite3 shell, where foreign keys are off and the schema can be written. What can be done alike
 //! on a server is done. For the rest, the error points to `db import`, which builds the file on this machine.
 
+use std::collections::HashSet;
+
 use anyhow::{Result, anyhow, ensure};
 use tidewell_engine::{Token, tokens};
 use tidewell_hrana::{StmtResult, Value};
 
 use super::stream::Stream;
-use crate::cli::dump::is_harmless;
+use crate::cli::dump::OwnTables;
+
+const CHANGES: [&str; 7] = ["INSERT", "REPLACE", "UPDATE", "DELETE", "WITH", "ALTER", "DROP"];
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Stage {
@@ -28,6 +32,37 @@ pub struct Replay {
     has_created_tables: bool,
     /// It has had a statement that no dump has.
     is_no_dump: bool,
+    own_tables: OwnTables,
+    actions: Actions,
+}
+
+/// Knows what could set off a foreign key's action, such as a cascade. None runs during a load.
+#[derive(Default)]
+struct Actions {
+    exist: bool,
+    /// The names in the definitions by which an INSERT may update or delete rows.
+    reacting: HashSet<String>,
+}
+
+impl Actions {
+    fn note(&mut self, definition: &str) {
+        let words: Vec<_> = tokens(definition).collect();
+        let has =
+            |pair: [&[&str]; 2]| words.windows(2).any(|it| it[0].is_any(pair[0]) && it[1].is_any(pair[1]));
+        self.exist |= has([&["DELETE", "UPDATE"], &["CASCADE", "SET"]]);
+        if has([&["INSERT"], &["ON"]]) || has([&["CONFLICT"], &["REPLACE"]]) {
+            let head = words.iter().take_while(|word| !word.is_any(&["(", "BEGIN"]));
+            self.reacting.extend(head.map(|word| word.name().to_lowercase()));
+        }
+    }
+
+    fn may_follow(&self, change: &str) -> bool {
+        let mut words = tokens(change);
+        let is_plain_insert = words.accept("INSERT") && words.accept("INTO");
+        let reacts = |word: Token| self.reacting.contains(&word.name().to_lowercase());
+        let mut target = words.clone().take_while(|word| !word.is_any(&["(", "VALUES"]));
+        self.exist && (!is_plain_insert || target.any(reacts) || words.any(|word| word.is("UPDATE")))
+    }
 }
 
 fn starts_with(words: &[Token], start: &[&str]) -> bool {
@@ -53,12 +88,14 @@ impl Replay {
             Stage::Deferring if is(&["CREATE", "TABLE"]) && begin_load(stream).await? => {
                 self.stage = Stage::Loading
             }
-            // A trigger could delete or update rows, and then a foreign key's action must run.
-            Stage::Loading if fills && !words.iter().any(|word| word.is("TRIGGER")) => {}
+            Stage::Loading if fills && !is(&["INSERT"]) || is(&["SELECT"]) => {}
+            Stage::Loading if CHANGES.iter().any(|verb| is(&[verb])) && !self.actions.may_follow(sql) => {}
             _ => self.finish(stream).await?,
         }
-        match stream.execute(sql, Vec::new()).await {
-            Err(error) if is_harmless(sql, &error) => Ok(StmtResult::default()),
+        if self.stage == Stage::Loading && (is(&["CREATE"]) || is(&["ALTER"])) {
+            self.actions.note(sql);
+        }
+        match self.own_tables.execute(sql, async |sql| stream.execute(sql, Vec::new()).await).await {
             Err(error) if is(&["INSERT", "INTO"]) && is_third(&["sqlite_schema", "sqlite_master"]) => {
                 Err(to_import(
                     error,

@@ -2,8 +2,9 @@
 
 use std::io::{BufWriter, Write};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tidewell_hrana::{StmtResult, Value};
+use tokio_util::sync::CancellationToken;
 use unicode_width::UnicodeWidthStr;
 
 use crate::cli::print::{align, printable};
@@ -15,7 +16,7 @@ pub enum Mode {
     Csv,
 }
 
-pub fn print(result: &StmtResult, mode: Mode) -> Result<()> {
+pub fn print(result: &StmtResult, mode: Mode, interrupt: &CancellationToken) -> Result<()> {
     if result.cols.is_empty() {
         return Ok(());
     }
@@ -26,7 +27,10 @@ pub fn print(result: &StmtResult, mode: Mode) -> Result<()> {
         Mode::Csv => csv(&names, &result.rows),
     };
     let mut out = BufWriter::new(std::io::stdout().lock());
-    lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;
+    for line in lines.iter().flat_map(|text| text.split('\n')) {
+        ensure!(!interrupt.is_cancelled(), "interrupted while printing; the statement itself has run");
+        writeln!(out, "{line}")?;
+    }
     Ok(out.flush()?)
 }
 

@@ -1,1 +1,11 @@
 //! The shell, imports and checks do what they say.
+
+mod checks;
+mod dump_bytes;
+mod files;
+mod management;
+mod prompt;
+mod runbooks;
+mod scripts;
+mod terminal;
+mod wire;

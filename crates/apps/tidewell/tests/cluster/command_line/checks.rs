@@ -1,0 +1,71 @@
+//! `tidewell check` fails for a database that has lost something, and for no other.
+
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde_json::json;
+use tidewell_relay::Way;
+use tidewell_testkit::{Cluster, eventually};
+
+use super::wire::Wire;
+use crate::{fails, sqlite_file, start, succeeds};
+
+const TABLE: &str = "CREATE TABLE t (x);
+    WITH n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 10000) INSERT INTO t SELECT randomblob(1000) FROM n";
+const REWRITE: &str = "UPDATE t SET x = randomblob(1001); VACUUM";
+
+async fn objects(cluster: &Cluster) -> Vec<Path> {
+    let folder = format!("db/{}", cluster.api().show("shop").await["id"].as_str().unwrap());
+    cluster.store().bucket().list(Some(&folder.into())).map_ok(|it| it.location).try_collect().await.unwrap()
+}
+
+/// Flips a bit in the last piece with this magic, has the check name its object, and puts it back.
+async fn is_noticed(cluster: &Cluster, keys: &[Path], magic: &[u8]) {
+    let bucket = cluster.store().bucket();
+    for key in keys {
+        let sound = bucket.get(key).await.unwrap().bytes().await.unwrap();
+        let Some(at) = memchr::memmem::rfind(&sound, magic) else { continue };
+        if magic == b"TWb2" && memchr::memmem::find(&sound, b"TWhd").is_some() {
+            continue;
+        }
+        let mut flipped = sound.to_vec();
+        flipped[at + 10] ^= 1;
+        bucket.put(key, flipped.into()).await.unwrap();
+        fails(&mut cluster.command(&["check", "shop"]), key.filename().unwrap()).await;
+        return drop(bucket.put(key, sound.into()).await.unwrap());
+    }
+    panic!("no object has such a piece");
+}
+
+#[tokio::test]
+async fn damage_to_a_sheet_the_ledger_or_the_history_is_found() {
+    let cluster = start(&[]).await;
+    let shop = cluster.api().import("shop", sqlite_file(TABLE)).await.unwrap();
+    let first = objects(&cluster).await;
+    is_noticed(&cluster, &first, b"TWd2").await;
+    is_noticed(&cluster, &first, b"TWlg").await;
+    shop.run(REWRITE).await;
+    cluster.api().suspend("shop").await;
+    succeeds(&mut cluster.command(&["check", "shop"])).await;
+    is_noticed(&cluster, &first, b"TWb2").await;
+}
+
+#[tokio::test]
+async fn objects_that_are_collected_during_a_check_are_no_damage() {
+    let cluster = start(&["--node-option", "page=--grace-ms=1000"]).await;
+    let (api, wire) = (cluster.api(), Wire::to(&cluster.manifest().store_url).await);
+    let shop = api.import("shop", sqlite_file(TABLE)).await.unwrap();
+    api.call("PATCH", "databases/shop", json!({"history_ms": 1000})).await.unwrap();
+    let first = objects(&cluster).await;
+    wire.hold(Way::ToTarget);
+    let mut check = cluster.command(&["check", "shop", "--store-url", &wire.url]);
+    let (said, ()) = tokio::join!(succeeds(&mut check), async {
+        wire.caught().await;
+        shop.run(REWRITE).await;
+        api.evict("shop").await;
+        let are_gone = async || objects(&cluster).await.iter().all(|key| !first.contains(key));
+        eventually("the first objects are collected", are_gone).await;
+        wire.release();
+    });
+    assert!(said.contains("sound at position 2"), "{said}");
+}
