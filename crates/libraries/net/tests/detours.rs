@@ -197,7 +197,8 @@ async fn searches_for_nodes_that_have_stopped_leave_room_for_a_cut() {
     let cut = async {
         sleep(Duration::from_secs(1)).await;
         scene.cut.send_replace(vec![Way::ToTarget, Way::Back]);
-        timeout(PATIENCE / 3, link.call(&Ping)).await.expect("the link moves").unwrap();
+        // The shared budget gets its next try only after this.
+        timeout(Duration::from_secs(6), link.call(&Ping)).await.expect("the link moves").unwrap();
     };
     tokio::select! {
         _ = search => {}
