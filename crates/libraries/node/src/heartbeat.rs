@@ -17,7 +17,7 @@ use tidewell_wire::fleet::{
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Node;
+use crate::{Node, joined};
 
 /// So that a flood of misses or of news can't become a flood of heartbeats.
 const GAP_MIN: Duration = Duration::from_millis(25);
@@ -36,6 +36,8 @@ async fn run(node: Arc<Node>) {
     if !matches!(node.info.role, Role::Catalog | Role::Store) {
         tokio::spawn(crate::links::keep(node.clone(), network.clone(), catalog.clone()));
     }
+    let recorder = node.clone();
+    tokio::spawn(async move { joined::remember(&recorder).await });
     let mut attended = HashSet::new();
     loop {
         let began = Instant::now();
@@ -66,9 +68,7 @@ async fn run(node: Arc<Node>) {
 
 /// With those that joined later, which may be on no node's list.
 fn members(node: &Node) -> Vec<String> {
-    let fleet = node.fleet();
-    let joined = fleet.nodes.values().filter(|it| it.info.role == Role::Catalog && it.alive);
-    node.args.catalog.iter().chain(joined.map(|it| &it.info.address)).cloned().collect()
+    [node.args.catalog.clone(), joined::now(node)].concat()
 }
 
 /// Returns once the node's vitals are news.

@@ -12,6 +12,7 @@ mod credentials;
 mod disk;
 mod heartbeat;
 mod identity;
+mod joined;
 mod late_uploads;
 mod links;
 pub mod metrics;

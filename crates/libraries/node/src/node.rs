@@ -29,7 +29,7 @@ use crate::metrics::Metrics;
 use crate::store_check::StoreCheck;
 use crate::view::Stamp;
 use crate::witness::Witness;
-use crate::{Catalog, Credentials, NodeArgs, disk, heartbeat};
+use crate::{Catalog, Credentials, NodeArgs, disk, heartbeat, joined};
 
 /// Deep enough for a storm of clients that all connect at once.
 const BACKLOG: u32 = 8192;
@@ -115,8 +115,10 @@ impl Node {
             metrics.serve(bind(address)?);
         }
         tracing::info!(name = %info.name, role = role.as_str(), address = info.address, %disk, "starting");
+        let members =
+            [args.catalog.clone(), joined::remembered(&args.data_dir).with_context(unusable)?].concat();
         Ok(Arc::new(Self {
-            catalog: Catalog::new(network.clone(), &args.catalog).bound_by(allegiance.clone()),
+            catalog: Catalog::new(network.clone(), &members).bound_by(allegiance.clone()),
             store_check,
             links: Links::new(&metrics),
             leaders_fleet: Mutex::default(),

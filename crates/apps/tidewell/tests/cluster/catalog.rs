@@ -155,6 +155,32 @@ async fn a_dead_member_is_replaced_and_the_newcomer_votes() {
 }
 
 #[tokio::test]
+async fn nodes_find_the_catalog_when_only_the_last_member_on_their_list_is_left() {
+    let mut cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("before").await;
+    for (old, new) in [("catalog-1", "catalog-4"), ("catalog-2", "catalog-5")] {
+        let retire = async || api.call("POST", &format!("nodes/{old}/retire"), Value::Null).await.is_ok();
+        eventually("a member is retired", retire).await;
+        cluster.kill(old).await;
+        cluster.add_node(new, "catalog-3").await;
+        eventually("the newcomer is healthy", async || api.healthy(Some(new)).await).await;
+    }
+    let (record, newest) =
+        (cluster.node("gateway-1").data_dir.join("members"), cluster.node("catalog-5").address);
+    let knows =
+        || std::fs::read(&record).is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains(&newest));
+    eventually("the gateway knows the newcomers", async || knows()).await;
+
+    cluster.wipe("catalog-3").await;
+    cluster.restart("gateway-1").await;
+    eventually("the gateway has found them", async || api.healthy(Some("gateway-1")).await).await;
+    cluster.restart("catalog-3").await;
+    eventually("the member is back", async || api.healthy(Some("catalog-3")).await).await;
+    assert_eq!(names(&api).await, ["before"]);
+}
+
+#[tokio::test]
 async fn members_find_each_other_on_new_addresses() {
     let mut cluster = start(&[]).await;
     cluster.api().create("kept").await.run("CREATE TABLE t(x); INSERT INTO t VALUES (7)").await;

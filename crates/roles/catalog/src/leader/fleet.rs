@@ -208,6 +208,9 @@ impl Leader {
         loop {
             sleep(TEND_EVERY).await;
             members::advance(&self.member).await;
+            for absent in self.nodes(Role::Catalog).iter().filter(|it| !it.alive) {
+                members::introduce(&self.member, absent.info.name.as_str());
+            }
             self.hand_over_if_leaving().await;
             {
                 let desk = self.desk.lock();

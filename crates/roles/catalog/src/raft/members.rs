@@ -9,8 +9,9 @@ use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use tidewell_wire::Call;
+use tidewell_core::ClusterId;
 use tidewell_wire::catalog::{Answer, CatalogError};
+use tidewell_wire::{Call, Notice};
 
 use super::{Membership, Raft, Seat, not_leader};
 use crate::identity::has_passed;
@@ -28,9 +29,25 @@ impl Directory {
         self.0.write().insert(seat.name.clone(), seat.address.clone());
     }
 
+    pub fn addresses(&self) -> Vec<String> {
+        self.0.read().values().cloned().collect()
+    }
+
     pub fn address(&self, seat: &Seat) -> String {
         self.0.read().get(&seat.name).unwrap_or(&seat.address).clone()
     }
+}
+
+/// Tells an absent member where the leader is. One on an empty folder may have no other member left on its list.
+#[derive(Serialize, Deserialize)]
+pub struct Introduce {
+    pub to: String,
+    pub cluster: Option<ClusterId>,
+    pub leader: Seat,
+}
+
+impl Notice for Introduce {
+    const METHOD: u16 = 0x01f1;
 }
 
 /// Answered with the id of the member of that name: `id` if there was none.
@@ -58,6 +75,17 @@ pub fn voter_id(raft: &Raft, name: &str) -> Option<u64> {
     let members = raft.server_metrics().borrow_watched().committed_membership_config.clone();
     let members = Some(members).filter(|members| members.get_joint_config().len() == 1)?;
     find(&members, name).map(|(id, _)| id).filter(|id| members.voter_ids().any(|voter| voter == *id))
+}
+
+pub fn introduce(Member { raft, node, directory, .. }: &Member, absent: &str) {
+    let members = current(raft);
+    if let (Some((_, seat)), Some((_, leader))) =
+        (find(&members, absent), find(&members, node.info.name.as_str()))
+    {
+        let leader = Seat { address: directory.address(leader), ..leader.clone() };
+        let introduction = Introduce { to: seat.name.clone(), cluster: node.cluster(), leader };
+        node.network.link(&directory.address(seat)).notify(&introduction);
+    }
 }
 
 pub async fn join(raft: &Raft, Join { id, seat }: Join) -> Answer<u64> {

@@ -113,7 +113,14 @@ pub fn routes(router: Router, gate: &Arc<Gate>) -> Router {
         let gate = gate.clone();
         move |request| handler(gate.clone(), request)
     }
+    let introduced = gate.clone();
     router
+        .notice(move |members::Introduce { to, cluster, leader }, _| {
+            let node = &introduced.node;
+            if node.info.name.as_str() == to && node.cluster().is_none_or(|ours| Some(ours) == cluster) {
+                introduced.directory.learn(&leader);
+            }
+        })
         .call(with(gate, |gate, Ask { nonce, from, cluster, told }| async move {
             if gate.node.cluster().zip(cluster).is_some_and(|(ours, theirs)| ours != theirs) {
                 return None;

@@ -50,8 +50,15 @@ impl Round {
                     listed.iter().filter(|address| !round.answered.contains_key(*address)).cloned().collect()
                 }
             };
-            let to_ask =
-                listed.iter().chain(&round.missing).filter(|address| asked.insert((*address).clone()));
+            // Only while it knows no voter, since the directory also has members that were retired.
+            let introduced =
+                if round.all.membership.log_id().is_none() { gate.directory.addresses() } else { Vec::new() };
+            let introduced = introduced.iter().filter(|address| **address != me.address);
+            let to_ask = listed
+                .iter()
+                .chain(&round.missing)
+                .chain(introduced)
+                .filter(|address| asked.insert((*address).clone()));
             let to_ask: Vec<_> = to_ask.cloned().collect();
             if !to_ask.is_empty() {
                 let replies = join_all(to_ask.iter().map(|address| gate.ask(address, round.told))).await;

@@ -1,0 +1,50 @@
+//! The catalog's members that aren't on a node's command line. It remembers them, so that it finds the catalog after a
+//! restart even if no listed member is up.
+
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tidewell_core::Format;
+use tidewell_wire::fleet::{NodeState, Role};
+
+use crate::{Node, read_label, write_atomically};
+
+const FILE: &str = "members";
+
+#[derive(Default, Serialize, Deserialize)]
+struct Joined(Vec<String>);
+
+impl Format for Joined {
+    const NAME: &'static str = "list of members";
+    const MAGIC: [u8; 4] = *b"TWme";
+    const VERSION: u16 = 1;
+}
+
+pub fn remembered(folder: &Path) -> io::Result<Vec<String>> {
+    Ok(read_label::<Joined>(&folder.join(FILE))?.unwrap_or_default().0)
+}
+
+/// Their addresses, as the fleet has them now.
+pub fn now(node: &Node) -> Vec<String> {
+    let is_joined = |it: &&NodeState| {
+        it.info.role == Role::Catalog && it.alive && !node.args.catalog.contains(&it.info.address)
+    };
+    node.fleet().nodes.values().filter(is_joined).map(|it| it.info.address.clone()).collect()
+}
+
+/// Records each change, for ever.
+pub async fn remember(node: &Node) {
+    let (mut fleet, mut recorded) = (node.watch_fleet(), Vec::new());
+    while fleet.changed().await.is_ok() {
+        let joined = now(node);
+        if joined.iter().all(|member| recorded.contains(member)) {
+            continue;
+        }
+        let (path, bytes) = (node.args.data_dir.join(FILE), Joined(joined.clone()).encode());
+        match tokio::task::spawn_blocking(move || write_atomically(&path, &bytes)).await {
+            Ok(Ok(())) => recorded = joined,
+            failure => tracing::warn!(?failure, "can't record the catalog's members"),
+        }
+    }
+}
