@@ -39,4 +39,5 @@ insert("before")
 input("pause\n")
 fails(lambda: insert("after"), "rolled this transaction back")
 fails(db.commit, "rolled this transaction back")
+db.rollback()
 assert db.execute("SELECT count(*) FROM notes").fetchall() == [(6,)]

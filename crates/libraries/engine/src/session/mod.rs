@@ -195,7 +195,9 @@ impl Session {
         (self.cpu, self.stream.report, self.stream.is_closed) = Default::default();
         self.stream.commit_marks.clear();
         self.stream.answer = None;
-        self.stream.standing = self.stream.standing.for_request(self.stream.manner);
+        if !self.stream.has_live_transaction() {
+            self.stream.standing = self.stream.standing.for_request(self.stream.manner);
+        }
         (self.stream.is_single, self.stream.may_commit) = (work.is_single(), OnceCell::new());
         self.stream.lookout.begin_request();
         // Writers queue before they have a fiber, so that they all use the same warm stack in turn.

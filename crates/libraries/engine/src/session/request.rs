@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use tidewell_core::Position;
 use tidewell_hrana::{
-    Batch, BatchResult, CursorEntry, Error, Stmt, StmtResult, StreamRequest, StreamResponse, StreamResult,
-    code, refuse_to_close,
+    Batch, BatchResult, CursorEntry, Error, Standing, Stmt, StmtResult, StreamRequest, StreamResponse,
+    StreamResult, code, refuse_to_close,
 };
 
 use super::cursor::{Cursor, Outcome};
 use super::room::Room;
+use super::standing::is_hosts;
 use super::{Access, CommitMark, Stream, maybe_committed};
 use crate::connection::Connection;
 use crate::ffi::fiber::{self, Cancelled};
@@ -273,8 +274,11 @@ impl<'a> Request<'a> {
     /// Whether this error should answer the whole request, which then stops.
     fn refuses(&self, error: &Error) -> bool {
         let touched_temp = |connection: &Connection| connection.hooks().policy.touched_temp.get();
-        [code::OVERLOADED, code::UNAVAILABLE, code::OUTCOME_UNKNOWN, code::DAMAGED]
-            .contains(&error.code.as_str())
+        // A statement that the stream's standing rules out is no failure of the host's.
+        let is_ruled_out = error.code == code::OUTCOME_UNKNOWN
+            && matches!(self.stream.standing, Standing::Unsettled | Standing::Orphaned);
+        is_hosts(error)
+            && !is_ruled_out
             && self.is_refusable
             && self.stream.report().commits == 0
             && !self.stream.connection.as_ref().is_some_and(touched_temp)

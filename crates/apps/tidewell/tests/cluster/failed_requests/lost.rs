@@ -52,6 +52,35 @@ async fn the_rust_clients_transaction_ends_with_its_own_connection_and_not_with_
 }
 
 #[tokio::test]
+async fn a_client_that_forgets_its_baton_is_known_by_its_base_url() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t (v)").await;
+    let send = async |url: &str, (name, value): (&str, &str), baton: &Value, sql| {
+        let request = Api::new(url.trim_end_matches('/'), &api.token).request("POST", "/v3/pipeline");
+        let request = request.header(name, value).json(&json!({"baton": baton, "requests": [execute(sql)]}));
+        Api::send(request).await.unwrap().json::<Value>().await.unwrap()
+    };
+    let (fetch, none) = (("connection", "keep-alive"), &Value::Null);
+    let begun = send(&shop.url(), fetch, none, "BEGIN").await;
+    let marked = begun["base_url"].as_str().unwrap();
+    assert_eq!(
+        codes(&send(marked, fetch, &begun["baton"], "CREATE TEMP TABLE u (v)").await["results"]),
+        [OK]
+    );
+    let orphan = send(marked, fetch, none, CREDIT).await;
+    let commit = send(marked, fetch, &orphan["baton"], "COMMIT").await;
+    assert_eq!([codes(&orphan["results"]), codes(&commit["results"])], [[UNKNOWN]; 2]);
+    assert_eq!((&commit["base_url"], stored(&shop).await), (&shop.url().into(), "".into()));
+
+    // Behind a proxy, the gateway's own address isn't the client's.
+    for header in [("connection", "close"), ("x-forwarded-proto", "https"), ("host", "upstream")] {
+        assert_eq!(send(&shop.url(), header, none, "BEGIN").await["base_url"], Value::Null);
+    }
+}
+
+#[tokio::test]
 async fn behind_a_proxy_the_base_url_is_the_public_one() {
     let (cluster, _) = shop(&["--node-option", "gateway=--public-url=https://db.example.com/sql/"]).await;
     let request =
