@@ -6,6 +6,7 @@ was told that it had passed its own limit.
 **Cause.** There was a limit for a database and one for the process, and none for a team.
 
 **Fix.** A team may hold as much as remains free, so at most half. A database with no team is a team of its own.
+Memory that is refused for what other databases hold is told as `OVERLOADED`.
 
 **Cost.** A compute that serves one team uses only half of `--sql-memory-mb`.
 

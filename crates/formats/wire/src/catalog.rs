@@ -173,7 +173,8 @@ pub enum Command {
         position: Position,
     },
     /// Lowers what is set aside for a database that has shrunk to `page_count`, if the row is still at `version`. Its
-    /// owner reserves nothing until it has a verdict, after which no copy of this can apply.
+    /// owner reserves nothing until it has a verdict, after which no copy of this can apply. Older Raft logs hold it,
+    /// and no node sends it.
     GiveBack {
         database: DatabaseId,
         term: Term,
@@ -208,7 +209,8 @@ pub enum Command {
         database: DatabaseId,
         version: u64,
     },
-    Undelete {
+    /// An `Undelete` that needs room in the quota for its history too. Older Raft logs hold it, and no node sends it.
+    UndeleteAsNew {
         database: DatabaseId,
         trashed_at: Timestamp,
         name: String,
@@ -218,6 +220,23 @@ pub enum Command {
     Erase {
         database: DatabaseId,
         version: u64,
+    },
+    /// As `GiveBack`, but it also raises what is set aside, whatever the quota: the database has that size already.
+    Settle {
+        database: DatabaseId,
+        term: Term,
+        version: u64,
+        page_count: u32,
+    },
+    /// Stops counting the bytes of an erased database that nothing pins. Its objects last a few seconds more.
+    Discount {
+        database: DatabaseId,
+    },
+    /// Brings a database back from the trash. Its team's quota must have room for its size.
+    Undelete {
+        database: DatabaseId,
+        trashed_at: Timestamp,
+        name: String,
     },
 }
 

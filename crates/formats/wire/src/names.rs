@@ -34,7 +34,15 @@ pub const READ_LEASE: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadOusted(pub DatabaseId);
 
+/// Asks a compute for the row of a database that it serves under this name, and for when that got it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FindAwake {
+    pub name: String,
+    pub replica: bool,
+}
+
 crate::calls! {
+    0x04e0: FindAwake => Option<(Row, Timestamp)>;
     0x01e0: Resolve => Answer<Option<(Row, Naming)>>;
     0x01e1: ListOwned => Answer<Vec<DatabaseId>>;
     0x01e2: ReadOusted => Answer<Vec<(NodeName, Duration)>>;

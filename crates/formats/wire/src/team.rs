@@ -51,7 +51,8 @@ impl Team {
     }
 }
 
-/// Tells a database's primary that its team now has a quota of stored bytes.
+/// Tells a database's primary that its team has a new or lower quota of stored bytes. The answer says whether the database
+/// now counts for just its size, and will ask before it grows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QuotaSet(pub DatabaseId);
 
@@ -97,5 +98,5 @@ crate::calls! {
     0x0141: ListTeams => Answer<Vec<Team>>;
     0x0142: ReadTotals => Answer<Totals>;
     0x0143: ReadUsage => Answer<Vec<HourlyUsage>>;
-    0x0440: QuotaSet => ();
+    0x0440: QuotaSet => bool;
 }

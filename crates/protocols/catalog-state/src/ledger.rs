@@ -93,6 +93,14 @@ pub(crate) fn admit_database(table: &impl Table, entry: &Entry) -> Verdict {
     quota::admit(table, &team, entry)
 }
 
+/// Only its size needs room. Its history may have carried its team past the quota before, and can't be cut in the trash.
+pub(crate) fn readmit_database(table: &impl Table, entry: &Entry) -> Verdict {
+    let mut bare = entry.clone();
+    let size_bytes = u64::from(entry.row.page_count) * entry.row.page_size.bytes() as u64;
+    bare.row.head.iter_mut().for_each(|head| head.stored_bytes = head.stored_bytes.min(size_bytes));
+    admit_database(table, &bare)
+}
+
 pub fn admit_wake(table: &impl Table, entry: &Entry) -> Verdict {
     let team = entry.row.team.as_ref().filter(|_| !entry.is_awake()).and_then(|name| read::team(table, name));
     team.map_or(Ok(()), |team| within(&team, team.quota.awake, team.totals.awake + 1, "awake databases"))

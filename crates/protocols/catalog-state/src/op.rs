@@ -175,7 +175,12 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::Delete { database } => self.delete(database),
             Command::Trash { database, version } => self.trash(database, version),
             Command::Erase { database, version } => self.erase(database, version),
-            Command::Undelete { database, trashed_at, name } => self.undelete(database, trashed_at, name),
+            Command::Undelete { database, trashed_at, name } => {
+                self.undelete(database, trashed_at, name, ledger::readmit_database)
+            }
+            Command::UndeleteAsNew { database, trashed_at, name } => {
+                self.undelete(database, trashed_at, name, ledger::admit_database)
+            }
             Command::Audit(entry) => {
                 audit::record(self.table, self.now, *entry);
                 Ok(())
@@ -228,6 +233,16 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::GiveBack { database, term, version, page_count } => {
                 self.edit(database, |_, entry| quota::give_back(entry, term, version, page_count))
             }
+            Command::Settle { database, term, version, page_count } => self.edit(database, |_, entry| {
+                quota::give_back(entry, term, version, page_count)?;
+                entry.reserved_page_count = page_count;
+                Ok(())
+            }),
+            Command::Discount { database } => self.edit(database, |_, entry| {
+                require(entry.row.deleted && !entry.pinned)?;
+                entry.row.head.iter_mut().for_each(|head| head.stored_bytes = 0);
+                Ok(())
+            }),
             Command::Crashed { database, crash } => {
                 self.edit(database, |machine, _| crashes::note(machine.table, machine.now, database, crash))
             }

@@ -83,7 +83,13 @@ impl<T: TableMut> Machine<'_, T> {
         self.delete(id)
     }
 
-    pub fn undelete(&mut self, id: DatabaseId, trashed_at: Timestamp, name: String) -> Verdict {
+    pub fn undelete(
+        &mut self,
+        id: DatabaseId,
+        trashed_at: Timestamp,
+        name: String,
+        admit: fn(&T, &Entry) -> Verdict,
+    ) -> Verdict {
         self.edit(id, |machine, entry| {
             let Some(Grave::Trashed { at, .. }) = entry.grave else {
                 return entry.require_live().and(require(entry.row.name == name));
@@ -98,7 +104,7 @@ impl<T: TableMut> Machine<'_, T> {
             entry.row.version += 1;
             // So that a late copy of the deletion is refused.
             entry.configured = entry.row.version;
-            ledger::admit_database(machine.table, entry)?;
+            admit(machine.table, entry)?;
             if !has_kept_name {
                 machine.table.put(&keys::named(id), &machine.now.0.to_be_bytes());
             }

@@ -65,6 +65,7 @@ fn lane(op: &Op) -> Lane {
         | Command::Reserve { .. }
         | Command::ReserveExactly { .. }
         | Command::GiveBack { .. }
+        | Command::Settle { .. }
         | Command::Pin(_)
         | Command::Unpin { .. }
         | Command::Intend { .. }
@@ -77,6 +78,8 @@ fn lane(op: &Op) -> Lane {
         | Command::Erase { .. }
         | Command::Trash { .. }
         | Command::Undelete { .. }
+        | Command::UndeleteAsNew { .. }
+        | Command::Discount { .. }
         | Command::RevokeTokens { .. }
         | Command::RevokeTeamTokens { .. }
         | Command::ConfigureTeam { .. } => Lane::Suspends,

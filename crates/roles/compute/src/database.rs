@@ -97,11 +97,15 @@ impl Database {
         }
     }
 
+    pub fn named_at(&self) -> Timestamp {
+        self.named.lock().0
+    }
+
     /// Refuses a request that came by a name which the database has given up since its gateway looked.
     pub fn check_name(&self, target: &Target) -> Result<(), ComputeError> {
         target.placement.as_deref().inspect(|placement| self.note_naming(placement));
         match &target.name {
-            Some((name, at)) if *at != self.named.lock().0 || *name != self.claim().row().name => {
+            Some((name, at)) if *at != self.named_at() || *name != self.claim().row().name => {
                 Err(ComputeError::NotHere)
             }
             _ => Ok(()),

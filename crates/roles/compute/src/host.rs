@@ -2,6 +2,7 @@
 //!
 //! A database is absent, starting or awake. Whoever asks for one that is starting, or on its way out, waits.
 
+use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,12 +11,13 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tidewell_core::DatabaseId;
+use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_engine::crash::blamed;
 use tidewell_log_client::Writer;
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::fleet::Vitals;
+use tidewell_wire::names::FindAwake;
 use tidewell_wire::row::{Row, Usage};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -54,6 +56,8 @@ pub struct Host {
     pub memory: Memory,
     pub slow: SlowRequests,
     slots: RwLock<FxHashMap<Key, Slot>>,
+    /// Those that are awake, for gateways that can't ask the catalog.
+    names: Mutex<HashMap<FindAwake, DatabaseId>>,
     /// Counted apart from `slots`, for the heartbeat, which must not wait for its lock.
     listed: AtomicUsize,
     waking: AtomicUsize,
@@ -65,7 +69,7 @@ pub struct Host {
 
 impl Host {
     pub fn new(context: Arc<Context>) -> Arc<Self> {
-        let (abandoned, memory, slow, slots, listed, waking, slow_wake_us, is_leaving, ending) =
+        let (abandoned, memory, slow, slots, names, listed, waking, slow_wake_us, is_leaving, ending) =
             Default::default();
         Arc::new(Self {
             context,
@@ -73,6 +77,7 @@ impl Host {
             memory,
             slow,
             slots,
+            names,
             listed,
             waking,
             slow_wake_us,
@@ -127,6 +132,14 @@ impl Host {
     /// Its primary and its replica, as far as they are here.
     pub fn awake(&self, database: DatabaseId) -> impl Iterator<Item = Arc<Database>> {
         Key::both(database).into_iter().filter_map(|key| self.slots.read().get(&key)?.awake().cloned())
+    }
+
+    /// A primary answers only once its log nodes have confirmed that it hasn't been replaced.
+    pub async fn find_awake(self: &Arc<Self>, name: FindAwake) -> Option<(Row, Timestamp)> {
+        let id = *self.names.lock().get(&name)?;
+        let database = self.find(&Target::awake(id, name.replica)).await.ok()?;
+        crate::requests::confirmed_tip(&database).await.ok()?;
+        Some((Row::clone(&database.claim().row()), database.named_at()))
     }
 
     pub fn all_awake(&self) -> Vec<Arc<Database>> {
@@ -251,7 +264,14 @@ impl Host {
         drop(start);
         self.note_wake(started.elapsed());
 
+        let name = FindAwake { name: database.claim().row().name.clone(), replica: key.replica };
+        self.names.lock().insert(name.clone(), key.database);
         let suspended = supervise(&database).await;
+        if let Entry::Occupied(named) = self.names.lock().entry(name)
+            && *named.get() == key.database
+        {
+            named.remove();
+        }
         if suspended {
             metrics.suspends.inc();
         } else {
@@ -313,10 +333,10 @@ impl Host {
         }
     }
 
-    pub async fn quota_set(self: &Arc<Self>, database: DatabaseId) {
-        if let Ok(database) = self.find(&Target::awake(database, false)).await {
-            database.primary().inspect(|primary| primary.expect_quota());
-        }
+    pub async fn quota_set(self: &Arc<Self>, database: DatabaseId) -> bool {
+        let Ok(database) = self.find(&Target::awake(database, false)).await else { return false };
+        let Some(primary) = database.primary() else { return false };
+        primary.settle_quota().await.is_ok()
     }
 
     pub fn evict(&self, database: DatabaseId) {

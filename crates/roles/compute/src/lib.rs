@@ -108,6 +108,7 @@ fn routes(host: &Arc<Host>) -> Router {
         .call(on(host, |host, PingWakes(team)| async move {
             host.context.wakes.executor().run_in_group(wake::group(team.as_deref()), async {}).await
         }))
+        .call(on(host, |host, name| async move { host.find_awake(name).await }))
         .call(on(host, |host, Inspect(target)| requests::inspect(host, target)))
         .call(on(host, |host, Vouch(database)| requests::vouch(host, database)))
         .call(on(host, |host, Suspend(target)| async move { host.suspend(target).await }))

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
 use nix::sys::statvfs::statvfs;
+use tidewell_hrana::{Error, code};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 pub(crate) use self::share::Share;
@@ -36,7 +37,7 @@ pub(crate) struct Budget {
     pub config: Arc<Config>,
     pub share: Arc<Share>,
     /// The last refusal of memory was for what other databases hold.
-    pub is_crowded: AtomicBool,
+    is_crowded: AtomicBool,
     seats: Arc<Semaphore>,
     /// No more CPU time is to be had.
     pub is_stopped: AtomicBool,
@@ -100,9 +101,15 @@ impl Budget {
         let fits_alone = wanted <= self.config.database_memory_bytes_max as i64;
         let fits = fits_alone && (is_light || teams + process_memory_bytes() + more_bytes as u64 <= all_max);
         if !fits {
-            self.is_crowded.store(fits_alone && 2 * wanted as u64 <= all_max, Relaxed);
+            self.is_crowded.store(fits_alone && (2 * wanted + LIGHT_BYTES) as u64 <= all_max, Relaxed);
         }
         fits
+    }
+
+    /// The error for memory that has just been refused, if that wasn't this database's own doing.
+    pub fn crowding(&self) -> Option<Error> {
+        let why = "the compute's memory for SQL, or the team's share of it, is in use by other databases";
+        self.is_crowded.swap(false, Relaxed).then(|| Error::refusal(code::OVERLOADED, why, 1000))
     }
 
     pub fn add_memory(&self, bytes: i64) {

@@ -176,6 +176,8 @@ impl Connection {
         if error.extended_code == sys::SQLITE_NOMEM {
             // Memory is also refused to stop a call that never looks at the clock.
             self.hooks().may_go_on();
+            let mut file = self.file();
+            file.failure = file.failure.take().or_else(|| file.budget.crowding());
         }
         if let Some(failure) = self.file().failure.clone() {
             return failure;

@@ -14,6 +14,8 @@ pub(super) type Function = unsafe extern "C" fn(Context, c_int, Arguments);
 const HANDLE_KEY: &CStr = c"tidewell";
 /// A call with less work than this isn't worth a look at the clock.
 const WORK_SMALL: u64 = 1 << 16;
+/// One with more may keep its thread for tens of milliseconds.
+const WORK_HEAVY: u64 = 1 << 24;
 
 const FUNCTIONS: [(&CStr, c_int, Function); 3] = [
     (c"tidewell_position", 0, position),
@@ -62,8 +64,19 @@ pub(super) fn register(handle: &Handle) -> Result<(), SqliteError> {
 /// `context` is live during `'a`, and on a connection that [`register`] was given.
 pub(super) unsafe fn handle_of<'a>(context: Context) -> &'a Handle {
     // SAFETY: the caller's promise.
+    unsafe { own_handle(context).expect("the connection is the engine's") }
+}
+
+/// `None` on a local connection.
+///
+/// # Safety
+/// `context` is live during `'a`.
+unsafe fn own_handle<'a>(context: Context) -> Option<&'a Handle> {
+    // SAFETY: the caller's promise, and the data is the connection's handle or null.
     unsafe {
-        &*sys::sqlite3_get_clientdata(sys::sqlite3_context_db_handle(context), HANDLE_KEY.as_ptr()).cast()
+        sys::sqlite3_get_clientdata(sys::sqlite3_context_db_handle(context), HANDLE_KEY.as_ptr())
+            .cast::<Handle>()
+            .as_ref()
     }
 }
 
@@ -79,12 +92,27 @@ pub(super) unsafe fn may_work(context: Context, work: u64, work_max: u64, refusa
         if work > work_max {
             sys::sqlite3_result_error(context, refusal.as_ptr(), -1);
             sys::sqlite3_result_error_code(context, sys::SQLITE_TOOBIG);
-        } else if work > WORK_SMALL && !handle_of(context).hooks.may_go_on() {
-            sys::sqlite3_result_error_code(context, sys::SQLITE_INTERRUPT);
-        } else {
-            return true;
+            return false;
         }
-        false
+        may_begin(context, work)
+    }
+}
+
+/// As [`may_work`], for a call that bounds its work itself.
+///
+/// # Safety
+/// `context` is live.
+pub(super) unsafe fn may_begin(context: Context, work: u64) -> bool {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let may_go_on = |handle: &Handle| {
+            (work < WORK_HEAVY || super::fiber::become_heavy().is_ok()) && handle.hooks.may_go_on()
+        };
+        let may = work <= WORK_SMALL || own_handle(context).is_none_or(may_go_on);
+        if !may {
+            sys::sqlite3_result_error_code(context, sys::SQLITE_INTERRUPT);
+        }
+        may
     }
 }
 
@@ -215,12 +243,8 @@ unsafe extern "C" fn uuid(context: Context, _: c_int, _: Arguments) {
 /// # Safety
 /// `context` is live.
 unsafe fn fill_randomly(context: Context, bytes: &mut [u8]) {
-    // SAFETY: the data is the connection's handle, or null on a local connection.
-    let handle = unsafe {
-        let db = sys::sqlite3_context_db_handle(context);
-        sys::sqlite3_get_clientdata(db, HANDLE_KEY.as_ptr()).cast::<Handle>().as_ref()
-    };
-    match handle {
+    // SAFETY: the caller's promise.
+    match unsafe { own_handle(context) } {
         Some(handle) => handle.hooks.random.borrow().fill(bytes),
         None => Random::default().fill(bytes),
     }

@@ -5,7 +5,7 @@ use std::ffi::{c_int, c_void};
 use regex_automata::Input;
 use regex_automata::meta::{Cache, Regex};
 
-use super::functions::{Arguments, Context, Registry};
+use super::functions::{Arguments, Context, Registry, may_begin};
 use super::{fiber, lossy, slice_of, sys};
 use crate::budget::Reservation;
 
@@ -77,6 +77,10 @@ unsafe extern "C" fn call(context: Context, _: c_int, arguments: Arguments) {
         }) else {
             return sys::sqlite3_result_error_nomem(context);
         };
+        // Any pattern can compile to the largest program, which takes a while in itself.
+        if !may_begin(context, PROGRAM_BYTES_MAX as u64 + text.len() as u64 * pattern.len() as u64) {
+            return;
+        }
         let found = match sys::sqlite3_get_auxdata(context, 0).cast::<Matcher>().as_mut() {
             Some(matcher) => matcher.finds(text),
             None => Matcher::new(pattern).and_then(|mut matcher| {

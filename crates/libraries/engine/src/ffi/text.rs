@@ -2,7 +2,7 @@
 
 use std::ffi::{CStr, c_int};
 
-use super::functions::{Arguments, Context, Registry};
+use super::functions::{Arguments, Context, Registry, may_begin};
 use super::{slice_of, sys};
 use crate::sql::text;
 
@@ -61,7 +61,10 @@ unsafe extern "C" fn call(context: Context, _: c_int, arguments: Arguments) {
             let blob = |index| {
                 slice_of(sys::sqlite3_value_blob(argument(index)), sys::sqlite3_value_bytes(argument(index)))
             };
-            return sys::sqlite3_result_int64(context, text::instr(blob(0), blob(1), false) as i64);
+            if may_begin(context, blob(0).len() as u64) {
+                sys::sqlite3_result_int64(context, text::instr(blob(0), blob(1), false) as i64);
+            }
+            return;
         }
         let copies = [0, 1].map(|index| {
             (is_instr && is(index, sys::SQLITE_BLOB))
@@ -72,6 +75,11 @@ unsafe extern "C" fn call(context: Context, _: c_int, arguments: Arguments) {
         else {
             return sys::sqlite3_result_error_nomem(context);
         };
+        let (length, other) = (first.len() as u64, second.len() as u64);
+        let is_product = matches!(function, Function::Trim { .. });
+        if !may_begin(context, if is_product { (length + 1) * other } else { length + other }) {
+            return;
+        }
         let copy = sys::SQLITE_TRANSIENT();
         let result = match function {
             Function::Instr => {

@@ -36,7 +36,11 @@ impl Room {
         }
         if !self.reservation.resize(self.used_bytes + bytes + self.escape_bytes + escape_bytes) {
             let message = "out of memory: the answers not yet read passed this database's limit on memory";
-            return Err(Error::new(code::SQLITE_NOMEM, message));
+            return Err(self
+                .reservation
+                .budget
+                .crowding()
+                .unwrap_or_else(|| Error::new(code::SQLITE_NOMEM, message)));
         }
         self.used_bytes += bytes;
         self.escape_bytes += escape_bytes;

@@ -15,11 +15,17 @@ use crate::{TableMut, apply, ledger, read};
 
 /// Whether a command holds something that neither the store nor the log nodes can tell a rebuild.
 pub fn is_replayed(command: &Command) -> bool {
-    use Command::{Configure, Create, Delete, Erase, Trash, Undelete};
+    use Command::{Configure, Create, Delete, Erase, Trash, Undelete, UndeleteAsNew};
     is_about_a_team(command)
         || matches!(
             command,
-            Create { .. } | Configure { .. } | Trash { .. } | Undelete { .. } | Delete { .. } | Erase { .. }
+            Create { .. }
+                | Configure { .. }
+                | Trash { .. }
+                | Undelete { .. }
+                | UndeleteAsNew { .. }
+                | Delete { .. }
+                | Erase { .. }
         )
 }
 
@@ -41,10 +47,11 @@ pub fn replay(table: &mut impl TableMut, at: Timestamp, command: Command) -> Ver
             entry.row.version = entry.row.version.max(version);
             entry.configure(version, settings)
         }),
-        Command::Undelete { database, trashed_at, name } => {
+        Command::Undelete { database, trashed_at, name }
+        | Command::UndeleteAsNew { database, trashed_at, name } => {
             // The deletion that it names may be in the gap.
             let known = read::trashed(machine.table, database).map_or(trashed_at, |it| it.at);
-            machine.undelete(database, known.min(trashed_at), name)
+            machine.undelete(database, known.min(trashed_at), name, ledger::readmit_database)
         }
         other => apply(table, at, other.into()).applied.verdict,
     }

@@ -97,7 +97,9 @@ pub fn refusal(table: &MemoryTable, command: &Command, refusal: &Refusal) -> Opt
         Command::CreateTeam { name, .. } => ("creation", format!("team {name}")),
         Command::ConfigureTeam { name, .. } => ("change to the quota", format!("team {name}")),
         Command::Configure { database: id, .. } => ("change to the settings", database(id)?),
-        Command::Undelete { database: id, .. } => ("undeletion", database(id)?),
+        Command::Undelete { database: id, .. } | Command::UndeleteAsNew { database: id, .. } => {
+            ("undeletion", database(id)?)
+        }
         Command::Trash { database: id, .. }
         | Command::Erase { database: id, .. }
         | Command::Delete { database: id } => ("deletion", database(id)?),

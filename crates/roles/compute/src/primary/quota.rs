@@ -6,12 +6,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use tidewell_hrana::code;
-use tidewell_wire::catalog::{Command, Placement, Refusal, Route};
+use tidewell_wire::catalog::{Command, Placement, Refusal};
 use tidewell_wire::compute::ComputeError;
+use tidewell_wire::team::ReadTeam;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -24,6 +25,8 @@ const SPARE_BYTES_MAX: u64 = 16 << 20;
 /// Long enough for an election. A guess at the room instead would let each of a team's databases take all of it.
 const CATALOG_WAIT_MAX: Duration = Duration::from_secs(8);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// A team that had no quota a moment ago must not need the catalog to grow.
+const SECOND_LOOK_WAIT: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Quota {
@@ -31,6 +34,10 @@ pub(super) struct Quota {
     page_count_max: AtomicU32,
     /// What the team had left when the catalog last said.
     room_bytes: AtomicU64,
+    /// Only its placement has said that the team has no quota. One that was set before the wake ended told nobody.
+    is_unconfirmed: AtomicBool,
+    /// How often it has been told of a quota. No answer from before that may lift its ceiling.
+    tellings: parking_lot::Mutex<u64>,
     /// Held until the catalog has decided on room that is being given back. Taken after the write lock.
     giving_back: Mutex<()>,
 }
@@ -39,6 +46,11 @@ impl Turn {
     /// Sees to the quota for a commit that will leave the database with `page_count` pages.
     pub(super) async fn resize(&self, from: u32, page_count: u32) -> Result<(), ComputeError> {
         let primary = &self.primary;
+        if page_count > from && primary.quota.is_unconfirmed.swap(false, Relaxed) {
+            let primary = primary.clone();
+            let look = tokio::spawn(async move { primary.refresh_quota().await });
+            Box::pin(timeout(SECOND_LOOK_WAIT, look)).await.ok();
+        }
         let page_count_max = primary.quota.page_count_max.load(Relaxed);
         if page_count > from.max(page_count_max) {
             return Box::pin(primary.reserve(page_count)).await;
@@ -51,26 +63,48 @@ impl Turn {
 }
 
 impl Primary {
-    pub fn start_quota(&self, Placement { storage_room, .. }: &Placement) {
-        self.quota.page_count_max.store(if storage_room.is_some() { 0 } else { u32::MAX }, Relaxed);
-        self.quota.room_bytes.store(storage_room.unwrap_or(u64::MAX), Relaxed);
+    pub fn start_quota(&self, Placement { row, storage_room, .. }: &Placement) {
+        self.quota.is_unconfirmed.store(row.team.is_some() && storage_room.is_none(), Relaxed);
+        self.note_room(*storage_room);
+    }
+
+    fn note_room(&self, room: Option<u64>) {
+        self.quota.page_count_max.store(if room.is_some() { 0 } else { u32::MAX }, Relaxed);
+        self.quota.room_bytes.store(room.unwrap_or(u64::MAX), Relaxed);
     }
 
     /// Learns of a quota that has been set, changed or lifted.
-    pub async fn refresh_quota(&self) {
+    pub async fn refresh_quota(self: &Arc<Self>) {
         let claim = &self.pages.claim;
-        let route = Route { name: claim.row().name.clone(), replica: false, gateway: None };
-        if let Ok(Some(placement)) = claim.context.node.catalog.call(&route).await {
-            self.start_quota(&placement);
+        let (Some(team), tellings) = (claim.row().team.clone(), *self.quota.tellings.lock()) else { return };
+        let Ok(Some(team)) = claim.context.node.catalog.call(&ReadTeam(team)).await else { return };
+        let latest = self.quota.tellings.lock();
+        if *latest == tellings {
+            let was_unlimited = self.quota.page_count_max.load(Relaxed) == u32::MAX;
+            self.note_room(team.storage_room());
+            if was_unlimited && team.storage_room().is_some() {
+                tokio::spawn(self.clone().give_back());
+            }
         }
     }
 
+    /// For a quota that is new or lower.
+    pub async fn settle_quota(self: &Arc<Self>) -> Result<(), ComputeError> {
+        self.expect_quota();
+        self.quota.room_bytes.store(0, Relaxed);
+        self.clone().give_back().await?;
+        self.refresh_quota().await;
+        Ok(())
+    }
+
     /// Has it ask before it next grows.
-    pub fn expect_quota(&self) {
+    fn expect_quota(&self) {
+        let mut tellings = self.quota.tellings.lock();
+        *tellings += 1;
         self.quota.page_count_max.store(0, Relaxed);
     }
 
-    /// Frees the room above its size, once the commit that holds the write lock is over.
+    /// Has it count for just its size, once the commit that holds the write lock is over.
     async fn give_back(self: Arc<Self>) -> Result<(), ComputeError> {
         let claim = &self.pages.claim;
         let (turn, _giving_back) = loop {
@@ -86,8 +120,7 @@ impl Primary {
         self.durable(tip.position).await?;
         while !claim.has_ended() {
             let (database, version) = (claim.database(), claim.row().version);
-            let command =
-                Command::GiveBack { database, term: self.term, version, page_count: tip.page_count };
+            let command = Command::Settle { database, term: self.term, version, page_count: tip.page_count };
             let Ok(applied) = claim.context.node.catalog.call(&command).await else {
                 sleep(RETRY_PAUSE).await;
                 continue;

@@ -196,5 +196,7 @@ pub async fn configure(
         Ok(after)
     };
     let after = gateway.durably(change).await?;
-    Ok(DatabaseDetail::new(gateway.glance(after).await?, &grant))
+    // The change has been made, so nothing may fail the call now.
+    let present = gateway.glance(after.clone()).await.unwrap_or_else(|_| after.into());
+    Ok(DatabaseDetail::new(present, &grant))
 }

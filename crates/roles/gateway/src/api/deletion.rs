@@ -65,6 +65,14 @@ impl Gateway {
         if applied.row.as_ref().is_some_and(|after| !after.deleted) {
             applied.verdict?;
         }
+        if applied
+            .row
+            .as_ref()
+            .is_some_and(|after| after.head.as_ref().is_some_and(|head| head.stored_bytes > 0))
+        {
+            // If this fails, the room is free once the objects have gone.
+            self.propose(&Command::Discount { database: row.id }).await.ok();
+        }
         self.routes.forget_database(&row.name);
         self.announce(&row, applied.row.clone()).await;
         self.silence(row.id, applied.row).await

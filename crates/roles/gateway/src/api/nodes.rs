@@ -2,7 +2,9 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
+use axum::http::StatusCode;
 use serde::Serialize;
+use tidewell_hrana::code;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{ListNodes, NodeInfo, NodeReport, NodeState};
 use tidewell_wire::links::{Condition, Far, Measure};
@@ -99,7 +101,15 @@ impl Gateway {
         let NodeReport { state, changed, .. } = self.report(name).await?;
         self.command(&command(state.info, changed)).await?;
         self.node.refresh_fleet();
-        Ok(Json(self.report(name).await?.into()))
+        // The command has taken effect, which a refusal would deny.
+        let unknown = |_| {
+            Failure::new(
+                StatusCode::INTERNAL_SERVER_ERROR,
+                code::OUTCOME_UNKNOWN,
+                "the change is recorded, but the catalog then stopped answering",
+            )
+        };
+        Ok(Json(self.report(name).await.map_err(unknown)?.into()))
     }
 }
 

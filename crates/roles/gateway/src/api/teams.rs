@@ -1,17 +1,16 @@
 //! Teams and their quotas. The catalog enforces the quotas, in the commands that would exceed them.
 
-use std::time::Duration;
-
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
+use tidewell_hrana::code;
 use tidewell_wire::catalog::{Command, ReadRows, Refusal};
 use tidewell_wire::names::ListOwned;
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{self, ListTeams, QuotaSet, ReadTeam, ReadTotals, Team};
-use tokio::time::timeout;
+use tokio::time::timeout_at;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
@@ -20,9 +19,9 @@ use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::names::check_name;
+use crate::routing::Backoff;
 
 const VISITS_AT_ONCE: usize = 256;
-const TELLING_TIME: Duration = Duration::from_secs(3);
 
 /// Each limit is null for none.
 #[derive(Clone, Copy, Default, Serialize, Deserialize, ToSchema)]
@@ -149,10 +148,37 @@ impl Gateway {
         outcome
     }
 
-    /// A primary whose team had no quota would grow unasked until its next look. One that isn't reached still does.
-    async fn tell_of_quota(&self, row: Row) -> Result<()> {
-        if let Some(owner) = row.owner {
-            timeout(TELLING_TIME, self.peers.call(&owner.process.node, &QuotaSet(row.id))).await.ok();
+    /// Has a database count for just its size, and ask before it grows. Under no quota it has reserved nothing, and under
+    /// a higher one it has room to spare.
+    async fn tell_of_quota(&self, mut row: Row) -> Result<()> {
+        let backoff = Backoff::new(self.hold_time());
+        // One that is idle has been uploaded, and so counted.
+        while !row.segments.is_empty() {
+            let is_settled = match &row.owner {
+                Some(owner) => {
+                    let told =
+                        timeout_at(backoff.deadline, self.peers.call(&owner.process.node, &QuotaSet(row.id)))
+                            .await;
+                    matches!(told, Ok(Ok(true)))
+                }
+                None => {
+                    let Row { id: database, term, version, page_count, .. } = row;
+                    self.propose(&Command::Settle { database, term, version, page_count })
+                        .await?
+                        .verdict
+                        .is_ok()
+                }
+            };
+            if is_settled {
+                break;
+            }
+            if !backoff.pause().await {
+                return Err(Failure::unavailable(format_args!(
+                    "the compute of `{}` didn't answer",
+                    row.name
+                )));
+            }
+            row = self.reread(&row).await?;
         }
         Ok(())
     }
@@ -209,8 +235,17 @@ pub async fn set_quota(
     let (team, quota) = (gateway.team(&Grant::Admin, &name).await?, team::Quota::from(quota));
     let change = async {
         gateway.command(&Command::ConfigureTeam { name, quota_version: team.quota_version, quota }).await?;
-        if quota.stored_bytes.is_some() && team.quota.stored_bytes.is_none() {
-            gateway.for_each_database(&team.name, |row| gateway.tell_of_quota(row)).await.ok();
+        // The same again too, since that is how a call that was cut short is repeated.
+        if quota.stored_bytes.is_some_and(|new| team.quota.stored_bytes.is_none_or(|old| new <= old)) {
+            gateway.for_each_database(&team.name, |row| gateway.tell_of_quota(row)).await.map_err(
+                |failure| {
+                    let why = failure.message;
+                    let message = format_args!(
+                        "the quota is set, but a database may not have heard ({why}); repeat the call"
+                    );
+                    Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message)
+                },
+            )?;
         }
         Ok(())
     };

@@ -13,6 +13,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::Either;
 use tidewell_core::NodeName;
 use tidewell_hrana::code;
 use tidewell_net::CallError;
@@ -84,7 +85,7 @@ impl Gateway {
     ) -> Result<(E::Answer, NodeName)> {
         let mut first = None;
         if let Some(route) = self.routes.cached(to) {
-            match self.try_route(to, errand, &route).await {
+            match self.try_route(to, errand, &route, false).await {
                 Ok(answer) => return Ok(answer),
                 Err(miss) => first = Some(miss),
             }
@@ -128,8 +129,19 @@ impl Gateway {
                 self.metrics.retries.inc();
                 earlier = Some(failure);
             }
-            let attempt = match timeout_at(backoff.deadline, self.routes.find(to)).await {
-                Ok(Ok(flight)) => self.try_flight(to, errand, &flight, in_doubt).await,
+            let found = async {
+                tokio::select! {
+                    biased;
+                    flight = self.routes.find(to) => flight.map(Either::Left),
+                    route = Box::pin(self.routes.find_without_catalog(to)) => Ok(Either::Right(route)),
+                }
+            };
+            let attempt = match timeout_at(backoff.deadline, found).await {
+                Ok(Ok(Either::Left(flight))) => self.try_flight(to, errand, &flight, in_doubt).await,
+                Ok(Ok(Either::Right(route))) => {
+                    self.routes.remember(to, route.clone());
+                    self.try_route(to, errand, &route, in_doubt).await
+                }
                 Ok(Err(failure)) => Err(Miss::Unsent(failure)),
                 Err(_) => {
                     // The last try was cut short, so the one before it says more.
@@ -154,6 +166,7 @@ impl Gateway {
         to: Destination<'_>,
         errand: &E,
         route: &Arc<Route>,
+        resent: bool,
     ) -> Attempt<E::Answer> {
         if to.replica && route.should_spread() {
             self.spread(to, route.clone());
@@ -162,7 +175,7 @@ impl Gateway {
         let seat = route.seat();
         let compute = self.holder(to, errand).unwrap_or(seat.compute());
         let target = route.target(to);
-        let mut attempt = self.attempt(compute, errand, errand.call(target, false)).await;
+        let mut attempt = self.attempt(compute, errand, errand.call(target, resent)).await;
         if attempt.is_err() && Box::pin(self.is_superseded(to, errand, route, &attempt)).await {
             attempt = Err(Miss::Moved);
         }

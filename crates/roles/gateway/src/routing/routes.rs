@@ -10,16 +10,20 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tidewell_core::NodeName;
 use tidewell_node::Node;
 use tidewell_wire::catalog::{self, Answer, CatalogError, Placement};
 use tidewell_wire::compute::Target;
+use tidewell_wire::fleet::Role;
 use tidewell_wire::fleet::UNSETTLED_ROUTE_LASTS;
-use tidewell_wire::names::Resolve;
+use tidewell_wire::names::{FindAwake, Naming, Resolve};
 use tidewell_wire::row::Row;
 use tokio::sync::OnceCell;
+use tokio::time::{sleep, timeout};
 
 use super::Destination;
 use super::admission::{Turn, WakeQueue, pace};
@@ -36,6 +40,8 @@ const REPLICAS_CACHED_MAX: usize = 20_000;
 /// A replica with this many requests in hand is busy, and the next one is tried.
 const BUSY_REQUESTS: u32 = 8;
 const SPREAD_INTERVAL: Duration = Duration::from_secs(1);
+const CATALOG_SILENT_AFTER: Duration = Duration::from_secs(1);
+const ASK_COMPUTES_EVERY: Duration = Duration::from_secs(4);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Key {
@@ -156,6 +162,40 @@ impl Routes {
         }
     }
 
+    /// Resolves if the catalog is silent, and a compute says that it has the database awake. The route is only a guess,
+    /// like any other.
+    pub async fn find_without_catalog(&self, to: Destination<'_>) -> Arc<Route> {
+        sleep(CATALOG_SILENT_AFTER).await;
+        loop {
+            if !matches!(timeout(CATALOG_SILENT_AFTER, self.peeks.row(to.name)).await, Ok(Ok(_)))
+                && let Ok(Some(route)) = timeout(ASK_COMPUTES_EVERY, self.ask_computes(to)).await
+            {
+                return route;
+            }
+            sleep(ASK_COMPUTES_EVERY).await;
+        }
+    }
+
+    async fn ask_computes(&self, to: Destination<'_>) -> Option<Arc<Route>> {
+        let (fleet, question) =
+            (self.node.fleet(), FindAwake { name: to.name.to_owned(), replica: to.replica });
+        let ask = |compute: &NodeName| {
+            let (compute, reply) = (compute.clone(), self.node.link(compute).call(&question));
+            async move {
+                let (row, at) = reply.await.ok()??;
+                let tenure = Tenure::new(Naming { at, ..Naming::default() }, Instant::now());
+                Some(Route::new(&row, tenure, [&compute].into_iter()))
+            }
+        };
+        let computes = fleet.nodes.values().filter(|node| node.alive && node.info.role == Role::Compute);
+        let mut answers: FuturesUnordered<_> = computes.map(|node| ask(&node.info.name)).collect();
+        loop {
+            if let Some(route) = answers.next().await?.filter(|route| route.admits(to)) {
+                return Some(route);
+            }
+        }
+    }
+
     fn flight(self: &Arc<Self>, key: Key) -> Arc<Flight> {
         let mut flights = self.flights.lock();
         flights.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
@@ -189,11 +229,15 @@ impl Routes {
         }
         let (placement, route) = match self.ask(to).await {
             Ok(placed) => placed.ok_or_else(|| Failure::no_database(to.name))?,
-            Err(error @ (CatalogError::NotLeader { .. } | CatalogError::Overloaded)) => {
-                return Err(error.into());
+            // It may tell of the database or its team, so only a request that may reach them hears it.
+            Err(refusal @ (CatalogError::Quota(_) | CatalogError::SetAside)) => {
+                return self.row(to).await.and(Err(refusal.into()));
             }
-            // It tells of the database or its team, so only a request that may reach them hears it.
-            Err(refusal) => return self.row(to).await.and(Err(refusal.into())),
+            Err(refusal @ CatalogError::Unavailable(_)) => {
+                let own = timeout(CATALOG_SILENT_AFTER, self.row(to)).await.ok().and_then(Result::err);
+                return Err(own.filter(|failure| !failure.is_transient()).unwrap_or_else(|| refusal.into()));
+            }
+            Err(error) => return Err(error.into()),
         };
         if !route.admits(to) {
             // A leader that has just been replaced may have answered, so only a confirmed read refuses.
@@ -233,19 +277,17 @@ impl Routes {
         let others = placement.row.replicas.iter().map(|replica| &replica.process.node).filter(|node| {
             replica && **node != placement.compute && fleet.nodes.get(*node).is_some_and(|it| it.takes_work())
         });
-        let computes = others.chain([&placement.compute]).map(|node| (node.clone(), AtomicU32::new(0)));
-        let tenancy = (&placement.row).into();
-        Arc::new(Route {
-            tenancy,
-            tenure: Tenure::new(placement.naming, asked),
-            computes: computes.collect(),
-            found: Instant::now(),
-            spread: Mutex::new(Instant::now()),
-        })
+        Route::new(&placement.row, Tenure::new(placement.naming, asked), others.chain([&placement.compute]))
     }
 }
 
 impl Route {
+    fn new<'a>(row: &Row, tenure: Tenure, computes: impl Iterator<Item = &'a NodeName>) -> Arc<Self> {
+        let (computes, now) =
+            (computes.map(|node| (node.clone(), AtomicU32::new(0))).collect(), Instant::now());
+        Arc::new(Self { tenancy: row.into(), tenure, computes, found: now, spread: Mutex::new(now) })
+    }
+
     fn admits(&self, to: Destination) -> bool {
         to.check(&self.tenancy, &self.tenure).is_ok()
     }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::task::Context;
 use std::time::{Duration, Instant};
@@ -55,8 +55,6 @@ pub struct Place {
     tenant: AtomicU64,
     is_cut_off: AtomicBool,
     task: AtomicWaker,
-    /// All that has been read from the connection, which shows how large an unfinished message has grown.
-    pub received_bytes: AtomicUsize,
     /// An answer has begun that only the connection's end delimits, so an early end must look like a failure.
     pub must_reset: AtomicBool,
     at_end: Mutex<Option<Box<dyn FnOnce() + Send>>>,
@@ -87,7 +85,6 @@ impl Places {
             tenant: STRANGER.into(),
             is_cut_off: false.into(),
             task: AtomicWaker::new(),
-            received_bytes: 0.into(),
             must_reset: false.into(),
             at_end: Mutex::default(),
             _held: (permit, Counted::by(&self.open)),

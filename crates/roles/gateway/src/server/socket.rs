@@ -18,7 +18,7 @@ use super::Place;
 /// reader would look like one that has stopped.
 const UNSENT_BYTES_MAX: u32 = 64 << 10;
 
-/// Counts what it reads. It fails once its place is cut off, or a write has waited for the stall time.
+/// It fails once its place is cut off, or a write has waited for the stall time.
 pub struct Socket {
     stream: TcpStream,
     place: Arc<Place>,
@@ -64,10 +64,7 @@ impl AsyncRead for Socket {
         if self.place.is_cut_off(task) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
-        let before = buffer.filled().len();
-        let read = std::task::ready!(Pin::new(&mut self.stream).poll_read(task, buffer));
-        self.place.received_bytes.fetch_add(buffer.filled().len() - before, Relaxed);
-        Poll::Ready(read)
+        Pin::new(&mut self.stream).poll_read(task, buffer)
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::response::Response;
 use serde_json::json;
-use tidewell_hrana::{Manner, PART_BYTES, protobuf, to_json};
+use tidewell_hrana::{Manner, protobuf, to_json};
 use tidewell_wire::compute::Endpoint;
 
 use super::http::{respond, streamed};
@@ -18,16 +18,14 @@ use crate::routing::Destination;
 const PROTOBUF: &str = "application/x-protobuf";
 
 pub async fn pipeline(translator: Translator<'_>, body: &[u8]) -> Result<Response> {
-    let (request, _parsed) =
-        translator.parse(body, |bytes| Ok(bytes.len() / PART_BYTES), protobuf::decode_pipeline)?;
+    let (request, _parsed) = translator.parse(body, protobuf::pipeline_parts, protobuf::decode_pipeline)?;
     let mut charge = Charge::default();
     let (position, response) = translator.pipeline(&request, &mut charge).await?;
     Ok(respond(position, PROTOBUF, charge.attach(protobuf::encode_pipeline(response)).into()))
 }
 
 pub async fn cursor(translator: Translator<'_>, body: &[u8]) -> Result<Response> {
-    let (request, _parsed) =
-        translator.parse(body, |bytes| Ok(bytes.len() / PART_BYTES), protobuf::decode_cursor)?;
+    let (request, _parsed) = translator.parse(body, protobuf::cursor_parts, protobuf::decode_cursor)?;
     let (start, cursor) = translator.cursor(&request).await?;
     let position = cursor.position();
     let start = Some(protobuf::encode_cursor_start(start));

@@ -45,6 +45,19 @@ async fn a_teams_idle_transactions_leave_memory_for_another_team() {
 }
 
 #[tokio::test]
+async fn memory_that_others_hold_is_told_as_an_overload() {
+    let cluster = one_compute(256).await;
+    let red = team(&cluster, "red").await;
+    let (mut idle, shop) = (red.create("idle").await.stream(), red.create("shop").await);
+    idle.rows("BEGIN").await;
+    idle.rows(&format!("CREATE TABLE t AS {} SELECT zeroblob(100000) FROM n", series(1000))).await;
+    let large = "SELECT length(randomblob(60000000))";
+    assert_eq!(shop.script(large).await.unwrap_err().code, "OVERLOADED");
+    idle.rows("ROLLBACK").await;
+    shop.run(large).await;
+}
+
+#[tokio::test]
 async fn a_teams_heavy_statements_do_not_get_a_thread_each() {
     const DATABASES: usize = 32;
     let cluster = one_compute(8192).await;
@@ -58,7 +71,10 @@ async fn a_teams_heavy_statements_do_not_get_a_thread_each() {
     let before = threads();
     let heavy =
         format!("{} SELECT count(*) FROM n WHERE i > length(randomblob(1048576 * (i = 1)))", series(1 << 40));
-    let load = join_all(names.iter().chain(&names).map(async |name| red.database(name).script(&heavy).await));
+    let texts = "SELECT printf('%.9000c', 'a') AS a, printf('%.9000c', 'b') || 'a' AS b LIMIT 1";
+    let calls = format!("SELECT {} FROM ({texts})", vec!["ltrim(a, b)"; 900].join(" + "));
+    let statements = names.iter().flat_map(|name| [(name, &heavy), (name, &calls)]);
+    let load = join_all(statements.map(async |(name, sql)| red.database(name).script(sql).await));
     let look = async {
         for name in &names {
             eventually("its statements run", async || running(&red, name).await == 2).await;

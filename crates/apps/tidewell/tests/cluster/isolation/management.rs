@@ -88,3 +88,22 @@ async fn a_refused_wake_is_told_to_stay_away_for_three_seconds_or_more() {
     }
     members.iter().for_each(|member| cluster.resume(member));
 }
+
+#[tokio::test]
+async fn a_setting_that_has_been_recorded_is_not_reported_as_refused() {
+    let cluster = start(&["--computes", "1"]).await;
+    let api = cluster.api();
+    api.create("shop").await.run("CREATE TABLE t (x)").await;
+    cluster.pause("compute-1");
+    let members = cluster.names("catalog");
+    let faults = async {
+        // The call is waiting to tell the compute by then.
+        tokio::time::sleep(Duration::from_millis(150)).await;
+        members.iter().for_each(|member| cluster.pause(member));
+        cluster.kill("compute-1").await;
+    };
+    let (outcome, ()) = tokio::join!(api.call("PATCH", "databases/shop", json!({"history_ms": 7})), faults);
+    members.iter().for_each(|member| cluster.resume(member));
+    let is_refused = outcome.is_err_and(|failure| failure.status == 503);
+    assert!(!is_refused || api.show("shop").await["history_ms"] != 7);
+}

@@ -4,6 +4,7 @@ mod compute_shares;
 mod gateway_shares;
 mod management;
 mod names;
+mod quotas;
 mod schemas;
 mod stopping;
 mod tokens;

@@ -77,3 +77,17 @@ async fn a_small_request_is_dated_from_its_first_byte() {
     create_shop(&api, "new").await;
     assert_eq!(finish(held, EMPTYING).await, "404");
 }
+
+#[tokio::test]
+async fn a_gateway_finds_an_awake_database_without_the_catalog() {
+    let cluster = start(&["--gateways", "2", "--idle-timeout-ms", "600000"]).await;
+    let api = cluster.api();
+    create_shop(&api, "kept").await;
+    let other = Api::new(&cluster.manifest().gateways[1], &api.token);
+    other.create("known").await.run("SELECT 1").await;
+    for member in cluster.names("catalog") {
+        cluster.kill(&member).await;
+    }
+    other.database("shop").run("INSERT INTO t VALUES ('new')").await;
+    assert_eq!(api.database("shop").rows("SELECT x FROM t").await, json!([["kept"], ["new"]]));
+}

@@ -127,9 +127,7 @@ impl Socket {
             (Message::Text(_), false) => {
                 (json_parts, |text| from_json(text).map_err(|error| error.to_string()))
             }
-            (Message::Binary(_), true) => {
-                (|bytes| Ok(bytes.len() / PART_BYTES), protobuf::decode_client_message)
-            }
+            (Message::Binary(_), true) => (protobuf::client_message_parts, protobuf::decode_client_message),
             (Message::Text(_), true) => {
                 return Err(Closing::new(CloseCode::Unsupported, "expected a binary frame"));
             }
