@@ -49,6 +49,17 @@ struct Counter {
     stray_at: Position,
 }
 
+impl Counter {
+    fn highest_of_others(&self, lease: u64) -> Option<i64> {
+        self.highest.and_then(|(rowid, holder)| if holder == lease { self.second } else { Some(rowid) })
+    }
+
+    fn give(&mut self, rowid: i64, lease: u64) {
+        self.second = self.highest_of_others(lease);
+        self.highest = Some((self.highest.map_or(rowid, |(highest, _)| highest.max(rowid)), lease));
+    }
+}
+
 /// One transaction's use of the counters. It must begin before the transaction's snapshot, so that the counters cover
 /// every row that the snapshot lacks.
 #[derive(Clone)]
@@ -89,13 +100,19 @@ impl Lease {
     /// A rowid above `floor` and above all that others have. `None` if there is no such number.
     fn reserve(&self, table: &Arc<str>, floor: Option<i64>) -> Option<i64> {
         self.with(table, |counter| {
-            let is_own = counter.highest.is_some_and(|(_, lease)| lease == self.number);
-            let highest = counter.highest.map(|(rowid, _)| rowid);
-            let others = if is_own { counter.second } else { highest };
+            let others = counter.highest_of_others(self.number);
             let rowid = floor.unwrap_or(0).max(others.unwrap_or(i64::MIN)).checked_add(1)?;
-            counter.second = others;
-            counter.highest = Some((rowid.max(highest.unwrap_or(rowid)), self.number));
+            counter.give(rowid, self.number);
             Some(rowid)
+        })
+    }
+
+    /// Reserves the `rows` rowids that follow `floor`. False if others have any above it.
+    fn reserve_next(&self, table: &Arc<str>, floor: i64, rows: i64) -> bool {
+        self.with(table, |counter| {
+            let last =
+                floor.checked_add(rows).filter(|_| counter.highest_of_others(self.number) <= Some(floor));
+            last.inspect(|last| counter.give(*last, self.number)).is_some()
         })
     }
 
@@ -136,22 +153,35 @@ pub(crate) struct Draw {
 }
 
 impl Draw {
-    /// Due before a statement with this plan runs. Gives false if `replayed` has a rowid that is no longer free.
-    pub fn begin(
+    /// Due before the statement in `text` runs. Gives the SQL to run, or `None` if `replayed` has a rowid that is no
+    /// longer free.
+    pub fn begin<'a>(
         connection: &mut Connection,
         rowids: &Rowids,
         lease: &Lease,
-        plan: &Plan,
+        (text, plan): (&'a str, &'a Plan),
         replayed: Option<&Reserved>,
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<&'a str>, Error> {
         let seen = connection.file().snapshot().position();
         plan.strays.iter().for_each(|table| lease.note_stray(table, seen.next()));
-        let Numbering::Reserved { table, .. } = &plan.numbering else { return Ok(true) };
+        let Numbering::Reserved { table, rewritten } = &plan.numbering else { return Ok(Some(text)) };
         let floor = match replayed {
-            Some(reserved) if !are_free(connection, rowids, lease, table, reserved)? => return Ok(false),
+            Some(reserved) if !are_free(connection, rowids, lease, table, reserved)? => return Ok(None),
             Some(_) => None,
             None => table.look(connection, 0)?.highest,
         };
+        // A call of a function gives a statement a savepoint, at which full-text indexes write out what they hold, and that
+        // shows in the counters. A writer that will never be replayed needs no call if SQLite's own rowids are free.
+        if table.is_beside_text_index
+            && replayed.is_none()
+            && connection.file().is_writing_under_lock()
+            && lease.reserve_next(&table.name, floor.unwrap_or(0), rewritten.rows)
+        {
+            if rewritten.names_rowid {
+                lease.note_stray(&table.name, seen.next());
+            }
+            return Ok(Some(text));
+        }
         let (rowids, schema) = (replayed.map(|it| it.rowids.clone()), connection.file().schema_version());
         connection.hooks().draw.replace(Some(Self {
             lease: lease.clone(),
@@ -162,7 +192,7 @@ impl Draw {
             last: None,
             has_failed: false,
         }));
-        Ok(true)
+        Ok(Some(&rewritten.sql))
     }
 
     /// Due after it. `None` if a replay's rows didn't get their rowids.

@@ -7,7 +7,7 @@ use tidewell_hrana::{Error, Value};
 
 use crate::connection::Connection;
 use crate::ffi::{SqliteError, sys};
-use crate::sql::{self, Columns, Insert, Kind, Write, quoted};
+use crate::sql::{self, Columns, Insert, Kind, Rewritten, Write, quoted};
 
 /// SQLite holds all of a longer statement's rows at once if they call a function.
 const REWRITTEN_BYTES_MAX: usize = 1 << 20;
@@ -24,8 +24,8 @@ pub(crate) struct Plan {
 pub(crate) enum Numbering {
     /// Its answer names no new rowid.
     Unseen,
-    /// It runs as `sql`, which asks for its rowids.
-    Reserved { table: Arc<Table>, sql: String },
+    /// It runs as `rewritten`, which asks for its rowids.
+    Reserved { table: Arc<Table>, rewritten: Rewritten },
     /// SQLite must choose, so its answer is good only under the write lock.
     Natural,
 }
@@ -34,6 +34,8 @@ pub(crate) struct Table {
     pub(super) name: Arc<str>,
     /// It has `AUTOINCREMENT`.
     pub(super) never_reuses: bool,
+    /// The database has a full-text index.
+    pub(super) is_beside_text_index: bool,
     columns: Columns,
     look_sql: String,
 }
@@ -68,8 +70,11 @@ impl Plans {
     }
 
     fn keep(&mut self, text: &str, plan: &Arc<Plan>) {
-        let rewritten =
-            if let Numbering::Reserved { sql, .. } = &plan.numbering { sql.capacity() } else { 0 };
+        let rewritten = if let Numbering::Reserved { rewritten, .. } = &plan.numbering {
+            rewritten.sql.capacity()
+        } else {
+            0
+        };
         let names: usize = plan.strays.iter().map(|name| size_of_val(name) + name.len()).sum();
         let bytes = size_of::<Plan>() + text.len() + rewritten + names;
         if bytes <= KEPT_BYTES_MAX / 8 {
@@ -127,11 +132,11 @@ fn numbering(
         write.table == writes[own].table && (write.action == sys::SQLITE_INSERT || moves_rows)
     };
     let is_plain = bytes <= REWRITTEN_BYTES_MAX && writes.iter().filter(takes_rowids).count() == 1;
-    let Some(sql) = is_plain.then(|| insert.with_rowid_function(&table.columns)).flatten() else {
+    let Some(rewritten) = is_plain.then(|| insert.with_rowid_function(&table.columns)).flatten() else {
         return Ok(Numbering::Natural);
     };
     // One more column or call can pass a limit of SQLite's.
-    match connection.prepared(&sql, Kind::Insert) {
+    match connection.prepared(&rewritten.sql, Kind::Insert) {
         Ok(prepared) => connection.put_back(prepared),
         Err(error) if error.extended_code.as_deref() == Some("SQLITE_ERROR") => {
             return Ok(Numbering::Natural);
@@ -139,7 +144,7 @@ fn numbering(
         Err(error) => return Err(error),
     }
     writes.remove(own);
-    Ok(Numbering::Reserved { table, sql })
+    Ok(Numbering::Reserved { table, rewritten })
 }
 
 impl Target {
@@ -188,7 +193,15 @@ impl Target {
              EXISTS (SELECT 1 FROM main.{table} WHERE {rowid} = ?)"
         );
         let columns = Columns { stored: names_where(6, true).collect(), rowid_names };
-        Ok(Self::Table(Arc::new(Table { name: name.into(), never_reuses, columns, look_sql })))
+        let indexes = "SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0 AND instr(lower(sql), 'fts')";
+        let is_beside_text_index = !connection.run_own(indexes, &[])?.is_empty();
+        Ok(Self::Table(Arc::new(Table {
+            name: name.into(),
+            never_reuses,
+            is_beside_text_index,
+            columns,
+            look_sql,
+        })))
     }
 }
 

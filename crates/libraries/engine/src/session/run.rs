@@ -57,10 +57,7 @@ impl Run<'_, '_> {
                 return Err(stale());
             }
         }
-        if !Draw::begin(connection, rowids, lease, &plan, self.replayed)? {
-            return Err(stale());
-        }
-        let sql = if let Numbering::Reserved { sql, .. } = &plan.numbering { sql } else { text };
+        let sql = Draw::begin(connection, rowids, lease, (text, &plan), self.replayed)?.ok_or_else(stale)?;
         let result = self.execute(sql, kind, stmt);
         self.reserved = Draw::end(self.connection).ok_or_else(stale)?;
         result

@@ -62,3 +62,27 @@ async fn a_cold_database_keeps_the_count() {
     db.stream().script(sale).await;
     assert_eq!(db.stream().ok("SELECT n, (SELECT count(*) FROM orders) FROM stock").await, "4|1");
 }
+
+/// A full-text index's own writes count, so it must not be made to write them sooner.
+#[tokio::test]
+async fn reserving_rowids_leaves_the_counts_as_they_would_be() {
+    let schema =
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, u UNIQUE); CREATE VIRTUAL TABLE words USING fts5 (v)";
+    let insert = "INSERT OR IGNORE INTO t (u) VALUES (1), (2) RETURNING id";
+    let mut totals = Vec::new();
+    for begin in ["BEGIN", "BEGIN CONCURRENT"] {
+        let db = TestDb::new(&format!("{schema}; {begin}; COMMIT")).await;
+        let (mut stream, mut other) = (db.stream(), db.stream());
+        stream.script("BEGIN IMMEDIATE; INSERT INTO words VALUES ('a')").await;
+        assert_eq!(stream.ok(insert).await, "1;2");
+        totals.push(stream.ok("SELECT total_changes()").await);
+        if begin == "BEGIN CONCURRENT" {
+            other.ok(begin).await;
+            assert_eq!(other.ok("INSERT INTO t (u) VALUES (3) RETURNING id").await, "3");
+            assert_eq!(stream.ok("INSERT INTO t (u) VALUES (4) RETURNING id").await, "4");
+            stream.ok("COMMIT").await;
+            other.ok("COMMIT").await;
+        }
+    }
+    assert_eq!(totals[0], totals[1]);
+}
