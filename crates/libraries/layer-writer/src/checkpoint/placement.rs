@@ -90,9 +90,8 @@ impl Checkpoint {
         ];
         for choice in owners {
             (layout, known, pages) = self.choose(layout, known, choice).await?;
-            self.read(&mut known, pages).await?;
+            self.read_with_sheets(&mut layout, &mut known, pages).await?;
         }
-        self.extend_sheets(&mut layout, known.links.chains.iter().map(|(_, chain)| chain.first)).await?;
         let unread: Choice = |_, layout, links| Ok(layout.unread_overflow(links));
         (layout, known, pages) = self.choose(layout, known, unread).await?;
         if pages.is_empty() {
@@ -101,7 +100,7 @@ impl Checkpoint {
         // A chain in reused pages may be all differences, which can be read together. The rest is read link by link.
         let changed = self.differences().map(|(page, _)| page);
         let changed = changed.filter(|&page| layout.before.role(page) == Role::Overflow).collect();
-        self.read(&mut known, changed).await?;
+        self.read_with_sheets(&mut layout, &mut known, changed).await?;
         (layout, known, pages) = self.choose(layout, known, unread).await?;
         let seen = Mutex::default();
         let followed: Vec<_> = pages.into_iter().map(|page| self.follow(page, &known.links, &seen)).collect();
@@ -226,6 +225,17 @@ impl Checkpoint {
         }
         known.links.tidy(self.page_count);
         Ok(true)
+    }
+
+    /// Any page may turn out to own chains, and placing one takes the sheet of its first page.
+    async fn read_with_sheets(
+        &self,
+        layout: &mut Layout,
+        known: &mut Known,
+        pages: BTreeSet<PageNo>,
+    ) -> Result<()> {
+        self.read(known, pages).await?;
+        self.extend_sheets(layout, known.links.chains.iter().map(|(_, chain)| chain.first)).await
     }
 
     async fn extend_sheets(&self, layout: &mut Layout, pages: impl Iterator<Item = PageNo>) -> Result<()> {
