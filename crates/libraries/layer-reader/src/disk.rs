@@ -1,18 +1,22 @@
 //! A second cache of stored pieces, one to a file, for databases that are busier than memory can hold.
 //!
 //! The index is in memory and the folder is emptied at the start, so nothing is trusted across a restart. A file is
-//! checked like a fetch, and any failure of the disk is only a miss.
+//! checked like a fetch, and any failure of the disk is only a miss. That includes silence: while the disk is late with
+//! anything, it is passed over, and it holds up no thread but the cache's own.
 
 use std::fs;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::DatabaseId;
 use tidewell_layer_format::Extent;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 
 use crate::{CacheKey, Key};
 
@@ -20,6 +24,9 @@ use crate::{CacheKey, Key};
 const WRITES_AT_ONCE: usize = 16;
 /// Few, since the allocator keeps megabytes for every thread that a burst has started.
 const READ_THREADS_MAX: usize = 8;
+const WRITE_THREADS_MAX: usize = 4;
+/// By then the store would have answered.
+const PATIENCE: Duration = Duration::from_millis(250);
 /// Fewer pieces than memory holds by default, so one that comes again within so many shows that it is too small.
 const FETCHES_REMEMBERED: usize = 2048;
 const ALLOCATION_BYTES: u64 = 4096;
@@ -28,11 +35,35 @@ const ALLOCATION_BYTES: u64 = 4096;
 struct Kept {
     path: PathBuf,
     bytes: u64,
+    remover: Handle,
 }
 
 impl Drop for Kept {
     fn drop(&mut self) {
-        fs::remove_file(&self.path).ok();
+        let path = std::mem::take(&mut self.path);
+        self.remover.spawn_blocking(|| fs::remove_file(path));
+    }
+}
+
+/// Only its blocking threads are used. The process's own may all be busy with checkpoints, with more in line.
+struct Threads(Option<Runtime>);
+
+impl Threads {
+    fn new(most: usize) -> std::io::Result<Self> {
+        Ok(Self(Some(Builder::new_current_thread().max_blocking_threads(most).build()?)))
+    }
+
+    fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("it is there until the drop").handle()
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        // Dropping it would block, which a task may not.
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
     }
 }
 
@@ -49,18 +80,11 @@ pub struct DiskCache {
     folder: PathBuf,
     files: quick_cache::sync::Cache<Key, Arc<Kept>, Weigh>,
     fetched: quick_cache::sync::Cache<Key, ()>,
-    /// Only its blocking threads are used. The process's own may all be busy with checkpoints, with more in line.
-    readers: Option<Runtime>,
+    readers: Threads,
+    writers: Threads,
     writes: Arc<Semaphore>,
-}
-
-impl Drop for DiskCache {
-    fn drop(&mut self) {
-        // Dropping it would block, which a task may not.
-        if let Some(readers) = self.readers.take() {
-            readers.shutdown_background();
-        }
-    }
+    /// How many things the disk is late with.
+    late: Arc<AtomicUsize>,
 }
 
 impl DiskCache {
@@ -70,19 +94,38 @@ impl DiskCache {
         fs::remove_dir_all(folder)?;
         fs::create_dir(folder)?;
         let files = quick_cache::sync::Cache::with_weighter((bytes >> 24) as usize + 1, bytes, Weigh);
-        let readers = Some(Builder::new_current_thread().max_blocking_threads(READ_THREADS_MAX).build()?);
         let fetched = quick_cache::sync::Cache::new(FETCHES_REMEMBERED);
         Ok(Self {
             folder: folder.into(),
             files,
             fetched,
-            readers,
+            readers: Threads::new(READ_THREADS_MAX)?,
+            writers: Threads::new(WRITE_THREADS_MAX)?,
+            late: Arc::default(),
             writes: Semaphore::new(WRITES_AT_ONCE).into(),
         })
     }
 
     pub fn bytes(&self) -> u64 {
         self.files.weight()
+    }
+
+    /// Begins to wait for the disk, unless it is late already. If it is late with this, the wait goes on in a task.
+    async fn patiently<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        begin: impl FnOnce() -> F,
+    ) -> Option<T> {
+        let mut work = (self.late.load(Relaxed) == 0).then(|| Box::pin(begin()))?;
+        let outcome = timeout(PATIENCE, &mut work).await.ok();
+        if outcome.is_none() {
+            let late = self.late.clone();
+            late.fetch_add(1, Relaxed);
+            tokio::spawn(async move {
+                work.await;
+                late.fetch_sub(1, Relaxed);
+            });
+        }
+        outcome
     }
 
     pub async fn get(&self, database: DatabaseId, extent: Extent) -> Option<Bytes> {
@@ -93,7 +136,7 @@ impl DiskCache {
             fs::File::open(&kept.path).ok()?.read_to_end(&mut sealed).ok()?;
             extent.unseal(sealed.into()).ok()
         };
-        let piece = self.readers.as_ref()?.spawn_blocking(read).await.ok()?;
+        let piece = self.patiently(|| self.readers.handle().spawn_blocking(read)).await?.ok()?;
         if piece.is_none() {
             self.remove(extent.cache_key(database));
         }
@@ -120,14 +163,18 @@ impl DiskCache {
 
     /// The same for a checkpoint's blocks, which come in thousands at once, and can wait for the disk.
     pub async fn keep_in_turn(self: &Arc<Self>, key: Key, sealed: Bytes) {
-        self.write(self.writes.clone().acquire_owned().await.expect("the semaphore stays open"), key, sealed);
+        if let Some(Ok(permit)) = self.patiently(|| self.writes.clone().acquire_owned()).await {
+            self.write(permit, key, sealed);
+        }
     }
 
     fn write(self: &Arc<Self>, permit: OwnedSemaphorePermit, key: Key, sealed: Bytes) {
         let path = self.folder.join(format!("{:032x}", rand::random::<u128>()));
-        let (this, kept) = (self.clone(), Kept { path, bytes: sealed.len() as u64 });
-        tokio::task::spawn_blocking(move || {
-            if fs::write(&kept.path, sealed).is_ok() {
+        let (this, writers) = (self.clone(), self.writers.handle());
+        let kept = Kept { path, bytes: sealed.len() as u64, remover: writers.clone() };
+        writers.spawn_blocking(move || {
+            // The disk may have been replaced with an empty one.
+            if fs::create_dir_all(&this.folder).and_then(|()| fs::write(&kept.path, sealed)).is_ok() {
                 this.files.insert(key, Arc::new(kept));
             }
             drop(permit);
@@ -146,11 +193,9 @@ impl DiskCache {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tidewell_core::Generation;
     use tidewell_layer_format::ObjectId;
-    use tokio::time::{sleep, timeout};
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -167,8 +212,16 @@ mod tests {
             }
             let (_checkpoint_goes_on, ends) = std::sync::mpsc::channel::<()>();
             tokio::task::spawn_blocking(move || ends.recv());
-            let read = timeout(Duration::from_secs(60), disk.get(database, extent)).await;
-            assert_eq!(read.unwrap().unwrap(), "block");
+            // On a busy machine a read may be late, and so a miss.
+            let read = async {
+                loop {
+                    match disk.get(database, extent).await {
+                        Some(piece) => break piece,
+                        None => sleep(Duration::from_millis(1)).await,
+                    }
+                }
+            };
+            assert_eq!(timeout(Duration::from_secs(60), read).await.unwrap(), "block");
         });
     }
 }
