@@ -137,6 +137,20 @@ impl DatabaseId {
     }
 }
 
+/// What the id of an upload that has no pin starts with. Its position follows in 48 bits, and the rest is random.
+const UNPINNED_MARK: u128 = 0x756e_7069;
+
+impl PinId {
+    /// For a large transaction whose pin the catalog can't record. The id itself says how long its objects are needed.
+    pub fn for_upload_at(position: Position) -> Self {
+        Self(UNPINNED_MARK << 96 | u128::from(position.0) << 48 | Self::random().0 >> 80)
+    }
+
+    pub fn position(self) -> Option<Position> {
+        (self.0 >> 96 == UNPINNED_MARK).then_some(Position((self.0 >> 48) as u64 % (1 << 48)))
+    }
+}
+
 static CLOCK_CORRECTION_MS: AtomicI64 = AtomicI64::new(0);
 
 impl Timestamp {

@@ -172,6 +172,14 @@ impl Record {
         UndatedRecord(Encoded { database, term, position, timestamp, page_count, expanded_bytes, body })
     }
 
+    /// About how much memory an encoded record takes once it is decoded. One that can't be decoded takes none.
+    pub fn expanded_bytes(bytes: &[u8]) -> usize {
+        type Header = (DatabaseId, Term, Position, Timestamp, u32, Option<u32>);
+        let payload = Encoded::payload(bytes).or_else(|_| EncodedV1::payload(bytes)).unwrap_or_default();
+        postcard::from_bytes::<Header>(payload)
+            .map_or(0, |header| header.5.map_or(bytes.len(), |it| it as usize))
+    }
+
     /// Decodes the record that should be `database`'s at `position`, and refuses any other.
     pub fn decode(bytes: &[u8], database: DatabaseId, position: Position) -> Result<Self, FormatError> {
         Ok(Self::decode_in_place(&Bytes::copy_from_slice(bytes), database, position)?.0)

@@ -57,6 +57,11 @@ impl Error {
         Self::Unavailable("the process is stopping".into())
     }
 
+    /// Whether trying again would give the same, if the head that names the object is still the database's.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Missing(_) | Self::Damaged { .. })
+    }
+
     pub fn damaged(what: impl Display, cause: impl Display) -> Self {
         Self::Damaged { what: what.to_string(), cause: cause.to_string() }
     }

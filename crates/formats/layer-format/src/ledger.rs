@@ -172,6 +172,20 @@ impl Ledger {
         self.past.sort_by_key(|past| past.number);
     }
 
+    /// Drops the oldest volume unread, if all of it has expired and nothing can hold any of it. Its objects become strays.
+    pub fn drop_oldest_volume(&mut self, current: &Epoch, retention: &Retention) -> bool {
+        let (Some(volume), Some(pins)) = (self.volumes.first(), &retention.pins) else { return false };
+        // Epochs overlap, but none of its own ends after a later one does. An earlier one may use its objects.
+        let later = self.past.iter().find(|past| past.number > volume.numbers.1);
+        let end = later.map_or(current, |past| &past.epoch).end().position;
+        let is_free = volume.until.1 <= retention.cutoff()
+            && pins.iter().chain(&retention.hold).all(|&held| held > end);
+        if is_free {
+            self.volumes.remove(0);
+        }
+        is_free
+    }
+
     /// Lets epochs that have been unbound early go into a volume again.
     pub fn rebind(&mut self) {
         assert!(self.volumes.is_empty());

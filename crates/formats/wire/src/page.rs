@@ -110,6 +110,10 @@ pub struct Describe {
     pub position: Position,
 }
 
+/// The same for the pinned target of a restore, once the server has found that it could upload that restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RehearseRestore(pub Describe);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Description {
     pub page_count: u32,
@@ -181,6 +185,7 @@ crate::calls! {
     0x0300: Prepare => ();
     0x0303: ReadPages => Result<Pages, PageError>;
     0x0304: Describe => Result<Description, PageError>;
+    0x0312: RehearseRestore => Result<Description, PageError>;
     0x0305: Flush => Result<Row, PageError>;
     0x0306: Newest => Result<(Position, Description), PageError>;
     0x0309: IsWorking => bool;

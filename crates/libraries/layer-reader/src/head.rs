@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewell_core::{
-    DatabaseId, Format, FormatError, HeadRef, ObjectRef, PageSize, Position, Timestamp, checksum,
+    DatabaseId, Format, FormatError, HeadRef, ObjectRef, PageSize, Position, Record, Timestamp, checksum,
 };
 use tidewell_layer_format::{
-    Epoch, Error, Extent, Ledger, Manifest, ObjectId, Point, Records, Result, Root, in_object, word,
+    Chunk, Epoch, Error, Extent, Ledger, Manifest, ObjectId, Point, Records, Result, Root, in_object, word,
 };
 
 use crate::head_bytes::HeadBytes;
@@ -77,7 +77,21 @@ impl Shelf {
     }
 
     pub async fn records(&self, epoch: &Epoch) -> Result<Records> {
+        self.records_in_turn(epoch, async |_| {}).await
+    }
+
+    /// The same, after waiting for `room` for so many bytes. A few kilobytes of records can expand to many megabytes.
+    pub async fn records_in_turn(&self, epoch: &Epoch, room: impl AsyncFnOnce(usize)) -> Result<Records> {
         let chunks = self.chunks(epoch).await?;
+        let is_small = epoch.log_bytes() <= INLINE_DECODE_BYTES;
+        let measured = chunks.clone();
+        let measure = move || {
+            let records =
+                measured.iter().filter_map(|chunk| Chunk::decode(chunk).ok()).flat_map(|it| it.records);
+            Ok(records.map(|record| Record::expanded_bytes(&record)).sum::<usize>())
+        };
+        let bytes = if is_small { measure() } else { blocking(measure).await }?;
+        room(bytes).await;
         let (database, start, log) = (self.database, epoch.start, epoch.log.clone());
         let index = move || {
             let records = Records::new(start);
@@ -91,7 +105,7 @@ impl Shelf {
             }
             Ok(records)
         };
-        if epoch.log_bytes() <= INLINE_DECODE_BYTES { index() } else { blocking(index).await }
+        if is_small && bytes as u64 <= 8 * INLINE_DECODE_BYTES { index() } else { blocking(index).await }
     }
 
     /// Takes some volumes back into a ledger.
@@ -102,7 +116,7 @@ impl Shelf {
         Ok(())
     }
 
-    async fn volume(&self, extent: Extent) -> Result<Arc<Ledger>> {
+    pub async fn volume(&self, extent: Extent) -> Result<Arc<Ledger>> {
         load_piece(extent, &self.store, self.database, |bytes| Ledger::decode(&bytes)).await
     }
 

@@ -29,7 +29,7 @@ pub use head::{Head, Shelf, StoredChunk};
 pub use pieces::{CacheKey, fetch_many};
 pub use reader::{Reader, Snapshot};
 pub use scheduler::{Load, Tenant};
-pub use store::{Store, StoreOptions};
+pub use store::{Store, StoreOptions, Written};
 use tidewell_layer_format::{Error, Result};
 
 pub use view::{Span, View};

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidewell_core::activity::StoreRead;
 use tidewell_core::{DatabaseId, ReadClass};
 use tidewell_layer_format::{Error, ObjectName, Result, database_of};
@@ -68,7 +69,26 @@ pub struct Store {
     caches: Arc<Caches>,
     tenant: Tenant,
     class: ReadClass,
+    writes: Writes,
     pub packs_in_flight: usize,
+}
+
+/// What becomes of a handle's writes.
+#[derive(Clone)]
+enum Writes {
+    Sent,
+    Noted(Written),
+    Dropped,
+}
+
+/// The keys that some handles have begun to write.
+#[derive(Clone, Default)]
+pub struct Written(Arc<Mutex<Vec<String>>>);
+
+impl Written {
+    pub fn take(&self) -> Vec<String> {
+        std::mem::take(&mut self.0.lock())
+    }
 }
 
 struct Shared {
@@ -119,6 +139,7 @@ impl Store {
             caches: Caches::new(cache, None),
             tenant: Tenant::default(),
             class: ReadClass::Demand,
+            writes: Writes::Sent,
             packs_in_flight: PACKS_IN_FLIGHT_MAX,
         }
     }
@@ -147,6 +168,24 @@ impl Store {
     #[must_use]
     pub fn with_own_cache(&self) -> Self {
         Self { caches: Caches::new(Cache::new(self.shared.options.cache_bytes).into(), None), ..self.clone() }
+    }
+
+    /// The same store, for an attempt whose objects must be found again if it fails.
+    #[must_use]
+    pub fn noting_writes(&self, written: &Written) -> Self {
+        Self { writes: Writes::Noted(written.clone()), ..self.clone() }
+    }
+
+    /// The same store, for a rehearsal: it reads as usual, and its whole objects go nowhere.
+    #[must_use]
+    pub fn dropping_writes(&self) -> Self {
+        Self { writes: Writes::Dropped, ..self.clone() }
+    }
+
+    pub fn note_write(&self, key: &str) {
+        if let Writes::Noted(written) = &self.writes {
+            written.0.lock().push(key.into());
+        }
     }
 
     pub fn with_packs_in_flight(self, packs: usize) -> Self {
@@ -317,6 +356,10 @@ impl Store {
     }
 
     pub async fn put_pieces(&self, key: &str, pieces: Vec<Bytes>) -> Result<()> {
+        if matches!(self.writes, Writes::Dropped) {
+            return Ok(());
+        }
+        self.note_write(key);
         self.call(key, self.client().put(key, pieces)).await
     }
 

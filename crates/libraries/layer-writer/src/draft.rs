@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{
     Format, Generation, HeadRef, HotSet, ObjectRef, Position, Signposts, Timestamp, checksum,
@@ -17,6 +18,11 @@ use crate::merge::BLOCKS_AT_REST;
 /// The most log that a settled head carries, since every wake has to index it.
 pub(crate) const INLINE_LOG_BYTES: u64 = 128 << 10;
 const PUTS_IN_FLIGHT: usize = 16;
+
+/// Whether a chunk has an object to itself. One in a head comes after the manifest, or is small.
+pub(crate) fn is_whole_object(chunk: Extent) -> bool {
+    chunk.offset == 0 && u64::from(chunk.length) > 2 * INLINE_LOG_BYTES
+}
 
 pub(crate) struct Draft {
     shelf: Shelf,
@@ -66,6 +72,10 @@ impl Draft {
         let Root { signposts, images_surveyed, .. } = *head.root;
         let hot_set = head.reference.hot_set.as_deref().cloned();
         Ok(Self { epoch, snapshot: reader.snapshot, ledger, signposts, images_surveyed, hot_set, ..blank })
+    }
+
+    pub fn key(&self) -> String {
+        self.id.key(self.shelf.database)
     }
 
     /// Replaces the signposts with those of a survey that was made at this count of images.
@@ -119,8 +129,13 @@ impl Draft {
             return self.push_inline(end, chunk.into());
         }
         let (extent, sealed) = Extent::seal(chunk, ObjectId::new(self.id.generation), 0);
-        self.ledger.own(extent.object, extent.length.into());
         self.apart.push((extent.object, sealed));
+        self.push_stored(end, extent);
+    }
+
+    /// Adds a chunk that is an object of its own.
+    pub fn push_stored(&mut self, end: Point, extent: Extent) {
+        self.ledger.own(extent.object, extent.length.into());
         self.epoch.log.push((end, extent));
     }
 
@@ -165,12 +180,37 @@ impl Draft {
             .await
     }
 
+    /// Takes back the volumes that have begun to expire. Gives false if one is damaged and must stay, so that nothing
+    /// can expire yet. It lists only history, and mustn't stop the upload of the present.
+    async fn unbind_expiring(&mut self, retention: &Retention) -> Result<bool> {
+        let volumes = self.ledger.volumes().iter().take_while(|it| it.start.timestamp <= retention.cutoff());
+        let contents = join_all(volumes.map(|volume| self.shelf.volume(volume.extent))).await;
+        if contents.is_empty() {
+            return Ok(true);
+        }
+        let mut ledger = self.ledger.clone();
+        for volume in contents {
+            match volume {
+                Ok(volume) => ledger.unbind(&[volume]),
+                Err(error) if error.is_damage() => {
+                    tracing::warn!(database = %self.shelf.database, %error, "part of its history can't be read");
+                    if !ledger.drop_oldest_volume(&self.epoch, retention) {
+                        return Ok(false);
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        self.ledger = ledger;
+        Ok(true)
+    }
+
     pub async fn finish(mut self, retention: &Retention) -> Result<Head> {
         let Shelf { store, database, page_size } = self.shelf.clone();
-        let expiring =
-            self.ledger.volumes().partition_point(|volume| volume.start.timestamp <= retention.cutoff());
-        self.shelf.unbind(&mut self.ledger, expiring).await?;
-        let floor = self.ledger.expire(&self.epoch, self.floor, self.closed_an_epoch, retention);
+        let floor = match self.unbind_expiring(retention).await? {
+            true => self.ledger.expire(&self.epoch, self.floor, self.closed_an_epoch, retention),
+            false => self.floor,
+        };
         let packs =
             self.snapshot.own_packs().map(|pack| pack.id).chain(self.ledger.own_signposts(self.signposts));
         let packs = packs.chain(self.ledger.own_hot_set(self.hot_set.as_ref()));

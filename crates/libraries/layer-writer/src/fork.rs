@@ -7,15 +7,16 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{
-    DatabaseId, Format, Generation, HeadRef, HotSet, Loans, ObjectRef, PageNo, Position, Signposts, Timestamp,
+    DatabaseId, Format, Generation, HeadRef, HotSet, Loans, ObjectRef, PageNo, Position, Record, Signposts,
+    Timestamp,
 };
 use tidewell_layer_format::{
-    Chunk, Epoch, Ledger, ObjectId, Outline, Point, Records, Result, Retention, in_object, signposts,
+    Chunk, Epoch, Error, Extent, Ledger, ObjectId, Outline, Point, Result, Retention, in_object, signposts,
 };
 use tidewell_layer_reader::{Head, Reader, Shelf, Store};
 
 use crate::checkpoint::{Changes, Checkpoint};
-use crate::draft::Draft;
+use crate::draft::{Draft, is_whole_object};
 use crate::merge::BLOCKS_AT_REST;
 use crate::survey::Source;
 use crate::{Spool, Trees};
@@ -85,18 +86,16 @@ pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Res
     let snapshot = head.shelf.reader(epoch.snapshot).await?.snapshot;
     // No pin holds an ancestor's signposts, so a branch's copy goes without until it is next written.
     let signposts = head.root.signposts.filter(|signposts| signposts.owner.is_none());
-    let hot_set = copy_hot_set(head, target).await;
+    let (signposts, hot_set) =
+        tokio::join!(copy_signposts(head, signposts, target), copy_hot_set(head, target));
+    let signposts = signposts?;
     // Where it can, the store copies the head too.
     let new_head = position != head.reference.position
         || signposts != head.root.signposts
         || snapshot.outline.packs.iter().any(|pack| pack.owner.is_some());
-    // No pin holds a superseded head or signposts, so those go first, well within their grace time.
+    // No pin holds a superseded head, so those go first, well within their grace time.
     let heads: BTreeSet<_> = epoch.extents().map(|extent| extent.object).chain([head.root.id]).collect();
-    let heads = heads
-        .into_iter()
-        .filter(|_| !new_head)
-        .chain(signposts.as_ref().map(signposts::object))
-        .map(|id| (id, None));
+    let heads = heads.into_iter().filter(|_| !new_head).map(|id| (id, None));
     let objects: Vec<_> =
         heads.chain(snapshot.outline.packs.iter().map(|pack| (pack.id, pack.owner))).collect();
     let copy = |(id, owner): (ObjectId, Option<DatabaseId>)| async move {
@@ -119,6 +118,22 @@ pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Res
         hot_set: hot_set.map(Box::new),
         ..head.reference
     })
+}
+
+/// No pin holds signposts, and a copy can do without them.
+async fn copy_signposts(
+    head: &Head,
+    signposts: Option<Signposts>,
+    target: DatabaseId,
+) -> Result<Option<Signposts>> {
+    let (Shelf { store, database, .. }, Some(id)) = (&head.shelf, signposts.as_ref().map(signposts::object))
+    else {
+        return Ok(None);
+    };
+    match store.copy(&id.key(*database), &id.key(target)).await {
+        Err(Error::Missing(_)) => Ok(None),
+        copied => copied.map(|()| signposts),
+    }
 }
 
 /// No pin holds a hot set's pages, and a copy can do without them.
@@ -153,7 +168,18 @@ async fn fork(
     let whole_chunks = epoch.log.partition_point(|(end, _)| end.position <= position);
     let reached = epoch.log[..whole_chunks].last().map_or(epoch.start, |&(end, _)| end);
     epoch.log.truncate(whole_chunks + usize::from(reached.position < position));
-    let (reader, chunks) = tokio::try_join!(head.shelf.reader(epoch.snapshot), head.shelf.chunks(&epoch))?;
+    // The store copies the chunks that are whole objects, and only the rest pass through memory.
+    let is_copied = |&(end, extent): &(Point, Extent)| end.position <= position && is_whole_object(extent);
+    let (copied, log): (Vec<_>, _) = epoch.log.iter().copied().partition(is_copied);
+    let (Shelf { store, database, .. }, read) = (&head.shelf, Epoch { log, ..epoch.clone() });
+    let _memory = store.reserve_work(3 * read.log_bytes()).await;
+    let copy = |(_, extent): (Point, Extent)| async move {
+        store.copy(&extent.key(*database), &extent.key(child)).await
+    };
+    let copies = stream::iter(copied).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect::<()>();
+    let (reader, chunks, ()) =
+        tokio::try_join!(head.shelf.reader(epoch.snapshot), head.shelf.chunks(&read), copies)?;
+    let mut chunks = chunks.into_iter();
 
     // Nothing of the child stays cached here, where its eviction wouldn't look.
     let shelf = Shelf { database: child, store: head.shelf.store.with_own_cache(), ..head.shelf };
@@ -164,15 +190,22 @@ async fn fork(
     let surveyed = if signposts == head.root.signposts { head.root.images_surveyed } else { 0 };
     draft.signpost(signposts.map(|it| Signposts { owner: owner(it.owner), ..it }), surveyed);
     draft.hot_set = hot_set.map(|hot_set| hot_set.reowned(&owner));
-    for (&(end, extent), chunk) in epoch.log.iter().zip(chunks) {
+    for &(end, extent) in &epoch.log {
+        if is_copied(&(end, extent)) {
+            draft.push_stored(end, extent);
+            continue;
+        }
+        let chunk = chunks.next().expect("it was read");
         if end.position <= position {
             draft.push_chunk(end, chunk.into());
             continue;
         }
         let cut = Chunk::decode(&chunk).and_then(|mut chunk| {
             chunk.records.truncate((position.0 - reached.position.0) as usize);
-            let (cut, records) = (chunk.encode(), Records::new(reached));
-            records.push_chunk(&cut).map(|()| (records.end(), cut))
+            let then = |end: Point, bytes| {
+                Record::decode_in_place(bytes, chunk.author, end.position.next()).map(|(it, _)| end.then(&it))
+            };
+            Ok((chunk.records.iter().try_fold(reached, then)?, chunk.encode()))
         });
         let (end, cut) = cut.map_err(in_object(&extent.key(head.shelf.database)))?;
         draft.push_chunk(end, cut);

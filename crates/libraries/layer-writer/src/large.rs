@@ -23,7 +23,8 @@ const FETCHES_IN_FLIGHT: usize = 8;
 
 type Compression = JoinHandle<Result<Vec<u8>>>;
 
-/// Uploads a large transaction's pages in bounded memory. The pin must be recorded first.
+/// Uploads a large transaction's pages in bounded memory. The pin must be recorded first, unless its id names
+/// the position.
 pub struct LargeWriter {
     store: Store,
     size: PageSize,

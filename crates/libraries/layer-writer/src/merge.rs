@@ -23,11 +23,21 @@ const SCRAPS_AT_ONCE: usize = 16;
 /// Each ancestor that a branch borrows from costs it, and its own branches, a pin.
 const LENDERS_MAX: usize = 32;
 
-/// How many blocks at the bottom of a stack stay as they are. The rest are merged with `incoming` new bytes.
+/// What a checkpoint lays over a group.
+#[derive(Clone, Copy)]
+pub(crate) struct Incoming {
+    pub bytes: u64,
+    /// How many pages' worth of its contents the larger changes replace, and what those take once compressed.
+    pub replaced_pages: f64,
+    pub replacing_bytes: u64,
+}
+
+/// How many blocks at the bottom of a stack stay as they are. The rest are merged with what is incoming. `chance` is
+/// drawn from 0 to 1.
 pub(crate) fn blocks_kept(
     group: GroupKey,
     stack: &[Layer],
-    incoming: u64,
+    (Incoming { bytes: incoming, replaced_pages, replacing_bytes }, chance): (Incoming, f64),
     members: usize,
     most: usize,
 ) -> usize {
@@ -40,6 +50,13 @@ pub(crate) fn blocks_kept(
     // From 25% to 40%, by group: under even traffic they would otherwise all fall due in one checkpoint.
     let percent = 25 + u64::from(group.0.wrapping_mul(0x9e37_79b9) >> 28);
     if waste * 100 > length(image) * percent {
+        return 0;
+    }
+    // Changes that compress far better than what they replace leave dead bytes that no block's length shows, and so no
+    // later checkpoint would count. They bring on the rewrite by chance instead, as often as they would if they added up.
+    let replaced = replaced_pages * length(image) as f64 / f64::from(image.members.max(1));
+    if replaced > 2.0 * replacing_bytes as f64 && replaced * 100.0 > chance * (length(image) * percent) as f64
+    {
         return 0;
     }
     let (mut kept, mut merged) = (stack.len(), incoming);

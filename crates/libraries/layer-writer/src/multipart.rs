@@ -26,6 +26,7 @@ pub(crate) fn marked(marker: &str) -> Option<(&str, Option<Vec<u8>>)> {
 
 /// Starts a multipart upload, with its marker. [`delete_listed`] aborts one that is left behind.
 pub(crate) async fn begin_parts(store: &Store, key: &str) -> Result<String> {
+    store.note_write(key);
     let upload = store.call(key, store.client().create_multipart(key)).await?;
     store.put(&marker(key), upload.clone().into()).await?;
     Ok(upload)

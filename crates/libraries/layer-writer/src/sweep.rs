@@ -1,7 +1,8 @@
 //! Finds what no ledger lists: the uploads of zombies, of failed attempts and of finished large transactions.
 
+use futures::future::OptionFuture;
 use tidewell_core::{DatabaseId, Generation, Lent, PinId};
-use tidewell_layer_format::{ObjectId, Result, prefix, upload_pin};
+use tidewell_layer_format::{Ledger, ObjectId, Result, prefix, upload_pin};
 use tidewell_layer_reader::{Head, Store};
 
 use crate::multipart::{delete_listed, marked};
@@ -36,17 +37,26 @@ impl Listing {
         Ok(Self { keys: store.list(&prefix(database)).await?, store, database })
     }
 
+    /// The pins that its large transactions are under.
+    pub fn uploads(&self) -> impl Iterator<Item = PinId> {
+        self.keys.iter().filter_map(|key| upload_pin(self.database, key))
+    }
+
     /// Deletes the strays, and gives how many there were.
     ///
     /// `head` must have been the recorded head at some moment of `generation`: no head that an earlier generation
     /// wrote can be recorded after that, and later heads use only what this one lists or what they add. `pins` must
     /// have been read after the listing, so that they cover every upload in it that can still commit.
     pub async fn sweep(self, head: Option<&Head>, generation: Generation, pins: &[PinId]) -> Result<usize> {
-        let known = match head {
-            Some(head) => Some((head.root.id, head.whole_ledger().await?)),
-            None => None,
+        let ledger = match OptionFuture::from(head.map(Head::whole_ledger)).await.transpose() {
+            // Any object may be one that the damaged part lists.
+            Err(error) if error.is_damage() => None,
+            ledger => Some(ledger?),
         };
-        let unknown = |id| known.as_ref().is_none_or(|(head, ledger)| id != *head && !ledger.knows(id));
+        let unknown = |id| {
+            let is_listed = |ledger: &Option<Ledger>| ledger.as_ref().is_some_and(|ledger| ledger.knows(id));
+            head.is_none_or(|head| id != head.root.id) && ledger.as_ref().is_some_and(|it| !is_listed(it))
+        };
         let id = |key: &str| ObjectId::parse(self.database, marked(key).map_or(key, |(object, _)| object));
         let stray = |key: &String| match (id(key), upload_pin(self.database, key)) {
             (Some(id), _) => id.generation < generation && unknown(id),

@@ -10,6 +10,7 @@
 //! A checkpoint may be made beside uploads of records, which then run past it. It waits until an upload takes it in.
 
 mod restores;
+mod strays;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -24,6 +25,7 @@ use tidewell_core::{
 use tidewell_layer_format::{Block, Chunk, Error, GroupKey, Point, Records, Result, Retention, Sheet};
 use tidewell_layer_reader::{CacheKey, Head, Reader, Shelf, Snapshot, Span, Store, View, large};
 
+use self::strays::Strays;
 use crate::checkpoint::{Changes, Checkpoint};
 use crate::draft::{Draft, INLINE_LOG_BYTES};
 use crate::lesson::Lesson;
@@ -35,6 +37,10 @@ const CHUNK_BYTES_MAX: usize = 8 << 20;
 /// Opening a head that isn't settled takes a request for each chunk, so a settled one has no more than this.
 pub const CHUNKS_MAX: usize = 32;
 const RECORD_OVERHEAD_BYTES: usize = 64;
+/// Nor do a settled head's records expand to more than this, however well they compress.
+const SETTLED_MEMORY_BYTES_MAX: usize = 1 << 20;
+/// A database that has lost a quarter of its pages gets a checkpoint for that alone, if they come to this much.
+const SHRUNK_BYTES_MIN: usize = 1 << 20;
 
 /// How much an upload does beyond storing the records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,6 +87,8 @@ pub struct Backlog {
     /// That checkpoint is made, and no head has it yet.
     pub checkpoint_ready: bool,
     pub settled: bool,
+    /// The snapshot stores many pages that the database no longer has.
+    pub has_shrunk: bool,
 }
 
 pub struct Timeline {
@@ -101,6 +109,7 @@ struct State {
     deleted_through: Timestamp,
     /// Each restore that was applied here, until its pin is asked for.
     restores: Vec<(Position, PinId)>,
+    strays: Vec<Strays>,
 }
 
 struct Unuploaded {
@@ -147,6 +156,12 @@ impl State {
         chunks
     }
 
+    fn has_shrunk(&self, size: PageSize) -> bool {
+        let stored = self.start().page_count as usize;
+        let lost = stored.saturating_sub(self.open.end().page_count as usize);
+        4 * lost >= stored && lost * size.bytes() >= SHRUNK_BYTES_MIN
+    }
+
     fn start(&self) -> Point {
         self.head.as_ref().map_or(Point::default(), |head| head.root.epoch.start)
     }
@@ -167,6 +182,17 @@ impl Timeline {
         size: PageSize,
         head: Option<&HeadRef>,
     ) -> Result<Self> {
+        Self::open_in_turn(store, database, size, head, async |_| {}).await
+    }
+
+    /// The same, after waiting for `room` for the memory that its records will take.
+    pub async fn open_in_turn(
+        store: &Store,
+        database: DatabaseId,
+        size: PageSize,
+        head: Option<&HeadRef>,
+        room: impl AsyncFnOnce(usize),
+    ) -> Result<Self> {
         let shelf = Shelf { store: store.clone(), database, page_size: size };
         let usual = Shelf { store: store.in_class(ReadClass::Demand), ..shelf };
         let (head, records) = match head {
@@ -174,7 +200,8 @@ impl Timeline {
             Some(reference) => {
                 let mut head = Head::open(store, database, reference).await?;
                 let epoch = &head.root.epoch;
-                let (_, records) = tokio::try_join!(shelf.lazy_reader(epoch.snapshot), shelf.records(epoch))?;
+                let (_, records) =
+                    tokio::try_join!(shelf.lazy_reader(epoch.snapshot), shelf.records_in_turn(epoch, room))?;
                 head.shelf = usual.clone();
                 (Some(head), records)
             }
@@ -211,6 +238,7 @@ impl Timeline {
             checkpoint_waiting: state.closed.front().map(|span| span.end().position),
             checkpoint_ready: state.ready.is_some(),
             settled: state.head.as_ref().is_none_or(Head::is_settled),
+            has_shrunk: state.has_shrunk(self.shelf.page_size),
         }
     }
 
@@ -281,16 +309,28 @@ impl Timeline {
 
     /// Uploads a successor to the recorded head. It may stop short of the applied position.
     pub async fn upload(&self, upload: Upload<'_>) -> Result<Head> {
+        let (store, written) = self.attempt();
+        let mut key = None;
+        let head = self.upload_to(store, upload, &mut key).await;
+        if head.is_err() {
+            self.state.lock().strays.extend(Strays::of(&written, key));
+        }
+        head.map(|head| Head { shelf: self.shelf.clone(), ..head })
+    }
+
+    async fn upload_to(&self, store: Store, upload: Upload<'_>, key: &mut Option<String>) -> Result<Head> {
         let (head, deleted_through) = {
             let state = self.state.lock();
             (state.head.clone(), state.deleted_through)
         };
         let epoch = head.as_ref().map(|head| head.root.epoch.clone()).unwrap_or_default();
-        let mut draft = match &head {
-            Some(head) => Draft::after(head, upload.generation, deleted_through).await?,
-            None => Draft::first(self.shelf.clone(), upload.generation, Point::default(), Position(0)),
+        let shelf = Shelf { store: store.clone(), ..self.shelf };
+        let mut draft = match head {
+            Some(head) => Draft::after(&Head { shelf, ..head }, upload.generation, deleted_through).await?,
+            None => Draft::first(shelf, upload.generation, Point::default(), Position(0)),
         };
-        let base = self.base().await?;
+        *key = Some(draft.key());
+        let base = self.base(&store).await?;
         let run = {
             let state = self.state.lock();
             let may_fold = upload.depth != Depth::Log && state.ready.is_none();
@@ -318,6 +358,8 @@ impl Timeline {
                     epoch.log.len() >= CHUNKS_MAX
                         || epoch.log_bytes() + state.unuploaded_bytes as u64 > INLINE_LOG_BYTES
                         || base.snapshot.table.deeper_than(BLOCKS_AT_REST)
+                        || state.open.memory_bytes() > SETTLED_MEMORY_BYTES_MAX
+                        || state.has_shrunk(self.shelf.page_size)
                         || is_scattered
                 }
             };
@@ -361,9 +403,9 @@ impl Timeline {
         finish(draft, upload).await
     }
 
-    async fn base(&self) -> Result<Reader> {
+    async fn base(&self, store: &Store) -> Result<Reader> {
         let snapshot = self.head().and_then(|head| head.root.epoch.snapshot);
-        Ok(Reader { store: self.shelf.store.background(), ..self.shelf.reader(snapshot).await? })
+        Ok(Reader { store: store.background(), ..self.shelf.reader(snapshot).await? })
     }
 
     /// Ends the span that the next checkpoint is of, unless one is waiting already.
@@ -382,13 +424,15 @@ impl Timeline {
             state.closed.front().cloned().filter(|_| state.ready.is_none())
         };
         let Some(span) = span else { return Ok(()) };
-        let mut base = self.base().await?;
+        let (store, written) = self.attempt();
+        let mut base = self.base(&store).await?;
         if matches!(span, Span::Records(_)) {
             // A slow store shares itself among requests, and the records beside this must get their part.
             base.store = base.store.with_packs_in_flight(upload.log_bytes_max / (CHUNK_BYTES_MAX / 4));
         }
-        let snapshot = self.fold(base, &span, &upload).await?;
+        let snapshot = self.fold(base, &span, &upload).await;
         let mut state = self.state.lock();
+        let snapshot = snapshot.inspect_err(|_| state.strays.extend(Strays::of(&written, None)))?;
         assert!(state.start().position < span.end().position, "one checkpoint is made at a time");
         state.ready = Some(snapshot);
         Ok(())

@@ -51,6 +51,8 @@ pub struct Database {
     load_is_awaited: Notify,
     pub share: Share,
     pub pupil: Pupil,
+    /// The last target that a restore was rehearsed for.
+    pub rehearsed: tokio::sync::Mutex<Option<Position>>,
     notes: Mutex<Notes>,
 }
 
@@ -87,6 +89,7 @@ impl Database {
             load_is_awaited: Notify::new(),
             share: server.memory.share(),
             pupil: server.lessons.pupil(),
+            rehearsed: Default::default(),
             notes: Mutex::new(Notes { demands, wanted, holds, period_began: Instant::now(), upload_failure }),
         });
         tokio::spawn(
@@ -129,6 +132,7 @@ impl Database {
                 }
                 Err(error) => {
                     tracing::warn!(database = %self.id, %error, "can't load the head");
+                    self.share.set(&Default::default());
                     let failure = damage::judge(&server, &self, head, error).await;
                     self.progress.send_modify(|progress| progress.failure = Some(failure));
                     sleep(RETRY_PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
@@ -142,7 +146,8 @@ impl Database {
         let open = async |class| {
             let (row, _loading) = (self.row(), server.metrics.begin_load());
             let store = server.store_for(row.team.as_deref()).in_class(class);
-            Timeline::open(&store, self.id, row.page_size, row.head.as_ref())
+            let room = async |bytes| server.memory.reserve(&self.share, bytes).await;
+            Timeline::open_in_turn(&store, self.id, row.page_size, row.head.as_ref(), room)
                 .await
                 .map(|it| (row, Arc::new(it)))
         };

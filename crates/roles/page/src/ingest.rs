@@ -1,9 +1,11 @@
 //! Applies a database's committed records, in batches unless someone is waiting.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_core::Timestamp;
+use bytes::Bytes;
+use tidewell_core::{Record, Timestamp};
 use tidewell_log_client::Followed;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -15,23 +17,39 @@ use crate::server::Server;
 
 /// The pause between reads of the log aims at batches this large. A read of the log costs far more than a record.
 const BATCH_BYTES: usize = 256 << 10;
+/// A batch may expand a thousandfold, so the budget is asked again after this much.
+const STEP_BYTES: usize = 4 << 20;
 const PAUSE_MAX: Duration = Duration::from_secs(4);
 const MEMORY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Ends if the log has been trimmed past this copy, or can't be applied. The database is then loaded again.
 pub async fn run(server: Arc<Server>, database: Arc<Database>, Loaded { timeline, follower }: Loaded) {
     let (mut last_batch, mut pause) = (Instant::now(), Duration::ZERO);
+    let mut unapplied = VecDeque::<Bytes>::new();
     loop {
         let awaited = || database.wanted() > timeline.applied().position;
-        while !server.memory.admits(&database.share, awaited()) {
+        // The log nodes wait too, when they are short of room.
+        let is_urgent = || awaited() || Timestamp::now() < database.demands().pressed_until;
+        while !server.memory.admits(&database.share, is_urgent(), server.turns.outage().is_some()) {
             if database.share.is_large() {
                 database.demand(|demands| demands.memory_pressure = true);
             }
             timeout(MEMORY_PAUSE, database.ingest_is_awaited.notified()).await.ok();
         }
-        let Followed::Records { records, .. } = follower.next().await else {
-            return server.learn(follower.row());
-        };
+        if unapplied.is_empty() {
+            let Followed::Records { records, .. } = follower.next().await else {
+                return server.learn(follower.row());
+            };
+            unapplied = records.into();
+            continue;
+        }
+        let mut expanded = 0;
+        let step = unapplied.iter().take_while(|record| {
+            let before = expanded;
+            expanded += Record::expanded_bytes(record);
+            before < STEP_BYTES
+        });
+        let records: Vec<_> = unapplied.drain(..step.count()).collect();
         for record in &records {
             while let (head, Err(error)) = (timeline.head(), timeline.apply(record).await) {
                 tracing::warn!(database = %database.id, %error, "can't apply a record");
@@ -70,7 +88,7 @@ pub async fn run(server: Arc<Server>, database: Arc<Database>, Loaded { timeline
         let steady = took.mul_f64(BATCH_BYTES as f64 / bytes.max(1) as f64).min(PAUSE_MAX);
         // It grows gradually, so that a burst's first small record doesn't put the burst seconds behind.
         pause = steady.min(pause * 2 + Duration::from_millis(20));
-        if bytes < 2 * BATCH_BYTES && !awaited() && row.open_segment().is_some() {
+        if unapplied.is_empty() && bytes < 2 * BATCH_BYTES && !awaited() && row.open_segment().is_some() {
             timeout(pause, database.ingest_is_awaited.notified()).await.ok();
         }
     }

@@ -26,6 +26,8 @@ use crate::station::Station;
 
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const RETRY_PAUSES_MAX: u32 = 6;
+/// A checkpoint may upload a great deal before it meets damage again, so its pause doubles, up to this.
+const DAMAGE_PAUSE_MAX: Duration = Duration::from_secs(120);
 /// A deleted database's objects are listed again after this long, in case an upload was under way.
 const PURGE_PAUSE: Duration = Duration::from_secs(2);
 
@@ -53,7 +55,7 @@ pub enum Event {
     Learned,
     /// So many objects.
     Deleted(usize),
-    /// History has expired, or is being tidied, so a branch may use less of its ancestors.
+    /// History has expired, so a branch may use less of its ancestors.
     Expired,
 }
 
@@ -76,7 +78,7 @@ impl<'a> Keeper<'a> {
 
     /// Ends if the row has a head that the timeline wasn't made from.
     pub async fn run(self) {
-        let (&Self { station, timeline, .. }, mut failures) = (&self, 0u32);
+        let (&Self { station, timeline, .. }, mut failures, mut damage_pause) = (&self, 0u32, RETRY_PAUSE);
         loop {
             let row = station.row();
             match self.standing(&row) {
@@ -84,24 +86,31 @@ impl<'a> Keeper<'a> {
                 Standing::OtherHead => return,
                 Standing::Lost => return std::future::pending().await,
             }
-            let outcome =
-                match schedule::next_chore(&row, &timeline.backlog(), &station.demands(), Timestamp::now()) {
-                    Chore::Upload(depth) => {
-                        let lesson = (depth == Depth::Settle).then(|| station.lesson()).flatten();
-                        Box::pin(self.upload(&row, depth, lesson)).await
-                    }
-                    Chore::Checkpoint => Box::pin(self.checkpoint()).await,
-                    Chore::Tidy => Box::pin(self.tidy(&row)).await,
-                    Chore::Learn => Box::pin(self.learn(&row)).await,
-                    Chore::Wait(until) => {
-                        station.news(until).await;
-                        continue;
-                    }
-                };
+            let chore = schedule::next_chore(&row, &timeline.backlog(), &station.demands(), Timestamp::now());
+            let outcome = match chore {
+                Chore::Upload(depth) => {
+                    let lesson = (depth == Depth::Settle).then(|| station.lesson()).flatten();
+                    Box::pin(self.upload(&row, depth, lesson)).await
+                }
+                Chore::Checkpoint => Box::pin(self.checkpoint()).await,
+                Chore::Tidy => Box::pin(self.tidy(&row)).await,
+                Chore::Learn => Box::pin(self.learn(&row)).await,
+                Chore::Wait(until) => {
+                    station.news(until).await;
+                    continue;
+                }
+            };
             let failure = outcome.err().map(chore_error);
+            if matches!(chore, Chore::Checkpoint | Chore::Upload(Depth::Checkpoint | Depth::Settle)) {
+                let is_damage = matches!(failure, Some(PageError::Damaged(_)));
+                damage_pause = if is_damage { DAMAGE_PAUSE_MAX.min(2 * damage_pause) } else { RETRY_PAUSE };
+                let after = Timestamp(Timestamp::now().0 + damage_pause.as_millis() as u64);
+                station.amend(|demands| demands.checkpoint_after = is_damage.then_some(after));
+            }
             failures = if failure.is_some() { failures.saturating_add(1) } else { 0 };
             station.report(Event::ChoreEnded { failure, failures });
             if failures > 0 {
+                Box::pin(self.delete_strays()).await.ok();
                 // In an outage every database fails, and those that hold up nothing can wait longer.
                 let demands = station.demands();
                 let urgent = demands.log_pressure || demands.flush > row.uploaded();
@@ -255,6 +264,22 @@ impl<'a> Keeper<'a> {
         Ok(())
     }
 
+    /// Deletes what failed uploads have left, and has a tidying look at that again.
+    async fn delete_strays(&self) -> anyhow::Result<()> {
+        let Self { station, timeline, .. } = *self;
+        if !timeline.has_strays() {
+            return Ok(());
+        }
+        let (_turn, grace_ms) = (station.turn().await, station.terms().grace_ms);
+        let outcome = timeline.delete_strays(Timestamp::now(), grace_ms).await;
+        if timeline.has_strays() {
+            station.amend(|demands| {
+                _ = demands.sweep_at.get_or_insert(Timestamp(Timestamp::now().0 + grace_ms))
+            });
+        }
+        Ok(outcome?)
+    }
+
     async fn learn(&self, row: &Row) -> anyhow::Result<()> {
         let backlog = self.timeline.backlog();
         let depth =
@@ -297,19 +322,25 @@ impl<'a> Keeper<'a> {
         let (listing, deleted) =
             tokio::join!(Listing::take(station.terms().store, row.id), self.delete_garbage());
         let (listing, (), pins) = (listing?, deleted?, self.pins().await?);
-        let pin_ids = schedule::pin_ids(&pins);
+        let pin_ids = [schedule::pin_ids(&pins), station.live_uploads(listing.uploads()).await?].concat();
         let before = if pin_ids.contains(&Pin::STRAYS) { Generation(0) } else { row.generation };
         let strays = listing.sweep(timeline.head().as_ref(), before, &pin_ids).await?;
         station.report(Event::Deleted(strays));
         station.amend(|demands| demands.sweep_at = None);
         drop(turn);
+        self.delete_strays().await?;
         if !timeline.backlog().settled || row.head.is_none() {
             return Ok(());
         }
         let (retention, premises) = self.retention(&pins);
         match timeline.retimed(&retention).await? {
-            Some(head) => {
-                station.report(Event::Expired);
+            Some(mut head) => {
+                if station.owes_loans(&head).await? || timeline.has_strays() {
+                    // By then the loans are back, unless this server has died.
+                    head.due_by(Timestamp(
+                        Timestamp::now().0 + retention.grace_ms + RETRY_PAUSE.as_millis() as u64,
+                    ));
+                }
                 station.learn(Some(self.swap(row, head, premises).await?.0));
             }
             None => self.upload(row, Depth::Settle, None).await?,
@@ -319,9 +350,8 @@ impl<'a> Keeper<'a> {
 }
 
 fn chore_error(error: anyhow::Error) -> PageError {
-    use tidewell_layer_format::Error::{Damaged, Missing};
-    match error.downcast_ref() {
-        Some(Missing(_) | Damaged { .. }) => PageError::Damaged(format!("{error:#}")),
+    match error.downcast_ref::<tidewell_layer_format::Error>() {
+        Some(cause) if cause.is_damage() => PageError::Damaged(format!("{error:#}")),
         _ => PageError::Unavailable(format!("{error:#}")),
     }
 }

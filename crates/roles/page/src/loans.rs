@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use tidewell_core::DatabaseId;
+use tidewell_core::{DatabaseId, Loans};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::{delete_all_but, loans};
-use tidewell_wire::catalog::{Command, ReadBorrowed, ReadRemains, Remains};
+use tidewell_wire::catalog::{Borrowed, Command, ReadBorrowed, ReadRemains, Remains};
 use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -18,8 +18,8 @@ use crate::station::Station;
 /// How often a busy branch is looked at.
 pub const GIVE_BACK_EVERY: Duration = Duration::from_secs(300);
 
-/// Tells the catalog what a branch no longer uses. It may outlast the branch's visit. Nothing depends on it, and the
-/// next visit tries again. Gives whether the database borrows anything.
+/// Tells the catalog what a branch no longer uses. It may outlast the branch's visit, whose head stays due until a
+/// visit finds that it has succeeded. Gives whether the database borrows anything.
 pub async fn give_back(server: Arc<Server>, branch: DatabaseId) -> anyhow::Result<bool> {
     let catalog = &server.node.catalog;
     let borrowed = catalog.call(&ReadBorrowed(branch)).await?;
@@ -35,18 +35,22 @@ pub async fn give_back(server: Arc<Server>, branch: DatabaseId) -> anyhow::Resul
     let store = server.store.with_own_cache().background();
     let loans = loans(&Head::open(&store, branch, &head).await?).await?;
     drop(store);
-    let is_less = |(owner, lent): (_, &Option<tidewell_core::Lent>)| {
-        lent.as_ref()
-            .zip(loans.get(owner))
-            .is_none_or(|(lent, used)| lent.keys().any(|it| !used.contains_key(it)))
-    };
-    if borrowed.iter().any(is_less) {
+    if exceed(&borrowed, &loans) {
         sleep_until(ripe).await;
         // A rebuild could otherwise go back to a head that uses more.
         ensure!(catalog.call(&AwaitBackup { era }).await?, "the catalog has been rebuilt");
         catalog.call(&Command::BorrowOnly { branch, loans }).await?.verdict?;
     }
     Ok(true)
+}
+
+/// Whether the catalog holds more for a branch than it uses.
+pub fn exceed(borrowed: &Borrowed, used: &Loans) -> bool {
+    borrowed.iter().any(|(owner, lent)| {
+        lent.as_ref()
+            .zip(used.get(owner))
+            .is_none_or(|(lent, used)| lent.keys().any(|it| !used.contains_key(it)))
+    })
 }
 
 /// Deletes what no branch uses of a tombstone, until the catalog takes it away. Returns once nothing pins it.

@@ -3,18 +3,25 @@
 //! Past half of it, the largest holders are told to make checkpoints, and the cache makes way for
 //! the records. If checkpoints can't keep up, ingest stops, and the
 //! records wait on the log nodes, which in turn slow the writers. The last quarter is kept for databases whose
-//! readers are waiting, and no database may take more than half.
+//! readers are waiting, and no database may take more than half unless its own are.
+//!
+//! A database whose uploads fail while the store is well is *stuck*, and frees nothing. All those together get no more than
+//! one database would, and never the last quarter. The others share what is left as if it were the whole.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewell_layer_writer::Backlog;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::server::Server;
 
+/// Records that take less than this are loaded at once, as those of every settled head are.
+const LOAD_BYTES_MIN: usize = 1 << 20;
+const LOAD_PAUSE: Duration = Duration::from_millis(20);
 const RECLAIM_PAUSE: Duration = Duration::from_millis(250);
 /// How often the cache is told what the records take, while that is under half.
 const SHARE_PAUSE: Duration = Duration::from_secs(1);
@@ -26,6 +33,10 @@ struct Totals {
     budget: usize,
     held: AtomicUsize,
     unuploaded: AtomicUsize,
+    /// The part of `held` that stuck databases have.
+    stuck: AtomicUsize,
+    /// Held from a load's look at the totals until it is in them.
+    loading: Mutex<()>,
     over_half: Notify,
 }
 
@@ -34,6 +45,8 @@ pub struct Share {
     totals: Arc<Totals>,
     held: AtomicUsize,
     unuploaded: AtomicUsize,
+    /// While it is stuck, its part of that total.
+    stuck: Mutex<Option<usize>>,
 }
 
 impl Memory {
@@ -42,7 +55,12 @@ impl Memory {
     }
 
     pub fn share(&self) -> Share {
-        Share { totals: self.0.clone(), held: AtomicUsize::new(0), unuploaded: AtomicUsize::new(0) }
+        Share {
+            totals: self.0.clone(),
+            held: AtomicUsize::new(0),
+            unuploaded: AtomicUsize::new(0),
+            stuck: Mutex::new(None),
+        }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -57,10 +75,37 @@ impl Memory {
         (self.held_bytes().saturating_mul(1000) / self.0.budget).min(1000) as u16
     }
 
-    /// Whether a database may fetch more records.
-    pub fn admits(&self, share: &Share, awaited: bool) -> bool {
+    /// Whether a database may take in more records. In an outage nobody is more stuck than the rest.
+    pub fn admits(&self, share: &Share, awaited: bool, is_outage: bool) -> bool {
         let (total, own, budget) = (self.held_bytes(), share.held.load(Relaxed), self.0.budget);
-        if awaited { total < budget || own == 0 } else { total < budget * 3 / 4 && own < budget / 2 }
+        let stuck = if is_outage { 0 } else { self.0.stuck.load(Relaxed) };
+        let is_stuck = !is_outage && share.stuck.lock().is_some();
+        match (awaited, is_stuck) {
+            (true, true) => own == 0 || total < budget && stuck < budget * 3 / 4,
+            (true, false) => own == 0 || total < budget,
+            (false, true) => total < budget * 3 / 4 && stuck < budget / 2,
+            (false, false) => {
+                total.saturating_sub(stuck) < budget.saturating_sub(stuck) * 3 / 4 && own < budget / 2
+            }
+        }
+    }
+
+    /// Waits for room for the records of a head that is being loaded, and counts them.
+    pub async fn reserve(&self, share: &Share, bytes: usize) {
+        let is_taken = || {
+            let _loading = self.0.loading.lock();
+            let (total, stuck, budget) = (self.held_bytes(), self.0.stuck.load(Relaxed), self.0.budget);
+            // Below half, nobody is told to make room, so there would never be more.
+            let has_room = total + bytes <= budget * 3 / 4
+                || total.saturating_sub(stuck) <= budget.saturating_sub(stuck) / 2;
+            has_room.then(|| share.set(&Backlog { memory_bytes: bytes, ..Backlog::default() })).is_some()
+        };
+        if bytes >= LOAD_BYTES_MIN {
+            share.set(&Backlog::default());
+            while !is_taken() {
+                tokio::time::sleep(LOAD_PAUSE).await;
+            }
+        }
     }
 }
 
@@ -84,8 +129,23 @@ impl Share {
             total.fetch_sub(own.swap(to, Relaxed), Relaxed)
         };
         change(&self.unuploaded, &self.totals.unuploaded, backlog.unuploaded_bytes);
-        if change(&self.held, &self.totals.held, backlog.memory_bytes) > self.totals.budget / 2 {
+        change(&self.held, &self.totals.held, backlog.memory_bytes);
+        if self.totals.held.load(Relaxed) > self.totals.budget / 2 {
             self.totals.over_half.notify_one();
+        }
+        self.count_stuck(|is_stuck| is_stuck);
+    }
+
+    pub fn set_stuck(&self, is_stuck: bool) {
+        self.count_stuck(|_| is_stuck);
+    }
+
+    fn count_stuck(&self, is_stuck: impl FnOnce(bool) -> bool) {
+        let mut stuck = self.stuck.lock();
+        let now = is_stuck(stuck.is_some()).then(|| self.held_bytes());
+        if now != *stuck {
+            self.totals.stuck.fetch_add(now.unwrap_or(0), Relaxed);
+            self.totals.stuck.fetch_sub(std::mem::replace(&mut *stuck, now).unwrap_or(0), Relaxed);
         }
     }
 }
@@ -116,7 +176,7 @@ pub async fn reclaim(server: &Server) -> ! {
                 break;
             }
             // One whose uploads fail will free nothing, so others have to, unless theirs would fail too.
-            if outage || database.upload_failure().is_none() {
+            if outage || database.share.stuck.lock().is_none() {
                 excess = excess.saturating_sub(database.share.held.load(Relaxed));
             }
             database.demand(|demands| demands.memory_pressure = true);

@@ -17,7 +17,7 @@ use crate::database::{Database, Loaded};
 use crate::server::Server;
 
 /// A caller that is still interested after this long asks again.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub const PATIENCE: Duration = Duration::from_secs(10);
 /// A checkpoint is stuck if no bytes go to or from the store for this long.
 const STILL_TIME_MAX: Duration = Duration::from_secs(3);
 

@@ -44,6 +44,8 @@ pub struct Demands {
     pub sweep_at: Option<Timestamp>,
     /// When what this wake has read is to go into the hot set.
     pub learn_at: Option<Timestamp>,
+    /// A checkpoint has met damage, and the next waits until then. Records still go up.
+    pub checkpoint_after: Option<Timestamp>,
 }
 
 impl Demands {
@@ -92,6 +94,7 @@ pub fn checkpoint_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -
     let pressed = now < demands.pressed_until;
     let worthwhile = backlog.amended_bytes.clamp(CHECKPOINT_BYTES, CHECKPOINT_BYTES_MAX);
     backlog.checkpoint_waiting.is_some()
+        || backlog.has_shrunk
         || demands.memory_pressure && backlog.memory_bytes > 0
         || backlog.chunks >= if pressed { PRESSED_CHUNKS_MAX } else { CHUNKS_MAX }
         || !pressed && backlog.memory_bytes >= about(worthwhile, demands)
@@ -125,13 +128,20 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
     let learn_at = demands.learn_at;
     let tidy_at = due.into_iter().chain(demands.sweep_at).min();
 
-    if at_rest && (unuploaded || !backlog.settled) && !demands.memory_pressure {
+    if let Some(time) = demands.checkpoint_after.filter(|&time| now < time) {
+        match log_is_due(backlog, demands, now) || at_rest && backlog.uploadable > backlog.uploaded {
+            true => Chore::Upload(Depth::Log),
+            false => Chore::Wait(demands.upload_by.filter(|_| !aged).into_iter().chain([time]).min()),
+        }
+    } else if at_rest && (unuploaded || !backlog.settled) && !demands.memory_pressure {
         Chore::Upload(Depth::Settle)
     } else if backlog.checkpoint_ready {
         Chore::Upload(Depth::Log)
     } else if checkpoint_is_due(backlog, demands, now) {
         let beside = backlog.memory_bytes >= BESIDE_FROM_BYTES || now < demands.pressed_until && unuploaded;
-        if beside { Chore::Checkpoint } else { Chore::Upload(Depth::Checkpoint) }
+        // The records just before a restore need no checkpoint, and so none that meets the damage again.
+        let is_barred = demands.checkpoint_after.is_some() && backlog.uploadable < backlog.applied;
+        if beside && !is_barred { Chore::Checkpoint } else { Chore::Upload(Depth::Checkpoint) }
     } else if log_is_due(backlog, demands, now) {
         Chore::Upload(Depth::Log)
     } else if !backlog.settled && (aged || at_rest) {
@@ -168,6 +178,11 @@ pub fn standing(row: &Row, node: &NodeName, generation: Generation, head: Option
 /// Whether a head at this position makes some large transaction's uploads strays.
 pub fn covers_an_upload(pins: &[Pin], head: Position) -> bool {
     pins.iter().any(|pin| matches!(pin.purpose, PinPurpose::Upload { position, .. } if position <= head))
+}
+
+/// Whether a large transaction at this position may be in the log, or may yet get there, with no head that holds it.
+pub fn may_need_upload(row: &Row, position: Position) -> bool {
+    row.uploaded() < position && (row.open_segment().is_some() || position <= row.position)
 }
 
 pub fn pin_ids(pins: &[Pin]) -> Vec<PinId> {

@@ -96,6 +96,7 @@ impl Server {
             .call(self.handler(reads::is_working))
             .call(self.handler(crate::history::find_time))
             .call(self.handler(crate::history::branch))
+            .call(self.handler(crate::history::rehearse_restore))
             .call(self.handler(lessons::end_wake))
             .call(self.handler(Self::evict))
             .call(self.handler(Self::room))

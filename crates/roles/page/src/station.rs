@@ -4,10 +4,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_core::{Position, Signposts, Timestamp};
+use tidewell_core::{PinId, Position, Signposts, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::Lesson;
-use tidewell_wire::catalog::{Answer, Applied, Command, ReadPins};
+use tidewell_wire::catalog::{Answer, Applied, Command, ReadBorrowed, ReadPins};
 use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use tidewell_wire::row::{Pin, Row};
 use tokio::time::{sleep, timeout};
@@ -16,7 +16,7 @@ use crate::database::Database;
 use crate::keeper::{Event, Terms};
 use crate::lessons;
 use crate::loans;
-use crate::schedule::Demands;
+use crate::schedule::{self, Demands};
 use crate::server::Server;
 use crate::survey::{self, Surveying};
 
@@ -51,6 +51,22 @@ impl Station {
                 }
             }
         });
+    }
+
+    /// Whether the database has borrowed more than this head uses. If so, it begins to give that back.
+    pub async fn owes_loans(&self, head: &Head) -> anyhow::Result<bool> {
+        let borrowed = self.server.node.catalog.call(&ReadBorrowed(self.database.id)).await?;
+        let owes = !borrowed.is_empty()
+            && match tidewell_layer_writer::loans(head).await {
+                // Nothing can be given back until that history has expired.
+                Err(error) if error.is_damage() => false,
+                used => loans::exceed(&borrowed, &used?),
+            };
+        if owes {
+            *self.loans_due.lock() = Timestamp(0);
+            self.give_back();
+        }
+        Ok(owes)
     }
 
     pub fn terms(&self) -> Terms<'_> {
@@ -101,7 +117,12 @@ impl Station {
                         tracing::warn!(database = %database.id, %error, "a chore failed, and will be tried again");
                     }
                 }
-                database.note_upload_failure(failure);
+                let is_held_up = failure.is_some() || database.demands().checkpoint_after.is_some();
+                database.share.set_stuck(is_held_up);
+                // An upload of records doesn't show that the damage has gone.
+                if failure.is_some() || !is_held_up {
+                    database.note_upload_failure(failure);
+                }
             }
             Event::Uploaded { began, backlog } => {
                 database.share.set(&backlog);
@@ -158,6 +179,17 @@ impl Station {
 
     pub async fn pins(&self) -> Answer<Vec<Pin>> {
         self.server.node.catalog.call(&ReadPins(self.database.id)).await
+    }
+
+    /// Those of these uploads that went without a pin, and may be or become a commit that no head holds yet.
+    pub async fn live_uploads(&self, uploads: impl Iterator<Item = PinId>) -> Answer<Vec<PinId>> {
+        let mut uploads: Vec<_> = uploads.filter(|upload| upload.position().is_some()).collect();
+        if !uploads.is_empty()
+            && let Some(row) = self.server.node.catalog.row(self.database.id).await?
+        {
+            uploads.retain(|upload| upload.position().is_some_and(|at| schedule::may_need_upload(&row, at)));
+        }
+        Ok(uploads)
     }
 
     pub async fn apply(&self, command: &Command) -> Answer<Applied> {

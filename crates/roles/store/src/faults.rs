@@ -26,6 +26,8 @@ pub struct Faults {
     pub put_error_rate: f64,
     /// Confines `put_error_rate` to the keys that contain this.
     pub put_error_keys: Option<String>,
+    /// Confines it to the requests that send no more than this, as heads do and packs don't.
+    pub put_error_bytes_max: Option<u64>,
     pub put_bytes_per_s: Option<u64>,
     pub get_bytes_per_s: Option<u64>,
     pub request_bytes_per_s: Option<u64>,
@@ -48,6 +50,7 @@ impl Default for Faults {
             error_rate: 0.0,
             put_error_rate: 0.0,
             put_error_keys: None,
+            put_error_bytes_max: None,
             put_bytes_per_s: None,
             get_bytes_per_s: None,
             request_bytes_per_s: Some(100_000_000),
@@ -123,8 +126,9 @@ impl Faults {
         }
     }
 
-    pub fn draw_fate(&self, is_put: bool, path: &str) -> Fate {
-        let chosen = self.put_error_keys.as_ref().is_none_or(|part| path.contains(part));
+    pub fn draw_fate(&self, is_put: bool, path: &str, bytes: u64) -> Fate {
+        let chosen = self.put_error_keys.as_ref().is_none_or(|part| path.contains(part))
+            && self.put_error_bytes_max.is_none_or(|most| bytes <= most);
         if is_put && chosen && rand::random_bool(self.put_error_rate) {
             Fate::Fails
         } else if !rand::random_bool(self.error_rate) {

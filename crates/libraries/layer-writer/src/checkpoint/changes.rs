@@ -100,6 +100,18 @@ impl Changes {
         }
     }
 
+    /// How much of a page its change replaces, and with how many bytes once those are compressed.
+    pub fn replaces(&self, page: PageNo, size: PageSize) -> (f64, usize) {
+        match self {
+            Self::Memory(Folded { entries, .. }) if !self.is_image(page) => {
+                entries.get(&page).map_or((0.0, 0), |it| {
+                    ((it.bytes.len() as f64 / size.bytes() as f64).min(1.0), it.clone().pack().bytes.len())
+                })
+            }
+            _ => self.entry_bytes(page).map_or((0.0, 0), |bytes| (1.0, bytes)),
+        }
+    }
+
     pub fn is_image(&self, page: PageNo) -> bool {
         match self {
             Self::Memory(Folded { entries, .. }) => {

@@ -14,7 +14,7 @@ use tidewell_layer_reader::{CacheKey, Reader, blocking, fetch_many, joined};
 
 use super::{Changes, Checkpoint, Contents};
 use crate::layout::{Heirs, Traffic};
-use crate::merge;
+use crate::merge::{self, Incoming};
 use crate::pack::Packer;
 
 const BATCH_BYTES: u64 = 8 << 20;
@@ -51,10 +51,16 @@ impl Job {
         if incoming().filter(|&page| changes.is_image(*page) || is_stranger(page)).count() == members {
             stack.clear();
         }
+        let mut laid_over = Incoming { bytes: incoming_bytes, replaced_pages: 0.0, replacing_bytes: 0 };
+        for &page in traffic.changed.iter().filter(|_| !stack.is_empty()) {
+            let (pages, bytes) = changes.replaces(page, checkpoint.base.size());
+            laid_over.replaced_pages += pages;
+            laid_over.replacing_bytes += bytes as u64;
+        }
         let merged = stack.split_off(merge::blocks_kept(
             group,
             &stack,
-            incoming_bytes,
+            (laid_over, rand::random()),
             members,
             checkpoint.blocks_max,
         ));

@@ -39,6 +39,15 @@ pub(super) fn run<'a>(closed: impl Iterator<Item = &'a Span>, uploaded: Position
 }
 
 impl Timeline {
+    /// Reads all that the upload of a restore to this uploaded position will need, and stores nothing. Once a restore has
+    /// committed, nothing after it can be uploaded until it has been.
+    pub async fn rehearse_restore(&self, target: Position, upload: Upload<'_>) -> Result<()> {
+        let Some(head) = self.head() else { return Ok(()) };
+        let (view, _) = tokio::try_join!(head.view(target), head.whole_ledger())?;
+        let base = Reader { store: self.shelf.store.dropping_writes(), ..view.reader.clone() };
+        self.fold(base, &Span::Restore(view.point, Arc::new(view)), &upload).await.map(drop)
+    }
+
     pub(super) async fn add_restores(
         &self,
         draft: &mut Draft,

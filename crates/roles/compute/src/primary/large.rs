@@ -30,6 +30,8 @@ use crate::requests::DURABLE_WAIT_MAX;
 
 /// An upload is stuck if no bytes move for this long.
 const STILL_TIME_MAX: Duration = Duration::from_secs(20);
+/// How long a large transaction waits for the catalog before it goes on without a pin.
+const PIN_WAIT_MAX: Duration = Duration::from_secs(2);
 const BATCH_PAGES: usize = 512;
 
 impl Turn {
@@ -42,8 +44,7 @@ impl Turn {
         let bytes = commit.bytes();
         let pages = self.primary.pages.clone();
         let context = &pages.claim.context;
-        let purpose = PinPurpose::Upload { position: record.position, term: record.term };
-        let pin = Pinned::new(&pages.claim, purpose).await?;
+        let pin = Pinned::for_upload(&pages.claim, &record).await?;
         let _uploading = context.node.catalog.uploading(record.database);
         let writer = LargeWriter::new(&context.store, record.database, pin.id, pages.page_size);
         let mut changed = (bytes <= context.cache.budget().bytes_max() as u64 / 2).then(Vec::new);
@@ -157,6 +158,25 @@ impl Pinned {
             }
             Err(refusal) => Err(failure::unavailable(refusal)),
         }
+    }
+
+    /// Commits don't need the catalog. Without it, the upload gets an id that page servers spare by its position.
+    async fn for_upload(claim: &Arc<Claim>, record: &Record) -> Result<Self, ComputeError> {
+        let purpose = PinPurpose::Upload { position: record.position, term: record.term };
+        match timeout(PIN_WAIT_MAX, Self::new(claim, purpose.clone())).await {
+            Err(_) | Ok(Err(ComputeError::Unavailable { .. })) => {}
+            Ok(answer) => return answer,
+        }
+        let id = PinId::for_upload_at(record.position);
+        let (command, holder) =
+            (Command::Pin(Pin { id, database: claim.database(), purpose }), claim.clone());
+        // A late pin protects nothing, but has the objects swept as soon as it is spent.
+        tokio::spawn(async move {
+            while !holder.has_ended() && holder.context.node.catalog.call(&command).await.is_err() {
+                tokio::time::sleep(PIN_WAIT_MAX).await;
+            }
+        });
+        Ok(Self { id, claim: Some(claim.clone()) })
     }
 
     fn keep(mut self) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidewell_core::{Body, Position};
 use tidewell_wire::compute::ComputeError;
+use tidewell_wire::page::{Describe, RehearseRestore};
 use tidewell_wire::row::PinPurpose;
 
 use super::Primary;
@@ -15,7 +16,8 @@ impl Primary {
     pub async fn restore(self: &Arc<Self>, target: Position) -> Result<Position, ComputeError> {
         let claim = &self.pages.claim;
         let pin = Pinned::new(claim, PinPurpose::Restore { position: target, term: self.term }).await?;
-        let page_count = server::describe(claim, target).await?.page_count;
+        let rehearsal = RehearseRestore(Describe { database: claim.database(), position: target });
+        let page_count = server::ask(claim, &rehearsal).await.map_err(server::refusal)?.page_count;
         let turn = self.take_turn().await?;
         let from = self.pages.versions().tip().page_count;
         turn.resize(from, page_count).await?;

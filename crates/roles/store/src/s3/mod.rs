@@ -62,7 +62,7 @@ impl<'a> Call<'a> {
         connection: &'a mut Connection,
     ) -> Result<()> {
         let faults = store.injector.current();
-        let fate = faults.draw_fate(request.method == "PUT", &request.path);
+        let fate = faults.draw_fate(request.method == "PUT", &request.path, connection.unread_bytes);
         let is_first = !std::mem::replace(&mut connection.has_served, true);
         store.counters.connections.inc_by(is_first.into());
         let due = Instant::now() + faults.draw_latency(request, is_first);

@@ -1,0 +1,129 @@
+//! An object is missing or damaged, and all that doesn't need it goes on.
+
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use serde_json::json;
+use tidewell_testkit::{Cluster, eventually};
+
+use super::{fill, id_of, objects, random_file, stored_bytes};
+use crate::{sqlite_file, start};
+
+async fn flip_a_bit(cluster: &Cluster, key: &Path, at: impl Fn(usize) -> usize) {
+    let bucket = cluster.store().bucket();
+    let mut bytes = bucket.get(key).await.unwrap().bytes().await.unwrap().to_vec();
+    let at = at(bytes.len());
+    bytes[at] ^= 1;
+    bucket.put(key, bytes.into()).await.unwrap();
+}
+
+async fn delete_those_that_start_with(cluster: &Cluster, name: &str, magic: &[u8]) -> usize {
+    let (bucket, mut count) = (cluster.store().bucket(), 0);
+    for object in objects(cluster, &id_of(cluster, name).await).await {
+        if bucket.get_range(&object.location, 0..4).await.is_ok_and(|start| start == magic) {
+            bucket.delete(&object.location).await.unwrap();
+            count += 1;
+        }
+    }
+    count
+}
+
+#[tokio::test]
+async fn a_restore_to_damaged_history_is_refused_and_uploads_go_on() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.import("shop", random_file(3000)).await.unwrap();
+    let pack = objects(&cluster, &id_of(&cluster, "shop").await).await.remove(0).location;
+    let target = shop.run("UPDATE t SET x = randomblob(1000) WHERE rowid % 2").await;
+    shop.run(&format!("DELETE FROM t; VACUUM; {}", fill(3000, "randomblob(1000)"))).await;
+    api.evict("shop").await;
+    cluster.store().bucket().delete(&pack).await.unwrap();
+
+    let refusal = api.call("POST", "databases/shop/restore", json!({"position": target})).await.unwrap_err();
+    assert_eq!(refusal.code, "DAMAGED");
+    shop.run("INSERT INTO t VALUES (1)").await;
+    api.evict("shop").await;
+    assert_eq!(shop.value("SELECT count(hex(x)) FROM t").await, 3001);
+}
+
+#[tokio::test]
+async fn history_whose_volume_is_missing_expires_and_uploads_go_on() {
+    let cluster = start(&["--node-option", "page=--grace-ms=300"]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t (x)").await;
+    eventually("a volume is made, and lost", async || {
+        // Each ends an epoch.
+        for _ in 0..20 {
+            shop.run("INSERT INTO t VALUES (1)").await;
+            api.post("databases/shop/restore", json!({"position": 1})).await;
+        }
+        api.evict("shop").await;
+        delete_those_that_start_with(&cluster, "shop", b"TWlg").await > 0
+    })
+    .await;
+    api.call("PATCH", "databases/shop", json!({"history_ms": 0})).await.unwrap();
+    let position = shop.run("INSERT INTO t VALUES (2)").await;
+    api.evict("shop").await;
+    let id = id_of(&cluster, "shop").await;
+    eventually("the history has gone", async || {
+        api.show("shop").await["oldest_position"] == position && objects(&cluster, &id).await.len() <= 4
+    })
+    .await;
+    assert_eq!(shop.rows("SELECT x FROM t").await, json!([[2]]));
+}
+
+#[tokio::test]
+async fn a_copy_does_without_missing_signposts() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let rows = fill(12_000, "hex(randomblob(8)), randomblob(450)");
+    api.import("shop", sqlite_file(&format!("CREATE TABLE t (k TEXT UNIQUE, v); {rows}"))).await.unwrap();
+    assert_eq!(delete_those_that_start_with(&cluster, "shop", b"TWg1").await, 1);
+    api.post("databases", json!({"name": "copy", "from": {"database": "shop", "copy": true}})).await;
+    assert_eq!(api.database("copy").value("SELECT count(hex(v)) FROM t").await, 12_000);
+}
+
+#[tokio::test]
+async fn a_checkpoint_that_keeps_meeting_a_damaged_block_leaves_nothing_and_the_records_are_uploaded() {
+    let mut cluster = start(&["--page-servers", "1", "--node-option", "page=--grace-ms=300"]).await;
+    let (api, server) = (cluster.api(), cluster.names("page").remove(0));
+    let rows = fill(70_000, "randomblob(400), randomblob(550)");
+    let shop = api.import("shop", sqlite_file(&format!("CREATE TABLE t (x, y); {rows}"))).await.unwrap();
+    shop.rows("SELECT count(hex(x)) FROM t").await;
+    let id = id_of(&cluster, "shop").await;
+    let pack = objects(&cluster, &id).await.remove(0);
+    flip_a_bit(&cluster, &pack.location, |length| length / 10 * 9).await;
+    cluster.restart(&server).await;
+    api.wait_until_healthy().await;
+
+    let position = shop.run("UPDATE t SET x = randomblob(400)").await;
+    let failures = async || cluster.metric(&server, "tidewell_page_upload_failures").await.unwrap_or(0.0);
+    _ = api.call("GET", "databases/shop/commit", json!(null)).await;
+    eventually("the checkpoint has failed twice", async || failures().await >= 2.0).await;
+    eventually("the store has only the pack and the records", async || {
+        let shown = api.show("shop").await;
+        let needed = shown["head"]["stored_bytes"].as_u64().unwrap();
+        shown["uploaded_position"] == position && stored_bytes(&cluster, &id).await < needed + (4 << 20)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_database_whose_ledger_is_damaged_leaves_memory_for_its_neighbours() {
+    const ROW: &str = "INSERT OR REPLACE INTO t (rowid, x) VALUES (1, randomblob(1000000))";
+    let options = ["page=--ingest-mb=32", "page=--upload-age-ms=200", "gateway=--hold-ms=2000"];
+    let flags = options.map(|option| ["--node-option", option]).concat();
+    let cluster = start(&[&flags[..], &["--page-servers", "1"]].concat()).await;
+    let api = cluster.api();
+    let hurt = api.import("hurt", sqlite_file("CREATE TABLE t (x)")).await.unwrap();
+    let head = api.show("hurt").await["head"]["object"]["key"].as_str().unwrap().into();
+    flip_a_bit(&cluster, &head, |length| length - 30).await;
+    for _ in 0..32 {
+        hurt.run(ROW).await;
+    }
+    api.call("POST", "databases", json!({"name": "branch", "from": {"database": "hurt"}})).await.unwrap_err();
+
+    let sound = api.create("sound").await;
+    let position = sound.run(&format!("CREATE TABLE t (x); {}", [ROW; 20].join(";"))).await;
+    eventually("it is uploaded", async || api.show("sound").await["uploaded_position"] == position).await;
+}

@@ -1,0 +1,108 @@
+//! One team's plain use keeps a page server within its budget, and running.
+
+use futures::{StreamExt, stream};
+use serde_json::json;
+use tidewell_testkit::{Cluster, eventually};
+
+use super::fill;
+use crate::{sqlite_file, start};
+
+const BUDGET_MB: u64 = 384;
+
+async fn small_server() -> Cluster {
+    let budget = ["--node-option", "page=--cache-mb=128", "--node-option", "page=--ingest-mb=256"];
+    start(&[&budget[..], &["--page-servers", "1"]].concat()).await
+}
+
+/// The allocator may keep some more for a moment.
+fn assert_kept_its_budget(cluster: &Cluster) {
+    let pid = cluster.node(&cluster.names("page")[0]).pid;
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+    let peak_mb = peak.unwrap().parse::<u64>().unwrap() >> 10;
+    assert!(peak_mb <= BUDGET_MB * 3 / 2, "{peak_mb} MB");
+}
+
+async fn branch_at_once(cluster: &Cluster, count: usize, position: u64) {
+    let api = &cluster.api();
+    let branch = async |n| {
+        let from = json!({"database": "shop", "position": position});
+        api.post("databases", json!({"name": format!("b{n}"), "from": from})).await;
+    };
+    stream::iter(0..count).for_each_concurrent(None, branch).await;
+}
+
+#[tokio::test]
+async fn many_branches_at_once_of_a_long_run_of_records_fit() {
+    let cluster = small_server().await;
+    let shop = cluster.api().create("shop").await;
+    let inserts = ["INSERT INTO t VALUES (randomblob(1000000))"; 12].join(";");
+    let position = shop.run(&format!("CREATE TABLE t (x); {inserts}")).await;
+    cluster.api().get("databases/shop/commit").await;
+    cluster.store().set_faults(json!({"latency_ms": [100, 100]})).await;
+    branch_at_once(&cluster, 48, position).await;
+    assert_kept_its_budget(&cluster);
+}
+
+#[tokio::test]
+async fn many_wakes_of_small_heads_whose_records_expand_fit() {
+    let cluster = small_server().await;
+    let api = &cluster.api();
+    let shop = api.create("shop").await;
+    let position = shop.run("CREATE TABLE s AS SELECT 7; CREATE TABLE t AS SELECT zeroblob(12000000)").await;
+    api.get("databases/shop/commit").await;
+    branch_at_once(&cluster, 80, position).await;
+    let wake = async |n| assert_eq!(api.database(&format!("b{n}")).value("SELECT * FROM s").await, 7);
+    stream::iter(0..80).for_each_concurrent(16, wake).await;
+    assert_kept_its_budget(&cluster);
+}
+
+#[tokio::test]
+async fn a_backlog_of_commits_that_compress_a_thousandfold_fits() {
+    let cluster = small_server().await;
+    let (api, server) = (cluster.api(), &cluster.names("page")[0]);
+    let shop = api.import("shop", sqlite_file("PRAGMA page_size = 65536; CREATE TABLE t (x)")).await.unwrap();
+    shop.run("INSERT INTO t VALUES (1)").await;
+    // While the store takes nothing, no checkpoint frees any memory.
+    cluster.store().set_faults(json!({"put_bytes_per_s": 0})).await;
+    let mut position = 0;
+    for _ in 0..40 {
+        position = shop.run("INSERT INTO t VALUES (zeroblob(20000000))").await;
+    }
+    let held = async || cluster.metric(server, "tidewell_page_ingest_bytes").await.unwrap() as u64 >> 20;
+    eventually("the records' part of the budget is in use", async || held().await >= 100).await;
+    cluster.store().set_faults(json!({"put_bytes_per_s": null})).await;
+    api.suspend("shop").await;
+    assert_eq!(api.show("shop").await["uploaded_position"], position);
+    assert_kept_its_budget(&cluster);
+}
+
+/// The new table's page was an overflow page, and is taken for one. Its chain starts on the directory's second sheet.
+#[tokio::test]
+async fn a_checkpoint_places_a_chain_whose_owner_was_once_an_overflow_page() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let plain = rusqlite::Connection::open(file.path()).unwrap();
+    let tables = "PRAGMA synchronous = OFF; BEGIN;
+        CREATE TABLE old (v); CREATE TABLE doc (n, v); CREATE TABLE busy (v); CREATE TABLE t (v);
+        INSERT INTO doc VALUES (1, zeroblob(9000)); INSERT INTO busy VALUES (zeroblob(140000))";
+    let old = "INSERT INTO old VALUES (zeroblob(4500))";
+    plain.execute_batch(&format!("{tables}; {}; {old}", fill(2000, "zeroblob(4000)"))).unwrap();
+    while plain.query_row("PRAGMA page_count", [], |row| row.get::<_, u32>(0)).unwrap() < 16_383 {
+        plain.execute_batch("INSERT INTO t VALUES (zeroblob(4000))").unwrap();
+    }
+    plain.execute_batch("COMMIT").unwrap();
+
+    let cluster = start(&[]).await;
+    let shop = cluster.api().import("shop", std::fs::read(file.path()).unwrap()).await.unwrap();
+    for script in [
+        "DELETE FROM old WHERE hex(v) > 0; CREATE TABLE new (v)",
+        "INSERT INTO new VALUES (zeroblob(4500))",
+        "INSERT INTO new VALUES ('short');
+         UPDATE doc SET n = 0, v = CAST(zeroblob(2000) || 'x' || zeroblob(6999) AS BLOB)",
+    ] {
+        // Enough for a checkpoint.
+        shop.run(&format!("{script}; UPDATE busy SET v = randomblob(140000)")).await;
+        cluster.api().suspend("shop").await;
+    }
+    assert_eq!(shop.rows("SELECT length(v) FROM new").await, json!([[4500], [5]]));
+}
