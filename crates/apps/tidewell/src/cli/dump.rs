@@ -1,15 +1,15 @@
 //! Runs a SQL dump into a local database, which is then imported like any other. So a bad dump creates nothing.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::Read;
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
-use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::types::Null;
-use tidewell_engine::tokens;
+use rusqlite::{Connection, ErrorCode};
+use tidewell_engine::{quoted, tokens};
 
 use super::statements::{Piece, RECOVERY_OPENING, Script};
 
@@ -51,6 +51,38 @@ pub fn load(text: impl Read, database: &mut Connection) -> Result<()> {
     database.execute_batch("PRAGMA writable_schema = RESET")?;
     let objects: i64 = database.query_row("SELECT count(*) FROM sqlite_schema", [], |row| row.get(0))?;
     ensure!(objects > 0, "it creates nothing; a dump that failed ends in ROLLBACK");
+    reindex_long_reals(database)
+}
+
+/// A dump carries a full-text index as it was stored, and an older SQLite indexed only 15 digits of a real number.
+fn reindex_long_reals(database: &Connection) -> Result<()> {
+    let columns = "SELECT text.name, content.name, field.name FROM sqlite_schema AS text
+        JOIN sqlite_schema AS content ON content.name = text.name || '_content' AND content.rootpage > 0
+        JOIN pragma_table_info(content.name) AS field WHERE text.sql LIKE 'CREATE VIRTUAL TABLE %USING%fts%'";
+    let columns: Vec<(String, String, String)> =
+        database.prepare(columns)?.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+    let mut stale = BTreeSet::new();
+    for (table, content, column) in columns {
+        let (content, it) = (quoted(&content), quoted(&column));
+        let differs = format!("typeof({it}) = 'real' AND {it} || '' != printf('%!.15g', {it})");
+        if database.prepare(&format!("SELECT 1 FROM {content} WHERE {differs}"))?.exists([])? {
+            stale.insert(table);
+        }
+    }
+    for table in stale {
+        // One that is sound stays as it is, and so does one that needs a tokenizer which we lack.
+        let command = |word| {
+            database.execute_batch(&format!("INSERT INTO {0} ({0}) VALUES ('{word}')", quoted(&table)))
+        };
+        if command("integrity-check")
+            .is_err_and(|error| error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt))
+        {
+            command("rebuild").with_context(|| format!("can't rebuild the full-text table {table:?}"))?;
+            eprintln!(
+                "note: the full-text table {table:?} was indexed again, as SQLite now writes more digits of a real"
+            );
+        }
+    }
     Ok(())
 }
 

@@ -20,6 +20,10 @@ use crate::Error;
 
 /// How SQLite says that it lacks an extension. What needs one can't be used, and so gives no wrong answer.
 const LACKS: [&str; 4] = ["no such function", "unknown function", "no such collation", "no query solution"];
+/// How its check says that a full-text table's index differs from its text.
+const STALE_TEXT: [&str; 2] = ["fts5: checksum mismatch", "malformed inverted index"];
+/// The check of one table stops at this many findings.
+const FINDINGS_MAX: usize = 100;
 
 /// What the walk couldn't resolve about one table.
 #[derive(Debug)]
@@ -72,6 +76,11 @@ pub async fn evaluate(spool: Arc<Spool>, doubts: &[Doubts], temp_dir: &Path) -> 
     Ok(())
 }
 
+/// As in "NULL value in t.b", or "non-INTEGER value in t.b" for a value of another type than its column's.
+fn is_broken_constraint(finding: &str) -> bool {
+    finding.split_once(' ').is_some_and(|(_kind, rest)| rest.starts_with("value in "))
+}
+
 impl Judge {
     async fn resolve(&self, doubts: &Doubts) -> Result<(), Error> {
         let mut differs = None;
@@ -90,10 +99,12 @@ impl Judge {
         if differs.is_none() && !doubts.takes_full_check {
             return Ok(());
         }
-        let (check, mut verdict) = (format!("PRAGMA integrity_check({})", quoted(&doubts.table)), None);
-        let note = |mut row: Vec<hrana::Value>| verdict = verdict.take().or(row.pop());
-        let outcome = self.run(&check, note).await;
-        let cause = match (&outcome, verdict.as_ref().and_then(hrana::Value::as_text)) {
+        let (mut outcome, mut verdict, findings) = self.check(&quoted(&doubts.table)).await;
+        if verdict.is_none() && findings >= FINDINGS_MAX {
+            // Only the check of a whole file can be told to go on.
+            (outcome, verdict, _) = self.check(&i32::MAX.to_string()).await;
+        }
+        let cause = match (&outcome, verdict.as_deref()) {
             (Ok(()), Some("ok") | None) => return Ok(()),
             (Err(error), _) if error.code == code::UNAVAILABLE => {
                 return Err(tidewell_layer_format::Error::Unavailable(error.message.clone()).into());
@@ -115,8 +126,25 @@ impl Judge {
                 "index {index:.100} disagrees with its table ({cause:.200}). The file is damaged, or was written by a \
                  SQLite that computes the index differently. Drop the index and create it again here, or import a dump"
             )),
+            None if STALE_TEXT.iter().any(|words| cause.contains(words)) => Error::Invalid(format!(
+                "the full-text table {:.100} fails its check ({cause:.200}). The file is damaged, or was written by a \
+                 SQLite that indexed fewer digits of a real number. In that case, import a dump",
+                doubts.table
+            )),
             None => damaged(format!("table {:.100} fails its check: {cause:.200}", doubts.table)),
         })
+    }
+
+    /// Runs SQLite's own check. Gives its first finding that isn't a broken constraint, and the number of all.
+    async fn check(&self, argument: &str) -> (Result<(), hrana::Error>, Option<String>, usize) {
+        let (mut verdict, mut findings) = (None, 0);
+        let note = |row: Vec<hrana::Value>| {
+            findings += 1;
+            let finding = row.last().and_then(hrana::Value::as_text).filter(|it| !is_broken_constraint(it));
+            verdict = verdict.take().or_else(|| finding.map(String::from));
+        };
+        let outcome = self.run(&format!("PRAGMA integrity_check({argument})"), note).await;
+        (outcome, verdict, findings)
     }
 
     fn hash(&self, value: &hrana::Value) -> u64 {

@@ -7,5 +7,6 @@ mod management;
 mod prompt;
 mod runbooks;
 mod scripts;
+mod sound_files;
 mod terminal;
 mod wire;
