@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use reqwest::Method;
-use serde_json::{Map, from_value, json};
+use serde_json::json;
 
 use super::Client;
 use super::db::token;
@@ -76,9 +76,8 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         }
         Command::Show { name } => Report::fields(client.get(&["teams", &name]).await?),
         Command::Quota { name, quota } => {
-            let mut limits: Map<_, _> = from_value(client.get(&["teams", &name]).await?["quota"].take())?;
-            limits.append(&mut from_value(json!(quota))?);
-            Report::fields(client.call(Method::PUT, &["teams", &name, "quota"], limits.into()).await?)
+            let request = client.api(Method::PUT, &["teams", &name, "quota"])?.query(&[("merge", true)]);
+            Report::fields(client.json(request.json(&quota)).await?)
         }
         Command::Token { name } => token(client.post(&["teams", &name, "tokens"], json!({})).await?),
         Command::RevokeTokens { name, keep_database_tokens } => {

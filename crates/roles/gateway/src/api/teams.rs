@@ -33,6 +33,30 @@ pub struct Quota {
     awake: Option<u64>,
 }
 
+/// A limit is null for none.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewQuota {
+    #[serde(default, deserialize_with = "given")]
+    databases: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "given")]
+    stored_bytes: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "given")]
+    awake: Option<Option<u64>>,
+}
+
+fn given<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Option<u64>>, D::Error> {
+    Option::deserialize(from).map(Some)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Merging {
+    /// Leave a missing limit as it is. Otherwise it is lifted.
+    #[serde(default)]
+    merge: bool,
+}
+
 #[derive(Serialize, ToSchema)]
 pub struct Totals {
     databases: u64,
@@ -224,15 +248,23 @@ pub async fn show_team(
 }
 
 /// Replace a team's quota
-#[utoipa::path(put, path = "/api/v1/teams/{name}/quota", params(("name" = String, Path)),
-    request_body = Quota, responses((status = 200, body = Account)))]
+#[utoipa::path(put, path = "/api/v1/teams/{name}/quota", params(("name" = String, Path), Merging),
+    request_body = NewQuota, responses((status = 200, body = Account)))]
 pub async fn set_quota(
     State(gateway): Shared,
     _: Admin,
     Name(name): Name,
-    Input(quota): Input<Quota>,
+    Query(Merging { merge }): Query<Merging>,
+    Input(new): Input<NewQuota>,
 ) -> Result<Json<Account>> {
-    let (team, quota) = (gateway.team(&Grant::Admin, &name).await?, team::Quota::from(quota));
+    let team = gateway.team(&Grant::Admin, &name).await?;
+    // The catalog refuses the command if this has changed meanwhile.
+    let rest = if merge { team.quota } else { team::Quota::default() };
+    let quota = team::Quota {
+        databases: new.databases.unwrap_or(rest.databases),
+        stored_bytes: new.stored_bytes.unwrap_or(rest.stored_bytes),
+        awake: new.awake.unwrap_or(rest.awake),
+    };
     let change = async {
         gateway.command(&Command::ConfigureTeam { name, quota_version: team.quota_version, quota }).await?;
         // The same again too, since that is how a call that was cut short is repeated.

@@ -130,3 +130,15 @@ async fn a_connection_that_closes_while_idle_is_not_used_again() {
     }
     assert_eq!(shop.value(TRIPS).await, 5);
 }
+
+#[tokio::test]
+async fn writes_go_on_after_one_that_went_unanswered() {
+    let (_cluster, shop, terminal) = harbour().await;
+    let insert = "INSERT INTO trip VALUES (1);";
+    for by_ctrl_c in [false, true] {
+        assert!(lose(&terminal, insert, by_ctrl_c).await.contains("unknown whether the statement committed"));
+        let said = terminal.enter(&format!("{insert} BEGIN; {insert} COMMIT;")).await;
+        assert!(!said.contains("error"), "{said}");
+    }
+    assert_eq!(shop.value(TRIPS).await, 8);
+}
