@@ -174,8 +174,9 @@ impl Writer {
     /// Whether the log nodes have room for another `bytes` now.
     pub fn admits(&self, bytes: u64) -> bool {
         let total = self.tail.bytes_above(self.commit) + bytes;
-        self.status == Status::Serving
-            && total <= self.allowance_bytes().min(UNCOMMITTED_BYTES_MAX.max(bytes))
+        // Allowances grow while nothing is synced, and a small log must have room for a second copy of the tail.
+        let uncommitted_max = UNCOMMITTED_BYTES_MAX.min(2 * self.record_bytes_max());
+        self.status == Status::Serving && total <= self.allowance_bytes().min(uncommitted_max.max(bytes))
     }
 
     /// Asks the log nodes for room. Repeat it while waiting, since it may be lost.
@@ -351,6 +352,8 @@ impl Machine for Writer {
             }
             (_, Input::Applied { ticket, answer }) => self.applied(ticket, answer, cx),
             (_, Input::Row(row)) => self.see(*row, cx),
+            (_, Input::Read { answer: Ok(Some(row)), .. }) => self.see(row, cx),
+            (_, Input::Read { answer: Ok(None), .. }) => self.end(End::Fenced(None)),
             (_, Input::Tick | Input::Read { .. }) => {}
         }
         self.advance(cx);

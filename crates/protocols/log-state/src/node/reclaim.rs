@@ -29,6 +29,8 @@ const BUSY_POLL_FACTOR: u32 = 40;
 /// An open segment with no records costs almost nothing to keep, and is as a rule a database's that is only being read.
 /// After its first poll it counts as stale this many times later, by when that has usually been suspended.
 const UNWRITTEN_POLL_FACTOR: u32 = 15;
+/// How long the first record of a take-over may be on its way. A writer is never more patient than about this.
+const RECOVERED_RECORD_WAIT: Duration = Duration::from_secs(64);
 /// Commits wait while a sweep runs, so it goes in steps.
 const SWEPT_AT_ONCE: usize = 512;
 const CACHED_LOOKED_AT_MAX: usize = 4096;
@@ -126,6 +128,9 @@ impl<P: Clone + PartialEq> LogNode<P> {
         for id in known.segments.clone() {
             let segment = &self.segments[&id];
             let silent = now >= segment.heard_at + self.config.stale_after;
+            // Whatever its writer sends next waits behind a large record, so that silence proves nothing.
+            let expects_record = segment.grant.as_ref().is_some_and(|grant| grant.recovering_to.is_some())
+                && now < segment.heard_at + RECOVERED_RECORD_WAIT;
             let is_superseded =
                 |row: &Row| row.deleted || (1..LEAP).contains(&row.term.0.saturating_sub(segment.term.0));
             // Upload cures a lost copy, and frees the node of a segment whose upload is overdue.
@@ -144,7 +149,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 Some(_) => {}
                 // In its own term it may yet be listed: a roll-over or a take-over fills it first.
                 None if row.is_some_and(is_superseded) => self.forget(id),
-                None if silent && segment.records.is_empty() => self.forget(id),
+                None if silent && segment.records.is_empty() && !expects_record => self.forget(id),
                 None if silent => self.excuse(id),
                 None => {}
             }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewell_wire::log::Until;
+use tidewell_wire::row::Row;
 
 use super::*;
 
@@ -104,6 +105,22 @@ fn only_a_sync_releases_an_acknowledgement() {
     assert!(bench.node.outputs().is_empty());
     bench.node.synced(bench.now, &batch);
     assert!(matches!(bench.run_until_quiet()[..], [Reply::Synced { synced: Position(1), .. }]));
+}
+
+#[test]
+fn a_take_overs_segment_waits_for_a_record_that_is_slow_to_arrive_but_not_for_ever() {
+    let takes_after = |recovering_to, seconds| {
+        let mut bench = Bench::new(8 * MIB);
+        bench.open(1, recovering_to);
+        bench.now += Duration::from_secs(seconds);
+        let row = Row { term: Term(1), ..Row::new(DatabaseId(1), "shop".into()) };
+        bench.node.row_read(bench.now, DatabaseId(1), Some(&row));
+        bench.force(1, 100);
+        bench.writers[&1].synced == Position(1)
+    };
+    assert!(takes_after(Some(Position(1)), 30));
+    assert!(!takes_after(Some(Position(1)), 100));
+    assert!(!takes_after(None, 30));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use tidewell_wire::fleet::{Role, roll_over_spread};
 use tidewell_wire::row::Row;
 
 use super::{End, Phase, Status, Writer};
-use crate::machine::{Asking, Context, backoff};
+use crate::machine::{Asking, Context, Output, backoff};
 use crate::opening::{Opening, Plan};
 use crate::placement::{candidates, could_span_more_zones};
 use crate::replication::Trouble;
@@ -21,6 +21,8 @@ use crate::replication::Trouble;
 const SLOW_SPREAD: Duration = Duration::from_secs(10);
 /// A segment that has left a zone, or failed to return to it, tries again after this long and a spread.
 const ZONES_RETRY_AFTER: Duration = Duration::from_secs(4);
+
+const FAILURES_PER_LOOK: u32 = 8;
 
 impl Writer {
     /// Moves the change of segments, or the suspend, one step on.
@@ -118,6 +120,10 @@ impl Writer {
         self.drop_next(cx);
         let pause = backoff(Duration::from_millis(20), self.failures, Duration::from_millis(500));
         self.failures += 1;
+        // Log nodes forget the segments of a term that is over, and news of its end can be lost.
+        if self.failures.is_multiple_of(FAILURES_PER_LOOK) {
+            cx.out.push(Output::ReadRow { ticket: self.rng.random() });
+        }
         self.phase = Phase::Due(cx.now + pause, Trouble::Stuck);
     }
 
@@ -201,7 +207,7 @@ impl Writer {
             Phase::Joint(next, Some(_)) if mine && open == Some(next.segment.id) => {
                 let end = next.segment.first.previous();
                 if let Some(old) = self.current.replace(*next) {
-                    if old.trouble(cx) == Some(Trouble::Stuck) {
+                    if matches!(old.trouble(cx), Some(Trouble::Stuck | Trouble::Slow)) {
                         self.patience.gave_up();
                     }
                     old.close(Some(end), cx);
