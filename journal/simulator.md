@@ -99,7 +99,7 @@ stayed with the log protocol, where a page server's heads are now only names.
 ## The log protocol alone
 
 It earns its place. A seed takes about 5 ms, not 1,800, and its hardest rules took 1,500 to 8,700 seeds to catch, with every step checked and single messages reordered. 100,000 of its seeds pass, and 41 of its 42 weakened rules are caught.
-*A node that lost a record is not trusted* was caught at seed 75 before the heads were given names, and has since survived 100,000 seeds. We don't know why. Its damage needs better aim.
+*A node that lost a record is not trusted* was caught at seed 75 before the heads were given names, and then survived 100,000 seeds, until [its damage was aimed](stricter-checks.md).
 Its page server, gateway and store are gone, and with them the trait through which it ran the page server's keeper.
 
 **Found in the writer**, all within the first 12,000 seeds. None lost a commit. Seeds are those of the simulator at the time.

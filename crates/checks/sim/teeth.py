@@ -43,6 +43,7 @@ def simulate(entry, options):
         arguments = [f"--seeds={options.cluster_seeds}", f"--jobs={options.jobs}", *entry["cluster"]]
     else:
         command, arguments = ["run", "-q", "-p", "tidewell-log-sim"], [f"--seeds={options.seeds}", f"--threads={options.jobs}"]
+        arguments.append(f"--from={entry.get('from', 0)}")
     result = cargo(*command, "--", *arguments)
     if result.returncode == 0:
         return None

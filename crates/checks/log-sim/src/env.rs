@@ -21,6 +21,8 @@ pub type NodeId = usize;
 pub const CATALOG: NodeId = 0;
 const CALL_TIME_MAX: Duration = Duration::from_millis(600);
 
+const STORMY_BACKLOG_MAX: Duration = Duration::from_secs(10);
+
 #[derive(Debug)]
 pub enum Event {
     /// A message may outlive its sender's process, and its receiver's.
@@ -39,6 +41,11 @@ pub enum Event {
     Fault,
     /// A fault aimed at this node.
     Ambush(NodeId),
+    /// This compute has just acknowledged a commit that only these log nodes have.
+    Strand {
+        compute: NodeId,
+        holders: [NodeId; 2],
+    },
     Heal,
     /// Looks whether everything has converged.
     Inspect,
@@ -51,6 +58,8 @@ pub struct Link {
     /// While cut it keeps messages and delivers them afterwards, as TCP would.
     pub holds: bool,
     last_arrival: Duration,
+    /// When the records that it has been given will all have left.
+    busy_until: Duration,
 }
 
 /// What every role has.
@@ -85,7 +94,7 @@ impl Env {
         let mut rng = Rng::seed_from_u64(seed);
         Self {
             now: Duration::ZERO,
-            weather: Weather::draw(&mut rng),
+            weather: Weather::draw(seed, &mut rng),
             rng,
             healed: false,
             oracle: Oracle::default(),
@@ -160,7 +169,17 @@ impl Env {
         if (link.cut_until > self.now && !link.holds) || self.mishap(loss) {
             return;
         }
-        let mut at = self.now.max(link.cut_until) + self.around(latency);
+        let sending = self.weather.record_byte_time * message.record_bytes() as u32;
+        let mut at = self.now.max(link.cut_until);
+        if !sending.is_zero() {
+            // Each message that the storm loses has all those behind it sent again, which TCP would spare the link.
+            if !self.healed && link.busy_until > at + STORMY_BACKLOG_MAX {
+                return;
+            }
+            at = at.max(link.busy_until) + sending;
+            self.links[from][to].busy_until = at;
+        }
+        at += self.around(latency);
         if self.mishap(long_delay) {
             at += self.around(fault_length);
         } else if !self.mishap(reordering) {
@@ -198,6 +217,12 @@ impl Io<'_> {
     pub fn after(&mut self, mean: Duration, message: Message) {
         let at = self.env.now + self.env.around(mean);
         self.timer(at, message);
+    }
+
+    /// Has the sync that now begins end in its time.
+    pub fn sync(&mut self) {
+        let at = self.env.now + self.env.weather.sync_time_min + self.env.around(self.env.weather.sync_time);
+        self.timer(at, Message::Synced);
     }
 
     /// Calls the catalog. Exactly one answer comes, and a command may still take effect after a time-out.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use tidewell_catalog_state::leader::{Standing, lost_by};
 use tidewell_core::{DatabaseId, SegmentId, Term};
 use tidewell_wire::catalog::Command;
@@ -16,6 +16,8 @@ use crate::env::{CATALOG, Event, Io, NodeId};
 use crate::marks::Mark;
 use crate::message::Message;
 use crate::world::World;
+
+const STRANDED_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -108,6 +110,20 @@ impl World {
         let fault = faults[self.env.rng.random_range(0..4 + 2 * usize::from(self.log_ids().contains(&node)))];
         if !self.env.healed {
             self.inject(fault, node);
+        }
+    }
+
+    /// The writer of a commit dies, one copy is damaged, and the other is out of reach for longer than a take-over takes.
+    pub fn strand(&mut self, compute: NodeId, mut holders: [NodeId; 2]) {
+        if self.env.healed || !self.may_lose_data() {
+            return;
+        }
+        holders.shuffle(&mut self.env.rng);
+        self.inject(Fault::CrashCompute, compute);
+        self.inject(Fault::Damage, holders[0]);
+        self.env.note(format_args!("fault: {} is cut from every compute", self.env.names[holders[1]]));
+        for compute in self.compute_ids() {
+            self.cut(holders[1], compute, self.env.now + STRANDED_FOR, false);
         }
     }
 

@@ -4,7 +4,7 @@ use tidewell_catalog_state::Op;
 use tidewell_core::{DatabaseId, Incarnation, NodeName, Position, SegmentId};
 use tidewell_wire::catalog::{Applied, Command};
 use tidewell_wire::fleet::{FleetUpdate, FleetVersion, NodeInfo};
-use tidewell_wire::log::{CopySegment, FromLog, ToLog};
+use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog};
 use tidewell_wire::row::{Process, Row};
 
 #[derive(Clone, Debug)]
@@ -37,6 +37,18 @@ pub enum Message {
     /// The next request of the client of the primary with this tag.
     Client(u64),
     Synced,
+}
+
+impl Message {
+    pub fn record_bytes(&self) -> usize {
+        match self {
+            Self::ToLog(ToLog { request: Request::Append { record, .. }, .. }) => record.len(),
+            Self::FromLog(FromLog { reply: Reply::Records { records, .. }, .. }) => {
+                records.iter().map(|record| record.len()).sum()
+            }
+            _ => 0,
+        }
+    }
 }
 
 /// Says who asked the catalog, and why.

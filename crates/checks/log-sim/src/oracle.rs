@@ -76,6 +76,12 @@ impl Oracle {
         self.made[serial as usize].synced_on |= 1 << node;
     }
 
+    /// The log nodes that have synced the record.
+    pub fn holders(&self, serial: Serial) -> Vec<NodeId> {
+        let synced_on = self.made[serial as usize].synced_on;
+        (0..u32::BITS as NodeId).filter(|node| synced_on >> node & 1 == 1).collect()
+    }
+
     /// A writer starts to serve, at `position`.
     pub fn serving(&mut self, database: DatabaseId, term: Term, claim: u64, position: Position) {
         let history = self.history(database);

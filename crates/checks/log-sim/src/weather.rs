@@ -10,6 +10,9 @@ use tidewell_log_state::Config;
 use crate::env::Rng;
 use crate::faults::Fault;
 
+/// Seeds from here on also have slow disks, slow records and aimed damage. Those below are as they would be without.
+pub const HARSH_SEEDS_FROM: u64 = 1_000_000_000;
+
 #[derive(Debug)]
 pub struct Weather {
     pub log_nodes: usize,
@@ -31,6 +34,13 @@ pub struct Weather {
     pub lost_news: f64,
     /// The chance of a fault just as a command is sent or applied.
     pub ambush: f64,
+    /// The chance, for each commit that only two disks have as it is acknowledged, that both are put at risk.
+    pub stranding: f64,
+
+    /// The least that a sync takes. Healing doesn't end this, nor the next.
+    pub sync_time_min: Duration,
+    /// How long a link is busy with each byte of a record.
+    pub record_byte_time: Duration,
 
     /// Means.
     pub latency: Duration,
@@ -53,7 +63,24 @@ pub struct Weather {
 }
 
 impl Weather {
-    pub fn draw(rng: &mut Rng) -> Self {
+    pub fn draw(seed: u64, rng: &mut Rng) -> Self {
+        let usual = Self::usual(rng);
+        if seed < HARSH_SEEDS_FROM { usual } else { usual.harsher(rng) }
+    }
+
+    /// The slow disks and links outlast a writer's first patience, which is a second.
+    fn harsher(self, rng: &mut Rng) -> Self {
+        match rng.random_range(0..3) {
+            0 => Self { sync_time_min: Duration::from_millis(rng.random_range(600..2500)), ..self },
+            1 => {
+                let record_byte_time = Duration::from_micros(rng.random_range(500..3000));
+                Self { record_byte_time, noise_bytes_max: 500, ..self }
+            }
+            _ => Self { stranding: 0.2, ..self },
+        }
+    }
+
+    fn usual(rng: &mut Rng) -> Self {
         let mut pick = |values: &[f64]| *values.choose(rng).expect("there is a choice");
         let ms = |ms: f64| Duration::from_secs_f64(ms / 1000.0);
         let log = Config {
@@ -83,6 +110,9 @@ impl Weather {
             slow_catalog: pick(&[0.0, 0.1, 0.4]),
             lost_news: pick(&[0.0, 0.7, 1.0]),
             ambush: pick(&[0.0, 0.1, 0.4]),
+            stranding: 0.0,
+            sync_time_min: Duration::ZERO,
+            record_byte_time: Duration::ZERO,
             latency: ms(pick(&[0.2, 2.0, 10.0])),
             sync_time: ms(pick(&[0.3, 5.0, 40.0])),
             upload_time: ms(pick(&[20.0, 200.0, 2000.0])),

@@ -18,6 +18,8 @@ const HEARTBEAT_EVERY: Duration = Duration::from_millis(400);
 const INSPECT_EVERY: Duration = Duration::from_millis(250);
 /// The longest back-offs, one after another, fit well within this.
 const CONVERGENCE_TIME_MAX: Duration = Duration::from_secs(180);
+/// Where disks or links stay slow, a record can take seconds, and each database has dozens waiting.
+const SLOW_CONVERGENCE_TIME_MAX: Duration = Duration::from_secs(900);
 /// A machine that asks to be woken now, for ever, stops time.
 const STEPS_MAX: u64 = 5_000_000;
 
@@ -109,6 +111,7 @@ impl World {
                 Event::Start(node) => self.start(node),
                 Event::Fault => self.inject_any(),
                 Event::Ambush(node) => self.ambush(node),
+                Event::Strand { compute, holders } => self.strand(compute, holders),
                 Event::Heal => {
                     self.heal();
                     self.env.schedule(self.env.now, Event::Inspect);
@@ -116,10 +119,7 @@ impl World {
                 Event::Inspect => match self.unfinished() {
                     None => break,
                     Some(what) => {
-                        assert!(
-                            self.env.now < self.env.weather.storm + CONVERGENCE_TIME_MAX,
-                            "no progress: {what}"
-                        );
+                        assert!(!self.is_late(), "no progress: {what}");
                         self.env.schedule(self.env.now + INSPECT_EVERY, Event::Inspect);
                     }
                 },
@@ -148,7 +148,9 @@ impl World {
     }
 
     fn is_late(&self) -> bool {
-        self.env.now >= self.env.weather.storm + CONVERGENCE_TIME_MAX
+        let weather = &self.env.weather;
+        let is_slow = !(weather.sync_time_min + weather.record_byte_time).is_zero();
+        self.env.now >= weather.storm + if is_slow { SLOW_CONVERGENCE_TIME_MAX } else { CONVERGENCE_TIME_MAX }
     }
 
     fn host(&mut self, id: NodeId) -> (&mut dyn Host, Io<'_>) {

@@ -1,6 +1,6 @@
 //! The simulator's share of CI.
 
-use tidewell_log_sim::{Mark, run, run_all};
+use tidewell_log_sim::{HARSH_SEEDS_FROM, Mark, run, run_all};
 
 #[test]
 fn thousands_of_seeds_keep_the_promises_and_reach_every_rare_branch() {
@@ -10,8 +10,14 @@ fn thousands_of_seeds_keep_the_promises_and_reach_every_rare_branch() {
 }
 
 #[test]
+fn slow_disks_slow_records_and_aimed_damage_break_no_promise() {
+    let seeds = HARSH_SEEDS_FROM..HARSH_SEEDS_FROM + 1500;
+    assert_eq!(run_all(seeds, std::thread::available_parallelism().unwrap().get()).runs, 1500);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..20 {
+    for seed in (0..20).chain(HARSH_SEEDS_FROM..HARSH_SEEDS_FROM + 10) {
         assert_eq!(run(seed, false), run(seed, false));
         assert_ne!(run(seed, false).fingerprint, run(seed + 1, false).fingerprint);
     }

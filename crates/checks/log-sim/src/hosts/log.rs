@@ -196,8 +196,7 @@ impl Process {
             }
         }
         if self.writing.is_none() {
-            self.writing =
-                self.state.take_batch().inspect(|_| io.after(io.env.weather.sync_time, Message::Synced));
+            self.writing = self.state.take_batch().inspect(|_| io.sync());
         }
         if self.writing.is_none() {
             for (id, copying) in self.copies.extract_if(.., |_, copying| copying.is_complete()) {

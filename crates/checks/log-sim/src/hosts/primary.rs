@@ -8,7 +8,7 @@ use tidewell_wire::row::{Row, Usage};
 use tidewell_writer::{Start, Status, Writer};
 
 use super::cell::Cell;
-use crate::env::{Io, NodeId};
+use crate::env::{Event, Io, NodeId};
 use crate::marks::Mark;
 use crate::message::Message;
 use crate::oracle::Serial;
@@ -145,6 +145,11 @@ impl Primary {
             assert!(!commit.by_zombie, "a zombie got an acknowledgement: {} of {database}", commit.position);
             io.env.oracle.seen(database, commit.position, commit.serial);
             self.committed_since_healing |= commit.after_healing;
+            if io.env.mishap(io.env.weather.stranding)
+                && let Ok(holders) = io.env.oracle.holders(commit.serial).try_into()
+            {
+                io.env.schedule(io.env.now, Event::Strand { compute: io.id, holders });
+            }
         }
         let is_done = |read: &mut Read| {
             self.serving && read.round <= writer.confirmed() && read.shows <= writer.committed()
