@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DiskId, Format};
 
+const ROOM_WAIT: Duration = Duration::from_secs(1);
+
 #[derive(Serialize, Deserialize)]
 struct DiskLabel(DiskId);
 
@@ -53,7 +55,23 @@ pub fn read_label<T: Format>(path: &Path) -> io::Result<Option<T>> {
 }
 
 /// Takes the folder for this process, for as long as the returned file is open.
+///
+/// A new folder needs a little room, and waits for it.
 pub fn claim(folder: &Path) -> anyhow::Result<(DiskId, File)> {
+    let is_full =
+        |error: &io::Error| matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+    loop {
+        match try_to_claim(folder) {
+            Err(error) if error.downcast_ref().is_some_and(is_full) => {
+                tracing::warn!(folder = %folder.display(), %error, "waiting for room on the disk");
+                std::thread::sleep(ROOM_WAIT);
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+fn try_to_claim(folder: &Path) -> anyhow::Result<(DiskId, File)> {
     // It will hold tenants' data.
     fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     let lock = File::open(folder)?;
