@@ -62,6 +62,9 @@ pub enum What {
     Delete {
         failure: Option<Failure>,
     },
+    Undelete {
+        failure: Option<Failure>,
+    },
     /// Any other call, or a failed attempt at a create.
     Call {
         call: String,
@@ -118,6 +121,8 @@ pub enum What {
     FullDisk {
         role: String,
     },
+    /// One of the database's objects was spoilt or missing for the length of the event.
+    DamagedObject,
     /// A loss of power left a file of a node of this role with any of its unsynced sectors.
     Torn {
         role: String,
@@ -143,6 +148,10 @@ impl What {
     pub const LATE: &str = "write after ";
     /// Begins the `how` of a request whose token has expired.
     pub const EXPIRED: &str = "expired";
+    /// The `call` that cancels a statement.
+    pub const CANCEL: &str = "cancel";
+    /// The `call`s that suspend a database.
+    pub const SUSPENDS: [&str; 2] = ["suspend", "evict"];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

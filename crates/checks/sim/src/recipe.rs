@@ -55,6 +55,9 @@ pub struct Overrides {
     /// Transactions a second
     #[arg(long)]
     pub rate: Option<f64>,
+    /// Let every node take detours, as it does by default
+    #[arg(long)]
+    pub detours_everywhere: bool,
     /// An option of `tidewell node` for one role or node, as in page=--threads=4. May be repeated
     #[arg(long, value_name = "ROLE=OPTION")]
     pub node_option: Vec<String>,
@@ -82,6 +85,7 @@ impl Recipe {
         let lab = lab::Options {
             log_disk_limit_mb: rng.choice([4, 4, 32]).unwrap(),
             power_loss: true,
+            detours_everywhere: overrides.detours_everywhere,
             torn_writes: rng.u8(..16) == 0,
             rebuild_catalog: rng.u8(..32) == 0,
             episodes: or(&overrides.episodes, vec![episode]),

@@ -15,6 +15,22 @@ fn fixed_seeds_keep_the_promises() {
 }
 
 #[test]
+fn undeleting_cancelling_damaged_objects_and_ending_tokens_keep_the_promises() {
+    for episode in ["undeletions", "cancellations", "damaged-objects", "ending-tokens"] {
+        assert!(
+            simulate(&["--seeds=4", "--jobs=4", "--episodes", episode])
+                .starts_with("4 seeds kept every promise")
+        );
+    }
+}
+
+#[test]
+fn fixed_seeds_keep_the_promises_with_detours_everywhere() {
+    let output = simulate(&["--from=100", "--seeds=12", "--jobs=4", "--detours-everywhere"]);
+    assert!(output.starts_with("12 seeds kept every promise"));
+}
+
+#[test]
 fn a_seed_repeats_exactly() {
     simulate(&["--from=24", "--seeds=4", "--jobs=2", "--twice", "--episodes=gray,mixed"]);
     let replay = |seed| {

@@ -31,6 +31,7 @@ fn lab_options() -> lab::Options {
         faketime: None,
         episodes: vec![Episode::Mixed],
         first_episode: 0,
+        detours_everywhere: false,
         node_option: Vec::new(),
     }
 }

@@ -2,27 +2,30 @@
 
 use std::collections::HashMap;
 
+use super::absences::Absences;
 use super::{Promise, REPLICA_LAG, Report};
 use crate::model::ANOTHER_LIFE;
 use crate::record::{Event, Failure, Life, Micros, Source, What};
 
 const WRITERS_WAIT: Micros = 30_000_000;
+/// A suspend runs a statement again, unless it has used this much CPU.
+const INTERRUPTED_AFTER: Micros = 500_000;
+
+/// A page server pauses for up to 4 s before it reads a damaged object again.
+const DAMAGE_REMEMBERED: Micros = 5_000_000;
 
 /// For each life: its source, and when it had been set up.
 type Creations = HashMap<Life, (Option<Life>, Micros)>;
 
 pub fn check(events: &[Event], report: &mut Report) {
-    // For each life: when its first delete was sent, and when one was answered.
-    let mut deletes: HashMap<Life, (Micros, Micros)> = HashMap::new();
+    let absences = Absences::gather(events);
+    let mut lives: HashMap<Life, Vec<&Event>> = HashMap::new();
     let mut creations: Creations = HashMap::new();
     for event in events {
         if let What::Create { from, .. } = &event.what {
             creations.insert(event.life, (from.map(|(source, _)| source), event.end));
         }
-        if let What::Delete { failure } = &event.what {
-            let times = deletes.entry(event.life).or_insert((event.start, Micros::MAX));
-            times.1 = times.1.min(if failure.is_none() { event.end } else { Micros::MAX });
-        }
+        lives.entry(event.life).or_default().push(event);
     }
     let of_compute = |event: &&Event| matches!(&event.what, What::FullDisk { role } if role == "compute");
     let full_disks: Vec<&Event> = events.iter().filter(of_compute).collect();
@@ -52,6 +55,8 @@ pub fn check(events: &[Event], report: &mut Report) {
             What::Restore { failure, .. } => ("restore", failure.as_ref()),
             What::Vacuum { failure } => ("vacuum", failure.as_ref()),
             What::Delete { failure } => ("delete", failure.as_ref()),
+            What::Undelete { failure } => ("undelete", failure.as_ref()),
+            What::Call { call, failure } if call == What::CANCEL => (What::CANCEL, failure.as_ref()),
             What::Call { failure, .. } => ("other call", failure.as_ref()),
             What::Show { result } => ("status", result.as_ref().err()),
             What::Usage { result } => ("usage", result.as_ref().err()),
@@ -90,6 +95,10 @@ pub fn check(events: &[Event], report: &mut Report) {
                 *report.counts.entry(format!("torn files, of the role {role}")).or_default() += 1;
                 continue;
             }
+            What::DamagedObject => {
+                *report.counts.entry("damaged objects".into()).or_default() += 1;
+                continue;
+            }
             What::LostCatalog => {
                 *report.counts.entry("losses of the catalog".into()).or_default() += 1;
                 continue;
@@ -99,14 +108,18 @@ pub fn check(events: &[Event], report: &mut Report) {
                 continue;
             }
         };
-        let (delete_sent, deleted) = deletes.get(&event.life).copied().unwrap_or((Micros::MAX, Micros::MAX));
+        // An undeletion must find its database, and is the one call that may.
+        let undeletes = matches!(event.what, What::Undelete { .. });
         let outcome = match failure {
             None => "ok",
-            Some(failure) if delete_sent < event.end && says_gone(failure) => "gone",
+            Some(failure) if !undeletes && absences.may_meet(event) && says_gone(failure) => "gone",
             Some(failure) if is_before_setup(event, failure, &creations) => "before its first commit",
             Some(failure) if is_turned_away(event, failure) => "turned away",
             Some(failure) if is_expired_token(event, failure) => "expired",
             Some(failure) if met_full_disk(event, failure, &full_disks) => "SQLITE_FULL, on a full disk",
+            Some(failure) if lives[&event.life].iter().any(|cause| explains(cause, event, failure)) => {
+                &failure.code
+            }
             Some(failure) => {
                 if let Err(why) = documented(event, failure) {
                     report.breach(Promise::Errors, event, format!("{why}: {failure:?}"));
@@ -116,7 +129,7 @@ pub fn check(events: &[Event], report: &mut Report) {
         };
         *report.counts.entry(format!("{kind}: {outcome}")).or_default() += 1;
         let lag = if event.is_from_replica() { REPLICA_LAG } else { 0 };
-        if failure.is_none() && event.start > deleted.saturating_add(lag) {
+        if failure.is_none() && absences.must_meet(event, lag) {
             report.breach(Promise::Deletion, event, "succeeded after the database was deleted".into());
         }
         check_positions(event, report);
@@ -144,8 +157,27 @@ fn is_expired_token(event: &Event, failure: &Failure) -> bool {
 
 /// What spills may fail while a compute's disk is full.
 fn met_full_disk(event: &Event, failure: &Failure, full_disks: &[&Event]) -> bool {
-    failure.code == "SQLITE_FULL"
-        && full_disks.iter().any(|full| full.start < event.end && event.start < full.end)
+    failure.code == "SQLITE_FULL" && full_disks.iter().any(|full| overlap(full, event))
+}
+
+/// Whether something else that happened to the database meanwhile may give this error.
+fn explains(cause: &Event, event: &Event, failure: &Failure) -> bool {
+    match (&cause.what, &*failure.code, failure.status) {
+        (What::Call { call, .. }, "SQLITE_INTERRUPT", 200) if overlap(cause, event) => {
+            call == What::CANCEL
+                || What::SUSPENDS.contains(&&**call) && event.end - event.start > INTERRUPTED_AFTER
+        }
+        (What::DamagedObject, "DAMAGED", status)
+            if status == 200 || status == 500 && !failure.in_transaction =>
+        {
+            cause.start < event.end && event.start < cause.end + DAMAGE_REMEMBERED
+        }
+        _ => false,
+    }
+}
+
+fn overlap(one: &Event, other: &Event) -> bool {
+    one.start < other.end && other.start < one.end
 }
 
 /// A replica that is asked for no position may show a new database as it was created: empty, or as its source.

@@ -4,6 +4,7 @@
 //! database's one sequence of commits and holds it against real time, [`contents`] replays that sequence on the
 //! model, and [`answers`] looks at the errors.
 
+mod absences;
 mod answers;
 mod contents;
 mod order;

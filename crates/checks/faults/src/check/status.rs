@@ -12,7 +12,7 @@ pub fn check(timeline: &Timeline, events: &[&Event], losses: &[&Event], report: 
     let (mut totals, mut metered) = ([0; 5], 0);
     for event in events {
         match &event.what {
-            What::Call { call, failure: None } if ["suspend", "evict"].contains(&&**call) => {
+            What::Call { call, failure: None } if What::SUSPENDS.contains(&&**call) => {
                 suspends.push((event.end, timeline.at_least(event.start)));
             }
             What::Show { result: Ok(status) } => {

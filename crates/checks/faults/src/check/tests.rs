@@ -389,6 +389,62 @@ fn only_a_computes_full_disk_excuses_sqlite_full_and_only_while_it_lasts() {
 }
 
 #[test]
+fn a_statement_is_interrupted_only_by_a_cancel_or_by_a_suspend_once_it_has_run_long() {
+    // The call lasts from 0.3 s to 0.31 s.
+    let interrupted = |life, call: &str, start, end| {
+        let mut history = History::new();
+        history.add(life, What::Call { call: call.into(), failure: None }).fail(12, 200, "SQLITE_INTERRUPT");
+        let write = history.events.last_mut().unwrap();
+        (write.start, write.end) = (start, end);
+        history
+    };
+    for call in ["suspend", "evict", "cancel"] {
+        interrupted(1, call, 305_000, 900_000).holds();
+        interrupted(1, call, 315_000, 900_000).breaks(Promise::Errors);
+        interrupted(2, call, 305_000, 900_000).breaks(Promise::Errors);
+        interrupted(1, call, 305_000, 900_000).read(4, THREE).breaks(Promise::Refusal);
+    }
+    interrupted(1, "cancel", 305_000, 320_000).holds();
+    interrupted(1, "suspend", 305_000, 320_000).breaks(Promise::Errors);
+    interrupted(1, "token", 305_000, 900_000).breaks(Promise::Errors);
+    History::new().fail(12, 200, "SQLITE_INTERRUPT").breaks(Promise::Errors);
+}
+
+#[test]
+fn a_database_is_damaged_only_while_an_object_of_its_own_is() {
+    History::new().add(1, What::DamagedObject).fail(12, 500, "DAMAGED").concurrently().holds();
+    History::new().add(1, What::DamagedObject).fail(12, 500, "DAMAGED").much_later().breaks(Promise::Errors);
+    History::new()
+        .add(2, What::DamagedObject)
+        .fail(12, 500, "DAMAGED")
+        .concurrently()
+        .breaks(Promise::Errors);
+    History::new()
+        .add(1, What::DamagedObject)
+        .fail(12, 200, "SQLITE_CORRUPT")
+        .concurrently()
+        .breaks(Promise::Errors);
+}
+
+#[test]
+fn an_undeleted_database_is_back_whole_and_no_sooner() {
+    let delete = || What::Delete { failure: None };
+    let undelete = |failure| What::Undelete { failure };
+    let back = || {
+        let mut history = History::new();
+        history.add(1, delete()).fail(12, 404, "NOT_FOUND").add(1, undelete(None));
+        history
+    };
+    back().read(3, TWO).holds();
+    back().read(2, ONE).breaks(Promise::RealTime);
+    back().fail(13, 404, "NOT_FOUND").concurrently().holds();
+    back().fail(13, 404, "NOT_FOUND").breaks(Promise::Errors);
+    back().add(1, delete()).read(3, TWO).breaks(Promise::Deletion);
+    History::new().add(1, delete()).read(3, TWO).add(1, undelete(None)).breaks(Promise::Deletion);
+    History::new().add(1, delete()).add(1, undelete(Some(error(404, "NOT_FOUND")))).breaks(Promise::Errors);
+}
+
+#[test]
 fn a_token_is_refused_as_expired_after_its_time_and_only_then() {
     let expired = || Some(error(401, "AUTH_JWT_EXPIRED"));
     let trespass = |how: &str, failure| What::Trespass { how: how.into(), failure };

@@ -45,6 +45,11 @@ impl Stream {
         Self { client: client.clone(), path, source, transport, baton: Value::Null, socket: None }
     }
 
+    /// Its next requests over HTTP have this token, and the same baton.
+    pub fn set_token(&mut self, token: &str) {
+        self.client = self.client.with_token(token);
+    }
+
     /// Runs the statements in one request, each only if the one before succeeded. With `last`, the stream is
     /// then closed, which rolls back a transaction that is still open.
     pub async fn run(&mut self, statements: &[Statement], last: bool) -> Result<Answer, Failure> {

@@ -81,6 +81,9 @@ pub struct Options {
     /// Leave out the seed's earlier episodes, to get to a failure sooner
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     pub first_episode: usize,
+    /// Let every node take detours, as it does by default. Otherwise four take none, so that more cuts hold
+    #[arg(long)]
+    pub detours_everywhere: bool,
     /// An option of `tidewell node` for one role or node, as in page=--threads=4. May be repeated
     #[arg(long, value_name = "ROLE=OPTION")]
     pub node_option: Vec<String>,
@@ -275,16 +278,19 @@ impl Lab {
             "page=--grace-ms=500".into(),
             "compute=--cache-mb=8".into(),
             "gateway=--abandon-ms=15000".into(),
-            // So that a partial cut meets both nodes that go round it and nodes that are left behind it.
-            // A zombie keeps its page servers, and must not reach the rest through them.
-            "page=--no-detours".into(),
-            "gateway-2=--no-detours".into(),
-            "compute-3=--no-detours".into(),
             "gateway-2=--wakes-max=16".into(),
             "gateway-2=--wake-queue-max=48".into(),
         ];
-        let options =
-            usual.iter().chain(&self.options.node_option).filter_map(|option| option.split_once('='));
+        // So that a partial cut meets both nodes that go round it and nodes that are left behind it.
+        // A zombie keeps its page servers, and must not reach the rest through them.
+        let direct =
+            if self.options.detours_everywhere { &[][..] } else { &["page", "gateway-2", "compute-3"] };
+        let direct: Vec<_> = direct.iter().map(|whose| format!("{whose}=--no-detours")).collect();
+        let options = usual
+            .iter()
+            .chain(&direct)
+            .chain(&self.options.node_option)
+            .filter_map(|option| option.split_once('='));
         let options =
             options.filter(|(whose, _)| [node.role, &node.name].contains(whose)).map(|(_, option)| option);
         let last_of_each: BTreeMap<_, _> = options.map(|option| (option.split('=').next(), option)).collect();

@@ -5,6 +5,7 @@
 use fastrand::Rng;
 use serde_json::json;
 
+use super::errands::Errand;
 use super::plan::{HEALTH_LAG_MS, Harm, Plan, Step, Victims};
 use crate::lab::{every_node, nodes_of};
 
@@ -25,6 +26,14 @@ pub enum Episode {
     TroubledRebuild,
     /// Nothing is plainly down: single links are cut or slow, and disks are slow. Only in the simulator
     Gray,
+    /// A database is deleted under its writers and brought back, at times under another name
+    Undeletions,
+    /// Running statements and open transactions are cancelled
+    Cancellations,
+    /// A database's objects are spoilt or removed, one at a time, and put back
+    DamagedObjects,
+    /// Tokens are revoked while their transactions are open, or their writes wait for the lock
+    EndingTokens,
 }
 
 /// The `kinds` take turns without end. The mixed episodes are those of `plan`, whatever comes between them.
@@ -37,6 +46,10 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         Episode::LostCatalogDisks => Some(lost_catalog_disks(round, &mut rng)),
         Episode::TroubledRebuild => Some(troubled_rebuild(round, &mut rng)),
         Episode::Gray => Some(gray(&mut rng)),
+        Episode::Undeletions => Some(errand(Errand::Undelete, &mut rng)),
+        Episode::Cancellations => Some(errand(Errand::Cancel, &mut rng)),
+        Episode::DamagedObjects => Some(errand(Errand::DamageObjects, &mut rng)),
+        Episode::EndingTokens => Some(errand(Errand::EndTokens, &mut rng)),
     })
 }
 
@@ -120,6 +133,25 @@ fn gray(rng: &mut Rng) -> Vec<Step> {
     steps
 }
 
+/// The store is spared, so that an object which is put back stays so.
+fn errand(errand: Errand, rng: &mut Rng) -> Vec<Step> {
+    let nodes = nodes_of(&["catalog", "log", "page", "compute", "gateway"]);
+    let mut meanwhile = Vec::new();
+    for _ in 0..rng.u8(..5) {
+        let cut = Harm::Cut {
+            company: Vec::new(),
+            others: every_node(),
+            outward: rng.bool(),
+            both_ways: rng.bool(),
+        };
+        let harms = [Harm::Kill, Harm::Restart, Harm::Terminate, Harm::Pause, Harm::Delay { ms: 50 }, cut];
+        let harm = Step::Harm(Victims::Nodes(vec![*rng.choice(&nodes).unwrap()]), rng.choice(harms).unwrap());
+        meanwhile.extend([wait(0..700, rng), harm]);
+    }
+    meanwhile.extend([wait(0..2500, rng), Step::Heal]);
+    vec![Step::Errand { errand, seed: rng.u64(..), meanwhile }]
+}
+
 /// Commits, wakes and revocations that the disks which remain won't know of, nor perhaps the backup.
 fn unseen_work(backup_behind: bool, rng: &mut Rng) -> Vec<Step> {
     let refusal = Step::Store(json!({"put_error_rate": 1, "put_error_keys": "catalog/backup/"}));
@@ -146,8 +178,7 @@ mod tests {
     fn other_kinds_leave_a_seeds_mixed_episodes_as_they_are() {
         let plan = || Plan::new(7, 1800, true);
         assert!(schedule(&[Episode::Mixed], plan(), 7).take(50).eq(plan().take(50)));
-        let kinds =
-            [Episode::Mixed, Episode::LostGateways, Episode::LostCatalogDisks, Episode::TroubledRebuild];
-        assert!(schedule(&kinds, plan(), 7).step_by(kinds.len()).take(50).eq(plan().take(50)));
+        let kinds = <Episode as clap::ValueEnum>::value_variants();
+        assert!(schedule(kinds, plan(), 7).step_by(kinds.len()).take(50).eq(plan().take(50)));
     }
 }

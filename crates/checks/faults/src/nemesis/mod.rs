@@ -3,6 +3,7 @@
 
 mod aimed;
 mod catalog;
+mod errands;
 mod plan;
 mod zombie;
 
@@ -110,6 +111,19 @@ impl<'a> Nemesis<'a> {
             Step::LeaveTraces { seed } => self.leave_traces(Rng::with_seed(seed)).await?,
             Step::LoseCatalog { emptied, put_back } => self.lose_catalog(&emptied, &put_back)?,
             Step::FindTraces => self.find_traces().await?,
+            Step::Errand { errand, seed, meanwhile } => {
+                self.note(format!("errand {errand:?}"));
+                let errand = errand.run(lab, self.workload, Rng::with_seed(seed));
+                let faults = async {
+                    for step in meanwhile {
+                        Box::pin(self.take(step, end)).await?;
+                    }
+                    Some(())
+                };
+                let (database, taken) = tokio::join!(errand, faults);
+                self.databases.extend(database);
+                taken?
+            }
             Step::Heal => {
                 self.note("heal".into());
                 lab.heal().await;

@@ -7,6 +7,7 @@
 use fastrand::Rng;
 use serde_json::{Value, json};
 
+use super::errands::Errand;
 use crate::lab::{NodeId, every_node, nodes_of};
 
 /// A dead node may be listed as healthy for this long, so an earlier list proves nothing.
@@ -55,6 +56,12 @@ pub enum Step {
         put_back: Vec<NodeId>,
     },
     FindTraces,
+    /// The other steps go on beside it.
+    Errand {
+        errand: Errand,
+        seed: u64,
+        meanwhile: Vec<Step>,
+    },
     Heal,
 }
 

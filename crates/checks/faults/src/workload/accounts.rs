@@ -155,7 +155,7 @@ impl Session {
                 Stream::new(&self.client.with_token(token), &database.name, Primary, Transport::Pipeline);
             let (start, failure) = self.try_token(&mut stream, "SELECT 1").await;
             let decided = !failure.as_ref().is_some_and(passing);
-            let how = format!("revoked at {path}, before the catalog was lost");
+            let how = format!("revoked at {path}, some time ago");
             self.record.add(start, database.life, What::Trespass { how, failure });
             decided.then_some(())
         };
@@ -184,7 +184,7 @@ impl Session {
         self.write_in_vain(database, stream, "replica").await
     }
 
-    async fn write_in_vain(&self, database: &Database, mut stream: Stream, how: &str) {
+    pub(super) async fn write_in_vain(&self, database: &Database, mut stream: Stream, how: &str) {
         let write = model::write(database.life, self.new_id(), &[Change { keys: 0..1, bytes: 1 }]);
         let (start, failure) = (self.record.now(), stream.run(&write, true).await.err());
         self.record.add(start, database.life, What::Trespass { how: how.into(), failure });
