@@ -44,7 +44,7 @@ except perhaps the stall under wrong clocks, which three runs after its last fix
 | a 13-minute run, seed 3721902708 | With the store stopped for 150 s just after every node had restarted, 289 requests to 7 databases got a bare `SQLITE_IOERR`, which isn't documented and gives no time to retry, in place of `UNAVAILABLE`. They ended with the fault. Since d285485, opening a connection prepares a statement, which reads the schema, and a failure there lost its reason |
 | c667e10, seed 1060532066 | A catalog member lost power about 0.7 s after its first start on an empty folder, with its disk stalled from the first 20 ms. It never started again, since redb writes a new file's magic number last. The file is now made under another name. The false starts that were added for this found it again on the old code, after 235 s |
 | 13ebf46, seed 2573652084 | A create was still running when its gateway's 5 s after SIGTERM ran out. It got an undocumented `INTERNAL`, which hid that it might have happened. It is now `OUTCOME_UNKNOWN` |
-| d4f62b5, seed 221025276 | A create got `CONFLICT`, though nothing conflicted. All three catalog members had restarted during the call, with clocks that moved their median on by over 5 minutes, so its announcement must have lapsed. It is now `UNAVAILABLE`. Neither this nor the last was made to recur, so those two fixes rest on reading the code |
+| d4f62b5, seed 221025276 | A create got `CONFLICT`, though nothing conflicted. All three catalog members had restarted during the call, with clocks that moved their median on by over 5 minutes, so its announcement must have lapsed. It is now `UNAVAILABLE`. Both have [tests](stricter-checks.md#scenes) |
 
 ## What it missed
 
@@ -160,7 +160,7 @@ The two failures on 7644ba1 and 24fdd32 lost nothing and gave no wrong data. Bot
   `sleep::a_suspend_just_after_its_compute_restarted`, never did in 6. With the fix each passed 13 times in 13.
 - **The missing window.** A restore got `OUTSIDE_HISTORY` with the catalog's own words, which give the positions but not the window. Only the compute's
   pin can be refused so, and only once the gateway's is gone. Every catalog member lost power during the call and came back with another wrong clock, so that pin probably lapsed.
-  The gateway now words this refusal too. No test makes it recur, so the fix rests on reading the code.
+  The gateway now words this refusal too. [A scene](stricter-checks.md#scenes) makes it recur.
 
 **The run that crashed** was the lab's own fault. The store ended on a full disk while its volume was being frozen, and the thread that noticed
 tried to thaw it first. A lock now orders the two (23d7f89), and a 75-second run from that seed's episode 12 held. The crashed run's record stops short, and fails `Contents` and

@@ -12,7 +12,7 @@ use tidewell_faults::workload::{self, Database, Workload};
 use tidewell_faults::{patiently, sleep_ms};
 use tidewell_sim::defaults;
 
-use crate::{Scene, commit, fill, play};
+use crate::{Scene, commit, fill, play, play_without_detours};
 
 fn churn(scene: &Scene) -> Workload {
     let options = workload::Options { families: 16, rate: 100.0, ..defaults() };
@@ -222,7 +222,7 @@ fn a_page_that_cannot_be_fetched_for_a_while_is_not_reported_as_damage() {
 /// row's position then lags until the take-over ends. `Status` holds the suspend against the status that follows it.
 #[test]
 fn a_suspend_that_a_take_over_overtakes_waits_for_the_upload() {
-    play(async |mut scene| {
+    play_without_detours(&[], async |mut scene| {
         let (lab, database) = (scene.lab.clone(), scene.create("db").await);
         let catalog = lab.role("catalog");
         lab.network.cut(&lab.role("page"), &lab.role("store"));

@@ -12,7 +12,7 @@ use tidewell_sim::{defaults, start_lab};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::{api, play};
+use crate::{api, play, play_without_detours};
 
 const QUICK: Duration = Duration::from_millis(100);
 
@@ -70,7 +70,7 @@ fn a_compute_that_is_cut_from_one_gateway_is_replaced_and_the_gateway_is_not() {
 }
 
 fn cut_compute_from(role: &'static str, count: usize) {
-    play(async move |mut scene| {
+    play_without_detours(&[], async move |mut scene| {
         let (database, compute) = busy(&mut scene, "compute").await;
         let (lab, others) = (&scene.lab, scene.lab.role(role));
         lab.network.cut(&[compute], &others[..count]);
@@ -89,11 +89,26 @@ fn a_slow_compute_is_drained() {
     play(async |mut scene| {
         let (database, compute) = busy(&mut scene, "compute").await;
         scene.lab.network.delay(compute, 100);
-        assert_moves(&scene, &database, "compute", compute, 2000).await;
+        assert_moves(&scene, &database, "compute", compute, 1500).await;
         // The delay is drawn afresh for each packet, so any one link may seem quick for a moment.
         let shown = listed(&scene, compute).await.unwrap();
         let slow = shown["bad_links"].as_array().unwrap().iter().filter(|link| link["condition"] == "slow");
         assert!(shown["measure"] == "drained" && shown["healthy"] == false && slow.count() >= 3, "{shown}");
+        scene.heal().await;
+        scene.conclude().await;
+    });
+}
+
+/// An open bug. Two pings in five are prompt here, so the links keep passing for sound ones.
+#[test]
+#[should_panic(expected = "panicked at crates/checks/sim/tests/scenes/links.rs")]
+fn a_compute_whose_packets_are_only_often_late_is_drained() {
+    play(async |mut scene| {
+        let (database, compute) = busy(&mut scene, "compute").await;
+        let lab = &scene.lab;
+        lab.network.slow_links(&[compute], &lab.except(&[compute]), 100, None);
+        assert_moves(&scene, &database, "compute", compute, 1500).await;
+        assert_listed(&scene, compute, json!("drained"), "log-1", "slow").await;
         scene.heal().await;
         scene.conclude().await;
     });
@@ -141,7 +156,7 @@ fn cut_page_servers_from_the_store(victims: usize) {
 
 #[test]
 fn a_gateway_that_is_cut_from_every_compute_costs_them_nothing() {
-    play(async |mut scene| {
+    play_without_detours(&[], async |mut scene| {
         let (database, compute) = busy(&mut scene, "compute").await;
         let (lab, path) = (scene.lab.clone(), format!("databases/{}", database.name));
         let term = api(&lab, 1).get(&path).await["term"].clone();

@@ -3,8 +3,10 @@
 mod cut_off;
 mod deletions;
 mod detours;
+mod full_disks;
 mod hand_overs;
 mod heads;
+mod held_up_calls;
 mod lagging_survivor;
 mod links;
 mod long_waits;
@@ -13,6 +15,8 @@ mod slow_logs;
 mod snapshots;
 mod stalled_storage;
 mod zombies;
+
+use std::ops::Range;
 
 use futures::TryStreamExt;
 use object_store::ObjectStore;
@@ -23,21 +27,36 @@ use tidewell_faults::model::{Change, KEYS, PAD_BYTES_MAX};
 use tidewell_faults::patiently;
 use tidewell_faults::scene::{Scene, commit};
 use tidewell_faults::workload::{Database, Session, Style};
-use tidewell_sim::{defaults, start_lab};
+use tidewell_sim::{Run, defaults, start_lab};
 use tidewell_testkit::Api;
 
 fn play(script: impl AsyncFnOnce(Scene) + Send + 'static) {
     play_with(&[], script)
 }
 
-/// Each option is as in `page=--grace-ms=100`.
+/// Each option is as in `page=--grace-ms=100`. Half of the seeds run with detours on, as nodes do by default.
 fn play_with(node_options: &'static [&str], script: impl AsyncFnOnce(Scene) + Send + 'static) {
-    tidewell_sim::scene(0..2, async move |dir| {
-        // A scene needs each of its cuts to hold, which one that leaves a way round would not.
-        let direct =
-            ["gateway", "compute", "log", "page", "catalog"].map(|role| format!("{role}=--no-detours"));
+    stage(0..4, |seed| seed % 4 >= 2, node_options, script)
+}
+
+/// For a scene that needs each of its cuts to hold, which one that leaves a way round would not.
+fn play_without_detours(node_options: &'static [&str], script: impl AsyncFnOnce(Scene) + Send + 'static) {
+    stage(0..2, |_| false, node_options, script)
+}
+
+fn stage(
+    seeds: Range<u64>,
+    has_detours: fn(u64) -> bool,
+    node_options: &'static [&str],
+    script: impl AsyncFnOnce(Scene) + Send + 'static,
+) {
+    let detours_everywhere = Run::assigned().is_some_and(|(seed, _)| has_detours(seed));
+    tidewell_sim::scene(seeds, async move |dir| {
+        let roles =
+            ["gateway", "compute", "log", "page", "catalog"].into_iter().filter(|_| !detours_everywhere);
+        let direct = roles.map(|role| format!("{role}=--no-detours"));
         let node_option = node_options.iter().map(|option| option.to_string()).chain(direct).collect();
-        let options = lab::Options { power_loss: true, node_option, ..defaults() };
+        let options = lab::Options { power_loss: true, detours_everywhere, node_option, ..defaults() };
         script(Scene::new(start_lab(dir, &options, false).await.unwrap())).await
     })
 }

@@ -10,7 +10,7 @@ use tidewell_sim::{defaults, start_lab};
 use tidewell_testkit::{Database, eventually};
 use tokio::time::{Instant, timeout};
 
-use crate::{api, play_with};
+use crate::{api, play_with, play_without_detours};
 
 const AWAKE: &str = "compute=--idle-timeout-ms=600000";
 const LARGE: &str = "INSERT INTO t VALUES (randomblob(3000000))";
@@ -61,7 +61,7 @@ fn a_large_record_crosses_a_slow_link_once() {
 
 #[test]
 fn a_take_over_fetches_and_commits_a_record_that_takes_seconds_to_send() {
-    play_with(&[AWAKE], async |scene| {
+    play_without_detours(&[AWAKE], async |scene| {
         let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
         let (computes, logs, members) = (lab.role("compute"), lab.role("log"), members(lab, "shop").await);
         let others: Vec<_> = logs.iter().copied().filter(|node| *node != members[0]).collect();

@@ -7,7 +7,7 @@ use tidewell_faults::patiently;
 use tidewell_faults::record::Source;
 use tidewell_faults::workload::Session;
 
-use crate::{Scene, play};
+use crate::{Scene, play_without_detours};
 
 async fn run(session: &Session, sql: &str) -> Option<Vec<String>> {
     let mut stream = Stream::new(&session.client, "shop", Source::Primary, Transport::Pipeline);
@@ -26,7 +26,7 @@ async fn strand(scene: &Scene, compute: NodeId, counter: &str, sql: &'static str
 /// fetches for the first must not be read at the second, since older snapshots share it through the cache.
 #[test]
 fn a_zombies_open_read_never_sees_its_successors_pages() {
-    play(async |scene| {
+    play_without_detours(&[], async |scene| {
         let (lab, near, far) = (&scene.lab, &scene.near, &scene.far);
         far.client.call("POST", "databases", json!({"name": "shop"})).await.unwrap();
         for sql in [

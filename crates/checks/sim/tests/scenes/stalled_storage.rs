@@ -4,7 +4,7 @@ use serde_json::json;
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::eventually;
 
-use crate::{api, play, play_with};
+use crate::{api, play, play_without_detours};
 
 #[test]
 fn a_copy_whose_gateway_hears_late_that_it_was_made_keeps_its_objects_though_it_is_deleted() {
@@ -40,7 +40,7 @@ fn a_copy_whose_gateway_hears_late_that_it_was_made_keeps_its_objects_though_it_
 
 #[test]
 fn a_commit_that_is_lost_before_it_is_acknowledged_is_not_in_the_usage() {
-    play_with(&["compute=--idle-timeout-ms=600000"], async |scene| {
+    play_without_detours(&["compute=--idle-timeout-ms=600000"], async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
         let shop = api.create("shop").await;
         shop.run("CREATE TABLE t (x)").await;

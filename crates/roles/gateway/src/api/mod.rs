@@ -175,6 +175,23 @@ impl Gateway {
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        self.tasks.spawn(work).await.map_err(|_| Failure::outcome_unknown("the gateway stopped"))?
+        outcome_of(self.tasks.spawn(work)).await
+    }
+}
+
+/// Work that the gateway's end has cut short may have taken effect.
+async fn outcome_of<T>(work: tokio::task::JoinHandle<Result<T>>) -> Result<T> {
+    work.await.map_err(|_| Failure::outcome_unknown("the gateway stopped"))?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_that_is_cut_short_has_an_unknown_outcome() {
+        let work = tokio::spawn(std::future::pending::<Result<()>>());
+        work.abort();
+        assert_eq!(outcome_of(work).await.unwrap_err().code, code::OUTCOME_UNKNOWN);
     }
 }
