@@ -72,7 +72,7 @@ pub struct Manner {
     pub is_blind: bool,
     /// It sent this request before it could know that its transaction was forfeited.
     pub expects_transaction: bool,
-    /// The last answer that it read left it in a transaction.
+    /// Its URL says that it was in a transaction, whatever its baton says.
     pub is_marked: bool,
 }
 
@@ -89,6 +89,7 @@ impl Standing {
             Self::Autocommit if manner.is_marked => Self::Orphaned,
             Self::Autocommit if manner.expects_transaction => Self::Forfeited,
             Self::Forfeited if !manner.expects_transaction => Self::Autocommit,
+            Self::Orphaned if !manner.is_marked => Self::Autocommit,
             _ => self,
         }
     }

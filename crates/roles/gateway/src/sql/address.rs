@@ -6,7 +6,7 @@ use axum::http::{Request, header};
 use tidewell_hrana::Manner;
 use tidewell_wire::compute;
 
-use super::caller::{Caller, MARK};
+use super::caller::{Caller, Mark};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::names::{check_name, is_protocol_version};
@@ -48,6 +48,7 @@ pub struct Address {
     pub endpoint: Endpoint,
     pub manner: Manner,
     pub caller: Caller,
+    pub mark: Option<Mark>,
     /// As of when the request began to arrive.
     pub meant: Meant,
 }
@@ -70,12 +71,9 @@ impl Address {
         let mut segments = path.split('/').filter(|segment| !segment.is_empty()).peekable();
         let name = segments.next_if_eq(&"db").and_then(|_| segments.next());
         let replica = segments.next_if_eq(&"replica").is_some();
-        let is_marked = segments.next_if_eq(&MARK).is_some();
-        let manner = Manner {
-            is_blind: matches!(segments.peek(), Some(&("v1" | "v2"))),
-            is_marked,
-            ..Manner::default()
-        };
+        let mark = segments.next_if_map(|segment| Mark::parse(segment).ok_or(segment));
+        let manner =
+            Manner { is_blind: matches!(segments.peek(), Some(&("v1" | "v2"))), ..Manner::default() };
         let endpoint = match (segments.next(), segments.next(), segments.next()) {
             _ if name.is_some_and(is_protocol_version) => Endpoint::MissingSlash,
             (Some("v2" | "v3"), Some("pipeline"), None) => Endpoint::Pipeline,
@@ -94,6 +92,7 @@ impl Address {
             endpoint,
             manner,
             caller: Caller::default(),
+            mark,
             meant: Meant::now(),
         }
     }

@@ -8,10 +8,12 @@
 //! first. They never close a connection after a pipeline, so the loss of one that comes straight from them ends the
 //! transaction. A proxy's connections come and go, and say nothing.
 
+use std::fmt;
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewell_core::Timestamp;
 use tidewell_hrana::{Standing, to_json};
 use tidewell_wire::compute::Endpoint;
 
@@ -22,13 +24,51 @@ use crate::gateway::Gateway;
 use crate::routing::Destination;
 use crate::server::Place;
 
-/// The segment of a path that says that its client believes itself to be in a transaction.
-pub const MARK: &str = "in-transaction";
 const PROXY_HEADERS: [&str; 6] =
     ["via", "forwarded", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto", "x-real-ip"];
 const NO_BASE_URL: &[u8] = br#""base_url":null"#;
 /// A client that drops a cursor closes its connection, unless the whole answer came in one packet.
 const PACKET_BYTES: usize = 1000;
+
+/// A client whose `ROLLBACK` was lost too never sends another, so its writes can't be refused for ever. Statements that
+/// it had queued come back to back, and the refusals end at the first gap after the shorter time.
+const REFUSAL_MS_MIN: u64 = 5_000;
+const REFUSAL_MS_MAX: u64 = 60_000;
+const GAP_MS: u64 = 200;
+
+/// A segment of a `base_url`'s path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mark {
+    InTransaction,
+    /// With the times of the first and the latest answer since the client lost its baton.
+    Orphaned(Timestamp, Timestamp),
+}
+
+impl Mark {
+    pub fn parse(segment: &str) -> Option<Self> {
+        let Some(times) = segment.strip_prefix("orphaned-") else {
+            return (segment == "in-transaction").then_some(Self::InTransaction);
+        };
+        let (first, latest) = times.split_once('-')?;
+        Some(Self::Orphaned(Timestamp(first.parse().ok()?), Timestamp(latest.parse().ok()?)))
+    }
+
+    /// Whether a request that arrives now is taken to belong to the client's transaction.
+    pub fn holds(self, now: Timestamp) -> bool {
+        let Self::Orphaned(first, latest) = self else { return true };
+        let [age, gap] = [first, latest].map(|time| now.0.saturating_sub(time.0));
+        age < REFUSAL_MS_MIN || age < REFUSAL_MS_MAX && gap < GAP_MS
+    }
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::InTransaction => f.write_str("in-transaction"),
+            Self::Orphaned(first, latest) => write!(f, "orphaned-{}-{}", first.0, latest.0),
+        }
+    }
+}
 
 /// What a request's headers say about its client.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -87,16 +127,21 @@ impl Caller {
     }
 }
 
-/// Gives the client a new `base_url`, if it has just begun or ended a transaction.
+/// Gives the client a new `base_url`, if its mark is to change.
 pub fn direct(gateway: &Gateway, address: &Address, (root, name): (&str, &str), answer: &mut Answer) {
     let start = answer.start().unwrap_or_default();
     let standing = leading_baton(gateway, &start).map(|baton| baton.standing).unwrap_or_default();
-    let is_marked = standing.in_transaction() || standing == Standing::Orphaned;
-    if is_marked == address.manner.is_marked {
+    let mark = match (standing, address.mark) {
+        (Standing::Orphaned, Some(Mark::Orphaned(first, _))) => Some(Mark::Orphaned(first, Timestamp::now())),
+        (Standing::Orphaned, _) => Some(Mark::Orphaned(Timestamp::now(), Timestamp::now())),
+        _ => standing.in_transaction().then_some(Mark::InTransaction),
+    };
+    if mark == address.mark {
         return;
     }
     let Some(at) = start.windows(NO_BASE_URL.len()).position(|window| window == NO_BASE_URL) else { return };
-    let segments = [Some("db"), Some(name), address.replica.then_some("replica"), is_marked.then_some(MARK)];
+    let mark = mark.map(|mark| mark.to_string());
+    let segments = [Some("db"), Some(name), address.replica.then_some("replica"), mark.as_deref()];
     let url = segments.into_iter().flatten().fold(format!("{root}/"), |url, segment| url + segment + "/");
     let (key, rest) = (&start[..at + NO_BASE_URL.len() - "null".len()], &start[at + NO_BASE_URL.len()..]);
     answer.replace_start(Bytes::from([key, &to_json(&url), rest].concat()));
@@ -107,4 +152,14 @@ pub fn watch(gateway: &Arc<Gateway>, place: &Place, to: Destination, endpoint: E
     let start = answer.start().filter(|start| endpoint == Endpoint::Pipeline || start.len() <= PACKET_BYTES);
     let baton = start.and_then(|start| leading_baton(gateway, &start));
     place.at_end(baton.and_then(|baton| gateway.closer(to, baton)));
+}
+
+#[test]
+fn an_orphan_is_refused_for_a_while_and_for_longer_if_it_never_pauses() {
+    let holds = |age: u64, gap: u64| {
+        let mark = Mark::Orphaned(Timestamp(100_000 - age), Timestamp(100_000 - gap));
+        Mark::parse(&mark.to_string()).unwrap().holds(Timestamp(100_000))
+    };
+    assert!(holds(4_000, 4_000) && holds(59_000, 100));
+    assert!(!holds(6_000, 300) && !holds(61_000, 0));
 }

@@ -11,8 +11,8 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use hyper::body::Incoming;
-use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
+use tidewell_core::{Position, Timestamp};
 use tidewell_hrana::Manner;
 use tidewell_wire::compute;
 use tokio::time::timeout;
@@ -160,7 +160,8 @@ pub async fn relay(
 ) -> Result<Answer> {
     let root = address.caller.root(gateway);
     // A client that can't be given its plain URL again must not be held to the mark.
-    let manner = Manner { is_marked: address.manner.is_marked && root.is_some(), ..address.manner };
+    let is_marked = root.is_some() && address.mark.is_some_and(|mark| mark.holds(Timestamp::now()));
+    let manner = Manner { is_marked, ..address.manner };
     let to = match destination(address, &grant) {
         Ok(to) => to,
         Err(failure) => return stranded::answer(gateway, None, (endpoint, manner), &body, failure),

@@ -237,3 +237,19 @@ async fn nothing_that_was_sent_down_a_socket_behind_a_failed_begin_commits() {
     let (cluster, _) = shop(&[]).await;
     succeeds(&mut script("unbegun.js", include_str!("unbegun.js"), &cluster).await).await;
 }
+
+#[tokio::test]
+async fn a_crowded_socket_goes_on_serving_its_transactions() {
+    let (cluster, _) = shop(&[]).await;
+    succeeds(&mut script("crowded.js", include_str!("crowded.js"), &cluster).await).await;
+}
+
+#[tokio::test]
+async fn a_silent_socket_is_pinged() {
+    let (cluster, _) = shop(&["--node-option", "gateway=--client-stall-ms=2000"]).await;
+    let source = r#"import { once } from "node:events"; import { ready } from "./sockets.js";
+        const socket = await ready(), signal = AbortSignal.timeout(30_000);
+        for (const _ of [1, 2]) await once(socket, "ping", { signal });
+        socket.close();"#;
+    succeeds(&mut script("silent.js", source, &cluster).await).await;
+}

@@ -1,6 +1,6 @@
 //! Reads a socket, keeps the ids that its client has chosen, and hands each request to its stream.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,9 +21,15 @@ use crate::failure::Failure;
 use crate::routing::Meant;
 
 const STREAMS_MAX: usize = 1024;
-/// Requests in flight hold at most this much, and reading stops until some are answered. The rest of a
+/// The streams past that, whose ids stay taken until the client closes them.
+const REFUSED_STREAMS_MAX: usize = 16 * STREAMS_MAX;
+/// So many of a stream's requests are always read, or a `COMMIT` could lie unread behind those that wait for it.
+const STREAM_REQUESTS: usize = 4;
+/// The other requests in flight hold at most this much, and reading stops until some are answered. The rest of a
 /// large one is charged to the gateway's budget, so that one alone can't stop the socket.
 const IN_FLIGHT_BYTES: usize = 8 << 20;
+/// Proxies close a socket that is silent for a minute, and some clients never reconnect.
+const PING_EVERY_MAX: Duration = Duration::from_secs(20);
 /// What a stream with no request takes.
 const STREAM_BYTES: usize = 4096;
 const MESSAGES_PER_TURN: u64 = 16;
@@ -54,7 +60,8 @@ pub struct Connection {
     socket: Arc<Socket>,
     /// From the latest `hello`. It is checked again for each request.
     token: Option<(Arc<str>, Payer)>,
-    streams: HashMap<i32, (mpsc::UnboundedSender<Job>, Charge)>,
+    streams: HashMap<i32, (Queue, Charge)>,
+    refused_streams: HashSet<i32>,
     /// Each cursor's stream. An id stays taken until it is closed, even if the cursor failed to open.
     cursors: HashMap<i32, i32>,
     stored: StoredSql,
@@ -64,18 +71,26 @@ pub struct Connection {
     pong: u64,
 }
 
+#[derive(Clone)]
+struct Queue {
+    jobs: mpsc::UnboundedSender<Job>,
+    /// For the requests that needn't wait for room.
+    turns: Arc<Semaphore>,
+}
+
 enum Sorted {
     Answered(Result<SocketResponse, Error>),
-    Queued { stream: mpsc::UnboundedSender<Job>, work: Work, inlined_bytes: usize },
+    Queued { stream: Queue, work: Work, inlined_bytes: usize },
 }
 
 impl Connection {
     pub fn new(socket: Arc<Socket>) -> Self {
-        let (streams, cursors, stored) = Default::default();
+        let (streams, refused_streams, cursors, stored) = Default::default();
         Self {
             socket,
             token: None,
             streams,
+            refused_streams,
             cursors,
             stored,
             in_flight: Arc::new(Semaphore::new(IN_FLIGHT_BYTES)),
@@ -85,7 +100,15 @@ impl Connection {
 
     pub async fn run(mut self, mut intake: Intake) {
         let (gateway, outbox) = (self.socket.gateway.clone(), self.socket.outbox.clone());
+        let socket = self.socket.clone();
+        let keep_alive = async move {
+            loop {
+                sleep(socket.gateway.bodies.stall_time.min(PING_EVERY_MAX)).await;
+                socket.ping().await;
+            }
+        };
         let closing = tokio::select! {
+            never = keep_alive => never,
             closing = self.read(&mut intake) => closing.err(),
             () = outbox.closed() => None,
         };
@@ -187,10 +210,17 @@ impl Connection {
                     Ok(charge) => (work, charge),
                     Err(failure) => (work.refused(failure.into()), Charge::default()),
                 };
-                let allowed =
-                    self.in_flight.clone().acquire_many_owned(bytes.clamp(SLIGHT_BYTES, SMALL_BYTES) as u32);
-                let share = (allowed.await.ok(), charge);
-                stream.send(Job { request_id, token, work, meant, pong: self.pong, share }).ok();
+                // A closed stream counts against no limit, so its last request must.
+                let turn = stream.turns.try_acquire_owned().ok().filter(|_| !matches!(work, Work::Close));
+                let room = bytes.clamp(SLIGHT_BYTES, SMALL_BYTES) as u32;
+                let allowed = match turn {
+                    None => self.in_flight.clone().acquire_many_owned(room).await.ok(),
+                    turn => turn,
+                };
+                stream
+                    .jobs
+                    .send(Job { request_id, token, work, meant, pong: self.pong, share: (allowed, charge) })
+                    .ok();
             }
         }
         Ok(())
@@ -204,21 +234,26 @@ impl Connection {
         let shared = SocketResponse::Shared;
         Ok(match request {
             SocketRequest::OpenStream { stream_id } => {
-                if self.streams.contains_key(&stream_id) {
+                if self.streams.contains_key(&stream_id) || self.refused_streams.contains(&stream_id) {
                     return Err(Closing::violation(format_args!("stream {stream_id} is already open")));
                 }
+                if self.refused_streams.len() >= REFUSED_STREAMS_MAX {
+                    return Err(Closing::violation(too_many_streams().message));
+                }
                 if self.streams.len() >= STREAMS_MAX {
-                    return Err(Closing::violation(format_args!(
-                        "a socket has at most {STREAMS_MAX} streams"
-                    )));
+                    self.refused_streams.insert(stream_id);
+                    return Ok(Sorted::Answered(Err(too_many_streams())));
                 }
                 let charge = self.socket.keep(payer, STREAM_BYTES).map_err(Closing::busy)?;
-                self.streams.insert(stream_id, (Stream::start(self.socket.clone()), charge));
+                let (jobs, turns) =
+                    (Stream::start(self.socket.clone()), Semaphore::new(STREAM_REQUESTS).into());
+                self.streams.insert(stream_id, (Queue { jobs, turns }, charge));
                 Sorted::Answered(Ok(SocketResponse::OpenStream))
             }
             SocketRequest::CloseStream { stream_id } => {
                 let sorted = self.queue(stream_id, Work::Close, Ok(0))?;
                 self.streams.remove(&stream_id);
+                self.refused_streams.remove(&stream_id);
                 self.cursors.retain(|_, stream| *stream != stream_id);
                 sorted
             }
@@ -258,6 +293,13 @@ impl Connection {
     }
 
     fn queue(&self, stream_id: i32, work: Work, inlined: Result<usize, Error>) -> Result<Sorted, Closing> {
+        if self.refused_streams.contains(&stream_id) {
+            return Ok(Sorted::Answered(match work {
+                Work::Close => Ok(SocketResponse::CloseStream),
+                Work::CloseCursor { .. } => Ok(SocketResponse::CloseCursor),
+                _ => Err(too_many_streams()),
+            }));
+        }
         let stream = self.streams.get(&stream_id).map(|(stream, _)| stream);
         let stream =
             stream.ok_or_else(|| Closing::violation(format_args!("stream {stream_id} is not open")))?;
@@ -267,4 +309,8 @@ impl Connection {
         };
         Ok(Sorted::Queued { stream: stream.clone(), work, inlined_bytes })
     }
+}
+
+fn too_many_streams() -> Error {
+    Failure::overloaded(format_args!("a socket has at most {STREAMS_MAX} streams"), 1000).into()
 }
