@@ -1,36 +1,11 @@
 """Four transfers, each in its client's usual kind of transaction and a plain retry loop. The argument names the client.
 The first try of each pauses, so that the test can kill the gateway, and pauses again once it has failed."""
 
-import logging
-import os
 import sys
-from contextlib import contextmanager
 
-url, token = os.environ["DATABASE_URL"], os.environ["DATABASE_TOKEN"]
+from connect import connect
 
-if sys.argv[1] == "libsql":
-    import libsql
-
-    db = libsql.connect(url, auth_token=token)
-
-    @contextmanager
-    def transaction():
-        with db:
-            yield db.execute
-
-else:
-    from sqlalchemy import create_engine
-
-    # It logs each rollback that fails.
-    logging.disable()
-    engine = create_engine(url.replace("http://", "sqlite+libsql://"), connect_args={"auth_token": token})
-
-    @contextmanager
-    def transaction():
-        with engine.begin() as connection:
-            yield connection.exec_driver_sql
-
-
+transaction = connect(sys.argv[1])
 for pause_after in (1, 1, 2, 2):
     for tries in range(1, 6):
         try:

@@ -3,6 +3,7 @@
 //! The applications run side by side. Each pauses three times: for a suspend, for a fail-over, and for another
 //! fail-over, through which some hold a transaction open. Each ends with six rows in its table `notes`.
 
+mod failures;
 mod install;
 mod lost_gateway;
 mod overlapping;
@@ -47,13 +48,21 @@ impl Application {
         Self { name, output: BufReader::new(child.stdout.take().unwrap()).lines(), child }
     }
 
+    /// `None` if it has ended, or hangs.
+    async fn hear(&mut self) -> Option<String> {
+        tokio::time::timeout(PATIENCE, self.output.next_line()).await.ok()?.unwrap()
+    }
+
+    async fn say(&mut self, line: &str) {
+        self.child.stdin.as_mut().unwrap().write_all(format!("{line}\n").as_bytes()).await.unwrap();
+    }
+
     async fn pauses(&mut self, before: &str) {
-        let line = tokio::time::timeout(PATIENCE, self.output.next_line()).await.map(Result::unwrap);
-        assert_eq!(line, Ok(Some("pause".to_owned())), "{} failed before {before}", self.name);
+        assert_eq!(self.hear().await.as_deref(), Some("pause"), "{} failed before {before}", self.name);
     }
 
     async fn resume(&mut self) {
-        self.child.stdin.as_mut().unwrap().write_all(b"\n").await.unwrap();
+        self.say("").await;
     }
 }
 

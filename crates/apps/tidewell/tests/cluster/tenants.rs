@@ -105,7 +105,7 @@ async fn deleting_a_database_stops_its_sql() {
         api.delete("greedy").await;
     };
     let (stopped, ()) = tokio::join!(greedy.script(&script), delete);
-    assert_eq!(stopped.unwrap_err().code, "UNAVAILABLE");
+    assert_eq!(stopped.unwrap_err().code, "OUTCOME_UNKNOWN");
 }
 
 #[tokio::test]

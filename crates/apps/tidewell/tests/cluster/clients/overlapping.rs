@@ -28,3 +28,17 @@ async fn transactions_that_share_no_row_never_fail() {
         assert_eq!(api.database(name).value("SELECT count(*) FROM notes").await, 200);
     }
 }
+
+/// An open bug: the driver holds Python's global lock while it waits, so the thread that has the write lock can't go on.
+#[tokio::test]
+#[should_panic(expected = "one thread has aborted another")]
+async fn pythons_threads_take_turns_at_the_write_lock() {
+    let (_, python, _) = installed().await;
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await.run("CREATE TABLE t (n)").await;
+    let mut application =
+        Application::on_existing(&api, "shop", "http", python, ".venv/bin/python threads.py").await;
+    let said = application.hear().await.expect("it says how it went");
+    assert!(!said.contains("TRANSACTION_ABORTED"), "one thread has aborted another: {said}");
+}

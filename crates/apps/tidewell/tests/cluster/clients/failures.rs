@@ -1,0 +1,330 @@
+//! Every client, against every way in which a `BEGIN`, a statement, a `COMMIT` and a `ROLLBACK` can fail. Each time the
+//! money must add up, what was acknowledged must be stored, and the same connection must work again.
+//!
+//! An application takes orders, a line each, and answers `ok` or its error. `write SQL` commits one statement. `POINT SQL`
+//! is a transfer with that statement between its debit and its credit, whose error it ignores. It pauses just before
+//! `POINT`, and if that is `rollback` it changes its mind there.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tidewell_testkit::{Api, Cluster, PATIENCE, eventually};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+
+use super::{Application, installed};
+use crate::{sqlite_file, start};
+
+const POINTS: [&str; 4] = ["begin", "statement", "commit", "rollback"];
+const HARMLESS: &str = "UPDATE hits SET n = n";
+const SCHEMA: &str = "
+    CREATE TABLE accounts (id INTEGER PRIMARY KEY, n CHECK (n != 1)); INSERT INTO accounts VALUES (1, 0), (2, 0);
+    CREATE TABLE cards (account REFERENCES accounts DEFERRABLE INITIALLY DEFERRED);
+    CREATE TABLE hits (n); CREATE TABLE notes (id INTEGER PRIMARY KEY)";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    None,
+    /// Another writer changes an answer of a concurrent transaction.
+    Conflict,
+    Suspend,
+    /// The compute is down for longer than the gateway holds a request.
+    Outage,
+    /// The compute dies with the request in its hands.
+    Crash,
+    /// The network loses the next request, with its connection.
+    LostRequest,
+    /// It loses all of them until the transaction has failed.
+    LostNetwork,
+}
+
+/// A TCP proxy, which can be told to drop connections that bring a request.
+#[derive(Default)]
+struct Network {
+    loses_one: AtomicBool,
+    loses_all: AtomicBool,
+}
+
+impl Network {
+    async fn before(api: &Api) -> (Arc<Self>, Api) {
+        let (network, listener) = (Arc::<Self>::default(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let near = Api::new(&format!("http://{}", listener.local_addr().unwrap()), &api.token);
+        let (shared, gateway) = (network.clone(), api.url["http://".len()..].to_owned());
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                tokio::spawn(shared.clone().carry(client, TcpStream::connect(&gateway).await.unwrap()));
+            }
+        });
+        (network, near)
+    }
+
+    async fn carry(self: Arc<Self>, mut client: TcpStream, mut gateway: TcpStream) {
+        [&client, &gateway].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
+        let ((mut from_client, mut to_client), (mut from_gateway, mut to_gateway)) =
+            (client.split(), gateway.split());
+        let requests = async {
+            let mut bytes = vec![0; 64 << 10];
+            while let Ok(count @ 1..) = from_client.read(&mut bytes).await
+                && !self.loses_one.swap(false, Relaxed)
+                && !self.loses_all.load(Relaxed)
+                && to_gateway.write_all(&bytes[..count]).await.is_ok()
+            {}
+        };
+        tokio::select! {
+            () = requests => {}
+            _ = tokio::io::copy(&mut from_gateway, &mut to_client) => {}
+        }
+    }
+}
+
+struct Tenant {
+    application: Application,
+    network: Arc<Network>,
+    admin: Api,
+    notes: i64,
+}
+
+impl Tenant {
+    async fn order(&mut self, line: &str) -> String {
+        self.application.say(line).await;
+        self.application
+            .hear()
+            .await
+            .unwrap_or_else(|| panic!("{} never answered {line}", self.application.name))
+    }
+
+    /// The test's own statement, which waits out a fault's end.
+    async fn own(&self, sql: &str) -> Value {
+        let (database, mut rows) = (self.admin.database(self.application.name), None);
+        eventually(sql, async || {
+            rows = database.execute(sql, &[]).await.ok();
+            rows.is_some()
+        })
+        .await;
+        rows.unwrap().rows
+    }
+
+    /// How many have committed. The money must add up.
+    async fn transfers(&self, cell: &str) -> i64 {
+        let rows = self.own("SELECT sum(n), max(n) / 10 FROM accounts").await;
+        assert_eq!(rows[0][0], 0, "{}: half a transfer has committed after {cell}", self.application.name);
+        rows[0][1].as_i64().unwrap()
+    }
+
+    /// Starts a transfer, and gives its outcome if it has failed before its pause.
+    async fn reach(&mut self, point: &str, sql: &str) -> Option<String> {
+        Some(self.order(&format!("{point} {sql}")).await).filter(|answer| answer != "pause")
+    }
+
+    /// A failure may cost the connection further tries, since some clients learn of it only then.
+    async fn goes_on(&mut self, cell: &str) {
+        let name = self.application.name;
+        self.notes += 1;
+        for order in
+            [format!("write INSERT OR IGNORE INTO notes VALUES ({})", self.notes), format!("none {HARMLESS}")]
+        {
+            let started = Instant::now();
+            while let failure = self.order(&order).await
+                && failure != "ok"
+            {
+                assert!(started.elapsed() < PATIENCE, "{name} doesn't work after {cell}: {failure}");
+                sleep(Duration::from_millis(250)).await;
+            }
+            assert_eq!(
+                self.own("SELECT count(*) FROM notes").await[0][0],
+                self.notes,
+                "{name} lost a write after {cell}"
+            );
+            self.transfers(cell).await;
+        }
+    }
+
+    /// A connection that wrongly believes itself in a transaction would commit this debit alone.
+    async fn changes_its_mind(&mut self, cell: &str) {
+        if self.reach("rollback", HARMLESS).await.is_none() {
+            self.order("").await;
+        }
+        self.transfers(cell).await;
+    }
+}
+
+struct Matrix {
+    cluster: Cluster,
+    tenants: Vec<Tenant>,
+}
+
+impl Matrix {
+    async fn start(has_client: impl Fn(&str) -> bool) -> Self {
+        let (node, python, rust) = installed().await;
+        let flags =
+            ["--computes", "1", "--idle-timeout-ms", "600000", "--node-option", "gateway=--hold-ms=1000"];
+        let cluster = start(&flags).await;
+        let clients = [
+            ("libsql-http", "http", node, "node failures.js libsql"),
+            ("libsql-websocket", "ws", node, "node failures.js libsql"),
+            ("serverless", "http", node, "node failures.js serverless"),
+            ("serverless-shared", "http", node, "node failures.js serverless-shared"),
+            ("drizzle", "http", node, "node failures.js drizzle"),
+            ("knex-http", "http", node, "node failures.js knex"),
+            ("knex-websocket", "ws", node, "node failures.js knex"),
+            ("prisma", "http", node, "node failures.js prisma"),
+            ("python", "http", python, ".venv/bin/python -u failures.py libsql"),
+            ("python-sqlalchemy", "http", python, ".venv/bin/python -u failures.py sqlalchemy"),
+            ("python-sqlalchemy-held", "http", python, ".venv/bin/python -u failures.py sqlalchemy-held"),
+            ("rust", "http", rust, "debug/failures"),
+        ];
+        let tenants = clients.into_iter().filter(|(name, ..)| has_client(name)).map(
+            async |(name, scheme, dir, line)| {
+                let admin = cluster.api();
+                admin.import(name, sqlite_file(SCHEMA)).await.unwrap();
+                let (network, near) = Network::before(&admin).await;
+                let application = Application::on_existing(&near, name, scheme, dir, line).await;
+                let mut tenant = Tenant { application, network, admin, notes: 0 };
+                tenant.goes_on("its start").await;
+                tenant
+            },
+        );
+        Self { tenants: join_all(tenants).await, cluster }
+    }
+
+    /// One row of the matrix. It is run twice, since what a connection does next decides what can go wrong.
+    async fn check(&mut self, point: &str, fault: Fault, sql: &str) {
+        let cell = &format!("{fault:?} at its {point}, with {sql}");
+        for changes_its_mind in [false, true] {
+            let before = join_all(self.tenants.iter().map(|tenant| tenant.transfers(cell))).await;
+            let outcomes = self.transfer(point, fault, sql).await;
+            let checks =
+                self.tenants.iter_mut().zip(before).zip(outcomes).map(async |((tenant, before), outcome)| {
+                    let (name, made) = (tenant.application.name, tenant.transfers(cell).await - before);
+                    let is_in_doubt = point == "commit" && fault == Fault::Crash;
+                    assert!(
+                        made == i64::from(outcome == "ok") || is_in_doubt && made == 1,
+                        "{name}, {cell}: {outcome}"
+                    );
+                    if changes_its_mind {
+                        tenant.changes_its_mind(cell).await;
+                    }
+                    tenant.goes_on(cell).await;
+                });
+            join_all(checks).await;
+        }
+    }
+
+    /// Gives what each application was told.
+    async fn transfer(&mut self, point: &str, fault: Fault, sql: &str) -> Vec<String> {
+        let Self { cluster, tenants } = self;
+        let early = join_all(tenants.iter_mut().map(|tenant| tenant.reach(point, sql))).await;
+        join_all(tenants.iter().map(async |tenant| match fault {
+            Fault::Conflict => _ = tenant.own("INSERT INTO hits VALUES (1)").await,
+            Fault::Suspend => tenant.admin.suspend(tenant.application.name).await,
+            Fault::LostRequest => tenant.network.loses_one.store(true, Relaxed),
+            Fault::LostNetwork => tenant.network.loses_all.store(true, Relaxed),
+            _ => {}
+        }))
+        .await;
+        match fault {
+            Fault::Outage => cluster.kill("compute-1").await,
+            Fault::Crash => cluster.pause("compute-1"),
+            _ => {}
+        }
+        let finish = join_all(tenants.iter_mut().zip(early).map(async |(tenant, early)| match early {
+            Some(failure) => failure,
+            None => tenant.order("").await,
+        }));
+        let (outcomes, ()) = tokio::join!(finish, async {
+            if fault == Fault::Crash {
+                sleep(Duration::from_millis(300)).await;
+                cluster.restart("compute-1").await;
+            }
+        });
+        if fault == Fault::Outage {
+            cluster.restart("compute-1").await;
+        }
+        join_all(tenants.iter().map(async |tenant| {
+            tenant.network.loses_one.store(false, Relaxed);
+            tenant.network.loses_all.store(false, Relaxed);
+            // The pause before a next try, in which the gateway sees that the client's connection has gone.
+            if tenant.application.name.starts_with("python") && fault == Fault::LostNetwork {
+                let running = format!("databases/{}/running", tenant.application.name);
+                let has_ended = async || tenant.admin.get(&running).await["running"] == json!([]);
+                timeout(Duration::from_secs(30), eventually("it ends", has_ended)).await.ok();
+            }
+        }))
+        .await;
+        outcomes
+    }
+}
+
+#[tokio::test]
+async fn every_client_survives_statements_and_commits_that_sql_refuses() {
+    let mut matrix = Matrix::start(|_| true).await;
+    for sql in [
+        "UPDATE accounts SET n = 1",
+        "UPDATE OR ROLLBACK accounts SET n = 1",
+        "UPDATE OR ROLLBACK accounts SET n = 1 RETURNING n",
+        "INSERT INTO cards VALUES (404)",
+    ] {
+        matrix.check("commit", Fault::None, sql).await;
+    }
+    for Tenant { admin, application, .. } in &matrix.tenants {
+        let path = format!("databases/{}", application.name);
+        admin.call("PATCH", &path, json!({"concurrent_transactions": true})).await.unwrap();
+    }
+    matrix.check("commit", Fault::Conflict, HARMLESS).await;
+}
+
+async fn at_every_point(fault: Fault, has_client: impl Fn(&str) -> bool) {
+    let mut matrix = Matrix::start(has_client).await;
+    for point in POINTS {
+        matrix.check(point, fault, HARMLESS).await;
+    }
+}
+
+#[tokio::test]
+async fn every_client_survives_a_suspend_at_every_point() {
+    at_every_point(Fault::Suspend, |_| true).await;
+}
+
+#[tokio::test]
+async fn every_client_survives_an_outage_at_every_point() {
+    at_every_point(Fault::Outage, |_| true).await;
+}
+
+#[tokio::test]
+async fn every_client_survives_a_crash_at_every_point() {
+    at_every_point(Fault::Crash, |_| true).await;
+}
+
+/// Knex's driver never reconnects.
+fn reconnects(name: &str) -> bool {
+    !name.starts_with("knex")
+}
+
+#[tokio::test]
+async fn every_client_that_reconnects_survives_a_lost_request_at_every_point() {
+    at_every_point(Fault::LostRequest, reconnects).await;
+}
+
+#[tokio::test]
+async fn every_client_that_reconnects_survives_a_lost_network_at_every_point() {
+    at_every_point(Fault::LostNetwork, reconnects).await;
+}
+
+/// An open bug, which no server can mend: the driver sends no `BEGIN` before such a write.
+#[tokio::test]
+#[should_panic(expected = "it has committed alone")]
+async fn pythons_first_write_can_be_rolled_back_however_it_begins() {
+    let (_, python, _) = installed().await;
+    let cluster = start(&[]).await;
+    let shop = cluster.api().create("shop").await;
+    shop.run("CREATE TABLE t (n)").await;
+    let line = ".venv/bin/python replace.py";
+    let mut application = Application::on_existing(&cluster.api(), "shop", "http", python, line).await;
+    assert!(application.child.wait().await.unwrap().success());
+    assert_eq!(shop.value("SELECT count(*) FROM t").await, 0, "it has committed alone");
+}
