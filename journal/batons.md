@@ -18,4 +18,4 @@ for ever. Outside a transaction a repeated baton can do nothing that a new strea
 described the stream before the batch would revive, after a fail-over, a stream whose transaction had been lost, and the rest
 would commit statement by statement. Marking every cursor's baton as "perhaps in a transaction" is safe, but then each
 idle Python client is aborted by the first suspend. So entries gather until the batch ends, and the baton is exact. A large
-result leaves early with an exact baton if the batch is all queries, and otherwise, past 16 MiB, with the cautious one.
+result leaves early only once the rest of its batch is queries. A cautious baton for the others was tried, and [told lies](bug-large-cursor-leaves-a-phantom-transaction.md).
