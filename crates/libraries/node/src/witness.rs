@@ -10,9 +10,11 @@ use tidewell_core::Format;
 use tidewell_wire::fleet::Progress;
 use tokio::sync::watch;
 
-use crate::read_label;
+use crate::{read_label, write_atomically};
 
 const WRITE_EVERY: Duration = Duration::from_secs(1);
+/// What was first heard of the latest era.
+const ERA_EXTENSION: &str = "era";
 
 #[derive(Serialize, Deserialize)]
 struct Heard(Progress);
@@ -32,7 +34,8 @@ pub(crate) struct Witness {
 impl Witness {
     pub fn load(folder: &Path) -> io::Result<Self> {
         let path = folder.join("heard");
-        let before_start = read_label(&path)?.map(|Heard(progress)| progress);
+        let labels = [read_label(&path)?, read_label(&path.with_extension(ERA_EXTENSION))?];
+        let before_start = labels.into_iter().flatten().map(|Heard(progress)| progress).max();
         Ok(Self { path, before_start, since_start: watch::Sender::default() })
     }
 
@@ -51,15 +54,25 @@ impl Witness {
         self.since_start.subscribe().wait_for(Option::is_some).await.ok();
     }
 
-    /// Never syncs, which would hold up commits. A file that a crash leaves old or damaged only proves less.
+    /// A sync would hold up commits, and a file that a crash leaves old or damaged only proves less. But a new era is
+    /// synced, since a rebuild that no log node has heard of counts as another cluster's.
     pub fn keep_on_disk(&self) {
         let (path, mut heard) = (self.path.clone(), self.since_start.subscribe());
         heard.mark_changed();
         tokio::spawn(async move {
+            let mut synced_era = 0;
             while heard.changed().await.is_ok() {
                 let Some(progress) = *heard.borrow_and_update() else { continue };
-                if let Err(error) = tokio::fs::write(&path, Heard(progress).encode()).await {
-                    tracing::warn!(%error, "can't record how far the catalog has come");
+                let (path, bytes) = (path.clone(), Heard(progress).encode());
+                let write = move || {
+                    if progress.era > synced_era {
+                        write_atomically(&path.with_extension(ERA_EXTENSION), &bytes)?;
+                    }
+                    std::fs::write(&path, bytes)
+                };
+                match tokio::task::spawn_blocking(write).await.unwrap_or_else(|error| Err(error.into())) {
+                    Ok(()) => synced_era = progress.era,
+                    Err(error) => tracing::warn!(%error, "can't record how far the catalog has come"),
                 }
                 tokio::time::sleep(WRITE_EVERY).await;
             }

@@ -7,8 +7,8 @@ use tidewell_testkit::{Cluster, eventually};
 use tokio::time::{sleep, timeout};
 
 use super::{backup, fail_writes, lose_and_rebuild};
-use crate::catalog::{A_WHILE, BACKUP, copy_folder, members};
-use crate::rebuilds::{STAY_AWAKE, add, create, holds, kill_all, restart_all};
+use crate::catalog::{A_WHILE, BACKUP, copy_folder, keys, members};
+use crate::rebuilds::{STAY_AWAKE, add, create, end, holds, kill_all, restart_all};
 use crate::start;
 
 /// Puts every member's disk back to before a wake and its commits, which the backup lacks too. The log nodes are left dead.
@@ -64,6 +64,36 @@ async fn records_of_a_forgotten_term_show_a_rollback_that_no_log_node_had_heard_
     }
     cluster.api().wait_until_healthy().await;
     holds(&cluster.api(), "shop", 4).await;
+}
+
+#[tokio::test]
+async fn disks_from_before_a_rebuild_are_rebuilt_again_after_a_power_cut_of_every_log_node() {
+    let mut cluster = start(&[]).await;
+    let (api, members) = (cluster.api(), cluster.names("catalog"));
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    backup(&cluster).await;
+    kill_all(&cluster, "catalog").await;
+    let old = |cluster: &Cluster, name: &str| cluster.dir().join(format!("old-{name}"));
+    for name in &members {
+        copy_folder(&cluster.node(name).data_dir, &old(&cluster, name)).await;
+    }
+    let whole = keys(&cluster.store().bucket(), BACKUP).await;
+    let rebuilt = lose_and_rebuild(&mut cluster, &whole).await;
+    add(&api, "shop", 2).await;
+    sleep(A_WHILE / 2).await;
+    end(&cluster, rebuilt).await;
+    kill_all(&cluster, "log").await;
+    for name in cluster.names("log") {
+        // It is never synced.
+        fs::remove_file(cluster.node(&name).data_dir.join("heard")).unwrap();
+    }
+    members.iter().for_each(|name| fs::rename(old(&cluster, name), cluster.node(name).data_dir).unwrap());
+    for role in ["log", "catalog"] {
+        restart_all(&mut cluster, role).await;
+    }
+    api.wait_until_healthy().await;
+    holds(&api, "shop", 2).await;
 }
 
 #[tokio::test]
