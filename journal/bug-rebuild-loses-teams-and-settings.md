@@ -7,8 +7,9 @@ It was a limit in the manual.
 
 **Cause.** Only revocations and deletions waited for the backup.
 
-**Fix.** A new team, a quota and a change of settings wait for it too, and are replayed from beyond a gap. Creating a database doesn't wait, since that must
-work while the store is down. One that loses its name and settings is reported, as before.
+**Fix.** A new team, a quota and a change of settings wait for it too, and are replayed from beyond a gap. So does the creation of a database that is protected,
+or has a longer window than the default. Other creations don't, since they must work while the store is down. One that loses its name is reported, as before,
+and its default settings keep no less than its own did.
 
 **Cost.** Those calls take a write to the store longer, and get `OUTCOME_UNKNOWN` while it takes none, though they take effect. A team's first token then has to
 be asked for.

@@ -79,9 +79,17 @@ async fn change_window_during_an_upload(cluster: &Cluster, from_ms: u64, to_ms: 
     store.set_faults(json!({"latency_ms": [3000, 3000]})).await;
     let change = async {
         eventually("the upload has begun", async || store.total("bytes_in").await > 400_000).await;
-        let changed = api.call("PATCH", "databases/shop", json!({"history_ms": to_ms})).await;
-        store.set_faults(json!({"latency_ms": [0, 0]})).await;
-        changed.unwrap()["oldest_position"].take()
+        // The call itself waits for the slow store, since it is answered once it is backed up.
+        let in_force = async {
+            eventually("it is in force", async || api.show("shop").await["history_ms"] == to_ms).await;
+            let oldest = api.show("shop").await["oldest_position"].take();
+            store.set_faults(json!({"latency_ms": [0, 0]})).await;
+            oldest
+        };
+        let (changed, oldest) =
+            tokio::join!(api.call("PATCH", "databases/shop", json!({"history_ms": to_ms})), in_force);
+        changed.unwrap();
+        oldest
     };
     tokio::join!(api.suspend("shop"), change).1
 }

@@ -15,7 +15,7 @@ use tidewell_layer_writer::copy_to;
 use tidewell_node::{Catalog, Uploading};
 use tidewell_wire::catalog::{Command, Lookup, Refusal};
 use tidewell_wire::page::Branch;
-use tidewell_wire::row::Row;
+use tidewell_wire::row::{Row, Settings};
 use tokio_util::task::AbortOnDropHandle;
 use utoipa::ToSchema;
 
@@ -219,7 +219,12 @@ impl Gateway {
     ) -> Result<Row> {
         let (id, name) = (row.id, row.name.clone());
         self.authority.check(grant).await?;
-        let applied = self.propose(&Command::Create { row: Box::new(row), branch_of }).await?;
+        // A rebuild gives a database that its backup lacks the default settings, under which this one could lose data.
+        let keeps_more =
+            row.settings.delete_protection || row.settings.history_ms > Settings::default().history_ms;
+        let command = Command::Create { row: Box::new(row), branch_of };
+        let proposal = self.propose(&command);
+        let applied = if keeps_more { self.durably(proposal).await } else { proposal.await }?;
         // Whatever the verdict: a copy sent again finds the row that the first one made.
         match (applied.row.filter(|row| row.id == id), applied.verdict) {
             (Some(row), _) => Ok(row),

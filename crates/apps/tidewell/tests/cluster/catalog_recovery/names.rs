@@ -105,6 +105,7 @@ async fn settings_and_teams_are_acknowledged_only_once_they_are_backed_up() {
     fail_writes(&cluster, Some(BACKUP)).await;
     let calls = [
         ("PATCH", "databases/shop", json!({"delete_protection": true})),
+        ("POST", "databases", json!({"name": "guarded", "delete_protection": true})),
         ("POST", "teams", json!({"name": "other"})),
         ("PUT", "teams/acme/quota", json!({"databases": 5})),
     ];
