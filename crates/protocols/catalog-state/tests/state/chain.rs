@@ -134,7 +134,7 @@ fn stamp(log: &Log, position: usize) -> Stamp {
     Stamp { position, term, timestamp: Timestamp(1000 * term.0 + position.0), page_count: 1, need: None }
 }
 
-fn node(number: usize) -> NodeInfo {
+pub fn node(number: usize) -> NodeInfo {
     let name = format!("log-{}", number + 1);
     NodeInfo {
         name: name.as_str().into(),

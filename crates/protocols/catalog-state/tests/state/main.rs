@@ -3,6 +3,7 @@
 mod chain;
 mod crashes;
 mod leader;
+mod lineages;
 mod links;
 mod pins;
 mod premises;

@@ -81,27 +81,29 @@ async fn damage_to_one_databases_history_holds_up_no_rebuild() {
 
 #[tokio::test]
 async fn the_log_is_not_replayed_through_a_large_commit_whose_objects_are_gone() {
-    let flags = ["--log-disk-limit-mb", "16", "--log-nodes", "3", "--node-option", "page=--grace-ms=500"];
+    let flags = ["--log-disk-limit-mb", "64", "--log-nodes", "3", "--node-option", "page=--grace-ms=500"];
     let mut cluster = start(&[&STAY_AWAKE[..], &flags].concat()).await;
     let (api, bucket) = (cluster.api(), cluster.store().bucket());
     create(&api, "busy").await;
     api.post("databases", json!({"name": "shop", "history_ms": 1000})).await;
     let (backup, uploads) = (backup(&cluster).await, format!("db/{}/large", id_of(&api, "shop").await));
-    api.database("shop").run("CREATE TABLE t(x, pad); INSERT INTO t VALUES (1, randomblob(4000000))").await;
+    let rows = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 6000) SELECT randomblob(2000) FROM n";
+    api.database("shop").run(&format!("CREATE TABLE t(x, pad); CREATE TABLE large AS {rows}")).await;
     assert!(!keys(&bucket, &uploads).await.is_empty());
-    add(&api, "shop", 2).await;
+    add(&api, "shop", 1).await;
     api.suspend("shop").await;
     eventually("its uploads and its first history are gone", async || {
         // So that the log nodes keep the files that hold its trimmed records.
         add(&api, "busy", 2).await;
-        api.show("shop").await["head"]["floor"] == 3 && keys(&bucket, &uploads).await.is_empty()
+        let head = api.show("shop").await["head"].take();
+        head["floor"] == 3 && head["due"].is_null() && keys(&bucket, &uploads).await.is_empty()
     })
     .await;
     lose_the_catalog(&cluster, &backup).await;
     restart_all(&mut cluster, "log").await;
 
     let _members = rebuild(&mut cluster, &[]).await;
-    holds(&api, "shop", 2).await;
+    holds(&api, "shop", 1).await;
 }
 
 /// Gives the position of a head that drops what a pin in the backup holds, and the position after a rebuild.

@@ -7,6 +7,7 @@ mod names;
 mod old_disks;
 mod other_stores;
 mod second_rebuilds;
+mod stories;
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path as Key;
