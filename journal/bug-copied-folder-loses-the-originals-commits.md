@@ -6,9 +6,9 @@ Found by an independent test of the operator's tools.
 
 **Cause.** The copy's catalog members remember the original's addresses, and have its secret, names and disk ids. Each side took the other's nodes for its own that had moved or restarted, before any check of the store.
 
-**Fix.** Before it starts any node, `up` dials the folder's remembered catalog and log ports, and refuses if a node there proves the cluster's secret.
+**Fix.** `up` refuses a copy before it starts any node. At first it dialed the folder's remembered ports to find out. That had holes, and [it now takes a lock](bug-copies-started-together-mix.md).
 
-**Cost.** A start waits 3 s if another program has one of those ports and doesn't answer.
+**Cost.** None.
 
 **Test.** `up::a_copy_of_the_folder_is_refused_beside_its_running_cluster`.
 

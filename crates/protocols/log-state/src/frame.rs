@@ -137,6 +137,13 @@ pub fn scan(file: &Bytes, salt: u64) -> Result<Scan, FormatError> {
             }
         }
     }
+    // No later frame shows up a last one whose salt is what was damaged. The rest of its header does.
+    if let Some(rest) = file.get(expected + marker.len()..expected + HEADER_BYTES)
+        && let Ok((frame, ..)) = Frame::decode_header(&[&marker, rest].concat(), salt)
+    {
+        scan.skipped += 1;
+        scan.unreadable.push(frame);
+    }
     Ok(scan)
 }
 
@@ -206,6 +213,18 @@ mod tests {
         let mut file = encode(&frame(1, forged), SALT);
         file[20] ^= 1;
         assert!(scan(&file.into(), SALT).unwrap().frames.is_empty());
+    }
+
+    #[test]
+    fn a_last_frame_with_a_damaged_salt_is_named() {
+        let first = encode(&frame(1, vec![7]), SALT);
+        let mut file = [&first[..], &encode(&frame(2, vec![8]), SALT), &[0; 100]].concat();
+        file[first.len() + 3] ^= 1;
+        let found = scan(&file.into(), SALT).unwrap();
+        assert_eq!((found.frames.len(), found.unreadable), (1, vec![frame(2, Vec::new())]));
+
+        let recycled = [first, encode(&frame(2, vec![8]), SALT + 1)].concat();
+        assert_eq!(scan(&recycled.into(), SALT).unwrap().unreadable, []);
     }
 
     #[test]

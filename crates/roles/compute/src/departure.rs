@@ -12,6 +12,7 @@ use crate::database::Database;
 use crate::failure;
 use crate::host::Host;
 use crate::ownership::Event;
+use crate::supervisor::TRANSACTION_GRACE;
 
 const POLL_EVERY: Duration = Duration::from_millis(10);
 /// The longest that new requests are held back while those in progress end.
@@ -42,7 +43,15 @@ pub async fn hand_on(host: Arc<Host>, target: Target) -> Result<(), ComputeError
     let earlier = database.activity.lock().present_requests();
     timeout(LONG_REQUEST_WAIT, until(|| earlier.strong_count() == 0)).await.map_err(busy)?;
     database.ownership().note(Event::PauseAsked);
-    let paused = timeout(PAUSE_MAX, until(|| is_idle(&database))).await;
+    let started = Instant::now();
+    let is_quiet = || {
+        // The move ends kept streams anyway, and their requests could keep it busy for ever.
+        if started.elapsed() > TRANSACTION_GRACE {
+            database.streams.discard_all();
+        }
+        is_idle(&database)
+    };
+    let paused = timeout(PAUSE_MAX, until(is_quiet)).await;
     database.ownership().note(if paused.is_ok() { Event::SuspendAsked } else { Event::Resumed });
     paused.map_err(busy)?;
     host.suspend(target).await
@@ -66,9 +75,9 @@ pub async fn leave(host: &Host) {
         }
         sleep(STEP / 5).await;
     }
-    host.release_waiters();
+    host.announce_end();
     // Answers are written out, and gateways stop using their routes to here. Until then it refuses what they send.
-    sleep(if is_drained { 2 * UNSETTLED_ROUTE_LASTS } else { STEP / 5 }).await;
+    sleep(2 * UNSETTLED_ROUTE_LASTS).await;
 }
 
 /// Has the catalog send new work elsewhere. It waits out an election only while clients keep coming.

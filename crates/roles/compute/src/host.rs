@@ -107,9 +107,10 @@ impl Host {
         self.is_leaving.store(true, Relaxed);
     }
 
-    /// Sends away the requests that wait to enter a database, since the process is about to end.
-    pub fn release_waiters(&self) {
+    /// Sends away the requests that wait to enter a database, and has the catalog count this process as dead.
+    pub fn announce_end(&self) {
         self.ending.cancel();
+        self.context.node.refresh_fleet();
     }
 
     async fn unless_ending<T>(
@@ -399,7 +400,7 @@ impl Host {
         metrics.opened_connections.inner().store(spares.opened(), Relaxed);
         let pressure = 1000 * databases / options.databases_max.max(1);
         Vitals {
-            ready: true,
+            ready: !self.ending.is_cancelled(),
             databases: databases as u64,
             pressure: pressure.min(1000) as u16,
             waking: waking as u64,

@@ -21,7 +21,7 @@ const STREAM_CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A database that was taken over for no client waits this long for one.
 const UNWANTED_STAY: Duration = Duration::from_secs(2);
 /// How long a suspend waits for open transactions, and for requests in progress.
-const TRANSACTION_GRACE: Duration = Duration::from_millis(500);
+pub const TRANSACTION_GRACE: Duration = Duration::from_millis(500);
 const REQUEST_GRACE: Duration = Duration::from_secs(5);
 /// And then for those that it has stopped, so that their CPU time is counted.
 const STOP_GRACE: Duration = Duration::from_millis(500);

@@ -118,13 +118,10 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
     let mut ports = Ports::load(dir);
     let is_new = ports.count(Role::Catalog) == 0;
     let Credentials { secret, admin_token, .. } = Credentials::load(&credentials)?;
-    twin::refuse_if_running(
-        dir,
-        &secret,
-        [Role::Catalog, Role::Log].map(|role| ports.addresses(role)).concat(),
-    )
-    .await?;
+    let mut claims = twin::Claims::default();
+    claims.take(&secret, ports.addresses(Role::Catalog))?;
     let manifest = plan::plan(options, dir, &mut ports, admin_token)?;
+    claims.take(&secret, ports.addresses(Role::Catalog))?;
     ports.save()?;
 
     let mut child_ended = signal(SignalKind::child())?;

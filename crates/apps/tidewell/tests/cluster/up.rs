@@ -155,7 +155,11 @@ async fn a_copy_of_the_folder_is_refused_beside_its_running_cluster() {
     let copy = tempfile::tempdir().unwrap();
     succeeds(Command::new("cp").arg("-a").arg(cluster.dir().join(".")).arg(copy.path())).await;
     cluster.start_again().await;
+    // Nodes that don't answer, as after Ctrl-Z, will go on later.
+    let nodes: Vec<_> = cluster.nodes().into_iter().map(|node| node.name).collect();
+    nodes.iter().for_each(|node| cluster.pause(node));
     let mut beside = cluster.command(&["up", "--port", "0", "--dir", copy.path().to_str().unwrap()]);
     tokio::time::timeout(PATIENCE, fails(&mut beside, "from another copy of its folder")).await.unwrap();
+    nodes.iter().for_each(|node| cluster.resume(node));
     cluster.api().database("shop").run("INSERT INTO t VALUES (1)").await;
 }

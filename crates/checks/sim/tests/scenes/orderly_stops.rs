@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use serde_json::{Value, json};
 use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::{Api, Database, eventually};
+use tokio::time::timeout;
 
 use crate::{api, play_with};
 
@@ -26,6 +28,14 @@ async fn drain(lab: &Lab, compute: NodeId) {
 
 async fn until_moved(api: &Api, from: &str) {
     eventually("the database has left", async || api.show("shop").await["compute"] != from).await;
+}
+
+/// A cursor of 1,500 rows, which stays in progress until it is read.
+async fn long_cursor(api: &Api) -> reqwest::Response {
+    let rows = "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 1500)";
+    let steps = json!([{"stmt": {"sql": format!("{rows} SELECT zeroblob(20000) FROM n")}}]);
+    let request = api.request("POST", "/db/shop/v3/cursor").json(&json!({"batch": {"steps": steps}}));
+    Api::send(request).await.unwrap()
 }
 
 #[test]
@@ -86,16 +96,76 @@ fn a_drain_waits_for_a_slow_cursor_and_serves_others_meanwhile() {
     play_with(AWAKE, async |scene| {
         let lab = &scene.lab;
         let (api, shop, compute) = shop(lab).await;
-        let rows = "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 1500)";
-        let steps = json!([{"stmt": {"sql": format!("{rows} SELECT zeroblob(20000) FROM n")}}]);
-        let request = api.request("POST", "/db/shop/v3/cursor").json(&json!({"batch": {"steps": steps}}));
-        let cursor = Api::send(request).await.unwrap();
+        let cursor = long_cursor(&api).await;
         drain(lab, compute).await;
         for _ in 0..20 {
-            tokio::time::timeout(Duration::from_secs(1), shop.run(INSERT)).await.unwrap();
+            timeout(Duration::from_secs(1), shop.run(INSERT)).await.unwrap();
             sleep_ms(1000).await;
         }
         assert_eq!(cursor.text().await.unwrap().matches(r#""type":"row""#).count(), 1500);
         until_moved(&api, &lab.nodes[compute].name).await;
+    });
+}
+
+#[test]
+fn a_drain_ends_though_kept_streams_are_never_idle() {
+    play_with(AWAKE, async |scene| {
+        let lab = &scene.lab;
+        let (api, shop, compute) = shop(lab).await;
+        lab.role("log").into_iter().for_each(|node| lab.slow_disk(node, Duration::from_millis(100)));
+        let client = async || {
+            loop {
+                let mut stream = shop.stream();
+                stream.execute("CREATE TEMP TABLE scratch (x)", &[]).await.ok();
+                while stream.execute(INSERT, &[]).await.is_ok() {}
+            }
+        };
+        let drained = async {
+            sleep_ms(1000).await;
+            drain(lab, compute).await;
+            timeout(Duration::from_secs(4), until_moved(&api, &lab.nodes[compute].name)).await.unwrap();
+        };
+        tokio::select! {
+            _ = join_all((0..16).map(|_| client())) => {}
+            () = drained => {}
+        }
+    });
+}
+
+#[test]
+fn a_database_that_waits_to_be_drained_commits_at_full_speed_without_the_catalog() {
+    play_with(AWAKE, async |scene| {
+        let lab = &scene.lab;
+        let (api, shop, compute) = shop(lab).await;
+        let _cursor = long_cursor(&api).await;
+        drain(lab, compute).await;
+        sleep_ms(1000).await;
+        lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+        shop.run(INSERT).await;
+        for _ in 0..10 {
+            sleep_ms(300).await;
+            timeout(Duration::from_millis(500), shop.run(INSERT)).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn sigterm_of_the_only_compute_leaves_no_write_in_doubt() {
+    play_with(AWAKE, async |scene| {
+        let lab = &scene.lab;
+        let (_, shop, compute) = shop(lab).await;
+        lab.role("compute").into_iter().filter(|other| *other != compute).for_each(|other| lab.kill(other));
+        lab.network.slow_links(&lab.role("gateway"), &[compute], 30, None);
+        let write = async || {
+            for _ in 0..200 {
+                shop.run(INSERT).await;
+            }
+        };
+        tokio::join!(join_all((0..8).map(|_| write())), async {
+            sleep_ms(2000).await;
+            lab.terminate(compute);
+            sleep_ms(3000).await;
+            lab.start_node(compute).await;
+        });
     });
 }

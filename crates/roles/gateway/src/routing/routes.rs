@@ -41,6 +41,8 @@ const REPLICAS_CACHED_MAX: usize = 20_000;
 const BUSY_REQUESTS: u32 = 8;
 const SPREAD_INTERVAL: Duration = Duration::from_secs(1);
 const CATALOG_SILENT_AFTER: Duration = Duration::from_secs(1);
+/// Each search without the catalog costs its requests a wait for that silence.
+const FOUND_WITHOUT_CATALOG_LASTS: Duration = Duration::from_secs(30);
 const ASK_COMPUTES_EVERY: Duration = Duration::from_secs(4);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -66,7 +68,8 @@ pub struct Route {
     tenure: Tenure,
     /// The primary, or each replica, with the number of requests that it has in hand.
     computes: Vec<(NodeName, AtomicU32)>,
-    found: Instant,
+    /// Until then it is used even if its compute may be losing its databases.
+    fresh_until: Instant,
     spread: Mutex<Instant>,
 }
 
@@ -107,13 +110,13 @@ impl Routes {
     /// A route that refuses the grant may be an earlier database's, so only the catalog's word refuses a request.
     pub fn cached(&self, to: Destination) -> Option<Arc<Route>> {
         let route = self.cache(to.replica).get(to.name).filter(|route| route.admits(to))?;
-        // A drained compute may end at any moment, and one with a slow link is likely being drained.
+        // A compute that takes no work may end at any moment, and one with a slow link is likely being drained.
         let view = self.node.view();
         let is_unsettled = |(compute, _): &(NodeName, _)| {
-            view.has_slow_link_to(compute) || view.fleet.nodes.get(compute).is_some_and(|node| node.draining)
+            view.has_slow_link_to(compute)
+                || view.fleet.nodes.get(compute).is_some_and(|node| !node.takes_work())
         };
-        (!route.computes.iter().any(is_unsettled) || route.found.elapsed() < UNSETTLED_ROUTE_LASTS)
-            .then_some(route)
+        (!route.computes.iter().any(is_unsettled) || Instant::now() < route.fresh_until).then_some(route)
     }
 
     pub fn remember(&self, to: Destination, route: Arc<Route>) {
@@ -184,7 +187,7 @@ impl Routes {
             async move {
                 let (row, at) = reply.await.ok()??;
                 let tenure = Tenure::new(Naming { at, ..Naming::default() }, Instant::now());
-                Some(Route::new(&row, tenure, [&compute].into_iter()))
+                Some(Route::new(&row, tenure, [&compute].into_iter(), FOUND_WITHOUT_CATALOG_LASTS))
             }
         };
         let computes = fleet.nodes.values().filter(|node| node.alive && node.info.role == Role::Compute);
@@ -277,15 +280,31 @@ impl Routes {
         let others = placement.row.replicas.iter().map(|replica| &replica.process.node).filter(|node| {
             replica && **node != placement.compute && fleet.nodes.get(*node).is_some_and(|it| it.takes_work())
         });
-        Route::new(&placement.row, Tenure::new(placement.naming, asked), others.chain([&placement.compute]))
+        Route::new(
+            &placement.row,
+            Tenure::new(placement.naming, asked),
+            others.chain([&placement.compute]),
+            UNSETTLED_ROUTE_LASTS,
+        )
     }
 }
 
 impl Route {
-    fn new<'a>(row: &Row, tenure: Tenure, computes: impl Iterator<Item = &'a NodeName>) -> Arc<Self> {
+    fn new<'a>(
+        row: &Row,
+        tenure: Tenure,
+        computes: impl Iterator<Item = &'a NodeName>,
+        lasts: Duration,
+    ) -> Arc<Self> {
         let (computes, now) =
             (computes.map(|node| (node.clone(), AtomicU32::new(0))).collect(), Instant::now());
-        Arc::new(Self { tenancy: row.into(), tenure, computes, found: now, spread: Mutex::new(now) })
+        Arc::new(Self {
+            tenancy: row.into(),
+            tenure,
+            computes,
+            fresh_until: now + lasts,
+            spread: Mutex::new(now),
+        })
     }
 
     fn admits(&self, to: Destination) -> bool {
