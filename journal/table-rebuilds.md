@@ -29,7 +29,7 @@ Only the last was built. It is the one whose every mistake is an error message. 
 ## Details
 
 - The count is a join of our own. `foreign_key_check` fails outright when any of a table's keys lacks its unique index, and tools make indexes last.
-- Imported files often have orphans already, so the count is compared with the one before the drop. Like SQLite's own deferred counter, that lets a transaction trade an old orphan for a new one.
+- Imported files often have orphans already, so those from before the drop are [remembered and allowed](bug-schema-change-trades-one-orphan-for-another.md).
 - `RELEASE` commits if its savepoint began the transaction, so the engine follows the savepoints of such a transaction. A commit hook would need no such list, but can only roll back,
   where a failed deferred constraint leaves the transaction open.
 - In a transaction the write lock is taken before the children are read. Reading first would bind the snapshot, and the drop would fail whenever it had to wait.

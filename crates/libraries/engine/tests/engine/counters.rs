@@ -86,3 +86,22 @@ async fn reserving_rowids_leaves_the_counts_as_they_would_be() {
     }
     assert_eq!(totals[0], totals[1]);
 }
+
+/// A known failure: with another's rowid in the way, the `INSERT` must ask for its own, and the index then writes.
+#[tokio::test]
+#[should_panic(expected = "the index's writes were counted sooner")]
+async fn stepping_over_anothers_rowid_leaves_the_counts_as_they_would_be() {
+    let schema =
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, u UNIQUE); CREATE VIRTUAL TABLE words USING fts5 (v)";
+    let mut totals = Vec::new();
+    for overlap in ["", "BEGIN CONCURRENT; INSERT INTO t (u) VALUES (3)"] {
+        let db = TestDb::new(schema).await;
+        let (mut stream, mut other) = (db.stream(), db.stream());
+        other.script(overlap).await;
+        stream
+            .script("BEGIN; INSERT INTO words VALUES ('a'); INSERT OR IGNORE INTO t (u) VALUES (1), (2)")
+            .await;
+        totals.push(stream.ok("SELECT total_changes()").await);
+    }
+    assert_eq!(totals[0], totals[1], "the index's writes were counted sooner");
+}
