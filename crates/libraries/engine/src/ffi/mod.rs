@@ -15,6 +15,7 @@ mod internals;
 mod json_patch;
 mod like;
 mod math;
+mod near;
 mod regexp;
 mod sandbox;
 mod snippet;

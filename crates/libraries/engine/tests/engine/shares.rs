@@ -33,15 +33,32 @@ async fn a_teams_waiting_statements_leave_stacks_for_other_teams() {
 /// No call allocates, and the program doesn't jump between them.
 #[tokio::test]
 async fn one_expression_of_many_calls_stops_at_the_time_limit() {
-    let script = "CREATE TABLE t AS SELECT printf('%.5000c', 'a') AS a, printf('%.5000c', 'b') || 'a' AS b, printf('%.900000c', 'a') AS long";
-    let db = TestDb::with(script, |config| config.statement_time_max = Duration::from_millis(100)).await;
-    for call in ["ltrim(a, b)", "instr(long, b)", "(long REGEXP '\\bb\\w+\\d')"] {
-        let columns = vec![vec![call; 500].join(" + "); 20].join(", ");
+    let texts = "SELECT printf('%.3000c', 'a') AS a, printf('%.3000c', 'b') || 'a' AS b, printf('%.2000000c', 'a') AS long";
+    let db = TestDb::with("SELECT 1", |config| config.statement_time_max = Duration::from_secs(1)).await;
+    for call in ["ltrim(a, b)", "replace(long, 'a', '')", "(long REGEXP '[ab]+[0-9]')"] {
+        let columns = vec![vec![call; 500].join(" + "); 4].join(", ");
         let mut stream = db.stream();
-        let sql = format!(
-            "SELECT {columns} FROM (SELECT a || '' AS a, b || '' AS b, long || '' AS long FROM t LIMIT 1)"
-        );
+        let sql = format!("SELECT {columns} FROM ({texts} LIMIT 1)");
         assert_eq!(stream.fails(&sql).await, "SQLITE_INTERRUPT", "{call}");
-        assert!(stream.report().cpu < Duration::from_secs(5), "{call}: {:?}", stream.report().cpu);
+        assert!(stream.report().cpu < Duration::from_secs(3), "{call}: {:?}", stream.report().cpu);
+    }
+}
+
+#[tokio::test]
+async fn a_near_group_has_at_most_32_phrases_however_it_is_written() {
+    let db =
+        TestDb::new("CREATE VIRTUAL TABLE docs USING fts5 (body); INSERT INTO docs VALUES ('a a a a')").await;
+    let mut stream = db.stream();
+    let count = |query: &str| format!("SELECT 'found ' || count(*) FROM docs WHERE docs MATCH {query}");
+    for phrase in ["a ", r#""a" "#, "a + a ", r#""a ""a""" "#, "a* "] {
+        let near = |phrases| format!("'a AND NE' || 'AR ({}, 5)'", phrase.repeat(phrases));
+        assert_eq!(stream.ok(&count(&near(32))).await, "found 1", "{phrase}");
+        assert_eq!(stream.fails(&count(&near(33))).await, "SQLITE_TOOBIG", "{phrase}");
+    }
+    let many = ["a"; 100];
+    for query in
+        [format!("'NEAR(a a) AND ({})'", many.join(" OR ")), format!(r#"'a OR "NEAR({})"'"#, many.join(" "))]
+    {
+        assert_eq!(stream.ok(&count(&query)).await, "found 1", "{query}");
     }
 }
