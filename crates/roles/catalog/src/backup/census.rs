@@ -8,7 +8,7 @@ use tidewell_catalog_state::backup::Holdings;
 use tidewell_catalog_state::{Table, read};
 use tidewell_core::{DatabaseId, NodeName};
 use tidewell_net::CallError;
-use tidewell_wire::fleet::{NodeInfo, NodeState, Role};
+use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, Role};
 use tidewell_wire::rebuild::{ListRows, SealAll};
 use tidewell_wire::row::Row;
 use tidewell_wire::{Call, Ping};
@@ -45,9 +45,11 @@ pub struct Census {
     pub findings: Vec<String>,
 }
 
-/// Whether the operator has said to go on without what this node had, if it doesn't answer with it.
+/// Whether the operator has said to go on without what this node had, if it doesn't answer with it. That word is spent once
+/// this process has seen the catalog serve, since a node of that name may have taken commits afterwards.
 pub fn is_given_up(member: &Member, node: &NodeName) -> bool {
-    member.takes_over_store() || member.options.rebuild_without.contains(node)
+    let has_served = member.node.fleet().version != FleetVersion::default();
+    member.takes_over_store() || !has_served && member.options.rebuild_without.contains(node)
 }
 
 /// It was drained and then stopped, or an earlier rebuild gave it up. It would lose that mark by starting again.

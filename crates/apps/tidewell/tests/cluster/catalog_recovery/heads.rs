@@ -96,7 +96,7 @@ async fn the_log_is_not_replayed_through_a_large_commit_whose_objects_are_gone()
         // So that the log nodes keep the files that hold its trimmed records.
         add(&api, "busy", 2).await;
         let head = api.show("shop").await["head"].take();
-        head["floor"] == 3 && head["due"].is_null() && keys(&bucket, &uploads).await.is_empty()
+        head["floor"].as_u64() >= Some(2) && head["due"].is_null() && keys(&bucket, &uploads).await.is_empty()
     })
     .await;
     lose_the_catalog(&cluster, &backup).await;

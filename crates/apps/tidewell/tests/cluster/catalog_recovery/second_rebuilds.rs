@@ -68,6 +68,39 @@ async fn a_second_rebuild_follows_the_log_from_a_head_that_has_no_records() {
     }
 }
 
+#[tokio::test]
+async fn log_nodes_that_one_rebuild_gave_up_are_waited_for_by_the_next_once_they_are_back() {
+    let mut cluster = begin(&[]).await;
+    let api = cluster.api();
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    lose_the_catalog(&cluster, &backup(&cluster).await).await;
+    let without = cluster.names("log").join(",");
+    let mut members = rebuild(&mut cluster, &["--rebuild-without", &without]).await;
+    api.wait_until_healthy().await;
+    fail_writes(&cluster, Some("db/")).await;
+    add(&api, "shop", 2).await;
+    backup(&cluster).await;
+
+    kill_all(&cluster, "log").await;
+    let (leader, mut lost) = (cluster.catalog_leader().await, Vec::new());
+    for (name, member) in cluster.names("catalog").into_iter().zip(&mut members).filter(|it| it.0 != leader) {
+        member.kill().await.unwrap();
+        cluster.wipe(&name).await;
+        lost.push(name);
+    }
+    for name in [lost, cluster.names("compute"), cluster.names("page")].concat() {
+        cluster.restart(&name).await;
+    }
+    fail_writes(&cluster, None).await;
+    let behind = cluster.node(&leader).data_dir.join("behind");
+    eventually("the leader knows", async || behind.exists()).await;
+    sleep(A_WHILE).await;
+    restart_all(&mut cluster, "log").await;
+    api.wait_until_healthy().await;
+    holds(&api, "shop", 2).await;
+}
+
 /// Rebuilds while the head with rows 2 to 6 is damaged, and gives that head once it is sound again.
 async fn give_up_a_head(cluster: &mut Cluster) -> (Vec<Child>, Key) {
     let api = cluster.api();
