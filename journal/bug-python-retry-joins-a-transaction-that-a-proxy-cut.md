@@ -7,7 +7,10 @@ An independent test of the real clients found it. The credit and the `ROLLBACK` 
 **Fix.** When the connection that brought the Rust client's latest request ends, its transaction is rolled back, unless the baton has been used since.
 HTTP proxies close connections freely, so this applies only if the headers are as the client wrote them.
 
-**Behind an HTTP proxy the bug stays.** The server gets byte for byte what a program that debits twice would send.
+Small cursors counted too at first. But the client sometimes closes its connection when it drops one, which aborted 11 of 600 sound
+transactions, so only pipelines do.
+
+**Behind an HTTP proxy the bug stays, and so it does just after a cursor.** The server gets byte for byte what a program that debits twice would send.
 
 **Cost.** A proxy that changes no header, and closes an idle connection in mid-transaction, aborts that transaction.
 

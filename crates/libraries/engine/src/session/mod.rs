@@ -306,9 +306,9 @@ impl Session {
         self.stream.connection.as_ref().is_some_and(|connection| !connection.file().is_unlocked())
     }
 
-    /// The position of that snapshot.
+    /// The position that the open transaction reads, once that is settled.
     pub fn snapshot_position(&self) -> Option<Position> {
-        let connection = self.stream.connection.as_ref().filter(|_| self.holds_snapshot())?;
+        let connection = self.stream.connection.as_ref().filter(|connection| connection.file().is_bound())?;
         Some(connection.file().snapshot().position())
     }
 

@@ -27,8 +27,6 @@ use crate::server::Place;
 const PROXY_HEADERS: [&str; 6] =
     ["via", "forwarded", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto", "x-real-ip"];
 const NO_BASE_URL: &[u8] = br#""base_url":null"#;
-/// A client that drops a cursor closes its connection, unless the whole answer came in one packet.
-const PACKET_BYTES: usize = 1000;
 
 /// A client whose `ROLLBACK` was lost too never sends another, so its writes can't be refused for ever. Statements that
 /// it had queued come back to back, and the refusals end at the first gap after the shorter time.
@@ -149,7 +147,8 @@ pub fn direct(gateway: &Gateway, address: &Address, (root, name): (&str, &str), 
 
 /// Has the answer's transaction rolled back if the connection ends before it brings another request.
 pub fn watch(gateway: &Arc<Gateway>, place: &Place, to: Destination, endpoint: Endpoint, answer: &Answer) {
-    let start = answer.start().filter(|start| endpoint == Endpoint::Pipeline || start.len() <= PACKET_BYTES);
+    // The client may close its connection when it drops a cursor, however small.
+    let start = answer.start().filter(|_| endpoint == Endpoint::Pipeline);
     let baton = start.and_then(|start| leading_baton(gateway, &start));
     place.at_end(baton.and_then(|baton| gateway.closer(to, baton)));
 }

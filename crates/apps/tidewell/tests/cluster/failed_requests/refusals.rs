@@ -45,13 +45,15 @@ async fn an_outage_leaves_each_stream_as_its_client_believes() {
 #[tokio::test]
 async fn a_replicas_transaction_refuses_a_position_that_it_cannot_show() {
     let (cluster, shop) = shop(&[]).await;
-    let mut reader = Client::new(&cluster.api(), "replica/v3");
-    assert_eq!(reader.run(&["BEGIN", "SELECT * FROM t"]).await, [OK; 2]);
-    let mut later = shop.replica(Some(shop.run(DEBIT).await)).stream();
-    later.baton = reader.baton;
-    assert_eq!(later.execute("SELECT * FROM t", &[]).await.unwrap_err().code, "UNAVAILABLE");
-    later.rows("ROLLBACK").await;
-    assert_eq!(later.rows("SELECT * FROM t").await, json!([["debit"]]));
+    for (count, first) in (1..).zip(["SELECT * FROM t", "SELECT 1"]) {
+        let mut reader = Client::new(&cluster.api(), "replica/v3");
+        assert_eq!(reader.run(&["BEGIN", first]).await, [OK; 2]);
+        let mut later = shop.replica(Some(shop.run(DEBIT).await)).stream();
+        later.baton = reader.baton;
+        assert_eq!(later.execute("SELECT * FROM t", &[]).await.unwrap_err().code, "UNAVAILABLE");
+        later.rows("ROLLBACK").await;
+        assert_eq!(later.rows("SELECT count(*) FROM t").await, json!([[count]]));
+    }
 }
 
 #[tokio::test]
