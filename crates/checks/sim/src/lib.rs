@@ -35,7 +35,7 @@ pub fn simulate(seed: u64, main: impl AsyncFnOnce() -> bool + Send + 'static) ->
         let (time, backtrace) = (trace().time.as_secs_f64(), std::backtrace::Backtrace::capture());
         tidewell_kernel::exit(101, &format!("{time:9.3} BROKEN NoCrash: {panic}\n{backtrace}"))
     }));
-    let config = Config { swap_static: Timestamp::correct_clock_by, ..Config::new(seed) };
+    let config = Config { swap_static: Timestamp::set_booted_at, ..Config::new(seed) };
     tidewell_kernel::run(config, move || {
         start_logs();
         tidewell_transfer::start_threads();

@@ -151,17 +151,36 @@ impl PinId {
     }
 }
 
-static CLOCK_CORRECTION_MS: AtomicI64 = AtomicI64::new(0);
+/// The cluster's time when this machine booted. Zero in a process that is no node.
+static BOOTED_AT_US: AtomicI64 = AtomicI64::new(0);
+
+fn since_boot_us() -> i64 {
+    let time = nix::time::ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock");
+    std::time::Duration::from(time).as_micros() as i64
+}
 
 impl Timestamp {
-    /// The cluster's time: this machine's, with the latest correction.
+    /// The cluster's time. On a node it runs on from the boot, so a step of the wall clock doesn't move it.
     pub fn now() -> Self {
-        Self(Self::on_this_machine().0.saturating_add_signed(CLOCK_CORRECTION_MS.load(Relaxed)))
+        match BOOTED_AT_US.load(Relaxed) {
+            0 => Self::on_this_machine(),
+            booted_at_us => Self::if_booted_at(booted_at_us),
+        }
     }
 
-    /// Replaces the process's correction, and gives the one before.
-    pub fn correct_clock_by(ms: i64) -> i64 {
-        CLOCK_CORRECTION_MS.swap(ms, Relaxed)
+    pub fn if_booted_at(us: i64) -> Self {
+        Self(((us + since_boot_us()) / 1000).max(0) as u64)
+    }
+
+    /// When this machine booted, by its wall clock as that now stands.
+    pub fn booted_at_us() -> i64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64)
+            - since_boot_us()
+    }
+
+    /// Sets the process's clock, and gives the setting before.
+    pub fn set_booted_at(us: i64) -> i64 {
+        BOOTED_AT_US.swap(us, Relaxed)
     }
 
     pub fn on_this_machine() -> Self {

@@ -226,7 +226,7 @@ pub struct Progress {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadProgress(pub ClusterId);
 
-/// Asks a node for its machine's time.
+/// Asks a node for its machine's time, and for the cluster's if it has learned that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadClock;
 
@@ -248,7 +248,7 @@ crate::calls! {
     0x018c: Greet => Option<ClusterId>;
     0x018d: FindProbe => Answer<bool>;
     0x018e: ReadProgress => Option<Progress>;
-    0x018f: ReadClock => tidewell_core::Timestamp;
+    0x018f: ReadClock => (tidewell_core::Timestamp, Option<tidewell_core::Timestamp>);
     0x0180: Heartbeat => Answer<HeartbeatReply>;
     0x0181: Suspect => Answer<bool>;
     0x0183: Attend => Summons;

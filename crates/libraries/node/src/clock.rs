@@ -2,15 +2,19 @@
 //!
 //! Commits are stamped on one machine, looked up by time on another, and expired on a third. With one time for all,
 //! a machine whose clock is wrong, even a member's, moves none of those. No promise about positions depends on it.
+//!
+//! Between readings the time runs on by the machine's steady clock. Until the first, a node stamps and expires nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tidewell_core::Timestamp;
 use tidewell_net::Network;
-use tidewell_wire::fleet::ReadClock;
-use tokio::time::{sleep, timeout};
+use tidewell_wire::fleet::{ReadClock, Role};
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
 
@@ -18,6 +22,47 @@ const HEARTBEATS_A_READING: u32 = 4;
 const READ_TIME_MAX: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 const WARN_AT_MS: u64 = 1000;
+/// A catalog that serves has a majority. If that isn't read within this long, its members aren't those that are known.
+const FIRST_READING_TIME_MAX: Duration = Duration::from_secs(5);
+
+pub(crate) struct Clock {
+    /// By the wall clock at the start. Leads and corrections count from this.
+    booted_at_us: i64,
+    is_set: SetOnce<()>,
+}
+
+impl Clock {
+    pub fn start() -> Self {
+        let clock = Self { booted_at_us: Timestamp::booted_at_us(), is_set: SetOnce::new() };
+        clock.correct_by(0);
+        clock
+    }
+
+    fn uncorrected_ms(&self) -> i64 {
+        Timestamp::if_booted_at(self.booted_at_us).0 as i64
+    }
+
+    fn correct_by(&self, ms: i64) {
+        Timestamp::set_booted_at(self.booted_at_us + ms * 1000);
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.is_set.initialized()
+    }
+
+    pub fn read(&self) -> (Timestamp, Option<Timestamp>) {
+        (Timestamp::on_this_machine(), self.is_set().then(Timestamp::now))
+    }
+}
+
+impl Node {
+    /// Waits until [`Timestamp::now`] is the cluster's time. Only for a node that can reach the catalog.
+    pub async fn until_clock_is_set(&self) {
+        if !self.clock.is_set() && timeout(FIRST_READING_TIME_MAX, self.clock.is_set.wait()).await.is_err() {
+            self.clock.is_set.set(()).ok();
+        }
+    }
+}
 
 /// How far a member's clock is ahead of this machine's, as closely as the round trips have shown it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,25 +85,62 @@ fn corrected(correction_ms: i64, leads: &[Option<Lead>]) -> Option<i64> {
     (2 * leads.iter().flatten().count() > leads.len()).then(|| correction_ms.max(least).min(most))
 }
 
+/// As the fleet has them, since those on the command line may have been replaced. At first it may lack some.
+fn members(node: &Node) -> Vec<String> {
+    let fleet = node.fleet();
+    let members = fleet.nodes.values().filter(|it| it.info.role == Role::Catalog && !it.is_retired());
+    let members: Vec<_> = members.map(|it| it.info.address.clone()).collect();
+    if members.len() >= node.args.catalog.len() { members } else { node.args.catalog.clone() }
+}
+
 pub async fn keep(network: Network, node: Arc<Node>) {
-    let members = &node.args.catalog;
+    let clock = &node.clock;
     let read = async |member: &String| {
         let link = network.link(member);
-        let sent = Timestamp::on_this_machine().0 as i64;
-        let theirs = timeout(READ_TIME_MAX, link.call(&ReadClock)).await.ok()?.ok()?.0 as i64;
-        Some(Lead { least_ms: theirs - Timestamp::on_this_machine().0 as i64, most_ms: theirs - sent })
+        let sent = clock.uncorrected_ms();
+        let (own, clusters) = timeout(READ_TIME_MAX, link.call(&ReadClock)).await.ok()?.ok()?;
+        let answered = clock.uncorrected_ms();
+        let lead =
+            |time: Timestamp| Lead { least_ms: time.0 as i64 - answered, most_ms: time.0 as i64 - sent };
+        Some((lead(own), clusters.map(lead)))
     };
-    let (mut correction_ms, mut pause) = (0, RETRY_AFTER);
+    let set = |correction_ms| {
+        clock.correct_by(correction_ms);
+        if clock.is_set.set(()).is_ok() {
+            node.refresh_fleet();
+        }
+        correction_ms
+    };
+    let (mut correction_ms, mut warned_of_ms, mut pause, mut unserved_at) =
+        (0, 0, RETRY_AFTER, Instant::now());
     loop {
-        if let Some(new) = corrected(correction_ms, &join_all(members.iter().map(read)).await) {
-            if new.abs_diff(Timestamp::correct_clock_by(new)) >= WARN_AT_MS {
-                tracing::warn!(behind_ms = new, "this machine's clock differs from the cluster's");
+        let members = members(&node);
+        let (mut answers, mut leads) =
+            (members.iter().map(read).collect::<FuturesUnordered<_>>(), Vec::new());
+        while let Some(answer) = answers.next().await {
+            // One member that knows the time is enough to start from, even if the others would leave the median open.
+            if let Some((_, Some(Lead { least_ms, most_ms }))) = answer.filter(|_| !clock.is_set()) {
+                correction_ms = set(correction_ms.max(least_ms).min(most_ms));
             }
-            correction_ms = new;
+            leads.push(answer.map(|(own, _)| own));
+        }
+        if node.fleet().nodes.is_empty() {
+            unserved_at = Instant::now();
+        }
+        let is_overdue = unserved_at.elapsed() > FIRST_READING_TIME_MAX;
+        if let Some(new) = corrected(correction_ms, &leads).or(is_overdue.then_some(correction_ms)) {
+            correction_ms = set(new);
+        }
+        let behind_ms = Timestamp::now().0 as i64 - Timestamp::on_this_machine().0 as i64;
+        if behind_ms.abs_diff(warned_of_ms) >= WARN_AT_MS {
+            tracing::warn!(behind_ms, "this machine's clock differs from the cluster's");
+            warned_of_ms = behind_ms;
         }
         // The first readings come quickly, since a connection's first round trip is a slow one.
         sleep(pause).await;
-        pause = (HEARTBEATS_A_READING * node.heartbeat_interval()).min(pause * 2);
+        if clock.is_set() {
+            pause = (HEARTBEATS_A_READING * node.heartbeat_interval()).min(pause * 2);
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use tidewell_core::{ClusterId, Incarnation, NodeName, Timestamp};
+use tidewell_core::{ClusterId, Incarnation, NodeName};
 use tidewell_executor::Executor;
 use tidewell_net::{Identity, Network, Router};
 use tidewell_store_client::Client;
@@ -22,6 +22,7 @@ use tokio::sync::{Notify, watch};
 use tracing_subscriber::EnvFilter;
 
 use crate::atlas::FleetAtlas;
+use crate::clock::Clock;
 use crate::cpu::CpuMeter;
 use crate::identity::Allegiance;
 use crate::links::Links;
@@ -49,6 +50,7 @@ pub struct Node {
     pub(crate) stamp: Stamp,
     pub(crate) beat_now: Notify,
     pub(crate) store_check: Arc<StoreCheck>,
+    pub(crate) clock: Clock,
     pub(crate) witness: Witness,
     pub(crate) allegiance: Arc<Allegiance>,
     cpu: CpuMeter,
@@ -120,6 +122,7 @@ impl Node {
         Ok(Arc::new(Self {
             catalog: Catalog::new(network.clone(), &members).bound_by(allegiance.clone()),
             store_check,
+            clock: Clock::start(),
             links: Links::new(&metrics),
             leaders_fleet: Mutex::default(),
             witness,
@@ -148,7 +151,8 @@ impl Node {
     /// Starts heartbeats without listening, for a role whose address serves HTTP.
     pub fn join(self: &Arc<Self>, router: Router) -> anyhow::Result<()> {
         let incarnation = self.info.incarnation;
-        let router = self.link_routes(router).call(|ReadClock| async { Timestamp::on_this_machine() });
+        let node = self.clone();
+        let router = self.link_routes(router).call(move |ReadClock| std::future::ready(node.clock.read()));
         let node = self.clone();
         let router = router.call(move |ReadProgress(cluster)| {
             std::future::ready(node.witness.heard().filter(|_| node.cluster() == Some(cluster)))
@@ -180,7 +184,7 @@ impl Node {
     pub(crate) fn vitals(&self) -> Vitals {
         let vitals = self.vitals.get().map(|source| source()).unwrap_or_default();
         Vitals {
-            ready: vitals.ready && self.store_check.lets_work(),
+            ready: vitals.ready && self.store_check.lets_work() && self.clock.is_set(),
             millicores: self.cpu.millicores(),
             version: env!("CARGO_PKG_VERSION").into(),
             ..vitals

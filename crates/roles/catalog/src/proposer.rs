@@ -197,6 +197,7 @@ impl Proposer {
                 self.queued.notified().await;
                 continue;
             }
+            node.until_clock_is_set().await;
             let began = Instant::now();
             self.crowd.lock().entry_starts(began);
             let written = raft.client_write(Batch { now: Timestamp::now(), ops }).await;

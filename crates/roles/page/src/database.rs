@@ -120,10 +120,14 @@ impl Database {
                 Ok(loaded) => {
                     let ingest = ingest::run(server.clone(), self.clone(), loaded.clone());
                     let mut ingest = AbortOnDropHandle::new(tokio::spawn(ingest));
+                    let keep = async {
+                        server.node.until_clock_is_set().await;
+                        Keeper::new(&station, &loaded.timeline).run().await;
+                    };
                     // Each of these ends only if the row has a head that this copy wasn't made from.
                     tokio::select! {
                         _ = &mut ingest => {}
-                        () = Keeper::new(&station, &loaded.timeline).run() => {
+                        () = keep => {
                             ingest.abort();
                             ingest.await.ok();
                         }

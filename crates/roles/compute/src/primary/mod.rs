@@ -182,6 +182,7 @@ impl Turn {
 
     /// Waits until a record may be queued.
     async fn admit(&self, record_bytes: usize) -> Result<(), ComputeError> {
+        self.primary.pages.claim.context.node.until_clock_is_set().await;
         self.room_for(record_bytes).await?;
         crate::permit::allow_commit().await
     }

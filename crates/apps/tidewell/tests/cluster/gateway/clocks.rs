@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use serde_json::json;
-use tidewell_testkit::eventually;
-use tokio::process::Command;
+use tidewell_testkit::{Cluster, eventually};
+use tokio::process::{Child, Command};
 
 use super::history::between_commits;
 use crate::start;
 
-/// Preloaded, it puts a process's wall clock a minute ahead.
+/// Preloaded, it puts a process's wall clock `AHEAD_S` ahead while the file `FLAG` exists.
 const AHEAD: &str = "
 #define _GNU_SOURCE
 #include <sys/syscall.h>
@@ -17,23 +17,70 @@ const AHEAD: &str = "
 #include <unistd.h>
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int failed = syscall(SYS_clock_gettime, clock, time);
-    if (!failed && clock == CLOCK_REALTIME) time->tv_sec += 60;
+    if (!failed && clock == CLOCK_REALTIME && !access(FLAG, F_OK)) time->tv_sec += AHEAD_S;
     return failed;
 }";
+
+fn set_ahead(cluster: &Cluster) {
+    std::fs::write(cluster.dir().join("is-ahead"), "").unwrap();
+}
+
+/// Starts a dead node with a clock that [`set_ahead`] moves by so much.
+async fn start_with_clock(cluster: &Cluster, name: &str, ahead_s: u64) -> Child {
+    let (source, library) = (cluster.dir().join("ahead.c"), cluster.dir().join("ahead.so"));
+    std::fs::write(&source, AHEAD).unwrap();
+    let mut cc = Command::new("cc");
+    cc.args([format!("-DAHEAD_S={ahead_s}"), format!("-DFLAG={:?}", cluster.dir().join("is-ahead"))]);
+    assert!(cc.args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status().await.unwrap().success());
+    let (words, log) = (cluster.node(name).command, cluster.dir().join("logs/ahead.log"));
+    let mut node = Command::new(&words[0]);
+    node.args(&words[1..]).env("LD_PRELOAD", library).stderr(std::fs::File::create(&log).unwrap());
+    node.kill_on_drop(true).spawn().unwrap()
+}
+
+#[tokio::test]
+async fn a_step_of_a_computes_clock_dates_no_commit() {
+    let cluster = start(&["--computes", "1"]).await;
+    let (api, name) = (cluster.api(), cluster.names("compute").remove(0));
+    cluster.kill(&name).await;
+    let _compute = start_with_clock(&cluster, &name, 3600).await;
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t (n)").await;
+    set_ahead(&cluster);
+    shop.run("INSERT INTO t VALUES (1)").await;
+    let commit = api.get("databases/shop/commit").await;
+    let committed_at: jiff::Timestamp = commit["committed_at"].as_str().unwrap().parse().unwrap();
+    assert!(committed_at < jiff::Timestamp::now() + Duration::from_secs(60), "{committed_at}");
+}
+
+#[tokio::test]
+async fn a_page_server_that_starts_a_day_ahead_while_a_member_is_silent_expires_nothing() {
+    let cluster = start(&["--page-servers", "1"]).await;
+    let (api, name) = (cluster.api(), cluster.names("page").remove(0));
+    api.create("shop").await.run("CREATE TABLE t (n); INSERT INTO t VALUES (1)").await;
+    cluster.store().set_faults(json!({"put_error_rate": 1, "put_error_keys": "db/"})).await;
+    let suspend = async { while api.call("POST", "databases/shop/suspend", json!({})).await.is_err() {} };
+    let replace = async {
+        eventually("its compute has let go", async || api.show("shop").await["compute"].is_null()).await;
+        cluster.kill(&name).await;
+        cluster.store().set_faults(json!({"put_error_rate": 0})).await;
+        let leader = cluster.catalog_leader().await;
+        cluster.pause(cluster.names("catalog").iter().find(|member| **member != leader).unwrap());
+        set_ahead(&cluster);
+        start_with_clock(&cluster, &name, 25 * 3600).await
+    };
+    let _server = tokio::join!(suspend, replace).1;
+    assert_eq!(api.show("shop").await["oldest_position"], 0);
+}
 
 #[tokio::test]
 async fn a_compute_whose_clock_is_ahead_moves_no_point_in_time() {
     let cluster = start(&["--computes", "1"]).await;
     let (api, name) = (cluster.api(), cluster.names("compute").remove(0));
-    let (source, library) = (cluster.dir().join("ahead.c"), cluster.dir().join("ahead.so"));
-    std::fs::write(&source, AHEAD).unwrap();
-    let built = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status().await;
-    assert!(built.unwrap().success());
     cluster.kill(&name).await;
-    let (words, log) = (cluster.node(&name).command, cluster.dir().join("logs/ahead.log"));
-    let mut compute = Command::new(&words[0]);
-    compute.args(&words[1..]).env("LD_PRELOAD", library).stderr(std::fs::File::create(&log).unwrap());
-    let _compute = compute.kill_on_drop(true).spawn().unwrap();
+    set_ahead(&cluster);
+    let _compute = start_with_clock(&cluster, &name, 60).await;
+    let log = cluster.dir().join("logs/ahead.log");
     let has_noticed = async || std::fs::read_to_string(&log).unwrap().contains("clock differs");
     eventually("the compute notices its clock", has_noticed).await;
 
