@@ -213,6 +213,10 @@ impl Store {
 
     /// How many more wakes would get their pages in good time: in all, and for each of these tenants.
     pub fn room_for_wakes(&self, tenants: impl Iterator<Item = Tenant>) -> (u64, Vec<u64>) {
+        // Only snapshots that slow reads still hold take the cache past its size, and each wake would add one.
+        if self.cache().bytes() > self.cache().capacity() / 8 * 9 {
+            return (0, tenants.map(|_| 0).collect());
+        }
         self.shared.scheduler.room_for_wakes(tenants)
     }
 
@@ -385,5 +389,32 @@ fn about(key: &str) -> impl Fn(client::Error) -> Error {
         client::Error::CutShort => Error::damaged(ObjectName::of(key), "it is cut short"),
         client::Error::Throttled => Error::Unavailable("it is limiting requests".into()),
         client::Error::Unavailable => Error::Unavailable("its requests are failing".into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_core::{Generation, PageSize};
+    use tidewell_layer_format::{Manifest, ObjectId};
+
+    use super::*;
+    use crate::{Key, Snapshot};
+
+    #[tokio::test]
+    async fn there_is_no_room_for_wakes_while_reads_hold_more_snapshots_than_the_cache_may() {
+        let options = StoreOptions { cache_bytes: 1 << 20, ..StoreOptions::default() };
+        let store = Store::new(Client::in_memory(), options);
+        let wake = |id| {
+            let snapshot = Arc::new(Snapshot::from(Manifest::empty(PageSize::DEFAULT)));
+            let key = Key { database: DatabaseId(id), object: ObjectId::new(Generation(0)), offset: 0 };
+            store.cache().insert(key, snapshot.clone());
+            snapshot
+        };
+        let room = || store.room_for_wakes([Tenant::default()].into_iter());
+        let held: Vec<_> = (0..200).map(wake).collect();
+        assert_eq!(room(), (0, vec![0]));
+        drop(held);
+        drop(wake(200));
+        assert!(room().0 > 0);
     }
 }

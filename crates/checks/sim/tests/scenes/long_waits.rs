@@ -77,16 +77,23 @@ async fn lose_a_restores_pin(scene: Scene, log_node_is_down: bool) {
 
 #[test]
 fn a_page_server_that_was_frozen_past_the_last_listing_leaks_nothing() {
-    play_with(&["page=--grace-ms=100"], |scene| upload_after_the_last_listing(scene, "page_server"));
+    play_with(&["page=--grace-ms=100"], |scene| upload_after_the_last_listing(scene, "page_server", true));
 }
 
 #[test]
 fn a_compute_that_was_frozen_past_the_last_listing_leaks_nothing() {
-    play_with(&["page=--grace-ms=100"], |scene| upload_after_the_last_listing(scene, "compute"));
+    play_with(&["page=--grace-ms=100"], |scene| upload_after_the_last_listing(scene, "compute", true));
+}
+
+/// An open bug. No living process knows of the object, and an idle cluster lists nothing.
+#[test]
+#[should_panic(expected = "gave up waiting until the late upload is deleted")]
+fn a_page_server_that_is_killed_just_after_such_an_upload_leaks_nothing() {
+    play_with(&["page=--grace-ms=100"], |scene| upload_after_the_last_listing(scene, "page_server", false));
 }
 
 /// The test sends the upload itself, as if the node had been frozen just before sending it.
-async fn upload_after_the_last_listing(scene: Scene, field: &str) {
+async fn upload_after_the_last_listing(scene: Scene, field: &str, survives: bool) {
     let (lab, api) = (&scene.lab, api(&scene.lab, 0));
     let shop = api.create("shop").await;
     shop.run("CREATE TABLE t (pad)").await;
@@ -107,7 +114,11 @@ async fn upload_after_the_last_listing(scene: Scene, field: &str) {
     // Until the last listing, which is over in about 11 s.
     sleep_ms(14_000).await;
     lab.bucket().put(&late, "late".into()).await.unwrap();
-    lab.resume(frozen);
+    if survives {
+        lab.resume(frozen)
+    } else {
+        lab.restart(frozen).await
+    }
     eventually("the late upload is deleted", async || keys(lab, "db").await.is_empty()).await;
 }
 
