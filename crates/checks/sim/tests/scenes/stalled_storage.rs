@@ -4,7 +4,7 @@ use serde_json::json;
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::eventually;
 
-use crate::{api, play, play_without_detours};
+use crate::{api, keys, play, play_without_detours};
 
 #[test]
 fn a_copy_whose_gateway_hears_late_that_it_was_made_keeps_its_objects_though_it_is_deleted() {
@@ -67,5 +67,30 @@ fn a_store_that_is_slow_takes_a_large_commit_and_then_its_checkpoint() {
         lab.store_faults(json!({"put_bytes_per_s": 1_000_000, "error_rate": 0.0})).await;
         let position = shop.run("INSERT INTO t VALUES (randomblob(50000000))").await;
         eventually("it is uploaded", async || api.show("shop").await["uploaded_position"] == position).await;
+    });
+}
+
+#[test]
+fn a_branch_whose_gateway_loses_the_catalog_as_it_is_made_comes_to_hold_only_what_it_uses() {
+    play(async |scene| {
+        let (lab, near, far) = (&scene.lab, api(&scene.lab, 0), api(&scene.lab, 1));
+        far.create("shop").await.run("CREATE TABLE t AS SELECT randomblob(500000)").await;
+        far.suspend("shop").await;
+        let parent = format!("db/{}", far.show("shop").await["id"].as_str().unwrap());
+        let (members, gateway) = (lab.role("catalog"), [scene.near_gateway()]);
+        lab.network.slow_links(&members, &gateway, 1500, None);
+        let branch = near.call("POST", "databases", json!({"name": "branch", "from": {"database": "shop"}}));
+        let meanwhile = async {
+            eventually("it is made", async || far.call("GET", "databases/branch", json!(null)).await.is_ok())
+                .await;
+            lab.network.cut_one_way(&gateway, &members);
+            sleep_ms(60_000).await;
+            lab.network.reset(gateway[0]);
+            sleep_ms(1000).await;
+            lab.network.heal();
+        };
+        tokio::join!(branch, meanwhile).0.unwrap();
+        far.erase("shop").await;
+        eventually("only the parent's pack is left", async || keys(lab, &parent).await.len() == 1).await;
     });
 }

@@ -174,8 +174,16 @@ impl Gateway {
         let row = self.record(grant, with_head(row, head), branch_of).await?;
         intended.fulfil();
         if !copy {
-            // If this is lost, the branch holds more than it needs until a page server next tidies it.
-            self.node.catalog.call(&Command::BorrowOnly { branch: row.id, loans }).await.ok();
+            // Until this is recorded the branch holds all of its ancestors, and no page server may ever visit it.
+            let (catalog, command) =
+                (self.node.catalog.clone(), Command::BorrowOnly { branch: row.id, loans });
+            if catalog.call(&command).await.is_err() {
+                tokio::spawn(async move {
+                    while catalog.call(&command).await.is_err() {
+                        tokio::time::sleep(Duration::from_secs(1)).await;
+                    }
+                });
+            }
         }
         Ok(row)
     }
