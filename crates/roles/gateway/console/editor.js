@@ -31,11 +31,13 @@ function cell({ type, value, base64 }) {
 
 async function run(base, sql, signal) {
   const pipeline = async (baton, ...requests) => {
-    const body = { baton, requests: [...requests, { type: "get_autocommit" }, { type: "close" }] };
+    // Asked right before `close`, it would be true whatever was left open.
+    const ending = [{ type: "get_autocommit" }, { type: "close_sql", sql_id: 0 }, { type: "close" }];
+    const body = { baton, requests: [...requests, ...ending] };
     const { results } = await (await send("POST", `${base}/pipeline`, body)).json();
     const failed = results.find((result) => result.error);
     if (failed) throw new Error(failed.error.message);
-    if (!results.at(-2).response.is_autocommit) throw new Error("The transaction was left open, so it was rolled back.");
+    if (!results.at(-3).response.is_autocommit) throw new Error("The transaction was left open, so it was rolled back.");
   };
   const answer = { columns: [], rows: [] };
   const response = await send("POST", `${base}/cursor`, { batch: { steps: [{ stmt: { sql } }] } }, signal);
