@@ -11,4 +11,4 @@ Without that, writers on a saturated disk left each new segment just before it w
 
 **Cost.** None with a log of 64 MiB or more. With a smaller one, heavy writers wait sooner.
 
-**Test.** The log simulator's seeds from 1,000,000,000 on.
+**Test.** The log simulator's seeds from 1,000,000,000 on. It checks the size of the tail at each append.

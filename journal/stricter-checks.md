@@ -11,6 +11,8 @@ Seeds from 1,000,000,000 on draw as before, and then add slow disks, slow record
 *A node that lost a record is not trusted* had survived 100,000 seeds. To matter, a commit must be on two disks only, its writer must die before it announces the commit point, one copy must be found damaged by the
 take-over's own fetch, and the other must stay out of reach through two rounds of sealing. Chance had once lined that up. Now a fault is aimed at the acknowledgement, and the rule's removal is caught within 100 seeds.
 
+On 73f3dc6 the fifth of these seeds finds [the slow disks' bug](bug-slow-log-disks-never-commit.md). All 46 weakened rules are caught, the hardest at seed 38,937.
+
 The slow seeds found three more bugs: [a forgotten segment](bug-log-node-forgets-a-slow-take-over.md), [a superseded take-over](bug-superseded-take-over-never-ends.md) and [a tail too long for its log](bug-tail-outgrows-a-small-log.md).
 Two things were the new weather's own fault, and were changed:
 
@@ -31,5 +33,7 @@ Three fixes had [rested on reading the code](fault-run.md). A create's `CONFLICT
 a database may come back, a cancel may interrupt a statement, and `DAMAGED` may come while an object is spoilt.
 
 The first runs showed `DAMAGED` for about a second after the object was put back, because a page server pauses before it reads again. The checker allows 5 s.
+
+Since then about 240 seeds of the simulator with these episodes have passed, and a run of 70 s on real processes. So have 400 new seeds with the usual episodes, half of them with detours everywhere.
 
 The audit log and the cluster's identity still have only their own tests.

@@ -28,6 +28,7 @@ pub struct Primary {
 struct Commit {
     position: Position,
     serial: Serial,
+    record_bytes: u64,
     by_zombie: bool,
     after_healing: bool,
 }
@@ -104,9 +105,18 @@ impl Primary {
         let (term, position, timestamp) = (writer.term(), writer.appended().next(), io.env.timestamp());
         let record = Record { database: self.cell.database, term, position, timestamp, page_count: 1, body };
         let (serial, bytes) = io.env.oracle.make(&record);
+        let record_bytes = bytes.len() as u64;
         if self.cell.with(io, |writer, cx| writer.append(position, bytes, cx)) {
             let by_zombie = self.is_zombie(io);
-            self.commits.push_back(Commit { position, serial, by_zombie, after_healing: io.env.healed });
+            self.commits.push_back(Commit {
+                position,
+                serial,
+                record_bytes,
+                by_zombie,
+                after_healing: io.env.healed,
+            });
+            let tail_bytes: u64 = self.commits.iter().map(|commit| commit.record_bytes).sum();
+            assert!(tail_bytes <= io.env.weather.log.files_bytes_max / 4, "a tail has outgrown the log");
         }
     }
 
