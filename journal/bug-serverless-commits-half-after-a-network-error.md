@@ -8,9 +8,9 @@ An independent test of the real clients found it. After a time-out or a gateway'
 lasted until `ROLLBACK`, but a client whose `ROLLBACK` was lost too never wrote again, so it lapses after 5 to 60 s. The first version also took a
 live transaction for a lost one, which the real clients' tests caught.
 
-The URL must be absolute, and a wrong one would send tokens elsewhere. So `Host` is used only on loopback or under the gateway's own TLS, and a proxy
-needs `--public-url`. **Without that the bug stays there.** Refusing every new stream's write under the same token for a while was considered, but it
-fails innocent clients and misses requests that were never seen.
+The URL must be absolute, and a wrong one [sends tokens elsewhere](bug-serverless-is-sent-to-a-wrong-url.md). So `Host` is used only for a direct
+client, and a proxy needs `--public-url`. **Without that the bug stays there.** Refusing every new stream's write under the same token for a while was
+considered, but it fails innocent clients and misses requests that were never seen.
 
 **Cost.** One more check of the baton in the gateway, for version 3 in JSON.
 

@@ -84,7 +84,8 @@ pub enum Caller {
 }
 
 impl Caller {
-    /// `first` names the first header. A proxy that rewrites a request puts `Host` there, and the Rust client doesn't.
+    /// `first` is the first header's name. A proxy that rewrites a request puts `Host` there, where the Rust client has
+    /// another and `fetch` has `host`.
     pub fn of<'a>(header: impl Fn(&'static str) -> Option<&'a [u8]>, first: &str) -> Self {
         let is_proxied = PROXY_HEADERS.into_iter().any(|name| header(name).is_some());
         let connection = header("connection");
@@ -93,35 +94,22 @@ impl Caller {
             return Self::KeepsBaton { is_direct };
         }
         let host = header("host").filter(|_| !is_proxied).map(|host| String::from_utf8_lossy(host).into());
-        // `fetch` sends this, and no proxy passes it on.
-        Self::Other { host, is_direct: connection == Some(b"keep-alive") }
+        Self::Other { host, is_direct: first == "host" && connection == Some(b"keep-alive") }
     }
 
-    /// The gateway's URL as the client knows it. A wrong one would send its token elsewhere, so it is never guessed.
-    pub fn root(&self, gateway: &Gateway) -> Option<String> {
+    /// The gateway's URL as the client knows it. A wrong one would send its token elsewhere, so `Host` is used only if
+    /// nothing can have changed it, its port or its scheme. A client that `has_mark` got its URL from here.
+    pub fn root(&self, gateway: &Gateway, has_mark: bool) -> Option<String> {
         let Self::Other { host, is_direct } = self else { return None };
-        let (has_tls, own) = (gateway.options.tls_cert.is_some(), gateway.node.args.listen);
-        let seen = host.as_deref().filter(|host| {
-            let (name, port) = host.rsplit_once(':').unwrap_or((host, ""));
-            let address = name.trim_matches(['[', ']']).parse::<IpAddr>();
-            let is_local = name == "localhost" || address.is_ok_and(|address| address.is_loopback());
-            match is_direct {
-                // Otherwise something in between may end TLS.
-                true => has_tls || is_local,
-                // A proxy on this machine, which has kept the client's `Host` where it might have put ours.
-                false => {
-                    !has_tls
-                        && is_local
-                        && own.ip().is_loopback()
-                        && port.parse().is_ok_and(|port: u16| port != own.port())
-                }
-            }
-        });
-        let seen = seen.map(|host| format!("{}://{host}", if has_tls { "https" } else { "http" }));
-        match is_direct {
-            true => seen.or_else(|| gateway.options.public_url.clone()),
-            false => gateway.options.public_url.clone().or(seen),
+        if gateway.options.public_url.is_some() {
+            return gateway.options.public_url.clone();
         }
+        let host = host.as_deref().filter(|_| *is_direct || has_mark)?;
+        let (name, port) = host.rsplit_once(':').unwrap_or((host, "443"));
+        let address = name.trim_matches(['[', ']']).parse::<IpAddr>();
+        let is_local = name == "localhost" || address.is_ok_and(|address| address.is_loopback());
+        let scheme = if gateway.options.tls_cert.is_some() { "https" } else { is_local.then_some("http")? };
+        (port.parse() == Ok(gateway.node.args.listen.port())).then(|| format!("{scheme}://{host}"))
     }
 }
 

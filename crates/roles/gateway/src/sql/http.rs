@@ -49,7 +49,11 @@ pub async fn answer(
     let body = Lingering::new(Body::new(body));
     address.complete(
         |name| head.headers.get(name).map(HeaderValue::as_bytes),
-        head.headers.keys().next().map_or("", HeaderName::as_str),
+        // Its case is lost by now, so it is taken for a proxy's.
+        head.headers
+            .keys()
+            .next()
+            .map_or("", |name| if name == header::HOST { "Host" } else { name.as_str() }),
         gateway.options.domain.as_deref(),
     );
     let id = RequestId(rand::random());
@@ -158,7 +162,7 @@ pub async fn relay(
     body: Bytes,
     reading: Result<Option<Position>>,
 ) -> Result<Answer> {
-    let root = address.caller.root(gateway);
+    let root = address.caller.root(gateway, address.mark.is_some());
     // A client that can't be given its plain URL again must not be held to the mark.
     let is_marked = root.is_some() && address.mark.is_some_and(|mark| mark.holds(Timestamp::now()));
     let manner = Manner { is_marked, ..address.manner };
@@ -172,7 +176,9 @@ pub async fn relay(
     };
     if let Some(root) = root {
         caller::direct(gateway, address, (&root, to.name), &mut answer);
-    } else if address.caller == (Caller::KeepsBaton { is_direct: true }) {
+    } else if address.caller == (Caller::KeepsBaton { is_direct: true })
+        && gateway.options.public_url.is_none()
+    {
         caller::watch(gateway, place, to, endpoint, &answer);
     }
     Ok(answer)

@@ -51,9 +51,11 @@ struct Network {
 }
 
 impl Network {
-    async fn before(api: &Api) -> (Arc<Self>, Api) {
-        let (network, listener) = (Arc::<Self>::default(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-        let near = Api::new(&format!("http://{}", listener.local_addr().unwrap()), &api.token);
+    /// It has the gateway's port, on a loopback address of its own, so that it looks like no proxy.
+    async fn before(api: &Api, number: u8) -> (Arc<Self>, Api) {
+        let address = format!("127.0.0.{number}:{}", api.url.rsplit_once(':').unwrap().1);
+        let (network, listener) = (Arc::<Self>::default(), TcpListener::bind(&address).await.unwrap());
+        let near = Api::new(&format!("http://{address}"), &api.token);
         let (shared, gateway) = (network.clone(), api.url["http://".len()..].to_owned());
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
@@ -178,11 +180,11 @@ impl Matrix {
             ("python-sqlalchemy-held", "http", python, ".venv/bin/python -u failures.py sqlalchemy-held"),
             ("rust", "http", rust, "debug/failures"),
         ];
-        let tenants = clients.into_iter().filter(|(name, ..)| has_client(name)).map(
-            async |(name, scheme, dir, line)| {
+        let tenants = clients.into_iter().filter(|(name, ..)| has_client(name)).zip(2..).map(
+            async |((name, scheme, dir, line), number)| {
                 let admin = cluster.api();
                 admin.import(name, sqlite_file(SCHEMA)).await.unwrap();
-                let (network, near) = Network::before(&admin).await;
+                let (network, near) = Network::before(&admin, number).await;
                 let application = Application::on_existing(&near, name, scheme, dir, line).await;
                 let mut tenant = Tenant { application, network, admin, notes: 0 };
                 tenant.goes_on("its start").await;

@@ -15,6 +15,15 @@ async fn post(client: &Client, headers: &str, sql: &str, missing: usize) -> TcpS
     socket
 }
 
+/// The connection ends once the answer has been read.
+async fn answer_to(client: &Client, headers: &str, sql: &str) -> Value {
+    let (mut socket, mut answer) = (post(client, headers, sql, 0).await, Vec::new());
+    while !answer.ends_with(b"]}") {
+        answer.push(socket.read_u8().await.unwrap());
+    }
+    serde_json::from_str(str::from_utf8(&answer).unwrap().split_once("\r\n\r\n").unwrap().1).unwrap()
+}
+
 #[tokio::test]
 async fn a_client_that_hangs_up_in_a_request_or_its_answer_loses_its_transaction() {
     let (cluster, shop) = shop(&[]).await;
@@ -36,15 +45,9 @@ async fn the_rust_clients_transaction_ends_with_its_own_connection_and_not_with_
     let mut client = Client::begun(&cluster.api(), "v3").await;
     let proxies = ["Host: upstream\r\n", "X-Forwarded-For: 127.0.0.2\r\n"];
     for proxy in proxies.into_iter().chain([""]) {
-        let mut socket = post(&client, &format!("{proxy}{version}"), CREDIT, 0).await;
-        let mut answer = Vec::new();
-        while !answer.ends_with(b"]}") {
-            answer.push(socket.read_u8().await.unwrap());
-        }
-        drop(socket);
-        let answer = String::from_utf8(answer).unwrap();
-        assert!(!answer.contains("error"), "{answer}");
-        client.baton = answer.split('"').nth(3).into();
+        let mut answer = answer_to(&client, &format!("{proxy}{version}"), CREDIT).await;
+        assert_eq!(codes(&answer["results"]), [OK]);
+        client.baton = answer["baton"].take();
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     }
     until_the_lock_is_free(&cluster.api()).await;
@@ -63,7 +66,10 @@ async fn a_client_that_forgets_its_baton_is_known_by_its_base_url() {
         Api::send(request).await.unwrap().json::<Value>().await.unwrap()
     };
     let (fetch, none) = (("connection", "keep-alive"), &Value::Null);
-    let begun = send(&shop.url(), fetch, none, "BEGIN").await;
+    let own = &api.url["http://".len()..];
+    let begun =
+        answer_to(&Client::new(&api, "v3"), &format!("host: {own}\r\nconnection: keep-alive\r\n"), "BEGIN")
+            .await;
     let marked = begun["base_url"].as_str().unwrap();
     assert_eq!(
         codes(&send(marked, fetch, &begun["baton"], "CREATE TEMP TABLE u (v)").await["results"]),
@@ -75,8 +81,17 @@ async fn a_client_that_forgets_its_baton_is_known_by_its_base_url() {
     assert_eq!((&commit["base_url"], stored(&shop).await), (&shop.url().into(), "".into()));
 
     // Behind a proxy, the gateway's own address isn't the client's.
-    for header in [("connection", "close"), ("x-forwarded-proto", "https"), ("host", "upstream")] {
-        assert_eq!(send(&shop.url(), header, none, "BEGIN").await["base_url"], Value::Null);
+    for headers in [
+        format!("Host: {own}\r\nConnection: keep-alive\r\n"),
+        format!("host: {own}\r\nconnection: keep-alive\r\nx-forwarded-proto: https\r\n"),
+        "Host: localhost:1\r\nConnection: close\r\n".into(),
+        "host: localhost:1\r\nconnection: keep-alive\r\n".into(),
+    ] {
+        assert_eq!(
+            answer_to(&Client::new(&api, "v3"), &headers, "BEGIN").await["base_url"],
+            Value::Null,
+            "{headers}"
+        );
     }
 }
 
