@@ -18,7 +18,7 @@ pub enum Command {
     /// Declare a node's disk lost for good
     Retire {
         name: String,
-        /// Do it even to a healthy log node, or while the catalog is waiting for this member
+        /// Do it even to a log node that is running, or while the catalog is waiting for this member
         #[arg(long)]
         force: bool,
     },
@@ -40,7 +40,7 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         Command::Undrain { name } => (Method::DELETE, name, "drain", "takes work again"),
         Command::Retire { name, force } => {
             if !force {
-                refuse_healthy_log_node(client, &name).await?;
+                refuse_running_log_node(client, &name).await?;
             }
             (Method::POST, name, "retire", "has had its disk retired")
         }
@@ -74,12 +74,12 @@ fn trouble(node: &Value) -> Option<String> {
 }
 
 /// A slip of one digit, when one node is dead already, would give up two of some commits' three copies.
-async fn refuse_healthy_log_node(client: &Client, name: &str) -> Result<()> {
+async fn refuse_running_log_node(client: &Client, name: &str) -> Result<()> {
     let list = client.get(&["nodes"]).await?;
     let mut nodes = list["nodes"].as_array().into_iter().flatten();
     ensure!(
-        !nodes.any(|node| node["name"] == name && node["role"] == "log" && node["healthy"] == true),
-        "{name} is healthy, and retiring its disk can't be undone. If it has just died, try again in 5 s; \
+        !nodes.any(|node| node["name"] == name && node["role"] == "log" && node["alive"] == true),
+        "{name} is running, and retiring its disk can't be undone. If it has just died, try again in 5 s; \
          to remove it, drain and stop it; or give --force"
     );
     Ok(())

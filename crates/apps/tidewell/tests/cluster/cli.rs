@@ -153,7 +153,7 @@ async fn teams_and_nodes_are_managed() {
     assert_eq!(cluster.api().show("one").await["compute"], "compute-2");
     words(&cluster, "nodes undrain compute-1").await;
     tidewell_testkit::eventually("it is healthy", async || cluster.api().healthy(Some("log-4")).await).await;
-    fails(&mut cluster.command(&["nodes", "retire", "log-4"]), "is healthy").await;
+    fails(&mut cluster.command(&["nodes", "retire", "log-4"]), "is running").await;
     cluster.kill("log-4").await;
     tidewell_testkit::eventually("its death shows", async || !cluster.api().healthy(Some("log-4")).await)
         .await;

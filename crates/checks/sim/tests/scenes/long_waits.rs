@@ -135,3 +135,32 @@ fn a_replica_of_an_awake_primary_needs_no_catalog() {
         scene.conclude().await;
     });
 }
+
+/// An open bug. Nothing bounds how long a write keeps the lock while it waits for pages.
+#[test]
+#[should_panic(expected = "SQLITE_BUSY")]
+fn a_write_that_waits_for_many_cold_pages_lets_other_writers_commit() {
+    play(async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let shop = api.create("shop").await;
+        let rows = "WITH RECURSIVE n (i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n WHERE i < 3999)";
+        shop.run("CREATE TABLE t (id INTEGER PRIMARY KEY, next, pad); CREATE TABLE seen (x)").await;
+        shop.run(&format!("{rows} INSERT INTO t SELECT i, (i * 1237 + 1) % 4000, randomblob(3000) FROM n"))
+            .await;
+        api.evict("shop").await;
+        shop.run("INSERT INTO seen VALUES (0)").await;
+        // As with far too little CPU, each fetch takes long, and each row says which page comes next.
+        lab.network.slow_links(&lab.role("page"), &lab.role("compute"), 0, Some(100_000));
+        let chase =
+            "WITH RECURSIVE c (id) AS (VALUES (0) UNION ALL SELECT next FROM c JOIN t USING (id) LIMIT 4000)
+            INSERT INTO seen SELECT count(*) FROM c";
+        let other = async {
+            sleep_ms(1000).await;
+            shop.run("INSERT INTO seen VALUES (1)").await;
+        };
+        tokio::select! {
+            _ = async { tokio::join!(shop.script(chase), std::future::pending::<()>()) } => {}
+            () = other => {}
+        }
+    });
+}

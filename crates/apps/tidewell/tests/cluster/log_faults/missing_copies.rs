@@ -97,3 +97,19 @@ async fn a_retired_node_that_returns_is_not_healthy_until_its_folder_is_emptied(
     cluster.restart("log-1").await;
     eventually("it is healthy", async || api.healthy(Some("log-1")).await).await;
 }
+
+#[tokio::test]
+async fn a_log_node_that_runs_is_not_retired_without_force_though_it_is_not_healthy() {
+    let (mut cluster, database) = unuploaded(&["--idle-timeout-ms", "600000"]).await;
+    insert(&database, 0..1).await;
+    // With only two nodes left, the copies that the restart puts in doubt can't be made again.
+    cluster.kill("log-1").await;
+    cluster.restart("log-2").await;
+    eventually("the restarted node is alive", async || {
+        let nodes = cluster.api().get("nodes").await;
+        nodes["nodes"].as_array().unwrap().iter().any(|node| node["name"] == "log-2" && node["alive"] == true)
+    })
+    .await;
+    assert!(!cluster.api().healthy(Some("log-2")).await);
+    fails(&mut cluster.command(&["nodes", "retire", "log-2"]), "--force").await;
+}
