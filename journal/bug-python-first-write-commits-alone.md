@@ -9,4 +9,4 @@ statement outside a transaction.
 **Why no server can mend it.** The write arrives byte for byte as it does from a program with `isolation_level=None`, which must commit. After `close`
 the client drops whatever baton it is given. Refusing the PRAGMA would stop the migration tools that send it.
 
-**Test.** `clients::failures::pythons_first_write_can_be_rolled_back_however_it_begins`, which is expected to fail.
+**Test.** `clients::failures::defects::pythons_first_write_can_be_rolled_back_however_it_begins`, which is expected to fail.

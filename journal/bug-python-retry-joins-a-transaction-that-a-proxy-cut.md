@@ -16,3 +16,4 @@ transactions, so only pipelines do.
 
 **Test.** `failed_requests::lost::the_rust_clients_transaction_ends_with_its_own_connection_and_not_with_a_proxys`, and the real clients in
 `clients::failures`.
+What is left is shown by `clients::failures::proxies::pythons_retry_starts_afresh_after_a_lost_rollback`, which is expected to fail.

@@ -15,3 +15,5 @@ considered, but it fails innocent clients and misses requests that were never se
 **Cost.** One more check of the baton in the gateway, for version 3 in JSON.
 
 **Test.** `failed_requests::lost::a_client_that_forgets_its_baton_is_known_by_its_base_url`, and the real clients in `clients::failures`.
+Behind a proxy, `clients::failures::proxies::serverless_commits_nothing_after_a_lost_statement` is expected to fail, and its twin with `--public-url`
+passes.

@@ -8,3 +8,6 @@ no answer may follow a close, and `@libsql/client` doesn't send a request again.
 **Considered.** Closing together with an answer doesn't help, since the client sends its next request before it notices. That client moves to a new
 socket every minute, so serving the old ones for that long would do, but would keep a lone gateway's restart waiting as long. The manual says to take
 a gateway out of the balancer a minute before.
+
+**Test.** `clients::failures::proxies::a_stopping_gateway_answers_a_write_that_is_on_its_way_down_a_socket` delays one write in a proxy, and is
+expected to fail.

@@ -7,6 +7,14 @@ from contextlib import contextmanager
 url, token = os.environ["DATABASE_URL"], os.environ["DATABASE_TOKEN"]
 
 
+def sqlalchemy_engine():
+    from sqlalchemy import create_engine
+
+    # It logs each rollback that fails.
+    logging.disable()
+    return create_engine(url.replace("http://", "sqlite+libsql://"), connect_args={"auth_token": token})
+
+
 def connect(name):
     """Gives a context manager for a transaction, which gives a function that runs a statement there."""
     if name == "libsql":
@@ -21,11 +29,7 @@ def connect(name):
 
         return transaction
 
-    from sqlalchemy import create_engine
-
-    # It logs each rollback that fails.
-    logging.disable()
-    engine = create_engine(url.replace("http://", "sqlite+libsql://"), connect_args={"auth_token": token})
+    engine = sqlalchemy_engine()
 
     @contextmanager
     def pooled():

@@ -5,5 +5,5 @@ from contextlib import suppress
 from connect import connect
 
 with suppress(KeyError), connect("libsql")() as run:
-    run("REPLACE INTO t VALUES (1)")
+    run("REPLACE INTO hits VALUES (1)")
     raise KeyError("it has changed its mind")

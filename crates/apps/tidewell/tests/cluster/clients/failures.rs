@@ -5,16 +5,19 @@
 //! is a transfer with that statement between its debit and its credit, whose error it ignores. It pauses just before
 //! `POINT`, and if that is `rollback` it changes its mind there.
 
+mod defects;
+mod network;
+mod proxies;
+
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use network::Network;
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, Cluster, PATIENCE, eventually};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use super::{Application, installed};
@@ -43,45 +46,25 @@ enum Fault {
     LostNetwork,
 }
 
-/// A TCP proxy, which can be told to drop connections that bring a request.
-#[derive(Default)]
-struct Network {
-    loses_one: AtomicBool,
-    loses_all: AtomicBool,
-}
+/// Its name, its URL's scheme, its folder and its command.
+type Client<'a> = (&'static str, &'a str, &'a Path, &'a str);
 
-impl Network {
-    /// It has the gateway's port, on a loopback address of its own, so that it looks like no proxy.
-    async fn before(api: &Api, number: u8) -> (Arc<Self>, Api) {
-        let address = format!("127.0.0.{number}:{}", api.url.rsplit_once(':').unwrap().1);
-        let (network, listener) = (Arc::<Self>::default(), TcpListener::bind(&address).await.unwrap());
-        let near = Api::new(&format!("http://{address}"), &api.token);
-        let (shared, gateway) = (network.clone(), api.url["http://".len()..].to_owned());
-        tokio::spawn(async move {
-            while let Ok((client, _)) = listener.accept().await {
-                tokio::spawn(shared.clone().carry(client, TcpStream::connect(&gateway).await.unwrap()));
-            }
-        });
-        (network, near)
-    }
-
-    async fn carry(self: Arc<Self>, mut client: TcpStream, mut gateway: TcpStream) {
-        [&client, &gateway].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
-        let ((mut from_client, mut to_client), (mut from_gateway, mut to_gateway)) =
-            (client.split(), gateway.split());
-        let requests = async {
-            let mut bytes = vec![0; 64 << 10];
-            while let Ok(count @ 1..) = from_client.read(&mut bytes).await
-                && !self.loses_one.swap(false, Relaxed)
-                && !self.loses_all.load(Relaxed)
-                && to_gateway.write_all(&bytes[..count]).await.is_ok()
-            {}
-        };
-        tokio::select! {
-            () = requests => {}
-            _ = tokio::io::copy(&mut from_gateway, &mut to_client) => {}
-        }
-    }
+async fn clients() -> [Client<'static>; 12] {
+    let (node, python, rust) = installed().await;
+    [
+        ("libsql-http", "http", node, "node failures.js libsql"),
+        ("libsql-websocket", "ws", node, "node failures.js libsql"),
+        ("serverless", "http", node, "node failures.js serverless"),
+        ("serverless-shared", "http", node, "node failures.js serverless-shared"),
+        ("drizzle", "http", node, "node failures.js drizzle"),
+        ("knex-http", "http", node, "node failures.js knex"),
+        ("knex-websocket", "ws", node, "node failures.js knex"),
+        ("prisma", "http", node, "node failures.js prisma"),
+        ("python", "http", python, ".venv/bin/python -u failures.py libsql"),
+        ("python-sqlalchemy", "http", python, ".venv/bin/python -u failures.py sqlalchemy"),
+        ("python-sqlalchemy-held", "http", python, ".venv/bin/python -u failures.py sqlalchemy-held"),
+        ("rust", "http", rust, "debug/failures"),
+    ]
 }
 
 struct Tenant {
@@ -92,6 +75,26 @@ struct Tenant {
 }
 
 impl Tenant {
+    /// `near` is the gateway as the application reaches it.
+    async fn start(
+        admin: Api,
+        (network, near): (Arc<Network>, Api),
+        (name, scheme, dir, line): Client<'_>,
+    ) -> Self {
+        admin.import(name, sqlite_file(SCHEMA)).await.unwrap();
+        let application = Application::on_existing(&near, name, scheme, dir, line).await;
+        let mut tenant = Self { application, network, admin, notes: 0 };
+        tenant.goes_on("its start").await;
+        tenant
+    }
+
+    /// Waits, for a while, until it has no transaction open.
+    async fn settles(&self, seconds: u64) {
+        let running = format!("databases/{}/running", self.application.name);
+        let has_ended = async || self.admin.get(&running).await["running"] == json!([]);
+        timeout(Duration::from_secs(seconds), eventually("it ends", has_ended)).await.ok();
+    }
+
     async fn order(&mut self, line: &str) -> String {
         self.application.say(line).await;
         self.application
@@ -162,33 +165,13 @@ struct Matrix {
 
 impl Matrix {
     async fn start(has_client: impl Fn(&str) -> bool) -> Self {
-        let (node, python, rust) = installed().await;
+        let clients = clients().await;
         let flags =
             ["--computes", "1", "--idle-timeout-ms", "600000", "--node-option", "gateway=--hold-ms=1000"];
         let cluster = start(&flags).await;
-        let clients = [
-            ("libsql-http", "http", node, "node failures.js libsql"),
-            ("libsql-websocket", "ws", node, "node failures.js libsql"),
-            ("serverless", "http", node, "node failures.js serverless"),
-            ("serverless-shared", "http", node, "node failures.js serverless-shared"),
-            ("drizzle", "http", node, "node failures.js drizzle"),
-            ("knex-http", "http", node, "node failures.js knex"),
-            ("knex-websocket", "ws", node, "node failures.js knex"),
-            ("prisma", "http", node, "node failures.js prisma"),
-            ("python", "http", python, ".venv/bin/python -u failures.py libsql"),
-            ("python-sqlalchemy", "http", python, ".venv/bin/python -u failures.py sqlalchemy"),
-            ("python-sqlalchemy-held", "http", python, ".venv/bin/python -u failures.py sqlalchemy-held"),
-            ("rust", "http", rust, "debug/failures"),
-        ];
         let tenants = clients.into_iter().filter(|(name, ..)| has_client(name)).zip(2..).map(
-            async |((name, scheme, dir, line), number)| {
-                let admin = cluster.api();
-                admin.import(name, sqlite_file(SCHEMA)).await.unwrap();
-                let (network, near) = Network::before(&admin, number).await;
-                let application = Application::on_existing(&near, name, scheme, dir, line).await;
-                let mut tenant = Tenant { application, network, admin, notes: 0 };
-                tenant.goes_on("its start").await;
-                tenant
+            async |(client, number)| {
+                Tenant::start(cluster.api(), Network::before(&cluster.api(), number).await, client).await
             },
         );
         Self { tenants: join_all(tenants).await, cluster }
@@ -252,9 +235,7 @@ impl Matrix {
             tenant.network.loses_all.store(false, Relaxed);
             // The pause before a next try, in which the gateway sees that the client's connection has gone.
             if tenant.application.name.starts_with("python") && fault == Fault::LostNetwork {
-                let running = format!("databases/{}/running", tenant.application.name);
-                let has_ended = async || tenant.admin.get(&running).await["running"] == json!([]);
-                timeout(Duration::from_secs(30), eventually("it ends", has_ended)).await.ok();
+                tenant.settles(30).await;
             }
         }))
         .await;
@@ -315,18 +296,4 @@ async fn every_client_that_reconnects_survives_a_lost_request_at_every_point() {
 #[tokio::test]
 async fn every_client_that_reconnects_survives_a_lost_network_at_every_point() {
     at_every_point(Fault::LostNetwork, reconnects).await;
-}
-
-/// An open bug, which no server can mend: the driver sends no `BEGIN` before such a write.
-#[tokio::test]
-#[should_panic(expected = "it has committed alone")]
-async fn pythons_first_write_can_be_rolled_back_however_it_begins() {
-    let (_, python, _) = installed().await;
-    let cluster = start(&[]).await;
-    let shop = cluster.api().create("shop").await;
-    shop.run("CREATE TABLE t (n)").await;
-    let line = ".venv/bin/python replace.py";
-    let mut application = Application::on_existing(&cluster.api(), "shop", "http", python, line).await;
-    assert!(application.child.wait().await.unwrap().success());
-    assert_eq!(shop.value("SELECT count(*) FROM t").await, 0, "it has committed alone");
 }

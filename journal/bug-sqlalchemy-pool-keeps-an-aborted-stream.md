@@ -1,0 +1,17 @@
+# SQLAlchemy's pool keeps an aborted stream (open)
+
+An independent test of the fixes to streams found it. After `Connection.commit()` has failed, the pool's next user gets `TRANSACTION_ABORTED` once.
+No data is harmed, and `engine.begin()` and a `Session` are not affected.
+
+**Cause.** SQLAlchemy takes a failed commit for the transaction's end, so it sends no `ROLLBACK` and skips the pool's reset. The stream stays aborted,
+which is what keeps the driver from [committing half a transaction](bug-python-commits-half-after-a-failed-commit.md).
+
+**Considered, and not built.** The server can't tell the pool's next user from a program that carries on with the failed transaction.
+
+- In autocommit, that user's writes would commit one by one, since the driver believes that it has sent `BEGIN`.
+- With a new transaction begun for it, a program that mends its deferred key and commits again would be told of success, with its earlier writes lost.
+- Letting only queries run would hide that program's own writes from it, and the next user's writes would still fail.
+
+Each trades one clear error for a wrong answer.
+
+**Test.** `clients::failures::defects::sqlalchemys_pool_works_after_a_failed_commit` is expected to fail.
