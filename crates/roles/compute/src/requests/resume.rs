@@ -1,12 +1,11 @@
 //! Finds the session that a request's baton leads to.
 
 use tidewell_engine::{Session, SessionState};
-use tidewell_hrana::{CursorRequest, PipelineRequest, Standing, StreamRequest, code};
+use tidewell_hrana::{Standing, code};
 use tidewell_net::Link;
 use tidewell_wire::baton::{Baton, REPLAYED};
-use tidewell_wire::compute::{ComputeError, Endpoint, Sql};
+use tidewell_wire::compute::{ComputeError, Sql};
 
-use super::parse;
 use crate::database::Database;
 use crate::streams::{Fate, Replayed, Ticket};
 use crate::{failure, permit};
@@ -58,15 +57,6 @@ pub async fn resume(
             Standing::Open => fate != Fate::RolledBack,
             standing => standing == Standing::Aborted && fate == Fate::Committing,
         };
-        // A reader that a fail-over has cut off had nothing to commit. The gateway keeps the doubt for its `COMMIT`.
-        if may_have_committed
-            && fate == Fate::BeforeWake
-            && state.is_merely_continued_by(&Box::pin(requests(sql)).await?)
-        {
-            let why = "this transaction had only read when its database was suspended or moved. It was rolled back, \
-                unless a request with its COMMIT went unanswered; send ROLLBACK, and run it again";
-            return Err(failure::invalid(500, code::TRANSACTION_ABORTED, why));
-        }
         if may_have_committed {
             let why = "this request did not run, since its transaction has ended. If a COMMIT was sent before and its \
                 answer was lost, that happened whole or not at all; if not, the transaction was rolled back. Send ROLLBACK";
@@ -86,13 +76,4 @@ fn replayed(baton: &Baton) -> ComputeError {
     } else {
         failure::invalid(400, code::PROTOCOL_ERROR, "the baton has already been used")
     }
-}
-
-async fn requests(sql: &Sql) -> Result<Vec<StreamRequest>, ComputeError> {
-    Ok(match sql.endpoint {
-        Endpoint::Pipeline => parse::<PipelineRequest>(sql.body.clone()).await?.requests,
-        Endpoint::Cursor => {
-            vec![StreamRequest::Batch { batch: parse::<CursorRequest>(sql.body.clone()).await?.batch }]
-        }
-    })
 }

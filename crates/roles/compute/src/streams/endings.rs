@@ -18,8 +18,6 @@ pub enum Fate {
     RolledBack,
     /// Something has committed since its baton was issued, and it is no longer known whose that was.
     Forgotten,
-    /// The same, because that was before the database woke here.
-    BeforeWake,
     /// It has committed, or a request that is still running may commit it.
     Committing,
 }
@@ -29,7 +27,6 @@ pub struct Endings {
     commits: VecDeque<(u64, Position)>,
     /// `commits` has every held stream's commit after this position.
     complete_after: Position,
-    woke_at: Position,
     /// Batons that were still unused when their transactions were rolled back.
     rollbacks: VecDeque<Ticket>,
 }
@@ -43,12 +40,7 @@ fn push<T>(list: &mut VecDeque<T>, item: T) -> Option<T> {
 impl Endings {
     /// For a database that woke at `position`.
     pub fn new(position: Position) -> Self {
-        Self {
-            commits: VecDeque::new(),
-            complete_after: position,
-            woke_at: position,
-            rollbacks: VecDeque::new(),
-        }
+        Self { commits: VecDeque::new(), complete_after: position, rollbacks: VecDeque::new() }
     }
 
     pub fn note_commit(&mut self, stream: u64, position: Position) {
@@ -68,8 +60,6 @@ impl Endings {
             Fate::Committing
         } else if seen >= self.complete_after || self.rollbacks.contains(&ticket) {
             Fate::RolledBack
-        } else if seen < self.woke_at {
-            Fate::BeforeWake
         } else {
             Fate::Forgotten
         }
@@ -80,7 +70,7 @@ impl Endings {
 fn a_commit_is_never_taken_for_a_rollback_however_much_is_forgotten() {
     let ticket = |stream| Ticket { stream, sequence: 1 };
     let mut endings = Endings::new(Position(10));
-    assert_eq!(endings.fate(ticket(1), Position(9)), Fate::BeforeWake);
+    assert_eq!(endings.fate(ticket(1), Position(9)), Fate::Forgotten);
     assert_eq!(endings.fate(ticket(1), Position(10)), Fate::RolledBack);
 
     endings.note_commit(1, Position(11));

@@ -49,9 +49,8 @@ async fn no_statement_is_told_that_a_committed_transaction_was_aborted() {
     }
 
     api.suspend("shop").await;
-    assert_eq!(writer.clone().run(&["SELECT 1"]).await, [UNKNOWN]);
     for mut client in [writer, late] {
-        client.run(&["SELECT 1"]).await;
+        assert_eq!(client.run(&["SELECT 1"]).await, [UNKNOWN]);
         assert_eq!(client.run(&["COMMIT"]).await, [UNKNOWN]);
         assert_eq!(client.run(&["ROLLBACK"]).await, [OK]);
         assert_eq!(client.run(&["SELECT 1"]).await, [OK]);

@@ -16,8 +16,12 @@ async fn in_transaction(database: &Database) -> Stream {
     stream
 }
 
-async fn stays_aborted(mut stream: Stream) {
-    refused(stream.execute("INSERT INTO t VALUES ('tail')", &[]).await, 200, "TRANSACTION_ABORTED");
+async fn stays_aborted(stream: Stream) {
+    fails_until_rollback(stream, "TRANSACTION_ABORTED").await;
+}
+
+async fn fails_until_rollback(mut stream: Stream, code: &str) {
+    refused(stream.execute("INSERT INTO t VALUES ('tail')", &[]).await, 200, code);
     stream.rows("ROLLBACK").await;
     stream.rows("SELECT 1").await;
 }
@@ -68,8 +72,10 @@ async fn an_unanswered_read_is_resent_and_an_unanswered_write_is_unknown() {
     let settled = shop.rows("SELECT v FROM t").await;
     assert!([json!([["before"]]), json!([["before"], ["maybe"]])].contains(&settled), "{settled}");
     cluster.resume(&zombie);
+    // The new compute can't tell whose commit that was.
+    let code = if settled == json!([["before"]]) { "TRANSACTION_ABORTED" } else { "OUTCOME_UNKNOWN" };
     for stream in [piped, cursor, quiet] {
-        stays_aborted(stream).await;
+        fails_until_rollback(stream, code).await;
     }
     api.evict("shop").await;
     assert_eq!(shop.rows("SELECT v FROM t").await, settled);
