@@ -106,6 +106,27 @@ async fn a_cursor_reads_no_new_row_and_writes_nothing() {
 }
 
 #[tokio::test]
+async fn a_cursor_whose_query_has_finished_writes_nothing() {
+    let cluster = start(&[]).await;
+    in_every_way(async |end| {
+        let tenant = Tenant::new(&cluster, "finished", end).await;
+        let mut holder = tenant.admin.database(&tenant.name).stream();
+        holder.rows("BEGIN IMMEDIATE").await;
+        let steps = ["SELECT x FROM t", "DELETE FROM t"].map(|sql| json!({"stmt": {"sql": sql}}));
+        let request = tenant.api.request("POST", &format!("/db/{}/v3/cursor", tenant.name));
+        let (answer, ()) =
+            tokio::join!(Api::send(request.json(&json!({"batch": {"steps": steps}}))), async {
+                tokio::time::sleep(Duration::from_millis(300)).await;
+                tenant.end_token().await;
+                holder.rows("ROLLBACK").await;
+            });
+        assert_eq!(answer.unwrap_err().status, 401, "{end:?}");
+        assert_eq!(tenant.rows().await, json!([["before"]]), "{end:?}");
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_request_that_waits_for_the_lock_commits_nothing() {
     let cluster = start(&[]).await;
     in_every_way(async |end| {
