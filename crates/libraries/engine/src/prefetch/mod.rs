@@ -31,7 +31,7 @@ pub(crate) use route::Routes;
 pub use route::follow_route;
 pub(crate) use scout::{scout, scout_in_line};
 pub use usage::{Predictor, PrefetchMeter};
-pub(crate) use work::{Place, Work};
+pub(crate) use work::{Place, Text, Work};
 
 use bytes::Bytes;
 use tidewell_core::PageNo;

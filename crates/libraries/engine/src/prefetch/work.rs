@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
-use tidewell_hrana::{Batch, Step, Stmt, StreamRequest};
+use tidewell_hrana::{Batch, Condition, Step, Stmt, StreamRequest};
 
 use super::Lookout;
 use crate::sql::{self, Kind};
@@ -14,6 +14,29 @@ static NO_ARGUMENTS: LazyLock<Stmt> = LazyLock::new(Stmt::default);
 
 /// The index in a pipeline, and that of a batch's step or a script's statement.
 pub(crate) type Place = (usize, usize);
+
+/// A statement or a script in a request.
+pub(crate) struct Text<'a> {
+    /// That of its first statement.
+    pub place: Place,
+    pub condition: Option<&'a Condition>,
+    sql: Sql<'a>,
+}
+
+#[derive(Clone)]
+enum Sql<'a> {
+    Given(&'a str),
+    Stored(Arc<str>),
+}
+
+impl Text<'_> {
+    pub fn sql(&self) -> &str {
+        match &self.sql {
+            Sql::Given(sql) => sql,
+            Sql::Stored(sql) => sql,
+        }
+    }
+}
 
 /// What the real run is working through.
 #[derive(Clone, Copy)]
@@ -53,51 +76,55 @@ impl<'a> Work<'a> {
         }
     }
 
-    /// Whether it has a statement of such a kind, whatever its condition.
-    pub fn has(self, stored: &'a BTreeMap<i32, Arc<str>>, is_such: impl Fn(Kind) -> bool) -> bool {
-        self.last(stored, |sql| is_such(Kind::of(sql))).is_some()
+    /// Whether it has a statement of such a kind, whatever its condition. A stored text is read once at most.
+    pub fn has(self, stored: &BTreeMap<i32, Arc<str>>, is_such: impl Fn(Kind) -> bool) -> bool {
+        let mut read = BTreeSet::new();
+        self.texts(stored)
+            .iter()
+            .rev()
+            .filter(|text| read.insert(text.sql().as_ptr()))
+            .any(|text| sql::statements(text.sql()).any(|sql| is_such(Kind::of(sql))))
     }
 
-    /// The last such statement, whatever its condition. A stored text is read once at most.
-    pub fn last(
-        self,
-        stored: &'a BTreeMap<i32, Arc<str>>,
-        mut is_such: impl FnMut(&str) -> bool,
-    ) -> Option<Place> {
-        let mut stored: BTreeMap<_, &str> = stored.iter().map(|(id, text)| (*id, &**text)).collect();
+    /// Its statements and scripts, in order.
+    pub fn texts(self, stored: &BTreeMap<i32, Arc<str>>) -> Vec<Text<'a>> {
+        let mut stored: BTreeMap<_, _> =
+            stored.iter().map(|(id, text)| (*id, Sql::Stored(text.clone()))).collect();
         let mut texts = Vec::new();
-        let mut add = |place, sql: &'a Option<String>, id: Option<i32>, stored: &BTreeMap<i32, &'a str>| {
-            texts.extend(sql.as_deref().or_else(|| stored.get(&id?).copied()).map(|text| (place, text)));
-        };
+        let mut add =
+            |place, condition, sql: &'a Option<String>, id: Option<i32>, stored: &BTreeMap<i32, Sql<'a>>| {
+                let sql = sql.as_deref().map(Sql::Given).or_else(|| stored.get(&id?).cloned());
+                texts.extend(sql.map(|sql| Text { place, condition, sql }));
+            };
         match self {
             Self::Cursor(batch) => {
-                for (step, Step { stmt, .. }) in batch.steps.iter().enumerate() {
-                    add((0, step), &stmt.sql, stmt.sql_id, &stored);
+                for (step, Step { stmt, condition }) in batch.steps.iter().enumerate() {
+                    add((0, step), condition.as_ref(), &stmt.sql, stmt.sql_id, &stored);
                 }
             }
             Self::Pipeline(requests) => {
                 for (index, request) in requests.iter().enumerate() {
                     match request {
-                        StreamRequest::Execute { stmt } => add((index, 0), &stmt.sql, stmt.sql_id, &stored),
-                        StreamRequest::Sequence { sql, sql_id } => add((index, 0), sql, *sql_id, &stored),
+                        StreamRequest::Execute { stmt } => {
+                            add((index, 0), None, &stmt.sql, stmt.sql_id, &stored)
+                        }
+                        StreamRequest::Sequence { sql, sql_id } => {
+                            add((index, 0), None, sql, *sql_id, &stored)
+                        }
                         StreamRequest::Batch { batch } => {
-                            for (step, Step { stmt, .. }) in batch.steps.iter().enumerate() {
-                                add((index, step), &stmt.sql, stmt.sql_id, &stored);
+                            for (step, Step { stmt, condition }) in batch.steps.iter().enumerate() {
+                                add((index, step), condition.as_ref(), &stmt.sql, stmt.sql_id, &stored);
                             }
                         }
-                        StreamRequest::StoreSql { sql_id, sql } => _ = stored.insert(*sql_id, sql),
+                        StreamRequest::StoreSql { sql_id, sql } => {
+                            _ = stored.insert(*sql_id, Sql::Given(sql))
+                        }
                         _ => {}
                     }
                 }
             }
         }
-        let mut read = BTreeSet::new();
-        texts.into_iter().rev().filter(|(_, text)| read.insert(text.as_ptr())).find_map(
-            |((index, step), text)| {
-                let (within, _) = sql::statements(text).enumerate().filter(|(_, sql)| is_such(sql)).last()?;
-                Some((index, step + within))
-            },
-        )
+        texts
     }
 
     /// The statements from the lookout's progress on, whatever their conditions.

@@ -12,6 +12,7 @@ mod replay;
 mod request;
 mod room;
 mod run;
+mod savepoints;
 mod schema;
 mod standing;
 mod statement;

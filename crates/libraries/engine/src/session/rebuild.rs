@@ -17,23 +17,23 @@ use parking_lot::Mutex;
 use tidewell_hrana::Error;
 
 use super::Access;
-use super::references::{self, Orphans, Reference};
+use super::references::{self, OldOrphans, Reference};
+use super::savepoints::Savepoints;
 use super::schema::{self, text, value_of};
 use crate::connection::Connection;
 use crate::ffi::{SqliteError, sys};
-use crate::sql::{Kind, SavepointStep, Table, TableChange, sets_foreign_keys};
+use crate::sql::{Kind, Table, TableChange, sets_foreign_keys};
 
 /// What the open transaction must make good before it commits.
 #[derive(Default)]
 pub(crate) struct Drops {
     /// The dropped tables that rows referred to, by schema and name, with the orphans that each had already.
-    tables: BTreeMap<Table, Arc<Orphans>>,
+    tables: BTreeMap<Table, Arc<OldOrphans>>,
     /// The same for the parents of keys whose violations SQLite may have missed.
-    doubted: BTreeMap<Table, Arc<Orphans>>,
+    doubted: BTreeMap<Table, Arc<OldOrphans>>,
     /// The sets of written tables that [`doubt_keys`] has seen since the schema last could change.
     examined: BTreeSet<BTreeSet<Table>>,
-    /// The open savepoints, if the first began the transaction. Releasing that one commits.
-    savepoints: Vec<String>,
+    pub(super) savepoints: Savepoints,
     /// SQLite has had a deferred violation on its count since a drop. The drop added nothing to that count, but filling
     /// the table again takes from it, so it can no longer be trusted.
     is_miscounted: bool,
@@ -89,7 +89,7 @@ pub(super) fn before(
     match kind {
         _ if writes_rows && !drops.borrow().tables.is_empty() => doubt_keys(connection, sql)?,
         Kind::Commit => check_commit(connection)?,
-        Kind::Savepoint if drops.borrow().left_open_by(sql) == Some(0) => check_commit(connection)?,
+        Kind::Savepoint if drops.borrow().savepoints.commit_at(sql) => check_commit(connection)?,
         Kind::Other => {
             if let Some(TableChange::Drop(table)) = TableChange::parse(sql)
                 && schema::checks_keys(connection)?
@@ -128,24 +128,20 @@ pub(super) fn after(
 ) -> Result<(), Error> {
     let mut drops = connection.hooks().drops.borrow_mut();
     match kind {
-        Kind::Savepoint if was_autocommit || !drops.savepoints.is_empty() => {
-            match SavepointStep::parse(sql) {
-                Some(SavepointStep::Begin(name)) => drops.savepoints.push(name),
-                _ => {
-                    let open = drops.left_open_by(sql).unwrap_or(usize::MAX);
-                    drops.savepoints.truncate(open);
-                }
-            }
-        }
+        Kind::Savepoint => drops.savepoints.follow(sql, was_autocommit),
         // References follow a table to its new name, and so do those to a virtual table's shadow tables.
         Kind::Other if !drops.tables.is_empty() => {
             if let Some(TableChange::Rename(table, new_name)) = TableChange::parse(sql) {
                 let Drops { tables, doubted, .. } = &mut *drops;
                 for parents in [tables, doubted] {
                     for ((schema, name), orphans) in parents.clone() {
-                        let rest = name.strip_prefix(&table.name.to_ascii_lowercase());
-                        if let Some(rest) = rest.filter(|rest| rest.is_empty() || rest.starts_with('_')) {
-                            parents.entry((schema, new_name.to_ascii_lowercase() + rest)).or_insert(orphans);
+                        let Some(rest) = name.strip_prefix(&table.name.to_ascii_lowercase()) else {
+                            continue;
+                        };
+                        let new_name = new_name.to_ascii_lowercase();
+                        let follower = format!("{new_name}{rest}");
+                        if with_shadow_tables(connection, schema, new_name)?.contains(&follower) {
+                            parents.entry((schema, follower)).or_insert(orphans);
                         }
                     }
                 }
@@ -158,18 +154,6 @@ pub(super) fn after(
         _ => {}
     }
     Ok(())
-}
-
-impl Drops {
-    /// How many of `savepoints` a `RELEASE` or `ROLLBACK TO` of one of them leaves.
-    fn left_open_by(&self, sql: &str) -> Option<usize> {
-        let find = |name: &str| self.savepoints.iter().rposition(|open| open.eq_ignore_ascii_case(name));
-        match SavepointStep::parse(sql)? {
-            SavepointStep::Begin(_) => None,
-            SavepointStep::Release(name) => find(&name),
-            SavepointStep::RollBackTo(name) => find(&name).map(|at| at + 1),
-        }
-    }
 }
 
 fn may_write(connection: &Connection) -> bool {
@@ -211,8 +195,8 @@ fn before_drop(
         // SQLite's own drop fails on a table whose parent is missing.
         None => return Ok(is_referred_to || !drops.borrow().tables.is_empty()),
         Some(_) if !is_autocommit => {
-            let orphans = orphans_of(connection, &references, table)?;
-            drops.borrow_mut().tables.entry((schema, table.into())).or_insert(orphans);
+            let orphans = OldOrphans::of(connection, &references, table)?;
+            drops.borrow_mut().tables.entry((schema, table.into())).or_insert(orphans.into());
         }
         Some(child) => {
             let copy = if schema == "main" {
@@ -221,8 +205,8 @@ fn before_drop(
                 None
             };
             let Some(copy) = copy else { return Err(refusal(child, table, "which can't be dropped")) };
-            let orphans = orphans_of(connection, &references, table)?;
-            if let Some(child) = orphaned(connection, &references, &copy, &orphans)? {
+            let orphans = OldOrphans::of(connection, &references, table)?;
+            if let Some(child) = orphans.child_with_another(connection, &references, &copy)? {
                 return Err(refusal(child, table, &format!("and {copy} lacks their parents")));
             }
         }
@@ -275,8 +259,8 @@ fn doubt_keys(connection: &Connection, sql: &str) -> Result<(), Error> {
         for parent in parents {
             if !drops.borrow().tables.contains_key(&parent) && !drops.borrow().doubted.contains_key(&parent) {
                 let references = referring_to(connection, parent.0, &parent.1)?;
-                let orphans = orphans_of(connection, &references, &parent.1)?;
-                drops.borrow_mut().doubted.insert(parent, orphans);
+                let orphans = OldOrphans::of(connection, &references, &parent.1)?;
+                drops.borrow_mut().doubted.insert(parent, orphans.into());
             }
         }
     }
@@ -290,16 +274,16 @@ fn check_commit(connection: &Connection) -> Result<(), Error> {
         let references = referring_to(connection, schema, &table)?;
         let (allowed, what) = match schema::has_table(connection, schema, &table)? {
             true => (orphans, "which this transaction replaced with a table that lacks their parents"),
-            false => (Orphans::none(connection).into(), "which this transaction dropped"),
+            false => (Arc::default(), "which this transaction dropped"),
         };
-        if let Some(child) = orphaned(connection, &references, &table, &allowed)? {
+        if let Some(child) = allowed.child_with_another(connection, &references, &table)? {
             return Err(refusal(child, &table, what));
         }
     }
     let doubted = connection.hooks().drops.borrow().doubted.clone();
     for ((schema, parent), orphans) in doubted {
         if let Some(child) =
-            orphaned(connection, &referring_to(connection, schema, &parent)?, &parent, &orphans)?
+            orphans.child_with_another(connection, &referring_to(connection, schema, &parent)?, &parent)?
         {
             return Err(violation(format!("a row of {child} has no parent in {parent}")));
         }
@@ -327,33 +311,6 @@ fn referring_to(connection: &Connection, schema: &'static str, table: &str) -> R
     let mut references = references::involving(connection, schema, table)?;
     references.retain(|reference| reference.parent == table);
     Ok(references)
-}
-
-fn orphans_of(
-    connection: &Connection,
-    references: &[Reference],
-    parent: &str,
-) -> Result<Arc<Orphans>, Error> {
-    let mut orphans = Orphans::none(connection);
-    references.iter().try_for_each(|reference| orphans.add_by_key(connection, reference, parent))?;
-    Ok(orphans.into())
-}
-
-/// A child in which `parent` leaves an orphan that isn't `allowed`.
-fn orphaned<'a>(
-    connection: &Connection,
-    references: &'a [Reference],
-    parent: &str,
-    allowed: &Orphans,
-) -> Result<Option<&'a str>, Error> {
-    let mut orphans = Orphans::none(connection);
-    for reference in references {
-        orphans.add_by_key(connection, reference, parent)?;
-        if !orphans.are_among(allowed) {
-            return Ok(Some(&reference.child));
-        }
-    }
-    Ok(None)
 }
 
 fn refusal(child: &str, table: &str, what: &str) -> Error {

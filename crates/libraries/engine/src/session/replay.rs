@@ -25,7 +25,7 @@ use crate::ffi::{SqliteError, sys};
 use crate::prefetch::Work;
 use crate::random::Random;
 use crate::rowids::Reserved;
-use crate::sql::Kind;
+use crate::sql::{Kind, tokens};
 use crate::{SessionState, Snapshot, WriteLock};
 
 /// How much of a statement a conflict's message quotes.
@@ -184,7 +184,7 @@ impl Stream {
         }
         // Rows bind it through SQLite's read lock, but an error or a description can come from the schema alone.
         let was_cut_short = result.as_ref().is_err_and(is_circumstantial);
-        if !kind.may_begin() && !was_cut_short {
+        if !kind.may_begin() && !was_cut_short && !names_no_table(text) {
             self.held().file().bind();
         }
         let has_lock = self.held().file().is_writing_under_lock();
@@ -323,6 +323,12 @@ impl Stream {
         connection.end_statement();
         Ok(is_same)
     }
+}
+
+/// Such a query, like the `SELECT 1` that probes a stream, learns nothing from the schema.
+fn names_no_table(sql: &str) -> bool {
+    let mut words = tokens(sql);
+    words.accept("SELECT") && !words.any(|word| word.is_any(&["FROM", "IN"]))
 }
 
 /// Takes a connection back to just before its transaction.

@@ -11,12 +11,13 @@ use tidewell_hrana::{
 };
 
 use super::cursor::{Cursor, Outcome};
+use super::foresight::Foresight;
 use super::room::Room;
 use super::standing::is_hosts;
 use super::{Access, CommitMark, Stream, maybe_committed};
 use crate::connection::Connection;
 use crate::ffi::fiber::{self, Cancelled};
-use crate::prefetch::{Place, Work};
+use crate::prefetch::Work;
 use crate::sql::{self, Kind};
 use crate::{Snapshot, WriteLock};
 
@@ -41,8 +42,8 @@ pub(super) struct Request<'a> {
     pub continues_transaction: bool,
     /// The first failure in that transaction, unless it has committed nonetheless.
     pub setback: Option<Error>,
-    /// Its last statement that may write, once that has been looked for.
-    pub last_write: Option<Option<Place>>,
+    /// Present once a transaction has looked ahead in it.
+    pub foresight: Option<Foresight<'a>>,
 }
 
 impl<'a> Request<'a> {
@@ -71,7 +72,7 @@ impl<'a> Request<'a> {
             is_refusable,
             continues_transaction: before.in_transaction,
             setback: None,
-            last_write: None,
+            foresight: None,
         };
         let answer = respond(&mut request);
         let stream = request.stream;

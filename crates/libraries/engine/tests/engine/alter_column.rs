@@ -409,3 +409,18 @@ async fn it_changes_no_choice_of_rows_for_a_full_text_index() {
     }
     TestDb::new(&format!("{posts}; {}; ALTER TABLE {change}", trigger(""))).await;
 }
+
+#[tokio::test]
+async fn a_view_can_compare_a_column_without_naming_it() {
+    for (choice, table) in [("NATURAL JOIN shown", "t"), ("WHERE 'LIVE' IN shown", "shown")] {
+        let db = TestDb::new(&format!(
+            "CREATE TABLE t (id INTEGER PRIMARY KEY, state TEXT, body); INSERT INTO t VALUES (1, 'LIVE', 'a');
+            CREATE TABLE shown (state TEXT); INSERT INTO shown VALUES ('live');
+            CREATE VIEW live AS SELECT id, body FROM t {choice};
+            CREATE VIRTUAL TABLE f USING fts5 (body, content = live, content_rowid = id)"
+        ))
+        .await;
+        let change = format!("{table} ALTER state TO state TEXT COLLATE NOCASE");
+        assert_refused(&db, "", &change, "full-text index f").await;
+    }
+}

@@ -455,3 +455,45 @@ async fn a_child_whose_name_is_not_utf8_keeps_its_rows() {
     assert!(error.message.contains("UTF-8"), "{error}");
     db.stream().ok("DROP TABLE unrelated").await;
 }
+
+/// Both keys refer to `p`. One row lacks its `id`, 8, and one its `code`, 9.
+async fn with_old_orphans() -> Session {
+    let schema = "PRAGMA foreign_keys = OFF; CREATE TABLE p (id INTEGER PRIMARY KEY, code UNIQUE);
+        CREATE TABLE c (id REFERENCES p (id), code REFERENCES p (code));
+        INSERT INTO p VALUES (1, 8); INSERT INTO c VALUES (1, 8), (8, NULL), (NULL, 9)";
+    TestDb::new(schema).await.stream()
+}
+
+#[tokio::test]
+async fn an_old_orphan_is_known_when_its_key_is_renamed_or_stops_being_primary() {
+    for (columns, rename) in [
+        ("id INTEGER UNIQUE, code UNIQUE", ""),
+        ("id INTEGER UNIQUE, code PRIMARY KEY", ""),
+        ("id INTEGER PRIMARY KEY, code UNIQUE", "ALTER TABLE p RENAME code TO tag"),
+        ("id INTEGER UNIQUE, code UNIQUE", "ALTER TABLE p RENAME code TO tag; ALTER TABLE p RENAME id TO n"),
+    ] {
+        let rebuild = format!("BEGIN; CREATE TABLE copy ({columns}); INSERT INTO copy SELECT * FROM p");
+        let mut stream = with_old_orphans().await;
+        stream.script(&format!("{rebuild}; {SWAP}; {rename}; COMMIT")).await;
+        assert_eq!(stream.ok("SELECT count(*) FROM pragma_foreign_key_check").await, "2");
+
+        // The `id` 8 that was missing is no excuse for a missing `code` 8.
+        let mut stream = with_old_orphans().await;
+        let trade = "UPDATE copy SET code = 9; INSERT INTO copy VALUES (8, 0)";
+        stream.script(&format!("{rebuild}; {trade}; {SWAP}; {rename}")).await;
+        assert_refused(&mut stream, "COMMIT").await;
+    }
+}
+
+#[tokio::test]
+async fn an_ordinary_table_takes_no_others_along_to_its_new_name() {
+    let db = TestDb::new(
+        "PRAGMA foreign_keys = OFF; CREATE TABLE users (x); CREATE TABLE users_log (id INTEGER PRIMARY KEY);
+        CREATE TABLE people_log (id INTEGER PRIMARY KEY); INSERT INTO users_log VALUES (1);
+        CREATE TABLE c (a REFERENCES users_log, b REFERENCES people_log); INSERT INTO c VALUES (1, 9)",
+    )
+    .await;
+    let rebuild = format!("{COPY}; {SWAP}").replace(" p", " users_log");
+    db.stream().script(&format!("BEGIN; {rebuild}; ALTER TABLE users RENAME TO people; COMMIT")).await;
+    assert_eq!(db.stream().ok("SELECT parent FROM pragma_foreign_key_check").await, "people_log");
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewell_engine::{Access, Session};
-use tidewell_hrana::{Error, Stmt, StreamRequest, StreamResponse, Value};
+use tidewell_hrana::{Condition, Error, Stmt, StreamRequest, StreamResponse, Value};
 
 use tokio::time::timeout;
 
@@ -30,6 +30,7 @@ async fn an_answer_from_the_schema_alone_binds_its_transaction() {
         execute("SELECT * FROM archive"),
         execute("INSERT INTO archive VALUES (1)"),
         execute("SELECT * FROM rate"),
+        execute("SELECT 1 IN rate"),
         describe("SELECT * FROM archive"),
         describe("SELECT * FROM rate"),
     ];
@@ -160,4 +161,67 @@ async fn a_batch_takes_the_lock_only_for_a_write_that_is_still_to_come() {
     timeout(Duration::from_secs(1), stream.script(private)).await.unwrap();
     let private = "BEGIN; SELECT * FROM seen; UPDATE mine SET x = 2; DROP TABLE mine; COMMIT";
     timeout(Duration::from_secs(1), stream.script(private)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_that_writes_nothing_waits_for_no_lock() {
+    let db = TestDb::new("CREATE TABLE seen (x)").await;
+    let mut writer = db.stream();
+    writer.ok("BEGIN IMMEDIATE").await;
+    let mut waited = Vec::new();
+    for script in [
+        "BEGIN; SELECT * FROM seen; COMMIT; SELECT stop; DELETE FROM seen",
+        "BEGIN; SELECT * FROM seen; ROLLBACK; SELECT stop; DELETE FROM seen",
+        "SAVEPOINT a; SELECT * FROM seen; SAVEPOINT b; RELEASE a; SELECT stop; DELETE FROM seen",
+        "BEGIN; SELECT * FROM seen; CREATE TABLE temp.mine (x); INSERT INTO mine VALUES (1); SELECT stop",
+        "BEGIN; SELECT * FROM seen; CREATE TABLE IF NOT EXISTS seen (x); SELECT stop",
+        "BEGIN; SELECT * FROM seen; DROP TABLE IF EXISTS missing; SELECT stop",
+        "BEGIN; SELECT * FROM seen; SELECT stop; SELEKT 1",
+        "PRAGMA query_only = ON; BEGIN; SELECT * FROM seen; SELECT stop; DELETE FROM seen",
+    ] {
+        let request = StreamRequest::Sequence { sql: Some(script.into()), sql_id: None };
+        match timeout(Duration::from_secs(1), db.stream().request(request)).await {
+            Ok(answer) => assert!(answer.unwrap_err().message.contains("no such column: stop"), "{script}"),
+            Err(_) => waited.push(script),
+        }
+    }
+    assert!(waited.is_empty(), "{waited:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_that_will_write_waits_before_it_reads() {
+    let steps = |sql: &str| batch(&sql.split("; ").collect::<Vec<_>>());
+    let mut guarded = steps("BEGIN; SELECT count(*) FROM seen; ROLLBACK; DELETE FROM seen");
+    guarded.steps[2].condition = Some(Condition::Error { step: 1 });
+    let others = [
+        "SAVEPOINT a; SELECT count(*) FROM seen; SAVEPOINT a; RELEASE a; ROLLBACK TO a; DELETE FROM seen",
+        "BEGIN; SELECT count(*) FROM seen; SAVEPOINT a; RELEASE a; CREATE TABLE IF NOT EXISTS other (x)",
+        "BEGIN; SELECT count(*) FROM seen; DROP TABLE IF EXISTS missing; CREATE INDEX i ON seen (x)",
+        "BEGIN; SELECT count(*) FROM seen; INSERT INTO missing VALUES (1); DELETE FROM seen",
+        "BEGIN; SELECT count(*) FROM seen; CREATE TEMP TABLE mine (x); INSERT INTO seen SELECT * FROM mine",
+        "BEGIN; SELECT 1 FROM seen; COMMIT; BEGIN; SELECT count(*) FROM seen; DELETE FROM seen",
+        "PRAGMA query_only = 1; BEGIN; SELECT count(*) FROM seen; PRAGMA query_only = 0; DELETE FROM seen",
+    ];
+    for batch in others.map(steps).into_iter().chain([guarded]) {
+        let db = TestDb::new("CREATE TABLE seen (x)").await;
+        let (mut stream, mut writer) = (db.stream(), db.stream());
+        writer.script("BEGIN; INSERT INTO seen VALUES (1)").await;
+        let commit = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            writer.ok("COMMIT").await
+        };
+        let (answer, _) = tokio::join!(stream.request(StreamRequest::Batch { batch: batch.clone() }), commit);
+        let Ok(StreamResponse::Batch { result }) = answer else { panic!("{answer:?}") };
+        assert!(result.step_results.last().unwrap().is_some(), "{batch:?}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_query_that_names_no_table_settles_no_snapshot() {
+    let db = TestDb::new("CREATE TABLE seen (x)").await;
+    let mut stream = db.stream();
+    stream.script("BEGIN; SELECT 1").await;
+    db.stream().ok("INSERT INTO seen VALUES (0)").await;
+    assert_eq!(stream.ok("SELECT count(*) FROM seen").await, "1");
+    write_and_commit(&mut stream).await.unwrap();
 }

@@ -142,3 +142,13 @@ async fn writes_go_on_after_one_that_went_unanswered() {
     }
     assert_eq!(shop.value(TRIPS).await, 8);
 }
+
+#[tokio::test]
+async fn begin_leaves_the_snapshot_to_the_first_statement() {
+    let (_cluster, shop, terminal) = harbour().await;
+    terminal.enter("BEGIN;").await;
+    shop.run("INSERT INTO trip VALUES (1)").await;
+    assert!(terminal.enter(&format!("{TRIPS};")).await.contains(" 3\n"));
+    assert!(!terminal.enter("DELETE FROM trip; COMMIT;").await.contains("error"));
+    assert_eq!(shop.value(TRIPS).await, 0);
+}

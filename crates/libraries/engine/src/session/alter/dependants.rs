@@ -14,9 +14,12 @@ use crate::sql::{Definition, quoted, tokens};
 const COMPARING: [&str; 12] =
     ["=", "<", ">", "between", "case", "distinct", "in", "is", "max", "min", "nullif", "select"];
 
-/// Every word of `sql`, without quotes and in lower case. Whatever it refers to is among them.
+/// Every word of `sql`, without quotes and in lower case. Whatever it refers to is among them, or else `*` is: a
+/// natural join and `IN table` use columns without naming them.
 fn words(sql: &str) -> BTreeSet<String> {
-    tokens(sql).map(|token| token.name().to_ascii_lowercase()).collect()
+    let mut pairs = tokens(sql).zip(tokens(sql).skip(1));
+    let implies = pairs.any(|(word, next)| word.is("NATURAL") || word.is("IN") && !next.is("("));
+    tokens(sql).map(|token| token.name().to_ascii_lowercase()).chain(implies.then(|| "*".into())).collect()
 }
 
 impl Target<'_> {

@@ -5,7 +5,7 @@
 
 mod orphans;
 
-pub(super) use orphans::Orphans;
+pub(super) use orphans::{OldOrphans, Orphans};
 use tidewell_hrana::{Error, code};
 
 use super::schema::{self, columns, inspect, primary_key, text};
