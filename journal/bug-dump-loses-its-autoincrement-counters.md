@@ -4,8 +4,8 @@ Found by a tester of the operator's tools. A dump from Python 3.9's `iterdump()`
 
 **Cause.** It fills `sqlite_sequence` before any table has made that, and such errors were swallowed.
 
-**Fix.** Those statements wait, and run as soon as a CREATE has made the table.
+**Fix.** At first those statements waited until a CREATE had made the table. [Now it is made for them](bug-script-drops-a-counter-with-status-0.md).
 
-**Cost.** While any wait, one more statement after each CREATE.
+**Cost.** A few more statements, once.
 
 **Test.** `counters_that_come_before_their_tables_are_kept`.

@@ -6,6 +6,6 @@ Found by an independent test of the command line and outside reports. The error 
 
 **Fix.** In a text that opens as sqlite3's dumps do, such a string becomes a cast of its bytes, with a note. Any other text is still refused, since there an editor is the likely cause.
 
-**Cost.** A sqlite3 dump that an editor has saved as Latin-1 now loads as sqlite3 would load it, with the note.
+**Cost.** At first this also let in a dump that an editor had saved as Latin-1. [That is refused again](bug-resaved-dump-is-imported-with-spoiled-text.md).
 
 **Test.** `strings_keep_a_nul_and_bytes_that_are_not_utf8`.

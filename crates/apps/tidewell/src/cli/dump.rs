@@ -1,6 +1,6 @@
 //! Runs a SQL dump into a local database, which is then imported like any other. So a bad dump creates nothing.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io::Read;
 
 use anyhow::{Context, Result, ensure};
@@ -11,11 +11,12 @@ use rusqlite::types::Null;
 use rusqlite::{Connection, ErrorCode};
 use tidewell_engine::{quoted, tokens};
 
-use super::statements::{Piece, RECOVERY_OPENING, Script};
+use super::encoding::{RECOVERY_OPENING, is_marked_utf16};
+use super::statements::{Piece, Script};
 
 /// Whether a file that starts so is text, in UTF-8 or UTF-16.
 pub fn is_text(start: &[u8]) -> bool {
-    let marked = start.starts_with(&[0xff, 0xfe]) || start.starts_with(&[0xfe, 0xff]);
+    let marked = is_marked_utf16(start);
     // A dump's strings may hold control characters.
     let is_utf8 = str::from_utf8(start).err().is_none_or(|error| error.error_len().is_none());
     let is_plain = |byte: &u8| !byte.is_ascii_control() || byte.is_ascii_whitespace() || *byte == 0;
@@ -36,11 +37,11 @@ pub fn load(text: impl Read, database: &mut Connection) -> Result<()> {
         AuthAction::Attach { .. } | AuthAction::Unknown { .. } => Authorization::Deny,
         _ => Authorization::Allow,
     }))?;
-    let (mut script, mut own_tables) = (Script::new(text), OwnTables::default());
+    let mut script = Script::new(text)?;
     while let Some((line, piece)) = script.next()? {
         match piece {
             Piece::Sql(sql) => {
-                let outcome = own_tables.execute(&sql, async |sql| run(database, sql)).now_or_never();
+                let outcome = with_own_tables(&sql, async |sql| run(database, sql)).now_or_never();
                 outcome.expect("nothing is awaited").with_context(|| format!("line {line}"))?;
             }
             Piece::Command(command) if command == RECOVERY_OPENING => {}
@@ -86,49 +87,41 @@ fn reindex_long_reals(database: &Connection) -> Result<()> {
     Ok(())
 }
 
-/// Sees to a dump's statements on the tables that SQLite makes by itself, when it needs them.
+/// Only a table with AUTOINCREMENT makes `sqlite_sequence`, which then outlasts it.
+const MAKE_SEQUENCE: [&str; 4] = [
+    "SAVEPOINT tidewell_sequence",
+    "CREATE TABLE main.tidewell_sequence (id INTEGER PRIMARY KEY AUTOINCREMENT)",
+    "DROP TABLE main.tidewell_sequence",
+    "RELEASE tidewell_sequence",
+];
+
+/// Runs a dump's statement, which may be on one of the tables that SQLite makes by itself, when it needs them.
 ///
 /// Dumps create those. They also fill `sqlite_sequence` before the first table that uses it, or after the last is gone.
-#[derive(Default)]
-pub struct OwnTables {
-    /// What is to be done to `sqlite_sequence` as soon as it exists.
-    waiting: VecDeque<String>,
-}
-
-impl OwnTables {
-    pub async fn execute<T: Default>(
-        &mut self,
-        sql: &str,
-        mut run: impl AsyncFnMut(&str) -> Result<T>,
-    ) -> Result<T> {
-        let mut words = tokens(sql).filter(|token| !token.is_any(&["IF", "NOT", "EXISTS"]));
-        let [Some(verb), Some(_), Some(table)] = [(); 3].map(|()| words.next()) else {
-            return run(sql).await;
-        };
-        let is_own = ["sqlite_sequence", "sqlite_stat1", "sqlite_stat4"].contains(&&*table.name());
-        let is_early = |error: &anyhow::Error| error.to_string() == "no such table: sqlite_sequence";
-        let result = match run(sql).await {
-            Err(error)
-                if is_own && verb.is("CREATE") && error.to_string().contains("reserved for internal use") =>
-            {
-                T::default()
-            }
-            Err(error) if is_own && verb.is_any(&["INSERT", "DELETE"]) && is_early(&error) => {
-                self.waiting.push_back(sql.into());
-                T::default()
-            }
-            outcome => outcome?,
-        };
-        while verb.is("CREATE")
-            && let Some(early) = self.waiting.front()
+pub async fn with_own_tables<T: Default>(
+    sql: &str,
+    mut run: impl AsyncFnMut(&str) -> Result<T>,
+) -> Result<T> {
+    let mut words = tokens(sql).filter(|token| !token.is_any(&["IF", "NOT", "EXISTS"]));
+    let [Some(verb), Some(_), Some(table)] = [(); 3].map(|()| words.next()) else {
+        return run(sql).await;
+    };
+    let is_own = ["sqlite_sequence", "sqlite_stat1", "sqlite_stat4"].contains(&&*table.name());
+    let is_early = |error: &anyhow::Error| error.to_string() == "no such table: sqlite_sequence";
+    match run(sql).await {
+        Err(error)
+            if is_own && verb.is("CREATE") && error.to_string().contains("reserved for internal use") =>
         {
-            match run(early).await {
-                Err(error) if is_early(&error) => break,
-                outcome => outcome.context("an earlier statement on sqlite_sequence")?,
-            };
-            self.waiting.pop_front();
+            Ok(T::default())
         }
-        Ok(result)
+        Err(error) if is_own && verb.is("DELETE") && is_early(&error) => Ok(T::default()),
+        Err(error) if is_own && verb.is("INSERT") && is_early(&error) => {
+            for sql in MAKE_SEQUENCE {
+                run(sql).await?;
+            }
+            run(sql).await
+        }
+        outcome => outcome,
     }
 }
 

@@ -13,8 +13,9 @@ pub fn is_plain(text: &[u8]) -> bool {
     !text.contains(&0) && str::from_utf8(text).is_ok()
 }
 
-pub fn has_hole(text: &[u8]) -> bool {
-    memchr::memmem::find(text, &HOLE).is_some()
+/// `text` has been decoded. In UTF-16 a hole has half as many characters, less one if it starts in the middle of one.
+pub fn has_hole(text: &[u8], was_utf16: bool) -> bool {
+    memchr::memmem::find(text, if was_utf16 { &HOLE[..HOLE.len() / 2 - 1] } else { &HOLE }).is_some()
 }
 
 /// `strings` are the places of the statement's strings, with their quotes. The rest of it must be plain.

@@ -5,6 +5,7 @@ pub mod check;
 mod client;
 pub mod db;
 mod dump;
+mod encoding;
 mod files;
 mod literal;
 pub mod nodes;

@@ -4,18 +4,14 @@
 //! `; END ;` closes. Each byte is looked at once, so a statement of any length is cheap.
 
 use std::collections::VecDeque;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Chain, Cursor, Read};
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 
+use super::encoding::{StoredBytes, is_marked_utf16};
 use super::literal;
-
-/// The first line of what sqlite3's `.recover` writes.
-pub const RECOVERY_OPENING: &str = ".dbconfig defensive off";
-/// And that of its `.dump`.
-const DUMP_OPENING: &str = "PRAGMA foreign_keys=OFF;";
 
 #[derive(Debug, PartialEq)]
 pub enum Piece {
@@ -44,9 +40,10 @@ pub struct Splitter {
     text: Vec<u8>,
     /// Where `text` has strings, with their quotes.
     strings: Vec<Range<usize>>,
-    /// sqlite3 wrote it, so a string that isn't UTF-8 has the bytes that were stored, and no editor is to blame.
-    is_dump: bool,
-    has_noted_bytes: bool,
+    stored_bytes: StoredBytes,
+    was_utf16: bool,
+    /// Where the last `/*` is.
+    comment_line: usize,
     lines: usize,
     first_line: usize,
     /// Finished pieces, each with the number of the line that it starts on.
@@ -61,8 +58,9 @@ impl Splitter {
     /// Takes one line, with its line ending.
     pub fn feed(&mut self, line: &[u8]) -> Result<()> {
         self.lines += 1;
-        self.is_dump |= self.lines == 1
-            && [DUMP_OPENING, RECOVERY_OPENING].map(str::as_bytes).contains(&line.trim_ascii());
+        if self.lines == 1 {
+            self.stored_bytes.note_first_line(line);
+        }
         let is_plain = literal::is_plain(line);
         if self.is_between_statements() && line.trim_ascii_start().starts_with(b".") {
             self.check(line, false)?;
@@ -102,17 +100,12 @@ impl Splitter {
             in_string || !token.contains(&0),
             "line {line} has a NUL byte outside a string: the file is damaged, or is UTF-16 with no byte-order mark"
         );
-        ensure!(!literal::has_hole(token), "line {line} has a block of zero bytes: the file is damaged");
+        ensure!(
+            !literal::has_hole(token, self.was_utf16),
+            "line {line} has a block of zero bytes: the file is damaged"
+        );
         if str::from_utf8(token).is_err() {
-            ensure!(
-                in_string && self.is_dump,
-                "line {line} is not UTF-8: save the file as UTF-8, or convert it with iconv"
-            );
-            if !std::mem::replace(&mut self.has_noted_bytes, true) {
-                eprintln!(
-                    "note: line {line} has a string that is not UTF-8. Such strings keep their bytes, as in sqlite3"
-                );
-            }
+            self.stored_bytes.admit(line, in_string)?;
         }
         Ok(())
     }
@@ -121,8 +114,12 @@ impl Splitter {
     fn finish(&mut self) -> Result<()> {
         let (text, strings) = (std::mem::take(&mut self.text), std::mem::take(&mut self.strings));
         ensure!(self.closer != Some("'"), "line {}: the text ends inside a string", self.first_line);
+        ensure!(self.closer != Some("*/"), "line {}: this comment is never closed", self.comment_line);
         if !text.is_empty() {
-            self.ready.push_back((self.first_line, Piece::Sql(literal::spell_out(text, &strings)?)));
+            strings.iter().for_each(|place| self.stored_bytes.count(&text[place.clone()]));
+            let sql = literal::spell_out(text, &strings)?;
+            self.stored_bytes.note_statement(&sql)?;
+            self.ready.push_back((self.first_line, Piece::Sql(sql)));
         }
         (self.phase, self.closer) = (Phase::Between, None);
         Ok(())
@@ -139,7 +136,7 @@ impl Splitter {
         let length = match text {
             [b'-', b'-', ..] => return text.len(),
             [b'/', b'*', ..] => {
-                self.closer = Some("*/");
+                (self.closer, self.comment_line) = (Some("*/"), self.lines);
                 return 2;
             }
             [space, ..] if space.is_ascii_whitespace() => return 1,
@@ -167,16 +164,23 @@ impl Splitter {
     }
 }
 
+/// A reader, behind the bytes that have been taken from it.
+type Peeked<R> = Chain<Cursor<Vec<u8>>, R>;
+
 /// The pieces of a file as editors and shells save it: UTF-8, or anything with a byte-order mark.
 pub struct Script<R> {
-    text: BufReader<DecodeReaderBytes<R, Vec<u8>>>,
+    text: BufReader<DecodeReaderBytes<Peeked<R>, Vec<u8>>>,
     splitter: Splitter,
 }
 
 impl<R: Read> Script<R> {
-    pub fn new(bytes: R) -> Self {
+    pub fn new(mut bytes: R) -> Result<Self> {
+        let mut start = Vec::new();
+        bytes.by_ref().take(2).read_to_end(&mut start)?;
+        let splitter = Splitter { was_utf16: is_marked_utf16(&start), ..Splitter::default() };
+        let bytes = Cursor::new(start).chain(bytes);
         let decoded = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes);
-        Self { text: BufReader::with_capacity(1 << 16, decoded), splitter: Splitter::default() }
+        Ok(Self { text: BufReader::with_capacity(1 << 16, decoded), splitter })
     }
 
     pub fn next(&mut self) -> Result<Option<(usize, Piece)>> {
@@ -215,7 +219,7 @@ mod tests {
 
         let utf16: Vec<u8> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
         for bytes in [text.as_bytes(), &utf16] {
-            let mut script = Script::new(bytes);
+            let mut script = Script::new(bytes).unwrap();
             assert_eq!(std::iter::from_fn(|| script.next().unwrap()).collect::<Vec<_>>(), expected);
         }
     }

@@ -144,6 +144,7 @@ COMMIT;
             DUMP.replace("INTO parent VALUES(1)", "INTO nobody VALUES(1)").into_bytes(),
             "line 6: no such table: nobody",
         ),
+        (DUMP.chars().map(|latin1| latin1 as u8).collect(), "line 4 is not UTF-8"),
         (format!("-- Edited.\n{DUMP}").chars().map(|latin1| latin1 as u8).collect(), "line 5 is not UTF-8"),
         (format!("CREATE TABLE t (a); VACUUM INTO '{}'", outside.display()).into_bytes(), "authoriz"),
         (format!("ATTACH '{}' || '' AS o; CREATE TABLE o.t (a)", outside.display()).into_bytes(), "authoriz"),

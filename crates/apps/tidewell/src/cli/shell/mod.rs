@@ -17,9 +17,10 @@ use rustyline::error::ReadlineError;
 use tidewell_hrana::Value;
 
 use super::Target;
+use super::encoding::RECOVERY_OPENING;
 use super::print::{line, printable};
 use super::source::DATABASE_MAGIC;
-use super::statements::{Piece, RECOVERY_OPENING, Script, Splitter};
+use super::statements::{Piece, Script, Splitter};
 use replay::{Replay, to_import};
 use rows::Mode;
 use stream::Stream;
@@ -116,7 +117,7 @@ impl Shell {
         if text.fill_buf()?.starts_with(DATABASE_MAGIC) {
             return Err(to_import(anyhow!("this is a database file, not SQL"), ""));
         }
-        let mut script = Script::new(text);
+        let mut script = Script::new(text)?;
         self.replay = Some(Replay::default());
         while !self.done
             && let Some((number, piece)) = script.next()?

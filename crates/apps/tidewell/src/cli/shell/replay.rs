@@ -10,7 +10,7 @@ use tidewell_engine::{Token, tokens};
 use tidewell_hrana::{StmtResult, Value};
 
 use super::stream::Stream;
-use crate::cli::dump::OwnTables;
+use crate::cli::dump::with_own_tables;
 
 const CHANGES: [&str; 7] = ["INSERT", "REPLACE", "UPDATE", "DELETE", "WITH", "ALTER", "DROP"];
 
@@ -32,7 +32,6 @@ pub struct Replay {
     has_created_tables: bool,
     /// It has had a statement that no dump has.
     is_no_dump: bool,
-    own_tables: OwnTables,
     actions: Actions,
 }
 
@@ -40,8 +39,9 @@ pub struct Replay {
 #[derive(Default)]
 struct Actions {
     exist: bool,
-    /// The names in the definitions by which an INSERT may update or delete rows.
-    reacting: HashSet<String>,
+    /// The names in the definitions by which an INSERT may update or delete rows: triggers, and `ON CONFLICT REPLACE`.
+    triggering: HashSet<String>,
+    replacing: HashSet<String>,
 }
 
 impl Actions {
@@ -50,19 +50,39 @@ impl Actions {
         let has =
             |pair: [&[&str]; 2]| words.windows(2).any(|it| it[0].is_any(pair[0]) && it[1].is_any(pair[1]));
         self.exist |= has([&["DELETE", "UPDATE"], &["CASCADE", "SET"]]);
-        if has([&["INSERT"], &["ON"]]) || has([&["CONFLICT"], &["REPLACE"]]) {
-            let head = words.iter().take_while(|word| !word.is_any(&["(", "BEGIN"]));
-            self.reacting.extend(head.map(|word| word.name().to_lowercase()));
+        let head = words.iter().take_while(|word| !word.is_any(&["(", "BEGIN"]));
+        let names: Vec<_> = head.map(|word| word.name().to_lowercase()).collect();
+        for (known, is_such) in [
+            (&mut self.triggering, has([&["INSERT"], &["ON"]])),
+            (&mut self.replacing, has([&["CONFLICT"], &["REPLACE"]])),
+        ] {
+            let renames_one = words.windows(3).any(|it| {
+                starts_with(&it[1..], &["RENAME", "TO"]) && known.contains(&it[0].name().to_lowercase())
+            });
+            if is_such || renames_one {
+                known.extend(names.iter().cloned());
+            }
         }
     }
 
     fn may_follow(&self, change: &str) -> bool {
         let mut words = tokens(change);
         let is_plain_insert = words.accept("INSERT") && words.accept("INTO");
-        let reacts = |word: Token| self.reacting.contains(&word.name().to_lowercase());
-        let mut target = words.clone().take_while(|word| !word.is_any(&["(", "VALUES"]));
-        self.exist && (!is_plain_insert || target.any(reacts) || words.any(|word| word.is("UPDATE")))
+        self.exist
+            && (!is_plain_insert
+                || inserts_into(change, &self.triggering)
+                || words.any(|word| word.is("UPDATE")))
     }
+
+    /// Whether one may follow this INSERT only if its row conflicts with another.
+    fn may_follow_conflict(&self, insert: &str) -> bool {
+        self.exist && inserts_into(insert, &self.replacing) && !self.may_follow(insert)
+    }
+}
+
+fn inserts_into(insert: &str, tables: &HashSet<String>) -> bool {
+    let mut target = tokens(insert).skip(2).take_while(|word| !word.is_any(&["(", "VALUES"]));
+    target.any(|word| tables.contains(&word.name().to_lowercase()))
 }
 
 fn starts_with(words: &[Token], start: &[&str]) -> bool {
@@ -88,6 +108,16 @@ impl Replay {
             Stage::Deferring if is(&["CREATE", "TABLE"]) && begin_load(stream).await? => {
                 self.stage = Stage::Loading
             }
+            // An export's rows never conflict.
+            Stage::Loading if self.actions.may_follow_conflict(sql) => {
+                match stream.execute(&format!("INSERT OR ABORT {}", &sql[words[0].end()..]), Vec::new()).await
+                {
+                    Err(error) if error.to_string().contains("constraint failed") => {
+                        self.finish(stream).await?
+                    }
+                    outcome => return outcome,
+                }
+            }
             Stage::Loading if fills && !is(&["INSERT"]) || is(&["SELECT"]) => {}
             Stage::Loading if CHANGES.iter().any(|verb| is(&[verb])) && !self.actions.may_follow(sql) => {}
             _ => self.finish(stream).await?,
@@ -95,7 +125,7 @@ impl Replay {
         if self.stage == Stage::Loading && (is(&["CREATE"]) || is(&["ALTER"])) {
             self.actions.note(sql);
         }
-        match self.own_tables.execute(sql, async |sql| stream.execute(sql, Vec::new()).await).await {
+        match with_own_tables(sql, async |sql| stream.execute(sql, Vec::new()).await).await {
             Err(error) if is(&["INSERT", "INTO"]) && is_third(&["sqlite_schema", "sqlite_master"]) => {
                 Err(to_import(
                     error,

@@ -44,3 +44,32 @@ async fn strings_keep_a_nul_and_bytes_that_are_not_utf8() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_sector_of_zeros_is_refused_in_utf16_too() {
+    let cluster = start(&[]).await;
+    let text = format!("\u{feff}CREATE TABLE t (a);\nINSERT INTO t VALUES('{}');", "x".repeat(1000));
+    for (encode, at) in
+        [(u16::to_le_bytes as fn(_) -> _, 512), (u16::to_be_bytes, 512), (u16::to_le_bytes, 513)]
+    {
+        let mut dump: Vec<u8> = text.replace('x', "ж").encode_utf16().flat_map(encode).collect();
+        dump[at..at + 512].fill(0);
+        fails(&mut fed(&cluster, &["db", "import", "bad", "-"], dump), "line 2 has a block of zero").await;
+    }
+}
+
+#[tokio::test]
+async fn a_dump_that_was_saved_in_another_encoding_is_refused_whole() {
+    let cluster = start(&[]).await;
+    let shop = cluster.api().create("shop").await;
+    for dump in [
+        [OPENING, b"INSERT INTO t VALUES('caf\xe9');\r\nCOMMIT;\r\n"].concat(),
+        // In Windows-1252, the last string is UTF-8 by chance.
+        [OPENING, b"INSERT INTO t VALUES('\xe4'),('\xf6'),('Fu\xdf\x93');\nEND;"].concat(),
+        b"PRAGMA foreign_keys=OFF;\n\n\nCREATE TABLE t AS SELECT 'caf\xe9';".into(),
+    ] {
+        fails(&mut fed(&cluster, &["db", "import", "bad", "-"], &dump), "line 4 is not UTF-8").await;
+        fails(&mut fed(&cluster, &["sql", "shop"], &dump), "line 4 is not UTF-8").await;
+        assert_eq!(shop.value("SELECT count(*) FROM sqlite_schema").await, 0);
+    }
+}

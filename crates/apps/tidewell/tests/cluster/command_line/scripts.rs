@@ -67,3 +67,56 @@ INSERT INTO \"sqlite_sequence\" VALUES('users',8);\nCREATE TABLE tags (a);\n";
         assert_eq!(counters, json!([["tasks", 3], ["users", 8]]), "{name}");
     }
 }
+
+#[tokio::test]
+async fn a_counter_is_kept_though_its_table_never_comes() {
+    let cluster = start(&[]).await;
+    let script = "CREATE TABLE t (a);\nINSERT INTO sqlite_sequence VALUES('later',7);\n";
+    cluster.api().create("replayed").await;
+    succeeds(&mut fed(&cluster, &["sql", "replayed"], script)).await;
+    succeeds(&mut fed(&cluster, &["db", "import", "imported", "-"], script)).await;
+    for database in ["replayed", "imported"].map(|name| cluster.api().database(name)) {
+        assert_eq!(
+            database.rows("SELECT name FROM sqlite_schema").await,
+            json!([["t"], ["sqlite_sequence"]])
+        );
+        database.run("CREATE TABLE later (id INTEGER PRIMARY KEY AUTOINCREMENT)").await;
+        assert_eq!(database.value("INSERT INTO later VALUES (NULL) RETURNING id").await, 8);
+    }
+}
+
+#[tokio::test]
+async fn a_comment_that_is_never_closed_fails_its_script() {
+    let cluster = start(&[]).await;
+    let shop = cluster.api().create("shop").await;
+    shop.run("CREATE TABLE t (a); INSERT INTO t VALUES (1)").await;
+    for rest in ["/* one */\n/* two\nINSERT INTO t VALUES (2);", "DELETE FROM t\n/* some * /\nWHERE a = 2;"] {
+        let script = format!("CREATE TABLE IF NOT EXISTS t (a);\n{rest}");
+        for command in [&["sql", "shop"][..], &["db", "import", "bad", "-"]] {
+            fails(&mut fed(&cluster, command, &script), "line 3: this comment is never closed").await;
+        }
+    }
+    assert_eq!(shop.rows("SELECT * FROM t").await, json!([[1]]));
+}
+
+#[tokio::test]
+async fn a_table_that_replaces_rows_ends_a_d1_load_only_when_it_does() {
+    let cluster = start(&[]).await;
+    let docks = "CREATE TABLE dock (id INTEGER PRIMARY KEY, name UNIQUE ON CONFLICT REPLACE);
+INSERT INTO dock VALUES(1,'north');\n";
+    let berths =
+        "CREATE TABLE berth (dock REFERENCES dock ON DELETE CASCADE);\nINSERT INTO berth VALUES(1);\n";
+    let export = format!("{DEFER}{CHILD}{berths}{docks}{PARENT}");
+    let renamed =
+        format!("{DEFER}{}ALTER TABLE pier RENAME TO dock;\n{berths}", docks.replace("dock", "pier"));
+    let replace = "INSERT INTO dock VALUES(2,'north');";
+    for (name, script, left) in [
+        ("export", export.clone(), json!([[1, 1]])),
+        ("replaced", export + replace, json!([[2, 0]])),
+        ("renamed", renamed + replace, json!([[2, 0]])),
+    ] {
+        let database = cluster.api().create(name).await;
+        succeeds(&mut fed(&cluster, &["sql", name], script)).await;
+        assert_eq!(database.rows("SELECT id, (SELECT count(*) FROM berth) FROM dock").await, left, "{name}");
+    }
+}
