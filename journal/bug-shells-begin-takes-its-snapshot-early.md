@@ -7,6 +7,7 @@ and the next write conflicted.
 
 **Fix.** A query that names no table or view binds nothing, as in SQLite. That serves any client that probes its stream.
 
-**Cost.** None.
+**Cost.** None. A test of replicas had used `SELECT 1` to bind a transaction without a read. It now uses a subquery for that, and also checks
+that after `SELECT 1` the transaction shows the position that is asked of it.
 
 **Test.** `begin_leaves_the_snapshot_to_the_first_statement`, and `snapshots::a_query_that_names_no_table_settles_no_snapshot` in the engine's tests.

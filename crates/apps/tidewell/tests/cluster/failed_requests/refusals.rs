@@ -45,7 +45,7 @@ async fn an_outage_leaves_each_stream_as_its_client_believes() {
 #[tokio::test]
 async fn a_replicas_transaction_refuses_a_position_that_it_cannot_show() {
     let (cluster, shop) = shop(&[]).await;
-    for (count, first) in (1..).zip(["SELECT * FROM t", "SELECT 1"]) {
+    for (count, first) in (1..).zip(["SELECT * FROM t", "SELECT * FROM (SELECT 1)"]) {
         let mut reader = Client::new(&cluster.api(), "replica/v3");
         assert_eq!(reader.run(&["BEGIN", first]).await, [OK; 2]);
         let mut later = shop.replica(Some(shop.run(DEBIT).await)).stream();
@@ -54,6 +54,12 @@ async fn a_replicas_transaction_refuses_a_position_that_it_cannot_show() {
         later.rows("ROLLBACK").await;
         assert_eq!(later.rows("SELECT count(*) FROM t").await, json!([[count]]));
     }
+    // One that has yet to settle its snapshot can show it.
+    let mut reader = Client::new(&cluster.api(), "replica/v3");
+    assert_eq!(reader.run(&["BEGIN", "SELECT 1"]).await, [OK; 2]);
+    let mut later = shop.replica(Some(shop.run(DEBIT).await)).stream();
+    later.baton = reader.baton;
+    assert_eq!(later.rows("SELECT count(*) FROM t").await, json!([[3]]));
 }
 
 #[tokio::test]
