@@ -133,6 +133,15 @@ impl Charge {
         }
     }
 
+    /// For a parsed request of which only an outline is left. That takes under a fifth as much.
+    pub fn shrink_to_outline(&mut self) {
+        for drawn in &mut self.drawn {
+            let bytes = drawn.bytes.saturating_sub(SMALL_BYTES.max(drawn.bytes / 5));
+            drawn.bytes -= bytes;
+            drop(Drawn { budget: drawn.budget.clone(), payer: drawn.payer, bytes });
+        }
+    }
+
     /// Lasts until the last reference to the bytes has gone.
     pub fn attach(self, bytes: impl Into<Bytes>) -> Bytes {
         let is_nothing = self.drawn.is_empty() && self.own.is_empty();

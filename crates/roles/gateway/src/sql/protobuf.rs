@@ -18,15 +18,15 @@ use crate::routing::Destination;
 const PROTOBUF: &str = "application/x-protobuf";
 
 pub async fn pipeline(translator: Translator<'_>, body: &[u8]) -> Result<Response> {
-    let (request, _parsed) = translator.parse(body, protobuf::pipeline_parts, protobuf::decode_pipeline)?;
-    let mut charge = Charge::default();
-    let (position, response) = translator.pipeline(&request, &mut charge).await?;
+    let (request, mut charge) =
+        translator.parse(body, protobuf::pipeline_parts, protobuf::decode_pipeline)?;
+    let (position, response) = translator.pipeline(request, &mut charge).await?;
     Ok(respond(position, PROTOBUF, charge.attach(protobuf::encode_pipeline(response)).into()))
 }
 
 pub async fn cursor(translator: Translator<'_>, body: &[u8]) -> Result<Response> {
-    let (request, _parsed) = translator.parse(body, protobuf::cursor_parts, protobuf::decode_cursor)?;
-    let (start, cursor) = translator.cursor(&request).await?;
+    let (request, mut parsed) = translator.parse(body, protobuf::cursor_parts, protobuf::decode_cursor)?;
+    let (start, cursor) = translator.cursor(request, &mut parsed).await?;
     let position = cursor.position();
     let start = Some(protobuf::encode_cursor_start(start));
     let parts = futures::stream::try_unfold((start, cursor), async |(start, mut cursor)| {

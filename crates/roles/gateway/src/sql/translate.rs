@@ -82,24 +82,32 @@ impl Translator<'_> {
         })
     }
 
-    async fn forward(self, endpoint: Endpoint, request: &impl Serialize) -> Result<Answer> {
+    /// The JSON takes the place of the request, in memory and in its charge.
+    async fn forward(
+        self,
+        endpoint: Endpoint,
+        request: impl Serialize,
+        parsed: &mut Charge,
+    ) -> Result<Answer> {
         let Self { id, gateway, to, manner, min_position, .. } = self;
-        let bytes = json_bytes(request);
+        let bytes = json_bytes(&request);
         if bytes > JSON_BYTES_MAX {
             let why = format_args!("the request is too large: as JSON it is over {JSON_BYTES_MAX} bytes");
             return Err(Failure::too_large(why));
         }
+        parsed.shrink_to_outline();
         let charge = gateway.bodies.charge_if_large(gateway.bodies.payer(to), bytes)?;
-        let body = charge.attach(chew(bytes, || to_json(request)));
+        let body = charge.attach(chew(bytes, move || to_json(&request)));
         gateway.forward(Query { id, to, endpoint, manner, body, min_position }).await
     }
 
+    /// `charge` is the request's, and then the answer's.
     pub async fn pipeline(
         self,
-        request: &PipelineRequest,
+        request: PipelineRequest,
         charge: &mut Charge,
     ) -> Result<(Position, PipelineResponse)> {
-        let answer = self.forward(Endpoint::Pipeline, request).await?;
+        let answer = self.forward(Endpoint::Pipeline, request, charge).await?;
         let start = answer.start().unwrap_or_default();
         // Nobody will get its baton.
         let give_up =
@@ -128,8 +136,12 @@ impl Translator<'_> {
         Ok((answer.position, parse_answer(&json)?))
     }
 
-    pub async fn cursor(self, request: &CursorRequest) -> Result<(CursorResponse, Cursor)> {
-        let answer = self.forward(Endpoint::Cursor, request).await?;
+    pub async fn cursor(
+        self,
+        request: CursorRequest,
+        parsed: &mut Charge,
+    ) -> Result<(CursorResponse, Cursor)> {
+        let answer = self.forward(Endpoint::Cursor, request, parsed).await?;
         let (gateway, payer) = (self.gateway.clone(), self.gateway.bodies.payer(self.to));
         let mut cursor = Cursor {
             gateway,
@@ -149,8 +161,8 @@ impl Translator<'_> {
         struct Request {
             stmt: Stmt,
         }
-        let (Request { stmt }, _charge) = self.parse(body, json_parts, from_json)?;
-        self.v1(StreamRequest::Execute { stmt }).await
+        let (Request { stmt }, charge) = self.parse(body, json_parts, from_json)?;
+        self.v1(StreamRequest::Execute { stmt }, charge).await
     }
 
     pub async fn v1_batch(self, body: &[u8]) -> Result<Response> {
@@ -158,19 +170,18 @@ impl Translator<'_> {
         struct Request {
             batch: Batch,
         }
-        let (Request { batch }, _charge) = self.parse(body, json_parts, from_json)?;
-        self.v1(StreamRequest::Batch { batch }).await
+        let (Request { batch }, charge) = self.parse(body, json_parts, from_json)?;
+        self.v1(StreamRequest::Batch { batch }, charge).await
     }
 
     /// Version 1 has no streams, and tells of a failed statement by status.
-    async fn v1(self, request: StreamRequest) -> Result<Response> {
+    async fn v1(self, request: StreamRequest, mut charge: Charge) -> Result<Response> {
         #[derive(Serialize)]
         struct Outcome<T> {
             result: T,
         }
         let pipeline = PipelineRequest { baton: None, requests: vec![request, StreamRequest::Close] };
-        let mut charge = Charge::default();
-        let (position, response) = self.pipeline(&pipeline, &mut charge).await?;
+        let (position, response) = self.pipeline(pipeline, &mut charge).await?;
         let body = match response.results.into_iter().next().map(|result| result.into_result()) {
             Some(Ok(StreamResponse::Execute { result })) => to_json(&Outcome { result }),
             Some(Ok(StreamResponse::Batch { result })) => to_json(&Outcome { result }),

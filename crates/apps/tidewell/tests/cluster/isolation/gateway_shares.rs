@@ -49,6 +49,7 @@ impl Socket {
             let first = self.0.read_u8().await.unwrap();
             let length = match self.0.read_u8().await.unwrap() {
                 126 => self.0.read_u16().await.unwrap().into(),
+                127 => self.0.read_u64().await.unwrap() as usize,
                 short => usize::from(short),
             };
             let mut payload = vec![0; length];
@@ -188,4 +189,33 @@ async fn the_errors_of_a_failed_request_count_against_its_own_team() {
         answer_bytes().await < 4096
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_request_that_has_been_sent_on_no_longer_counts_as_parsed() {
+    let (_cluster, red) = with_shop().await;
+    let mut holder = red.database("shop").stream();
+    holder.rows("CREATE TABLE t (x)").await;
+    let _held = fill_share(&red).await;
+    // Each is 0.5 MiB as JSON and 2.4 MiB parsed, so the room that is left has two in both forms.
+    let insert = format!("INSERT INTO t VALUES (coalesce({}))", ["?"; 100].join(","));
+    let steps = vec![json!({"stmt": {"sql": insert, "args": vec![json!({"type": "null"}); 100]}}); 280];
+    let batch = json!({"type": "batch", "stream_id": 1, "batch": {"steps": steps}});
+    holder.rows("BEGIN IMMEDIATE").await;
+    let mut waiting = Vec::new();
+    for count in 1..=4 {
+        let (mut socket, batch) = (Socket::greeted(&red).await, batch.clone());
+        socket.ask(json!({"type": "open_stream", "stream_id": 1})).await;
+        waiting.push(tokio::spawn(async move { socket.ask(batch).await }));
+        tidewell_testkit::eventually("it waits for the lock", async || {
+            assert!(!waiting.iter().any(|it| it.is_finished()), "batch {count} is refused");
+            holder.rows("SELECT 1").await;
+            red.get("databases/shop/running").await["running"].as_array().unwrap().len() > count
+        })
+        .await;
+    }
+    holder.rows("COMMIT").await;
+    for answer in waiting {
+        assert_eq!(answer.await.unwrap()["type"], "response_ok");
+    }
 }

@@ -140,13 +140,14 @@ impl Stream {
             ),
             Work::Refuse(error, outline) => self.refused(error, outline, true),
             Work::Run(request) => {
+                let outline = (&request).into();
                 // Clients send a close right behind a lone statement, and this saves it a round trip.
                 let requests = [request].into_iter().chain(is_last.then_some(StreamRequest::Close)).collect();
                 let request = PipelineRequest { baton: self.baton.clone(), requests };
-                let sent = async { self.authorize(token).await?.pipeline(&request, charge).await }.await;
+                let sent = async { self.authorize(token).await?.pipeline(request, charge).await }.await;
                 let response = match sent {
                     Ok((_, response)) => response,
-                    Err(failure) => return self.failed(failure, Some((&request.requests[0]).into())),
+                    Err(failure) => return self.failed(failure, Some(outline)),
                 };
                 self.take_baton(response.baton);
                 let result = response.results.into_iter().next();
@@ -156,11 +157,12 @@ impl Stream {
                     .map(SocketResponse::Shared)
             }
             Work::OpenCursor { cursor_id, batch } => {
+                let outline = (&batch).into();
                 let request = CursorRequest { baton: self.baton.clone(), batch };
-                let sent = async { self.authorize(token).await?.cursor(&request).await }.await;
+                let sent = async { self.authorize(token).await?.cursor(request, charge).await }.await;
                 let (start, cursor) = match sent {
                     Ok(opened) => opened,
-                    Err(failure) => return self.failed(failure, Some((&request.batch).into())),
+                    Err(failure) => return self.failed(failure, Some(outline)),
                 };
                 self.take_baton(start.baton);
                 self.cursor = Some((cursor_id, Some(cursor)));
@@ -260,7 +262,7 @@ impl Stream {
         let is_held = self.read_baton().is_some_and(|baton| baton.held_by.is_some());
         let request = PipelineRequest { baton: self.baton.take(), requests: vec![StreamRequest::Close] };
         if let Some(translator) = self.last_translator().filter(|_| is_held) {
-            translator.pipeline(&request, &mut Charge::default()).await.ok();
+            translator.pipeline(request, &mut Charge::default()).await.ok();
         }
     }
 }
