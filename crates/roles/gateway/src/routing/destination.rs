@@ -1,6 +1,6 @@
 //! Which database a request means, since a name can pass from one to another while the request is held up.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_wire::names::Naming;
@@ -51,7 +51,7 @@ impl Tenure {
 
     /// Whether it began after a request `arrived`, or `None` if it seems so. The cluster's clock can be set back,
     /// so it only raises that doubt, where the catalog's leader is too new or its answer too slow to tell.
-    fn began_after(&self, arrived: Instant, now: impl FnOnce() -> Timestamp) -> Option<bool> {
+    fn began_after(&self, arrived: Instant, held: Duration, now: impl FnOnce() -> Timestamp) -> Option<bool> {
         if self.latest.is_none_or(|latest| latest <= arrived) {
             Some(false)
         } else if self.earliest.is_some_and(|earliest| earliest > arrived) {
@@ -59,7 +59,7 @@ impl Tenure {
         } else {
             // A time that is still to come is no time at all: the id is an old, random one, or a clock was wrong.
             let age = (now().0 + CLOCK_MARGIN_MS).checked_sub(self.at.0);
-            let held_ms = arrived.elapsed().as_millis() as u64;
+            let held_ms = held.as_millis() as u64;
             (!age.is_some_and(|age| (1..held_ms).contains(&age))).then_some(false)
         }
     }
@@ -72,7 +72,7 @@ impl Destination<'_> {
         self.grant.check(name, tenancy)?;
         let is_another = match self.meant {
             Meant::Exactly(id) => Some(id != tenancy.database),
-            Meant::AsOf(arrived) => tenure.began_after(arrived, Timestamp::now),
+            Meant::AsOf(arrived) => tenure.began_after(arrived, arrived.elapsed(), Timestamp::now),
         };
         match is_another {
             Some(false) => Ok(()),
@@ -88,15 +88,15 @@ impl Destination<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
+
+    const HELD: Duration = Duration::from_secs(4);
 
     /// For a request that has been held for 4 s, when the cluster's clock reads 9 s.
     fn began_after(at_ms: u64, age_s: u64, is_exact: bool) -> Option<bool> {
         let now = Instant::now();
         let naming = Naming { at: Timestamp(at_ms), age_min: Duration::from_secs(age_s), is_exact };
-        Tenure::new(naming, now).began_after(now - Duration::from_secs(4), || Timestamp(9000))
+        Tenure::new(naming, now).began_after(now - HELD, HELD, || Timestamp(9000))
     }
 
     #[test]
@@ -109,7 +109,20 @@ mod tests {
 
     #[test]
     fn the_clock_alone_never_says_that_a_database_is_gone() {
-        let verdicts = [0, 7000, 9050, 60_000].map(|at_ms| began_after(at_ms, 1, false));
-        assert_eq!(verdicts, [Some(false), None, None, Some(false)]);
+        let verdicts = [0, 5050, 5200, 7000, 9050, 60_000].map(|at_ms| began_after(at_ms, 1, false));
+        assert_eq!(verdicts, [Some(false), Some(false), None, None, None, Some(false)]);
+    }
+
+    #[test]
+    fn a_request_that_was_not_held_goes_by_no_clock() {
+        let arrived = Instant::now();
+        for at in (4000..6000).map(Timestamp) {
+            let tenure = Tenure { at, earliest: None, latest: Some(arrived + Duration::from_millis(1)) };
+            assert_eq!(
+                tenure.began_after(arrived, Duration::ZERO, || Timestamp(5000)),
+                Some(false),
+                "{at:?}"
+            );
+        }
     }
 }
