@@ -2,7 +2,8 @@
 //!
 //! Such a process has no last words. So while one database holds much of it, the compute keeps a note in its folder: that
 //! database, and how many processes the kernel has killed for memory. If its next run finds the note and a different
-//! count, it reports a crash. Any other kill blames nobody.
+//! count, it reports a crash. A compute that is told to end leaves no note. The count is the machine's, so after a
+//! `SIGKILL` the kill of another process can't be told from its own.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,8 +51,18 @@ fn culprit(note: &str) -> Option<DatabaseId> {
     (boot == this_boot && count.parse::<u64>().ok()? != count_now).then(|| database.parse().ok())?
 }
 
+/// Watches until the compute is `terminated`, after which its end is no database's doing.
+pub async fn watch_until(host: &Arc<Host>, terminated: impl Future<Output = ()>) {
+    let watcher = tokio::spawn(watch(host.clone()));
+    terminated.await;
+    watcher.abort();
+    watcher.await.ok();
+    // There is usually none.
+    fs::remove_file(host.context.node.args.data_dir.join(NOTE)).ok();
+}
+
 /// Reports the last run's hog, if that was its end, and keeps this run's note.
-pub async fn watch(host: Arc<Host>) {
+async fn watch(host: Arc<Host>) {
     let node = host.context.node.clone();
     let path = node.args.data_dir.join(NOTE);
     let mut noted = fs::read_to_string(&path).ok();

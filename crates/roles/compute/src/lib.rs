@@ -83,11 +83,10 @@ pub async fn run(
     crash::watch()?;
     let host = Host::new(Context::new(node.clone(), options)?);
     node.serve(host.context.log.routes(routes(&host)))?;
-    tokio::spawn(hog::watch(host.clone()));
     let (reporter, context) = (host.clone(), host.context.clone());
     node.report(move || reporter.vitals());
     tokio::spawn(async move { context.cache.run_clock().await });
-    terminated.await;
+    hog::watch_until(&host, terminated).await;
     departure::leave(&host).await;
     Ok(())
 }

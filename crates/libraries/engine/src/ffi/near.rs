@@ -39,7 +39,8 @@ fn find_modules() -> rusqlite::Result<Modules> {
 }
 
 /// # Safety
-/// `db` is open and has no FTS5 table open, and `api` is its own. Whatever is to be added to `api` has been.
+/// `db` is open and has no FTS5 table open, and `api` is its own. Whatever is to be added to `api` has been, and none
+/// of it has a destructor, which would run as the module is replaced.
 pub(super) unsafe fn install(db: *mut sys::sqlite3, api: *mut sys::fts5_api) -> Result<(), c_int> {
     let modules = match MODULES.get() {
         Some(modules) => modules,
@@ -81,24 +82,48 @@ unsafe extern "C" fn filter(
 ) -> c_int {
     // SAFETY: SQLite passes a live cursor and `count` arguments, and frees the table's message.
     unsafe {
-        let is_too_wide = |index| {
-            let value = *arguments.add(index);
-            let start = match sys::sqlite3_value_type(value) {
-                sys::SQLITE_TEXT => sys::sqlite3_value_text(value).cast(),
-                sys::SQLITE_BLOB => sys::sqlite3_value_blob(value),
-                _ => return false,
-            };
-            // A query with a locale follows it, after a NUL.
-            slice_of(start, sys::sqlite3_value_bytes(value)).split(|byte| *byte == 0).any(has_wide_group)
-        };
-        if (0..count as usize).any(is_too_wide) {
-            let table = &mut *(*cursor).pVtab;
-            sys::sqlite3_free(table.zErrMsg.cast());
-            table.zErrMsg = sys::sqlite3_mprintf(REFUSAL.as_ptr());
-            return sys::SQLITE_TOOBIG;
+        for index in 0..count as usize {
+            let Some(is_too_wide) = is_too_wide(*arguments.add(index)) else { return sys::SQLITE_NOMEM };
+            if is_too_wide {
+                let table = &mut *(*cursor).pVtab;
+                sys::sqlite3_free(table.zErrMsg.cast());
+                table.zErrMsg = sys::sqlite3_mprintf(REFUSAL.as_ptr());
+                return sys::SQLITE_TOOBIG;
+            }
         }
         let own = MODULES.get().and_then(|modules| modules.own.xFilter).expect("`install` found it");
         own(cursor, plan, plan_text, count, arguments)
+    }
+}
+
+/// `None` if there is no memory to tell. FTS5 takes a blob with a locale as it is, and converts any other from the
+/// database's encoding.
+///
+/// # Safety
+/// `value` is a live argument.
+unsafe fn is_too_wide(value: *mut sys::sqlite3_value) -> Option<bool> {
+    // SAFETY: the caller's promise. Each length is read after its conversion, and the copy is freed after its last use.
+    unsafe {
+        let scan = |start: *const c_void, value| {
+            // A query with a locale follows it, after a NUL.
+            slice_of(start, sys::sqlite3_value_bytes(value)).split(|byte| *byte == 0).any(has_wide_group)
+        };
+        let scan_text = |value| {
+            let text = sys::sqlite3_value_text(value);
+            (!text.is_null()).then(|| scan(text.cast(), value))
+        };
+        match sys::sqlite3_value_type(value) {
+            sys::SQLITE_TEXT => scan_text(value),
+            sys::SQLITE_BLOB if scan(sys::sqlite3_value_blob(value), value) => Some(true),
+            sys::SQLITE_BLOB => {
+                // The conversion is in place, and FTS5 must still see a blob.
+                let copy = ptr::NonNull::new(sys::sqlite3_value_dup(value))?.as_ptr();
+                let verdict = scan_text(copy);
+                sys::sqlite3_value_free(copy);
+                verdict
+            }
+            _ => Some(false),
+        }
     }
 }
 

@@ -1,8 +1,8 @@
 //! Makes a request with many parts pay for them before it is parsed.
 //!
 //! A step can take twelve bytes to send, and forty times that to parse and answer. So such requests wait, unparsed, until
-//! their team's share of the compute's buffers has room. Those that continue a held stream have a share of their own,
-//! since the others may be waiting for its lock.
+//! their team's share of the compute's buffers has room. A request keeps its room while it waits for a write lock, so the
+//! streams that hold one have a share of their own. So do other held streams, which can't be idle for long.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use tokio::time::timeout;
 use super::INLINE_BYTES_MAX;
 use crate::failure;
 use crate::host::Host;
+use crate::streams::Holding;
 
 /// Fewer are bounded by the number of requests.
 const PARTS_FEW: usize = 1024;
@@ -26,8 +27,8 @@ const UNIT_BYTES: usize = 1024;
 const PARTS_A_UNIT: usize = 4;
 const WAIT_MAX: Duration = Duration::from_secs(20);
 
-/// Whether it is for held streams, and its team's group. The whole process has none.
-type Lane = (bool, Option<u32>);
+/// What its streams hold, and its team's group. The whole process has none.
+type Lane = (Option<Holding>, Option<u32>);
 
 #[derive(Default)]
 pub struct Bulk(Mutex<HashMap<Lane, Arc<Semaphore>>>);
@@ -67,8 +68,8 @@ async fn wait_for_room(host: &Host, sql: &Sql, parts: usize) -> Result<Paid, Com
     }
     let (context, target) = (&host.context, &sql.target);
     let baton = look(sql, from_json::<OnlyBaton>).ok().and_then(|it| context.batons.read(&it.baton));
-    let continues =
-        baton.is_some_and(|baton| host.awake(target.database).any(|it| it.streams.holds(baton.stream)));
+    let holding =
+        baton.and_then(|baton| host.awake(target.database).find_map(|it| it.streams.holding(baton.stream)));
     let placed = || Some(crate::wake::group(Some(target.placement.as_ref()?.row.team.as_ref()?)));
     let team = host.group(target).or_else(placed).unwrap_or(target.database.0 as u32);
 
@@ -77,7 +78,7 @@ async fn wait_for_room(host: &Host, sql: &Sql, parts: usize) -> Result<Paid, Com
     let paid = async {
         let mut paid = Paid::new();
         for (group, size) in [(Some(team), share), (None, 2 * share)] {
-            paid.extend(context.bulk.lane((continues, group), size).acquire_many_owned(units).await);
+            paid.extend(context.bulk.lane((holding, group), size).acquire_many_owned(units).await);
         }
         paid
     };

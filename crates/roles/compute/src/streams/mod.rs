@@ -70,6 +70,13 @@ struct Held {
     inherit_until: Instant,
 }
 
+/// The most that a held stream keeps between its requests.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Holding {
+    Connection,
+    WriteLock,
+}
+
 /// The baton has been used before.
 pub struct Replayed;
 
@@ -102,6 +109,14 @@ impl Streams {
 
     pub fn holds(&self, stream: u64) -> bool {
         self.table.lock().held.contains_key(&stream)
+    }
+
+    /// `None` if the stream isn't held.
+    pub fn holding(&self, stream: u64) -> Option<Holding> {
+        Some(match &self.table.lock().held.get(&stream)?.parked {
+            Some((session, _)) if session.holds_write_lock() => Holding::WriteLock,
+            _ => Holding::Connection,
+        })
     }
 
     /// Takes a stream's session for one request, with the token of the one before, and moves it on to the next

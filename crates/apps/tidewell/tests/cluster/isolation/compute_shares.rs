@@ -7,7 +7,7 @@ use serde_json::json;
 use tidewell_testkit::{Api, Cluster, eventually};
 
 use super::{peak_mib, series, team};
-use crate::start;
+use crate::{sqlite_file, start};
 
 async fn one_compute(sql_memory_mb: u64) -> Cluster {
     let memory = format!("--node-option=compute=--sql-memory-mb={sql_memory_mb}");
@@ -55,6 +55,37 @@ async fn memory_that_others_hold_is_told_as_an_overload() {
     assert_eq!(shop.script(large).await.unwrap_err().code, "OVERLOADED");
     idle.rows("ROLLBACK").await;
     shop.run(large).await;
+}
+
+#[tokio::test]
+async fn a_database_that_holds_little_gets_memory_when_the_process_is_past_its_limit() {
+    let cluster = one_compute(8).await;
+    let (mut idle, neighbour) =
+        (cluster.api().create("idle").await.stream(), cluster.api().create("neighbour").await);
+    idle.rows("BEGIN").await;
+    idle.rows(&format!("CREATE TABLE t AS {} SELECT zeroblob(100000) FROM n", series(100))).await;
+    assert_eq!(neighbour.value("SELECT length(randomblob(1000000))").await, 1_000_000);
+    neighbour.script("SELECT length(randomblob(20000000))").await.expect_err("it isn't little");
+    idle.execute("SELECT length(randomblob(8000000))", &[]).await.expect_err("it holds over 8 MiB");
+}
+
+#[tokio::test]
+async fn a_near_group_is_limited_as_a_blob_in_any_encoding() {
+    let cluster = one_compute(8192).await;
+    for encoding in ["utf-8", "utf-16le", "utf-16be"] {
+        let file = sqlite_file(&format!(
+            "PRAGMA encoding = '{encoding}'; CREATE VIRTUAL TABLE docs USING fts5 (body); INSERT INTO docs VALUES ('a a')"
+        ));
+        let database = cluster.api().import(encoding, file).await.unwrap();
+        let near = |phrases| {
+            format!(
+                "SELECT count(*) FROM docs WHERE docs MATCH CAST('NEAR({})' AS BLOB)",
+                "a ".repeat(phrases)
+            )
+        };
+        assert_eq!(database.value(&near(32)).await, 1, "{encoding}");
+        assert_eq!(database.script(&near(33)).await.expect_err(encoding).code, "SQLITE_TOOBIG");
+    }
 }
 
 #[tokio::test]
@@ -113,6 +144,20 @@ async fn a_database_for_whose_memory_computes_are_killed_is_set_aside() {
 }
 
 #[tokio::test]
+async fn a_compute_that_is_told_to_end_leaves_no_database_to_blame() {
+    let cluster = one_compute(8192).await;
+    let note = cluster.node("compute-1").data_dir.join("hog");
+    let mut stream = cluster.api().create("hog").await.stream();
+    stream.rows("BEGIN").await;
+    stream.rows(&format!("CREATE TABLE t AS {} SELECT zeroblob(100000) FROM n", series(1100))).await;
+    eventually("the compute notes it", async || note.exists()).await;
+    // It can't hand the database on, so it ends with the memory still held.
+    cluster.names("log").iter().for_each(|name| cluster.pause(name));
+    cluster.terminate("compute-1").await;
+    assert!(!note.exists());
+}
+
+#[tokio::test]
 async fn a_kept_streams_stored_sql_waits_in_its_baton() {
     let cluster = one_compute(8192).await;
     let shop = team(&cluster, "red").await.create("shop").await;
@@ -148,4 +193,26 @@ async fn a_teams_requests_of_many_steps_wait_for_its_share_unparsed() {
         holder.rows("COMMIT").await;
     };
     assert!(tokio::join!(writers, meanwhile).0.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn the_lock_holders_batch_does_not_wait_behind_those_that_wait_for_its_lock() {
+    let cluster = start(&["--computes", "1", "--node-option=compute=--buffer-mb=2"]).await;
+    let red = team(&cluster, "red").await;
+    let shop = red.create("shop").await;
+    shop.run("CREATE TABLE t (x)").await;
+    // Each is all of a share.
+    let rows = || vec![json!({"type": "execute", "stmt": {"sql": "INSERT INTO t VALUES (1)"}}); 2100];
+    let (mut holder, mut waiter) = (shop.stream(), shop.stream());
+    holder.rows("BEGIN").await;
+    holder.send(rows()).await.unwrap();
+    waiter.rows("BEGIN").await;
+    let meanwhile = async {
+        eventually("it waits for the lock", async || running(&red, "shop").await == 2).await;
+        holder.send(rows()).await.unwrap();
+        holder.rows("COMMIT").await;
+    };
+    tokio::join!(waiter.send(rows()), meanwhile).0.unwrap();
+    waiter.rows("COMMIT").await;
+    assert_eq!(shop.value("SELECT count(*) FROM t").await, 3 * 2100);
 }
