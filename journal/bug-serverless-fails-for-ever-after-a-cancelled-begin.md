@@ -6,4 +6,4 @@ An independent test of the real clients found it. After an operator had cancelle
 
 **Fix.** It is [forfeited](bug-batch-commits-half-after-its-begin-times-out.md) instead, which ends with the request.
 
-**Test.** `gateway::activity::nothing_that_follows_a_cancelled_begin_commits`, which had expected the lasting abort.
+**Test.** `gateway::activity::nothing_that_was_sent_with_a_cancelled_begin_commits`, which had expected the lasting abort.

@@ -17,14 +17,16 @@ pub enum Standing {
     Open,
     /// The server rolled it back. Statements fail until the client ends it.
     Aborted,
-    /// Autocommit, after a `COMMIT` that failed. Some clients follow that with `ROLLBACK`, and others never do.
+    /// Autocommit, after a transaction that failed. Some clients follow that with `ROLLBACK`, and others never do.
     Ended,
     /// The same, but the `COMMIT` may have happened.
     Unsettled,
-    /// Autocommit, after a transaction has failed to begin or has vanished. The writes that were sent for it fail.
+    /// Autocommit, after a transaction has failed to begin. The writes that were sent for it fail.
     Forfeited,
     /// The same, for a client that has lost its baton in a transaction. Its `COMMIT` may have happened.
     Orphaned,
+    /// Forfeited, by SQLite's own rollback. Until a write is refused, later requests find what they would in SQLite.
+    Vanished,
 }
 
 /// What a statement means to a transaction.
@@ -82,13 +84,19 @@ impl Standing {
         matches!(self, Self::Open | Self::Aborted)
     }
 
+    /// Whether the writes that the client has already sent are to fail.
+    pub fn is_forfeited(self) -> bool {
+        matches!(self, Self::Forfeited | Self::Vanished)
+    }
+
     /// As a request finds it.
     #[must_use]
     pub fn for_request(self, manner: Manner) -> Self {
         match self {
             Self::Autocommit if manner.is_marked => Self::Orphaned,
-            Self::Autocommit if manner.expects_transaction => Self::Forfeited,
-            Self::Forfeited if !manner.expects_transaction => Self::Autocommit,
+            Self::Autocommit | Self::Vanished if manner.expects_transaction => Self::Forfeited,
+            Self::Vanished => Self::Autocommit,
+            Self::Forfeited if !manner.expects_transaction => Self::Ended,
             Self::Orphaned if !manner.is_marked => Self::Autocommit,
             _ => self,
         }
@@ -104,6 +112,7 @@ impl Standing {
             (Self::Aborted, _) | (Self::Forfeited | Self::Orphaned, Verb::Write | Verb::Savepoint) => {
                 (Ruling::Fail, self)
             }
+            (Self::Vanished, Verb::Write | Verb::Savepoint) => (Ruling::Fail, Self::Forfeited),
             (_, Verb::Read) => (Ruling::Run, self),
             _ => (Ruling::Run, Self::Autocommit),
         }
@@ -122,7 +131,7 @@ impl Standing {
             (Verb::Commit, _) if manner.is_blind => Self::Ended,
             (Verb::Commit, Remains::Undone { .. }) => Self::Ended,
             (_, Remains::Whole | Remains::Unknown) => Self::Open,
-            (_, Remains::Undone { is_heeded: true }) if !manner.is_blind => Self::Forfeited,
+            (_, Remains::Undone { is_heeded: true }) if !manner.is_blind => Self::Vanished,
             (_, Remains::Undone { .. } | Remains::Lost) => Self::Aborted,
         }
     }

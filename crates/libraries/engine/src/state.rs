@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize};
-use tidewell_hrana::{Error, StreamRequest, code};
-
-use crate::sql::{self, Kind};
+use tidewell_hrana::{Error, code};
 
 const STORED_TEXTS_MAX: usize = 256;
 const STORED_BYTES_MAX: usize = 1 << 20;
@@ -23,12 +21,9 @@ pub struct SessionState {
     /// For `PRAGMA data_version`. Too few only show a change that wasn't another's, but too many would hide one.
     #[serde(deserialize_with = "default_if_absent")]
     pub(crate) own_commits: u64,
-    /// Its open transaction has begun to write.
-    #[serde(deserialize_with = "default_if_absent")]
-    pub(crate) is_writing: bool,
 }
 
-/// Clients keep their batons through an upgrade, and those of earlier releases end before the last fields.
+/// Clients keep their batons through an upgrade, and those of earlier releases end before the last field.
 fn default_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     from: D,
 ) -> Result<T, D::Error> {
@@ -52,36 +47,6 @@ impl SessionState {
     /// A session made from such a state has lost them, and fails every statement.
     pub fn has_temp_objects(&self) -> bool {
         self.has_temp_objects
-    }
-
-    /// Whether the open transaction has only read, and `requests` hold statements, none of which could end it.
-    pub fn is_merely_continued_by(&self, requests: &[StreamRequest]) -> bool {
-        let ends = |text: &str| {
-            sql::statements(text)
-                .map(Kind::of)
-                .any(|it| matches!(it, Kind::Commit | Kind::Rollback | Kind::Savepoint))
-        };
-        let mut stored: BTreeMap<_, _> = self.stored_sql.iter().map(|(id, text)| (*id, ends(text))).collect();
-        let (mut has_any, mut may_end) = (false, false);
-        for request in requests {
-            let mut add = |text: &Option<String>, id: &Option<i32>| {
-                has_any = true;
-                may_end |=
-                    text.as_deref().map_or_else(|| id.is_some_and(|id| stored.get(&id) == Some(&true)), ends);
-            };
-            match request {
-                StreamRequest::Execute { stmt } => add(&stmt.sql, &stmt.sql_id),
-                StreamRequest::Batch { batch } => {
-                    batch.steps.iter().for_each(|step| add(&step.stmt.sql, &step.stmt.sql_id));
-                }
-                StreamRequest::Sequence { sql, sql_id } | StreamRequest::Describe { sql, sql_id } => {
-                    add(sql, sql_id)
-                }
-                StreamRequest::StoreSql { sql_id, sql } => _ = stored.insert(*sql_id, ends(sql)),
-                _ => {}
-            }
-        }
-        !self.is_writing && has_any && !may_end
     }
 
     pub(crate) fn store_sql(&mut self, id: i32, sql: &str) -> Result<(), Error> {

@@ -13,7 +13,7 @@ use tidewell_hrana::{
 use super::cursor::{Cursor, Outcome};
 use super::foresight::Foresight;
 use super::room::Room;
-use super::standing::is_hosts;
+use super::standing::{is_hosts, lost_savepoint};
 use super::{Access, CommitMark, Stream, maybe_committed};
 use crate::connection::Connection;
 use crate::ffi::fiber::{self, Cancelled};
@@ -42,6 +42,8 @@ pub(super) struct Request<'a> {
     pub continues_transaction: bool,
     /// The first failure in that transaction, unless it has committed nonetheless.
     pub setback: Option<Error>,
+    /// Its latest transaction was begun by `SAVEPOINT`, and no statement has failed since.
+    pub trusts_savepoint: bool,
     /// Present once a transaction has looked ahead in it.
     pub foresight: Option<Foresight<'a>>,
 }
@@ -72,6 +74,7 @@ impl<'a> Request<'a> {
             is_refusable,
             continues_transaction: before.in_transaction,
             setback: None,
+            trusts_savepoint: false,
             foresight: None,
         };
         let answer = respond(&mut request);
@@ -135,6 +138,9 @@ impl<'a> Request<'a> {
                 // The clients that ask on their way out keep the answer for their next stream.
                 let is_leaving = self.asks_and_closes()
                     && matches!(self.work, Work::Pipeline(all) if all.len() == self.index as usize + 2);
+                if is_leaving && self.trusts_savepoint && self.stream.has_live_transaction() {
+                    return Err(lost_savepoint());
+                }
                 StreamResponse::GetAutocommit { is_autocommit: is_leaving || self.stream.is_autocommit() }
             }
             StreamRequest::Close => {
@@ -322,8 +328,6 @@ impl Stream {
         }
         let holds_write_lock = self.holds_write_lock();
         self.state.in_transaction = !self.is_autocommit();
-        self.state.is_writing =
-            holds_write_lock || self.connection.as_ref().is_some_and(|it| it.file().is_tentative());
         let needs_connection =
             self.has_live_transaction() || self.state.has_temp_objects && self.connection.is_some();
         Outcome { state: self.state.clone(), standing: self.standing(), needs_connection, holds_write_lock }

@@ -26,6 +26,12 @@ pub(super) fn is_hosts(error: &Error) -> bool {
     [code::OVERLOADED, code::UNAVAILABLE, code::OUTCOME_UNKNOWN, code::DAMAGED].contains(&error.code.as_str())
 }
 
+pub(super) fn lost_savepoint() -> Error {
+    let message =
+        "this SAVEPOINT and what follows it are lost, since its client closes the stream: send BEGIN first";
+    Error::new(code::SQL_INPUT_ERROR, message)
+}
+
 /// What a text of one statement means to a transaction. Any other text counts as a write.
 pub fn verb(text: &str) -> Verb {
     match only_statement(text).map(Kind::of) {
@@ -75,11 +81,13 @@ impl Stream {
                     was rolled back, unless its COMMIT had been sent. Send ROLLBACK";
                 return Error::new(code::OUTCOME_UNKNOWN, message);
             }
-            Standing::Forfeited => "this statement did not run, since its transaction has failed",
+            Standing::Forfeited | Standing::Vanished => {
+                "this statement did not run, since its transaction has failed"
+            }
             _ => "the server rolled this transaction back",
         };
         let reason = match self.reason.as_str() {
-            "" => "it timed out, lost a request, or its database was suspended or moved",
+            "" => "it timed out, lost a request or failed to commit, or its database was suspended or moved",
             reason => reason,
         };
         Error::new(code::TRANSACTION_ABORTED, format!("{why} ({reason}); send ROLLBACK, and run it again"))
@@ -125,6 +133,7 @@ impl Request<'_> {
 
     /// Follows what becomes of the transaction that the request arrived in.
     pub(super) fn note_outcome(&mut self, text: &str, result: &Result<StmtResult, Error>) {
+        self.trusts_savepoint &= result.is_ok();
         match result {
             _ if !self.continues_transaction => {}
             Err(error) => _ = self.setback.get_or_insert_with(|| error.clone()),
@@ -142,12 +151,12 @@ impl Request<'_> {
     }
 
     /// The Rust and Python clients don't know that a savepoint can begin a transaction.
-    pub(super) fn check_savepoint(&self, text: &str) -> Result<(), Error> {
-        let is_lone = self.asks_and_closes() && self.stream.is_single && self.stream.is_autocommit();
-        if is_lone && verb(text) == Verb::Savepoint {
-            let message =
-                "this SAVEPOINT would be lost, since its client closes the stream with it: send BEGIN first";
-            return Err(Error::new(code::SQL_INPUT_ERROR, message));
+    pub(super) fn check_savepoint(&mut self, text: &str) -> Result<(), Error> {
+        if self.asks_and_closes() && self.stream.is_autocommit() {
+            self.trusts_savepoint = verb(text) == Verb::Savepoint;
+            if self.trusts_savepoint && self.stream.is_single {
+                return Err(lost_savepoint());
+            }
         }
         Ok(())
     }

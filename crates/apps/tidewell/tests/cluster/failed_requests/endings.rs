@@ -65,6 +65,22 @@ async fn a_stream_that_is_closing_claims_no_transaction() {
 }
 
 #[tokio::test]
+async fn a_script_fails_if_its_stream_closes_over_its_savepoint() {
+    let (cluster, shop) = shop(&[]).await;
+    for (statements, failure) in [
+        (&["SAVEPOINT a", DEBIT][..], Some("SQL_INPUT_ERROR")),
+        (&["SAVEPOINT a", "SAVEPOINT b", DEBIT, "RELEASE b"], Some("SQL_INPUT_ERROR")),
+        (&["SAVEPOINT a", "INSERT INTO t VALUES ('bad')"], Some(CONSTRAINT)),
+        (&["SAVEPOINT a", CREDIT, "RELEASE a"], None),
+    ] {
+        let mut codes = codes(&Client::new(&cluster.api(), "v3").send(leaving(statements)).await);
+        codes.retain(|code| code != OK);
+        assert_eq!(codes, failure.as_slice(), "{statements:?}");
+    }
+    assert_eq!(stored(&shop).await, "credit");
+}
+
+#[tokio::test]
 async fn nothing_commits_alone_after_sqlite_has_rolled_back() {
     let (cluster, shop) = shop(&[]).await;
     let api = cluster.api();
@@ -93,6 +109,8 @@ async fn nothing_commits_alone_after_sqlite_has_rolled_back() {
     let mut client = Client::begun(&api, "v3").await;
     assert_eq!(client.run(&[ROLLS_BACK, DEBIT]).await, [CONSTRAINT, ABORTED]);
     assert!(client.is_autocommit().await);
+    assert_eq!(client.clone().run(&["ROLLBACK"]).await, [OK]);
+    assert_eq!(client.clone().run(&["COMMIT"]).await, [ABORTED]);
     assert_eq!(client.run(&[CREDIT]).await, [OK]);
     assert_eq!(stored(&shop).await, "credit");
 }

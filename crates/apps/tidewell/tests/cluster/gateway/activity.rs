@@ -84,7 +84,7 @@ async fn the_holder_of_the_lock_and_those_who_wait_can_be_seen_and_cancelled() {
 }
 
 #[tokio::test]
-async fn nothing_that_follows_a_cancelled_begin_commits() {
+async fn nothing_that_was_sent_with_a_cancelled_begin_commits() {
     let cluster = start(&[]).await;
     let api = cluster.api();
     let shop = shop(&api).await;
@@ -97,7 +97,10 @@ async fn nothing_that_follows_a_cancelled_begin_commits() {
     });
     assert!(answer.is_err(), "the transaction began");
     assert_eq!(shop.value("SELECT count(*) FROM t").await, 100_000);
-    // Clients don't roll back what never began.
+    // Some clients roll back what never began, and others don't.
+    let mut careful = shop.stream();
+    careful.baton = waiter.baton.clone();
+    careful.rows("ROLLBACK").await;
     waiter.rows("DELETE FROM t WHERE a = 8").await;
     assert_eq!(shop.value("SELECT count(*) FROM t").await, 99_999);
 }

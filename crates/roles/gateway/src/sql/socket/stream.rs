@@ -109,11 +109,11 @@ impl Stream {
         {
             (self.meant, next) = (meant, jobs.try_recv().ok());
             let is_last = matches!(next, Some(Job { work: Work::Close, .. }));
-            let expects_transaction = self.standing == Standing::Forfeited && pong < self.forfeited_at;
+            let expects_transaction = self.standing.is_forfeited() && pong < self.forfeited_at;
             self.manner = Manner { is_blind: self.socket.is_blind, expects_transaction, is_marked: false };
             self.standing = self.standing.for_request(self.manner);
             let result = self.work(&token, work, is_last, &mut share.1).await;
-            if self.standing == Standing::Forfeited {
+            if self.standing.is_forfeited() {
                 self.forfeited_at = self.socket.ping().await;
             }
             self.socket.send(ServerMessage::response(request_id, result), share).await;
