@@ -13,9 +13,9 @@ mod quota;
 mod restore;
 mod tally;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,7 +27,7 @@ use tidewell_hrana::{Error, code};
 use tidewell_log_client::Writer;
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::row::Usage;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit};
 use tokio::time::timeout;
 
 use self::line::{Denial, Line};
@@ -146,7 +146,7 @@ impl Primary {
             Denial::TimedOut => self.lock_timed_out(),
             Denial::Closed => ComputeError::NotHere,
         })?;
-        Ok(Turn { primary: self.clone(), _permit: permit })
+        Ok(Turn { primary: self.clone(), resizing: OnceLock::new(), _permit: permit })
     }
 
     fn lock_timed_out(&self) -> ComputeError {
@@ -161,6 +161,8 @@ impl Primary {
 /// The write lock. While it is held, the tip stays where it is.
 struct Turn {
     primary: Arc<Primary>,
+    /// Set once its commit sets out to change the page count.
+    resizing: OnceLock<OwnedMutexGuard<()>>,
     _permit: OwnedSemaphorePermit,
 }
 

@@ -38,7 +38,9 @@ pub(super) struct Quota {
     is_unconfirmed: AtomicBool,
     /// How often it has been told of a quota. No answer from before that may lift its ceiling.
     tellings: parking_lot::Mutex<u64>,
-    /// Held until the catalog has decided on room that is being given back. Taken after the write lock.
+    /// Held by a commit that changes the page count, from before it looks at the ceiling until the tip has moved.
+    resizing: Arc<Mutex<()>>,
+    /// Held until the catalog has decided on room that is being given back. Taken after `resizing`.
     giving_back: Mutex<()>,
 }
 
@@ -46,6 +48,10 @@ impl Turn {
     /// Sees to the quota for a commit that will leave the database with `page_count` pages.
     pub(super) async fn resize(&self, from: u32, page_count: u32) -> Result<(), ComputeError> {
         let primary = &self.primary;
+        if page_count == from {
+            return Ok(());
+        }
+        self.resizing.set(primary.quota.resizing.clone().lock_owned().await).expect("a turn commits once");
         if page_count > from && primary.quota.is_unconfirmed.swap(false, Relaxed) {
             let primary = primary.clone();
             let look = tokio::spawn(async move { primary.refresh_quota().await });
@@ -104,19 +110,21 @@ impl Primary {
         self.quota.page_count_max.store(0, Relaxed);
     }
 
-    /// Has it count for just its size, once the commit that holds the write lock is over.
+    /// Has it count for just its size, once no commit is changing that. It doesn't wait for an open transaction,
+    /// which will ask before it grows the database.
     async fn give_back(self: Arc<Self>) -> Result<(), ComputeError> {
         let claim = &self.pages.claim;
-        let (turn, _giving_back) = loop {
-            // Not with the write lock in hand, since the catalog may be away.
+        let (resizing, _giving_back) = loop {
+            // Not while commits are held up, since the catalog may be away.
             drop(self.quota.giving_back.lock().await);
-            if let (turn, Ok(giving_back)) = (self.take_turn().await?, self.quota.giving_back.try_lock()) {
-                break (turn, giving_back);
+            let resizing = self.quota.resizing.lock().await;
+            if let Ok(giving_back) = self.quota.giving_back.try_lock() {
+                break (resizing, giving_back);
             }
         };
         self.expect_quota();
         let tip = self.pages.versions().tip();
-        drop(turn);
+        drop(resizing);
         self.durable(tip.position).await?;
         while !claim.has_ended() {
             let (database, version) = (claim.database(), claim.row().version);
@@ -127,10 +135,10 @@ impl Primary {
             };
             applied.row.inspect(|row| claim.observe(row));
             if applied.verdict.is_ok() || claim.row().version == version {
-                break;
+                return Ok(());
             }
         }
-        Ok(())
+        Err(ComputeError::NotHere)
     }
 
     async fn reserve(&self, page_count: u32) -> Result<(), ComputeError> {
