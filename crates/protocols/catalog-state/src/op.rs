@@ -238,11 +238,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 entry.reserved_page_count = page_count;
                 Ok(())
             }),
-            Command::Discount { database } => self.edit(database, |_, entry| {
-                require(entry.row.deleted && !entry.pinned)?;
-                entry.row.head.iter_mut().for_each(|head| head.stored_bytes = 0);
-                Ok(())
-            }),
+            Command::Discount { database } => self.discount(database),
             Command::Crashed { database, crash } => {
                 self.edit(database, |machine, _| crashes::note(machine.table, machine.now, database, crash))
             }

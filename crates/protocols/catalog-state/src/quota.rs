@@ -7,12 +7,13 @@
 //! A table from a release that counted only stored bytes goes on doing so until [`crate::Op::CountSizes`], so that the
 //! commands in its log have the same verdicts when they are applied again.
 
-use tidewell_core::Term;
-use tidewell_wire::row::Row;
+use tidewell_core::{DatabaseId, Term};
+use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tidewell_wire::team::Team;
 
 use crate::ledger::{self, stored_bytes, within};
-use crate::op::{Verdict, require};
+use crate::op::{Machine, Verdict, require};
+use crate::pins::ancestors;
 use crate::{Entry, Table, TableMut, backup, keys, read};
 
 pub fn counts_sizes(table: &impl Table) -> bool {
@@ -92,6 +93,31 @@ pub(crate) fn release(table: &impl Table, before: &Entry, entry: &mut Entry) {
     } else if entry.row.owner.is_none() {
         entry.reserved_page_count = entry.reserved_page_count.min(entry.row.page_count);
     }
+}
+
+impl<T: TableMut> Machine<'_, T> {
+    /// Stops counting the bytes of an erased database and of its erased ancestors, where nothing needs them any more.
+    pub fn discount(&mut self, id: DatabaseId) -> Verdict {
+        for id in ancestors(self.table, id).into_iter().chain([id]) {
+            self.edit(id, |machine, entry| {
+                let is_spent = |pin: &Pin| is_an_erased_branchs(machine.table, pin);
+                if is_erased(entry) && read::pins(machine.table, id).iter().all(is_spent) {
+                    entry.row.head.iter_mut().for_each(|head| head.stored_bytes = 0);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+}
+
+fn is_erased(entry: &Entry) -> bool {
+    entry.row.deleted && !entry.is_intended()
+}
+
+/// Such a pin lasts until the branch's objects have gone. The branch's own branches pin for themselves what they use.
+fn is_an_erased_branchs(table: &impl Table, pin: &Pin) -> bool {
+    matches!(pin.purpose, PinPurpose::Branch { child, .. } if read::entry(table, child).is_some_and(|it| is_erased(&it)))
 }
 
 /// What the row's team has left, if it has a quota.

@@ -65,11 +65,8 @@ impl Gateway {
         if applied.row.as_ref().is_some_and(|after| !after.deleted) {
             applied.verdict?;
         }
-        if applied
-            .row
-            .as_ref()
-            .is_some_and(|after| after.head.as_ref().is_some_and(|head| head.stored_bytes > 0))
-        {
+        // A branch that stores nothing may still have been the last to use an erased parent.
+        if applied.row.as_ref().is_some_and(|after| after.head.is_some()) {
             // If this fails, the room is free once the objects have gone.
             self.propose(&Command::Discount { database: row.id }).await.ok();
         }

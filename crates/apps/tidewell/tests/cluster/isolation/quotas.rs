@@ -92,3 +92,37 @@ async fn an_undelete_needs_room_for_the_databases_size_and_not_its_history() {
     red.erase("other").await;
     red.post(&undelete, json!({})).await;
 }
+
+#[tokio::test]
+async fn a_quota_call_leaves_an_open_transaction_alone_and_binds_its_commit() {
+    let cluster = start(&[]).await;
+    let red = team(&cluster, "red").await;
+    set_quota(&cluster, 10_000).await;
+    let shop = red.create("shop").await;
+    shop.run("CREATE TABLE t (x)").await;
+    for (quota_mib, mib, failure) in [(10_000, 1, None), (3, 4, Some("SQLITE_FULL"))] {
+        let mut stream = shop.stream();
+        stream.rows("BEGIN IMMEDIATE").await;
+        stream.rows(&format!("INSERT INTO t VALUES (randomblob({}))", mib * MIB)).await;
+        set_quota(&cluster, quota_mib).await;
+        assert_eq!(stream.execute("COMMIT", &[]).await.err().map(|it| it.code).as_deref(), failure);
+    }
+}
+
+#[tokio::test]
+async fn a_parent_and_its_branch_free_their_room_once_both_are_erased() {
+    let cluster = start(&[]).await;
+    for (name, [first, last]) in [("red", ["parent", "branch"]), ("blue", ["branch", "parent"])] {
+        let team = team(&cluster, name).await;
+        cluster.store().set_faults(json!({})).await;
+        team.import(&format!("{name}-parent"), sqlite_file(&growth(1))).await.unwrap();
+        let branch =
+            json!({"name": format!("{name}-branch"), "from": {"database": format!("{name}-parent")}});
+        team.post("databases", branch).await;
+        cluster.store().set_faults(json!({"latency_ms": [500, 500]})).await;
+        team.erase(&format!("{name}-{first}")).await;
+        assert!(team.get("account").await["charged_bytes"].as_u64().unwrap() >= MIB, "the {last} uses them");
+        team.erase(&format!("{name}-{last}")).await;
+        assert_eq!(team.get("account").await["charged_bytes"], 0, "{first} first");
+    }
+}
