@@ -7,6 +7,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -48,6 +49,7 @@ async fn run(node: Arc<Node>) {
             stall: *node.links.stall.lock(),
             known: node.fleet().version,
         };
+        node.has_said_ready.fetch_or(heartbeat.vitals.ready, Ordering::Release);
         let mut interval = HEARTBEAT_INTERVAL;
         if let Ok(reply) = catalog.call_within(8 * HEARTBEAT_INTERVAL, &heartbeat).await {
             node.witness.hear(reply.progress);

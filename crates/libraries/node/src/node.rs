@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -55,6 +56,7 @@ pub struct Node {
     pub(crate) allegiance: Arc<Allegiance>,
     cpu: CpuMeter,
     vitals: OnceLock<VitalsSource>,
+    pub(crate) has_said_ready: AtomicBool,
     suspected: Mutex<HashMap<NodeName, Instant>>,
     _folder_lock: File,
 }
@@ -137,6 +139,7 @@ impl Node {
             beat_now: Notify::new(),
             cpu: CpuMeter::default(),
             vitals: OnceLock::new(),
+            has_said_ready: AtomicBool::new(false),
             suspected: Mutex::default(),
             _folder_lock: folder_lock,
         }))
@@ -179,6 +182,12 @@ impl Node {
     pub fn report(&self, source: impl Fn() -> Vitals + Send + Sync + 'static) {
         assert!(self.vitals.set(Box::new(source)).is_ok(), "a node has one source of vitals");
         self.refresh_fleet();
+    }
+
+    /// Whether a heartbeat has said that this process is ready. Work that comes sooner was meant for the process before
+    /// it, and the leader takes it away again as soon as an earlier heartbeat arrives.
+    pub fn has_said_ready(&self) -> bool {
+        self.has_said_ready.load(Ordering::Acquire)
     }
 
     pub(crate) fn vitals(&self) -> Vitals {

@@ -214,7 +214,7 @@ impl Host {
             }
             Entry::Vacant(vacant) => vacant,
         };
-        if self.is_leaving.load(Relaxed) {
+        if self.is_leaving.load(Relaxed) || !self.context.node.has_said_ready() {
             return Err(ComputeError::NotHere);
         }
         // A take-over is never refused: the database can't even go idle without one.

@@ -258,3 +258,28 @@ fn a_suspend_that_a_take_over_overtakes_waits_for_the_upload() {
         scene.conclude().await;
     });
 }
+
+/// The new leader has only the old processes' records to go by, and first hears from the new ones that they aren't ready.
+#[test]
+fn computes_that_restart_with_the_catalog_take_no_write_before_they_are_ready() {
+    play(async |scene| {
+        let (lab, api) = (&scene.lab, crate::api(&scene.lab, 0));
+        let (computes, members) = (lab.role("compute"), lab.role("catalog"));
+        let shop = api.create("shop").await;
+        shop.run("CREATE TABLE t (x)").await;
+        for delay_ms in [5, 20, 50, 100, 200] {
+            api.evict("shop").await;
+            members.iter().for_each(|member| lab.kill(*member));
+            lab.network.slow_links(&computes, &members, delay_ms, None);
+            lab.network.slow_links(&computes, &lab.role("log"), delay_ms, None);
+            for node in [&computes[..], &members].concat() {
+                lab.restart(node).await;
+            }
+            for _ in 0..20 {
+                shop.run("INSERT INTO t VALUES (1)").await;
+            }
+            scene.heal().await;
+        }
+        assert_eq!(shop.value("SELECT count(*) FROM t").await, 100);
+    });
+}

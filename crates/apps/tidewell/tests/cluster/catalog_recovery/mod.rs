@@ -16,7 +16,7 @@ use tidewell_testkit::{Api, Cluster, eventually};
 use tokio::process::Child;
 
 use crate::catalog::{BACKUP, keys, lose_the_catalog};
-use crate::rebuilds::{restart_all, start_members};
+use crate::rebuilds::{restart_all, start_members, until_it_serves};
 
 /// The keys of a backup that holds every change so far. A deletion waits for that, even one of nothing.
 async fn backup(cluster: &Cluster) -> Vec<Key> {
@@ -53,10 +53,7 @@ async fn rebuild(cluster: &mut Cluster, options: &[&str]) -> Vec<Child> {
     }
     fail_writes(cluster, None).await;
     let members = start_members(cluster, options);
-    // Until the catalog has heard from a new process, it may give that work and then take it away again.
-    for name in [cluster.names("compute"), cluster.names("page")].concat() {
-        eventually("it is healthy", async || cluster.api().healthy(Some(&name)).await).await;
-    }
+    until_it_serves(&cluster.api()).await;
     members
 }
 
