@@ -14,6 +14,6 @@ rebuild.
 cut. Their records already are synced.
 
 **Cost.** That leader makes one call to each log node, and waits up to 2 s for a silent one. Each log node remembers 8,192 trims. A command that no commit has
-followed can still be lost in such a rollback.
+followed can still be lost in such a rollback, though [not a creation](bug-short-catalog-rollback-loses-a-creation.md).
 
 **Test.** `catalog_recovery::old_disks::records_of_a_forgotten_term_show_a_rollback_that_no_log_node_had_heard_of`.

@@ -35,6 +35,9 @@ pub enum CatalogError {
          can be exported. An operator can bring it back with `tidewell db reinstate`"
     )]
     SetAside,
+    /// The leader still has every change, and has waited some seconds for the store.
+    #[error("the store isn't taking the catalog's backup")]
+    BackupStalled,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -237,6 +240,13 @@ pub enum Command {
         database: DatabaseId,
         trashed_at: Timestamp,
         name: String,
+    },
+    /// `Create` and `BorrowOnly` in one, since no page server may ever visit the branch to say what it uses.
+    CreateBranch {
+        row: Box<Row>,
+        parent: DatabaseId,
+        position: Position,
+        loans: Loans,
     },
 }
 

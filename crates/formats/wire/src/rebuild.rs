@@ -85,7 +85,7 @@ pub struct ListRows;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadEra;
 
-/// Answered once the store has the backup of every change so far, or `Unavailable` after some seconds.
+/// Answered once the store has the backup of every change so far, or `BackupStalled` after some seconds.
 ///
 /// `era` must have been read before the change that matters was made or seen. The answer is false if the catalog has
 /// been rebuilt since, and so may never have had that change.

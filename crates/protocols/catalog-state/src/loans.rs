@@ -1,6 +1,6 @@
 //! Which of an ancestor's objects a branch uses.
 //!
-//! A new branch pins every ancestor that its parent pins. It then lists what it uses, and again whenever that has
+//! An intended branch pins every ancestor that its parent pins. It lists what it uses as it is created, and whenever that has
 //! shrunk, which it alone can do. An ancestor that lends it nothing is unpinned, so a branch's pins don't grow with its
 //! depth. A deleted ancestor is *trimmed*: it keeps the listed objects, and no others.
 

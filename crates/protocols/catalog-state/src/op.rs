@@ -172,6 +172,12 @@ impl<'a, T: TableMut> Machine<'a, T> {
     fn command(&mut self, command: Command) -> Verdict {
         match command {
             Command::Create { row, branch_of } => self.create(*row, branch_of),
+            Command::CreateBranch { row, parent, position, loans } => {
+                let branch = row.id;
+                self.create(*row, Some((parent, position)))?;
+                let created = self.row.take();
+                self.borrow_only(branch, loans).map(|()| self.row = created)
+            }
             Command::Delete { database } => self.delete(database),
             Command::Trash { database, version } => self.trash(database, version),
             Command::Erase { database, version } => self.erase(database, version),

@@ -85,6 +85,7 @@ fn lane(op: &Op) -> Lane {
         | Command::ConfigureTeam { .. } => Lane::Suspends,
         Command::AddReplica { .. } => Lane::Wakes,
         Command::Create { .. }
+        | Command::CreateBranch { .. }
         | Command::Configure { .. }
         | Command::Meter { .. }
         | Command::Audit(_)

@@ -92,7 +92,10 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .call(|leader, FindProbe(probe)| async move { identity::find_probe(&leader.member, probe).await })
         .call(|leader, ReadEra| async move { Ok(leader.era) })
         .call(|leader, AwaitBackup { era }| async move {
-            backup::catch_up(&leader.member).await.map(|()| era == leader.era)
+            if era != leader.era {
+                return Ok(false);
+            }
+            backup::catch_up(&leader.member).await.map(|()| true)
         })
         .call(|leader, request| async move { leader.leave_page_server(request).await })
         .call(|leader, Resolve(name)| async move {
@@ -137,7 +140,10 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
     if let Command::RevokeTokens { epoch, .. } | Command::RevokeTeamTokens { epoch, .. } = &mut command {
         *epoch = first_token_epoch(leader.era).max(*epoch);
     }
-    let created = if let Command::Create { row, .. } = &command { Some(row.clone()) } else { None };
+    let created = match &command {
+        Command::Create { row, .. } | Command::CreateBranch { row, .. } => Some(row.clone()),
+        _ => None,
+    };
     if let Command::Retire { node, disk } = &command {
         remove_member(&leader, node, *disk).await?;
     }

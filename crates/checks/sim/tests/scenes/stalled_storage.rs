@@ -71,10 +71,10 @@ fn a_store_that_is_slow_takes_a_large_commit_and_then_its_checkpoint() {
 }
 
 #[test]
-fn a_branch_whose_gateway_loses_the_catalog_as_it_is_made_comes_to_hold_only_what_it_uses() {
+fn a_branch_whose_gateway_dies_as_it_is_made_holds_only_what_it_uses() {
     play(async |scene| {
         let (lab, near, far) = (&scene.lab, api(&scene.lab, 0), api(&scene.lab, 1));
-        far.create("shop").await.run("CREATE TABLE t AS SELECT randomblob(500000)").await;
+        far.create("shop").await.run("CREATE TABLE t AS SELECT randomblob(500000) AS x").await;
         far.suspend("shop").await;
         let parent = format!("db/{}", far.show("shop").await["id"].as_str().unwrap());
         let (members, gateway) = (lab.role("catalog"), [scene.near_gateway()]);
@@ -83,14 +83,13 @@ fn a_branch_whose_gateway_loses_the_catalog_as_it_is_made_comes_to_hold_only_wha
         let meanwhile = async {
             eventually("it is made", async || far.call("GET", "databases/branch", json!(null)).await.is_ok())
                 .await;
-            lab.network.cut_one_way(&gateway, &members);
-            sleep_ms(60_000).await;
+            lab.kill(gateway[0]);
             lab.network.reset(gateway[0]);
-            sleep_ms(1000).await;
-            lab.network.heal();
+            scene.heal().await;
         };
-        tokio::join!(branch, meanwhile).0.unwrap();
+        tokio::join!(branch, meanwhile).0.unwrap_err();
         far.erase("shop").await;
         eventually("only the parent's pack is left", async || keys(lab, &parent).await.len() == 1).await;
+        assert_eq!(far.database("branch").value("SELECT length(hex(x)) FROM t").await, 1_000_000);
     });
 }

@@ -127,9 +127,7 @@ pub async fn catch_up(member: &Member) -> Answer<()> {
     let (applied, mut through) = (member.state.applied_index(), member.saved.through.subscribe());
     member.saved.wanted.notify_one();
     let saved = timeout(WAIT_MAX, through.wait_for(|through| *through >= applied)).await;
-    saved
-        .map(drop)
-        .map_err(|_| CatalogError::Unavailable("the store isn't taking the catalog's backup".into()))
+    saved.map(drop).map_err(|_| CatalogError::BackupStalled)
 }
 
 /// Backs up each change, for as long as this member leads. Ends only if its own disk fails.

@@ -108,8 +108,10 @@ pub async fn restore(store: &Store, keys: &[String]) -> anyhow::Result<Restored>
 
 fn replayed(ops: Vec<Op>) -> Vec<Command> {
     let commands = ops.into_iter().filter_map(|op| match op {
+        Op::Christen(row) | Op::Command(Command::CreateBranch { row, .. }) => {
+            Some(Command::Create { row, branch_of: None })
+        }
         Op::Command(command) => Some(command),
-        Op::Christen(row) => Some(Command::Create { row, branch_of: None }),
         _ => None,
     });
     commands.filter(is_replayed).collect()

@@ -19,10 +19,10 @@ use tidewell_wire::row::{Row, Settings};
 use tokio_util::task::AbortOnDropHandle;
 use utoipa::ToSchema;
 
-use super::Shared;
 use super::databases::{DatabaseDetail, SettingsChange};
 use super::extract::{Caller, Input, Time};
 use super::history::{Pinned, Point};
+use super::{IfStalled, Shared};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -171,20 +171,9 @@ impl Gateway {
         };
         let read = Row { head: Some(head.clone()), ..parent.clone() };
         let (head, loans) = self.read_stored(&read, make).await?;
+        let branch_of = branch_of.map(|(parent, position)| (parent, position, loans));
         let row = self.record(grant, with_head(row, head), branch_of).await?;
         intended.fulfil();
-        if !copy {
-            // Until this is recorded the branch holds all of its ancestors, and no page server may ever visit it.
-            let (catalog, command) =
-                (self.node.catalog.clone(), Command::BorrowOnly { branch: row.id, loans });
-            if catalog.call(&command).await.is_err() {
-                tokio::spawn(async move {
-                    while catalog.call(&command).await.is_err() {
-                        tokio::time::sleep(Duration::from_secs(1)).await;
-                    }
-                });
-            }
-        }
         Ok(row)
     }
 
@@ -223,16 +212,20 @@ impl Gateway {
         &self,
         grant: &Grant,
         row: Row,
-        branch_of: Option<(DatabaseId, Position)>,
+        branch_of: Option<(DatabaseId, Position, Loans)>,
     ) -> Result<Row> {
         let (id, name) = (row.id, row.name.clone());
         self.authority.check(grant).await?;
         // A rebuild gives a database that its backup lacks the default settings, under which this one could lose data.
         let keeps_more =
             row.settings.delete_protection || row.settings.history_ms > Settings::default().history_ms;
-        let command = Command::Create { row: Box::new(row), branch_of };
-        let proposal = self.propose(&command);
-        let applied = if keeps_more { self.durably(proposal).await } else { proposal.await }?;
+        let row = Box::new(row);
+        let command = match branch_of {
+            Some((parent, position, loans)) => Command::CreateBranch { row, parent, position, loans },
+            None => Command::Create { row, branch_of: None },
+        };
+        let if_stalled = if keeps_more { IfStalled::Fail } else { IfStalled::GoOn };
+        let applied = self.backed_up(self.propose(&command), if_stalled).await?;
         // Whatever the verdict: a copy sent again finds the row that the first one made.
         match (applied.row.filter(|row| row.id == id), applied.verdict) {
             (Some(row), _) => Ok(row),

@@ -135,6 +135,14 @@ async fn health(State(gateway): Shared) -> Result<&'static str> {
     if gateway.is_draining() { Err(Failure::unavailable("the gateway is draining")) } else { Ok("ok\n") }
 }
 
+/// What becomes of a change that waits for the catalog's backup, while the store takes no writes.
+#[derive(Clone, Copy, PartialEq)]
+enum IfStalled {
+    Fail,
+    /// It is acknowledged after the wait. By then the log nodes have heard of it, and would notice old catalog disks.
+    GoOn,
+}
+
 impl Gateway {
     async fn propose(&self, command: &Command) -> Result<Applied> {
         self.node.catalog.call(command).await.map_err(|error| match error {
@@ -151,10 +159,21 @@ impl Gateway {
 
     /// Makes a revocation or a deletion, and waits until the catalog's backup has it. Nothing else could tell a rebuild.
     async fn durably<T>(&self, change: impl Future<Output = Result<T>>) -> Result<T> {
+        self.backed_up(change, IfStalled::Fail).await
+    }
+
+    async fn backed_up<T>(
+        &self,
+        change: impl Future<Output = Result<T>>,
+        if_stalled: IfStalled,
+    ) -> Result<T> {
         let era = self.node.catalog.call(&ReadEra).await?;
         let outcome = change.await?;
         let mut saved = self.node.catalog.call(&AwaitBackup { era }).await;
-        if let Err(CatalogError::Unavailable(_)) = saved {
+        if saved == Err(CatalogError::BackupStalled) {
+            if if_stalled == IfStalled::GoOn {
+                return Ok(outcome);
+            }
             // A backup of the whole table may have been in the way.
             saved = self.node.catalog.call(&AwaitBackup { era }).await;
         }

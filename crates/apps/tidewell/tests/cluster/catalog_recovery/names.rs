@@ -7,8 +7,10 @@ use tidewell_testkit::eventually;
 use tokio::time::{sleep, timeout};
 
 use super::{backup, fail_writes, id_of, lose_and_rebuild, reports, with_new_token};
-use crate::catalog::{A_WHILE, BACKUP, keys, lose_the_catalog};
-use crate::rebuilds::{STAY_AWAKE, add, create, holds, recovered_name, start_members, until_it_serves};
+use crate::catalog::{A_WHILE, BACKUP, keys, lose_the_catalog, names};
+use crate::rebuilds::{
+    STAY_AWAKE, add, create, holds, recovered_name, report, start_members, until_it_serves,
+};
 use crate::{sqlite_file, start};
 
 #[tokio::test]
@@ -114,4 +116,27 @@ async fn settings_and_teams_are_acknowledged_only_once_they_are_backed_up() {
         assert!(answer.as_ref().is_err_and(|it| it.outcome_unknown()), "{path}: {answer:?}");
     }
     api.create("plain").await;
+}
+
+#[tokio::test]
+async fn a_database_that_was_just_created_keeps_its_name_and_team() {
+    let mut cluster = start(&[]).await;
+    let team = with_new_token(&cluster.api(), "teams", json!({"name": "acme"})).await;
+    team.create("empty").await;
+    let backup = keys(&cluster.store().bucket(), BACKUP).await;
+    let _members = lose_and_rebuild(&mut cluster, &backup).await;
+    assert_eq!(names(&team).await, ["empty"]);
+}
+
+/// An open bug. Only the lost disks knew of it.
+#[tokio::test]
+#[should_panic(expected = "an acknowledged creation is gone, and unreported")]
+async fn a_database_that_was_created_while_the_store_took_no_writes_is_kept_or_reported() {
+    let mut cluster = start(&[]).await;
+    let (api, backup) = (cluster.api(), backup(&cluster).await);
+    fail_writes(&cluster, Some(BACKUP)).await;
+    let is_acknowledged = api.call("POST", "databases", json!({"name": "unwritten"})).await.is_ok();
+    let _members = lose_and_rebuild(&mut cluster, &backup).await;
+    let is_known = names(&api).await == ["unwritten"] || report(&cluster).contains("unwritten");
+    assert!(is_known || !is_acknowledged, "an acknowledged creation is gone, and unreported");
 }

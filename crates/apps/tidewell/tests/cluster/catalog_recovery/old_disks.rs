@@ -7,32 +7,43 @@ use tidewell_testkit::{Cluster, eventually};
 use tokio::time::{sleep, timeout};
 
 use super::{backup, fail_writes, lose_and_rebuild};
-use crate::catalog::{A_WHILE, BACKUP, copy_folder, keys, members};
+use crate::catalog::{A_WHILE, BACKUP, copy_folder, keys, members, names};
 use crate::rebuilds::{STAY_AWAKE, add, create, end, holds, kill_all, restart_all};
 use crate::start;
 
-/// Puts every member's disk back to before a wake and its commits, which the backup lacks too. The log nodes are left dead.
-async fn with_old_disks() -> Cluster {
-    let mut cluster = start(&STAY_AWAKE).await;
-    let (api, members) = (cluster.api(), cluster.names("catalog"));
-    create(&api, "shop").await;
-    api.evict("shop").await;
-    backup(&cluster).await;
-    fail_writes(&cluster, Some(BACKUP)).await;
+/// Copies the members' disks as they are at one moment.
+async fn copy_disks(cluster: &Cluster) {
+    let members = cluster.names("catalog");
     members.iter().for_each(|name| cluster.pause(name));
     for name in &members {
         copy_folder(&cluster.node(name).data_dir, &cluster.dir().join(format!("old-{name}"))).await;
     }
     members.iter().for_each(|name| cluster.resume(name));
+}
+
+/// Leaves the members dead.
+async fn put_disks_back(cluster: &Cluster) {
+    for name in cluster.names("catalog") {
+        cluster.wipe(&name).await;
+        fs::rename(cluster.dir().join(format!("old-{name}")), cluster.node(&name).data_dir).unwrap();
+    }
+}
+
+/// Puts every member's disk back to before a wake and its commits, which the backup lacks too. The log nodes are left dead.
+async fn with_old_disks() -> Cluster {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let api = cluster.api();
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    backup(&cluster).await;
+    fail_writes(&cluster, Some(BACKUP)).await;
+    copy_disks(&cluster).await;
     for x in 2..=4 {
         add(&api, "shop", x).await;
     }
     // So that the log nodes hear of it, and write it down.
     sleep(A_WHILE / 2).await;
-    for name in &members {
-        cluster.wipe(name).await;
-        fs::rename(cluster.dir().join(format!("old-{name}")), cluster.node(name).data_dir).unwrap();
-    }
+    put_disks_back(&cluster).await;
     kill_all(&cluster, "log").await;
     for role in ["compute", "page"] {
         restart_all(&mut cluster, role).await;
@@ -64,6 +75,23 @@ async fn records_of_a_forgotten_term_show_a_rollback_that_no_log_node_had_heard_
     }
     cluster.api().wait_until_healthy().await;
     holds(&cluster.api(), "shop", 4).await;
+}
+
+#[tokio::test]
+async fn a_creation_survives_disks_that_go_back_to_just_before_it() {
+    let mut cluster = start(&[]).await;
+    let api = cluster.api();
+    // So that none hears of it.
+    kill_all(&cluster, "log").await;
+    copy_disks(&cluster).await;
+    backup(&cluster).await;
+    api.create("empty").await;
+    put_disks_back(&cluster).await;
+    for role in ["log", "catalog"] {
+        restart_all(&mut cluster, role).await;
+    }
+    api.wait_until_healthy().await;
+    assert_eq!(names(&api).await, ["empty"]);
 }
 
 #[tokio::test]

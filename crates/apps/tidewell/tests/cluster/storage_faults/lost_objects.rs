@@ -3,7 +3,7 @@
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde_json::json;
-use tidewell_testkit::{Cluster, eventually};
+use tidewell_testkit::{Cluster, Database, eventually};
 
 use super::{fill, id_of, objects, random_file, stored_bytes};
 use crate::{sqlite_file, start};
@@ -14,6 +14,14 @@ async fn flip_a_bit(cluster: &Cluster, key: &Path, at: impl Fn(usize) -> usize) 
     let at = at(bytes.len());
     bytes[at] ^= 1;
     bucket.put(key, bytes.into()).await.unwrap();
+}
+
+async fn with_a_damaged_ledger(cluster: &Cluster) -> Database {
+    let api = cluster.api();
+    let hurt = api.import("hurt", sqlite_file("CREATE TABLE t (x)")).await.unwrap();
+    let head = api.show("hurt").await["head"]["object"]["key"].as_str().unwrap().into();
+    flip_a_bit(cluster, &head, |length| length - 30).await;
+    hurt
 }
 
 async fn delete_those_that_start_with(cluster: &Cluster, name: &str, magic: &[u8]) -> usize {
@@ -115,9 +123,7 @@ async fn a_database_whose_ledger_is_damaged_leaves_memory_for_its_neighbours() {
     let flags = options.map(|option| ["--node-option", option]).concat();
     let cluster = start(&[&flags[..], &["--page-servers", "1"]].concat()).await;
     let api = cluster.api();
-    let hurt = api.import("hurt", sqlite_file("CREATE TABLE t (x)")).await.unwrap();
-    let head = api.show("hurt").await["head"]["object"]["key"].as_str().unwrap().into();
-    flip_a_bit(&cluster, &head, |length| length - 30).await;
+    let hurt = with_a_damaged_ledger(&cluster).await;
     for _ in 0..32 {
         hurt.run(ROW).await;
     }
@@ -126,4 +132,18 @@ async fn a_database_whose_ledger_is_damaged_leaves_memory_for_its_neighbours() {
     let sound = api.create("sound").await;
     let position = sound.run(&format!("CREATE TABLE t (x); {}", [ROW; 20].join(";"))).await;
     eventually("it is uploaded", async || api.show("sound").await["uploaded_position"] == position).await;
+}
+
+/// An open bug. A head that began a new ledger would disown the history and the packs that the damaged one lists.
+#[tokio::test]
+#[should_panic(expected = "a damaged ledger keeps new commits from the store")]
+async fn a_database_whose_ledger_is_damaged_still_uploads_its_commits() {
+    let cluster = start(&["--page-servers", "1", "--node-option", "page=--upload-age-ms=200"]).await;
+    let (api, server) = (cluster.api(), cluster.names("page").remove(0));
+    let position = with_a_damaged_ledger(&cluster).await.run("INSERT INTO t VALUES (1)").await;
+    let is_uploaded = async || api.show("hurt").await["uploaded_position"] == position;
+    let failures = async || cluster.metric(&server, "tidewell_page_upload_failures").await.unwrap_or(0.0);
+    eventually("it is uploaded, or keeps failing", async || is_uploaded().await || failures().await >= 3.0)
+        .await;
+    assert!(is_uploaded().await, "a damaged ledger keeps new commits from the store");
 }
