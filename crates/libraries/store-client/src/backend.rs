@@ -92,8 +92,10 @@ pub(crate) struct Payload {
     pub pieces: Vec<Bytes>,
     pub md5: OnceCell<Vec<u8>>,
     pub sha256: OnceCell<Vec<u8>>,
-    /// Grows as its bytes leave.
+    /// Grows as its bytes leave for the first time.
     pub sent: Arc<AtomicU64>,
+    /// How far any attempt has come.
+    pub furthest: Arc<AtomicU64>,
 }
 
 impl Payload {

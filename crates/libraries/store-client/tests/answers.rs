@@ -178,3 +178,11 @@ async fn a_multipart_upload_is_complete_only_if_its_object_has_every_parts_bytes
     assert_eq!(complete(vec![done(), of_length(3)]).await, Ok(()));
     assert_eq!(complete(vec![error(404, "NoSuchUpload"), of_length(3)]).await, Ok(()));
 }
+
+#[tokio::test]
+async fn bytes_that_are_sent_again_are_no_progress() {
+    let (client, asked) = store([(504, "<html>Gateway Time-out</html>".into())]).await;
+    client.put("a", vec![vec![0; 300_000].into()]).await.unwrap_err();
+    assert!(asked.lock().len() > 1);
+    assert_eq!(client.counters().progress(), 300_000);
+}

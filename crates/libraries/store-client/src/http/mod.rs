@@ -90,13 +90,15 @@ pub(crate) async fn send(
     let body = payload.map(|payload| {
         let pieces = payload.pieces.iter();
         let pieces = pieces.flat_map(|whole| whole.chunks(PIECE_BYTES_MAX).map(|it| whole.slice_ref(it)));
-        (pieces.collect::<Vec<_>>(), payload.sent.clone(), moved.clone())
+        (pieces.collect::<Vec<_>>(), payload.sent.clone(), payload.furthest.clone(), moved.clone())
     });
     let body = match body.filter(|(pieces, ..)| !pieces.is_empty()) {
         None => Outgoing::Left(Default::default()),
-        Some((pieces, sent, moved)) => {
+        Some((pieces, sent, furthest, moved)) => {
+            let mut offset = 0;
             let note = move |piece: &Bytes| {
-                sent.fetch_add(piece.len() as u64, Relaxed);
+                offset += piece.len() as u64;
+                sent.fetch_add(offset.saturating_sub(furthest.fetch_max(offset, Relaxed)), Relaxed);
                 moved.notify_one();
             };
             let frames = stream::iter(pieces).inspect(note).map(Frame::data).map(Ok);

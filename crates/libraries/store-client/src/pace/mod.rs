@@ -35,7 +35,7 @@ pub struct Counters {
     /// What callers were given, which leaves out a hedge's loser.
     pub bytes_read: AtomicU64,
     pub bytes_written: AtomicU64,
-    /// Of uploads, as their bytes leave.
+    /// Of uploads, as their bytes first leave.
     pub(crate) bytes_sent: Arc<AtomicU64>,
 }
 
