@@ -6,6 +6,6 @@ An independent test of storage removed a pack that only the history used, and re
 
 **Fix.** The page server first rehearses that checkpoint: it reads all that it will need, the ledger's volumes included, and drops what it would write. Damage refuses the restore. Reading the whole target would take minutes for a large database, and isn't needed.
 
-**Cost.** A restore does its checkpoint's reads and computing twice, and waits for the first time. Restores to the same position as the last skip that. While a volume of the ledger is missing, every restore is refused.
+**Cost.** A restore does its checkpoint's reads and computing twice, and waits for the first time. While a volume of the ledger is missing, every restore is refused.
 
 **Test.** `a_restore_to_damaged_history_is_refused_and_uploads_go_on`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
-    Clue, DatabaseId, HeadRef, Loans, PageNo, PageSize, Position, ReadClass, Reads, Timestamp,
+    Clue, DatabaseId, HeadRef, Loans, PageNo, PageSize, PinId, Position, ReadClass, Reads, Timestamp,
 };
 
 use crate::Notice;
@@ -111,8 +111,13 @@ pub struct Describe {
 }
 
 /// The same for the pinned target of a restore, once the server has found that it could upload that restore.
+/// `None` means that the rehearsal is getting on: ask again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RehearseRestore(pub Describe);
+pub struct RehearseRestore {
+    pub target: Describe,
+    /// The restore's own. No other restore may go by this rehearsal, since the store can be damaged in between.
+    pub pin: PinId,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Description {
@@ -185,7 +190,7 @@ crate::calls! {
     0x0300: Prepare => ();
     0x0303: ReadPages => Result<Pages, PageError>;
     0x0304: Describe => Result<Description, PageError>;
-    0x0312: RehearseRestore => Result<Description, PageError>;
+    0x0312: RehearseRestore => Result<Option<Description>, PageError>;
     0x0305: Flush => Result<Row, PageError>;
     0x0306: Newest => Result<(Position, Description), PageError>;
     0x0309: IsWorking => bool;

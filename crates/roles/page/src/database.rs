@@ -1,10 +1,11 @@
 //! One assignment of a database to this server: what its tasks and its readers share.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_core::{DatabaseId, Position, ReadClass};
+use tidewell_core::{DatabaseId, PinId, Position, ReadClass};
 use tidewell_layer_writer::Timeline;
 use tidewell_log_client::Follower;
 use tidewell_wire::page::PageError;
@@ -51,8 +52,8 @@ pub struct Database {
     load_is_awaited: Notify,
     pub share: Share,
     pub pupil: Pupil,
-    /// The last target that a restore was rehearsed for.
-    pub rehearsed: tokio::sync::Mutex<Option<Position>>,
+    /// Those that have outlasted a call, by their restores' pins.
+    pub rehearsals: Mutex<HashMap<PinId, AbortOnDropHandle<Result<(), PageError>>>>,
     notes: Mutex<Notes>,
 }
 
@@ -89,7 +90,7 @@ impl Database {
             load_is_awaited: Notify::new(),
             share: server.memory.share(),
             pupil: server.lessons.pupil(),
-            rehearsed: Default::default(),
+            rehearsals: Default::default(),
             notes: Mutex::new(Notes { demands, wanted, holds, period_began: Instant::now(), upload_failure }),
         });
         tokio::spawn(

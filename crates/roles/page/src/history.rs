@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use tidewell_core::{HeadRef, Loans, Position, Timestamp};
 use tidewell_layer_format::Retention;
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::{Depth, Upload};
-use tidewell_wire::page::{Branch, Describe, Description, FindTime, PageError, RehearseRestore};
+use tidewell_wire::page::{Branch, Description, FindTime, PageError, RehearseRestore};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::damage;
+use crate::database::Database;
 use crate::reads::{PATIENCE, describe, page_error, within};
 use crate::server::Server;
 
@@ -25,21 +28,27 @@ pub async fn branch(server: Arc<Server>, request: Branch) -> Result<(HeadRef, Lo
 
 pub async fn rehearse_restore(
     server: Arc<Server>,
-    RehearseRestore(target): RehearseRestore,
-) -> Result<Description, PageError> {
+    RehearseRestore { target, pin }: RehearseRestore,
+) -> Result<Option<Description>, PageError> {
     let description = describe(server.clone(), target.clone()).await?;
-    // In a task of its own, so that one which outlasts its call is done when the caller asks again.
-    let rehearsal = tokio::spawn(rehearse(server.clone(), target));
-    within(PATIENCE, &server, async { rehearsal.await.unwrap_or(Err(PageError::NotHere)) }).await?;
-    Ok(description)
+    let (database, moved) = (server.find(target.database).await?, server.store.counters().progress());
+    // In a task of its own, so that one which outlasts its call goes on until the caller asks again.
+    let begin =
+        || AbortOnDropHandle::new(tokio::spawn(rehearse(server.clone(), database.clone(), target.position)));
+    let mut rehearsal = database.rehearsals.lock().remove(&pin).unwrap_or_else(begin);
+    match within(PATIENCE, &server, (&mut rehearsal).map(Ok)).await {
+        Ok(ended) => ended.unwrap_or(Err(PageError::NotHere)).map(|()| Some(description)),
+        Err(late) => {
+            let mut rehearsals = database.rehearsals.lock();
+            rehearsals.retain(|_, other| !other.is_finished());
+            rehearsals.insert(pin, rehearsal);
+            if server.store.counters().progress() == moved { Err(late) } else { Ok(None) }
+        }
+    }
 }
 
-async fn rehearse(server: Arc<Server>, Describe { database, position }: Describe) -> Result<(), PageError> {
-    let database = server.find(database).await?;
-    let (timeline, mut rehearsed) = (database.applied(position).await?, database.rehearsed.lock().await);
-    if *rehearsed == Some(position) {
-        return Ok(());
-    }
+async fn rehearse(server: Arc<Server>, database: Arc<Database>, position: Position) -> Result<(), PageError> {
+    let timeline = database.applied(position).await?;
     let head = timeline.head();
     if head.as_ref().map_or(Position(0), |head| head.reference().position) < position {
         return Err(PageError::Unavailable("the database's head has just been replaced".to_owned()));
@@ -57,6 +66,5 @@ async fn rehearse(server: Arc<Server>, Describe { database, position }: Describe
     if let Err(error) = Box::pin(timeline.rehearse_restore(position, upload)).await {
         return Err(damage::judge(&server, &database, damage::object_of(head), error).await);
     }
-    *rehearsed = Some(position);
     Ok(())
 }

@@ -3,6 +3,7 @@
 use serde_json::json;
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::eventually;
+use tokio::time::Instant;
 
 use crate::{api, keys, play, play_without_detours};
 
@@ -72,7 +73,7 @@ fn a_store_that_is_slow_takes_a_large_commit_and_then_its_checkpoint() {
 
 #[test]
 fn a_branch_whose_gateway_dies_as_it_is_made_holds_only_what_it_uses() {
-    play(async |scene| {
+    play_without_detours(&[], async |scene| {
         let (lab, near, far) = (&scene.lab, api(&scene.lab, 0), api(&scene.lab, 1));
         far.create("shop").await.run("CREATE TABLE t AS SELECT randomblob(500000) AS x").await;
         far.suspend("shop").await;
@@ -91,5 +92,32 @@ fn a_branch_whose_gateway_dies_as_it_is_made_holds_only_what_it_uses() {
         far.erase("shop").await;
         eventually("only the parent's pack is left", async || keys(lab, &parent).await.len() == 1).await;
         assert_eq!(far.database("branch").value("SELECT length(hex(x)) FROM t").await, 1_000_000);
+    });
+}
+
+#[test]
+fn a_restore_waits_for_a_rehearsal_that_a_slow_store_draws_out() {
+    const ROOMY: &[&str] =
+        &["log=--log-disk-limit-mb=1024", "compute=--cache-mb=256", "page=--upload-age-ms=60000"];
+    play_without_detours(ROOMY, async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let shop = api.create("shop").await;
+        let rows = "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 24000)";
+        shop.run(&format!(
+            "CREATE TABLE t AS {rows} SELECT randomblob(100) AS x, randomblob(850) AS y FROM n"
+        ))
+        .await;
+        api.evict("shop").await;
+        // The target is no checkpoint, and its own reads every group.
+        let target =
+            shop.run("UPDATE t SET y = zeroblob(850) WHERE rowid % 4 = 0; INSERT INTO t VALUES (1, 1)").await
+                - 1;
+        api.evict("shop").await;
+        lab.store_faults(json!({"get_bytes_per_s": 400_000, "error_rate": 0.0})).await;
+        let began = Instant::now();
+        api.post("databases/shop/restore", json!({"position": target})).await;
+        assert!(began.elapsed().as_secs() > 30, "it needn't wait long: {:?}", began.elapsed());
+        lab.store_faults(json!({"get_bytes_per_s": null})).await;
+        assert_eq!(shop.value("SELECT count(*) FROM t").await, 24_000);
     });
 }

@@ -1,6 +1,7 @@
 //! Uploads a run of restores in one head, so that a test suite that restores after each test can't outrun the store.
 //!
-//! The records just before a restore get no checkpoint, since nothing will be built on them, and restores to one
+//! The records just before a restore get no checkpoint, even if one of them was tried and has failed, since nothing will be
+//! built on them. Restores to one
 //! position share a snapshot.
 
 use std::sync::Arc;
@@ -21,7 +22,7 @@ pub(super) fn run<'a>(closed: impl Iterator<Item = &'a Span>, uploaded: Position
     let (mut run, mut length, mut bytes, mut targets) = (Vec::new(), 0, 0, Vec::new());
     for span in closed {
         match span {
-            Span::Records(records) if run.len() == length => bytes += records.memory_bytes(),
+            Span::Records(records) => bytes += records.memory_bytes(),
             Span::Restore(_, target) if target.point.position <= uploaded => {
                 targets.push(target.point.position);
                 targets.dedup();

@@ -16,8 +16,15 @@ impl Primary {
     pub async fn restore(self: &Arc<Self>, target: Position) -> Result<Position, ComputeError> {
         let claim = &self.pages.claim;
         let pin = Pinned::new(claim, PinPurpose::Restore { position: target, term: self.term }).await?;
-        let rehearsal = RehearseRestore(Describe { database: claim.database(), position: target });
-        let page_count = server::ask(claim, &rehearsal).await.map_err(server::refusal)?.page_count;
+        let rehearsal = RehearseRestore {
+            target: Describe { database: claim.database(), position: target },
+            pin: pin.id,
+        };
+        let page_count = loop {
+            if let Some(rehearsed) = server::ask(claim, &rehearsal).await.map_err(server::refusal)? {
+                break rehearsed.page_count;
+            }
+        };
         let turn = self.take_turn().await?;
         let from = self.pages.versions().tip().page_count;
         turn.resize(from, page_count).await?;

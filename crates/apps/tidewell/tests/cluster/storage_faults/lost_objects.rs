@@ -54,6 +54,77 @@ async fn a_restore_to_damaged_history_is_refused_and_uploads_go_on() {
 }
 
 #[tokio::test]
+async fn a_second_restore_to_one_position_is_refused_if_its_history_was_damaged_meanwhile() {
+    let options = ["--idle-timeout-ms", "600000", "--node-option", "page=--upload-age-ms=200"];
+    let cluster = start(&[&options[..], &["--page-servers", "1"]].concat()).await;
+    let (api, rows) = (cluster.api(), fill(1500, "randomblob(500), randomblob(450)"));
+    let table = format!("CREATE TABLE t (x, y); {rows}");
+    let shop = api.import("shop", sqlite_file(&format!("CREATE TABLE u (x); {table}"))).await.unwrap();
+    let pack = objects(&cluster, &id_of(&cluster, "shop").await).await.remove(0).location;
+    let target = json!({"position": shop.run("UPDATE t SET x = randomblob(500)").await});
+    shop.run(&format!("DROP TABLE t; VACUUM; {table}")).await;
+    api.evict("shop").await;
+    api.post("databases/shop/restore", target.clone()).await;
+    let position = shop.run("INSERT INTO u VALUES (1)").await;
+    eventually("it is uploaded", async || api.show("shop").await["uploaded_position"] == position).await;
+    flip_a_bit(&cluster, &pack, |length| length / 2).await;
+
+    assert_eq!(api.call("POST", "databases/shop/restore", target).await.unwrap_err().code, "DAMAGED");
+    api.evict("shop").await;
+    assert_eq!(shop.value("SELECT x FROM u").await, 1);
+}
+
+/// Has a checkpoint fail on a damaged block, commits `later`, and restores to a position that needs none of that block.
+async fn restore_past_damage(later: &str) {
+    let options = ["--idle-timeout-ms", "600000", "--node-option", "page=--upload-age-ms=200"];
+    let mut cluster =
+        start(&[&options[..], &["--page-servers", "1", "--log-disk-limit-mb", "64"]].concat()).await;
+    let (api, server) = (cluster.api(), cluster.names("page").remove(0));
+    let shop = api.create("shop").await;
+    let sound = shop.run("CREATE TABLE t (x, y); CREATE TABLE u (x); INSERT INTO u VALUES (1)").await;
+    api.evict("shop").await;
+    shop.run(&fill(4000, "randomblob(500), randomblob(450)")).await;
+    api.evict("shop").await;
+    shop.rows("SELECT count(hex(x)), (SELECT count(*) FROM u) FROM t").await;
+    let bucket = cluster.store().bucket();
+    for object in objects(&cluster, &id_of(&cluster, "shop").await).await {
+        if object.size > 2_000_000 && bucket.get_range(&object.location, 0..4).await.unwrap() != b"TWch"[..] {
+            flip_a_bit(&cluster, &object.location, |length| length / 2).await;
+        }
+    }
+    cluster.restart(&server).await;
+    api.wait_until_healthy().await;
+    shop.run("UPDATE t SET x = randomblob(500)").await;
+    let failures = async || cluster.metric(&server, "tidewell_page_upload_failures").await.unwrap_or(0.0);
+    eventually("a checkpoint has met the damage", async || failures().await >= 1.0).await;
+
+    shop.run(later).await;
+    let position = api.post("databases/shop/restore", json!({"position": sound})).await["position"].take();
+    let (before, is_uploaded) =
+        (failures().await, async || api.show("shop").await["uploaded_position"] == position);
+    // One attempt may have begun before the restore.
+    eventually("it is uploaded, or fails again", async || {
+        is_uploaded().await || failures().await >= before + 2.0
+    })
+    .await;
+    assert!(is_uploaded().await, "the restore doesn't get past the damage");
+    api.evict("shop").await;
+    assert_eq!(shop.rows("SELECT x FROM u").await, json!([[1]]));
+}
+
+#[tokio::test]
+async fn a_restore_gets_past_a_damaged_block_despite_later_commits() {
+    restore_past_damage("INSERT INTO u VALUES (2)").await;
+}
+
+/// An open bug. A large transaction is stored only by a checkpoint, which needs the one before it.
+#[tokio::test]
+#[should_panic(expected = "the restore doesn't get past the damage")]
+async fn a_restore_gets_past_a_damaged_block_despite_a_later_large_transaction() {
+    restore_past_damage("INSERT INTO u VALUES (randomblob(20000000))").await;
+}
+
+#[tokio::test]
 async fn history_whose_volume_is_missing_expires_and_uploads_go_on() {
     let cluster = start(&["--node-option", "page=--grace-ms=300"]).await;
     let api = cluster.api();
