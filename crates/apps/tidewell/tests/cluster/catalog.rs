@@ -181,6 +181,29 @@ async fn nodes_find_the_catalog_when_only_the_last_member_on_their_list_is_left(
 }
 
 #[tokio::test]
+async fn the_only_listed_member_of_a_grown_catalog_rejoins_on_an_empty_folder() {
+    let mut cluster = start(&["--catalog-nodes", "1"]).await;
+    let api = cluster.api();
+    api.create("before").await;
+    for new in ["catalog-2", "catalog-3"] {
+        cluster.add_node(new, "catalog-1").await;
+        eventually("the newcomer is healthy", async || api.healthy(Some(new)).await).await;
+    }
+    cluster.wipe("catalog-1").await;
+    eventually("the others serve without it", async || {
+        api.healthy(Some("catalog-2")).await && !api.healthy(Some("catalog-1")).await
+    })
+    .await;
+    cluster.restart("catalog-1").await;
+    eventually("the member is back", async || {
+        assert!(cluster.is_running("catalog-1"), "it has refused to start");
+        api.healthy(Some("catalog-1")).await
+    })
+    .await;
+    assert_eq!(names(&api).await, ["before"]);
+}
+
+#[tokio::test]
 async fn members_find_each_other_on_new_addresses() {
     let mut cluster = start(&[]).await;
     cluster.api().create("kept").await.run("CREATE TABLE t(x); INSERT INTO t VALUES (7)").await;

@@ -31,12 +31,15 @@ use super::pledges::Pledges;
 use super::round::Round;
 use super::stall::Stall;
 use super::{LogId, Membership, Raft, Seat, Types, Vote, absence, history};
+use crate::backup::marker;
 use crate::disk::{LogStore, State};
 use crate::identity::Callers;
 
 pub(super) const ANSWER_TIME: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(25);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+/// Long enough for a leader to miss a member, and to introduce itself.
+const INTRODUCTION_TIME: Duration = Duration::from_secs(4);
 /// Far more terms than a member that is given up for lost can have been through unheard.
 const TERM_LEAP: u64 = 1 << 12;
 
@@ -194,7 +197,7 @@ impl Gate {
         let (me, empty) = (self.seat(), self.on_disk.last_log.is_none());
         let place = self.node.args.catalog.iter().position(|member| *member == me.address);
         let new_id = rand::random_range(1 << 16..1 << 48);
-        let mut complained = Instant::now();
+        let (began, mut complained) = (Instant::now(), Instant::now());
         loop {
             let own = self.holdings().await.expect("Raft hasn't started");
             let round = Round::ask(self, own.clone()).await;
@@ -203,6 +206,7 @@ impl Gate {
             }
             let (members, whole) = (&round.all.membership, self.is_conclusive(&round).await?);
             let id = match (members.log_id(), members::find(members, &me.name)) {
+                (None, _) if began.elapsed() < INTRODUCTION_TIME && self.may_have_grown().await => None,
                 (None, _) => place.filter(|_| whole).map(|place| place as u64 + 1),
                 (_, Some((id, _))) => whole.then_some(id),
                 // An id that has never voted has nothing to forget, so a dead voter needn't hold it up.
@@ -268,6 +272,11 @@ impl Gate {
         let (config, peers) = (Arc::new(super::config().validate()?), Peers::of(self));
         let raft = Raft::new(id, config, peers, self.log.clone(), self.state.clone()).await?;
         Ok(self.raft.get_or_init(|| raft).clone())
+    }
+
+    /// Whether a catalog that began with this member alone may have others, which its list can't lead it to.
+    async fn may_have_grown(&self) -> bool {
+        self.node.args.catalog.len() == 1 && marker::exists(&self.store, None).await.unwrap_or(true)
     }
 
     /// Lets the member stand and vote freely, once its log has reached the floor.
