@@ -25,6 +25,8 @@ pub struct Tip {
     pub term: Option<Term>,
     /// The latest that it can be of, which stands in for a term that isn't known.
     pub lineage: u64,
+    /// An earlier rebuild couldn't vouch that this was the last. Otherwise, what that rebuild left out never committed.
+    pub is_doubted: bool,
 }
 
 /// One segment, as all its holders together have it.
@@ -253,7 +255,11 @@ impl Holdings {
             end > tip.position || later.iter().any(|id| self.0[id].stamps.keys().any(|at| *at > end));
         let least = tip.term.unwrap_or(Term(tip.lineage * LEAP));
         // An earlier rebuild may have missed some, and the database has had no commit since.
-        if !written && lineage(row.term.0) > lineage(least.0) { from_term(least) } else { later }
+        if tip.is_doubted && !written && lineage(row.term.0) > lineage(least.0) {
+            from_term(least)
+        } else {
+            later
+        }
     }
 
     /// Call [`Self::learn`] first. `uploaded` is the position of the head that the row is to have. A segment that only
@@ -270,7 +276,9 @@ impl Holdings {
             |id: &SegmentId| Some(self.0[id].term) < writer && links.iter().any(|link| link.id == *id);
         let was_missed = |id: &SegmentId| {
             let since = last_term.map_or(0, |term| lineage(term.0));
-            (since..lineage(row.term.0)).contains(&lineage(self.0[id].term.0)) && !is_closed(row, *id)
+            tip.is_doubted
+                && (since..lineage(row.term.0)).contains(&lineage(self.0[id].term.0))
+                && !is_closed(row, *id)
         };
         let others = self.0.iter().filter(|(id, _)| (among.contains(id) || was_missed(id)) && !is_left(id));
         let beyond = others.flat_map(|(_, logged)| {

@@ -167,7 +167,7 @@ proptest! {
             0 => Tip { term: Some(Term(0)), ..Tip::default() },
             _ => {
                 let Stamp { position, term, timestamp, .. } = stamp(acknowledged, uploaded);
-                Tip { position, timestamp, term: tip_has_term.then_some(term), lineage: 0 }
+                Tip { position, timestamp, term: tip_has_term.then_some(term), ..Tip::default() }
             }
         };
         let mut holdings = history.holdings(silent, trims.map(|trims| uploaded * usize::from(trims)));

@@ -57,7 +57,8 @@ proptest! {
             row.segments.push(segment(1, row.term, row.position.next()));
         }
         let Stamp { position, term, timestamp, .. } = stamp(segment_at(uploaded), uploaded);
-        let mut tip = Tip { position, timestamp, term: tip_has_term.then_some(term), lineage: lineage(term.0) };
+        let (term, lineage) = (tip_has_term.then_some(term), lineage(term.0));
+        let mut tip = Tip { position, timestamp, term, lineage, is_doubted: true };
         holdings.learn(&row, &mut tip);
         let swept = swept.filter(|position| (uploaded + 1..=last).contains(position));
         if let Some(Stamp { position, need, .. }) = swept.map(|position| stamp(segment_at(position), position)) {

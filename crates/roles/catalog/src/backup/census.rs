@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewell_catalog_state::backup::Holdings;
 use tidewell_catalog_state::{Table, read};
-use tidewell_core::{DatabaseId, NodeName};
+use tidewell_core::{ClusterId, DatabaseId, NodeName};
 use tidewell_net::CallError;
-use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, Role};
+use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, ReadProgress, Role};
 use tidewell_wire::rebuild::{ListRows, SealAll};
 use tidewell_wire::row::Row;
 use tidewell_wire::{Call, Ping};
@@ -155,6 +155,13 @@ impl Census {
             }
         }
         census
+    }
+
+    /// The latest that any node has heard of. Log nodes remember it through a restart.
+    pub async fn latest_era(&self, member: &Member, cluster: ClusterId) -> u64 {
+        let nodes = self.log_nodes.iter().chain(self.in_role(Role::Page)).chain(self.in_role(Role::Compute));
+        let answers = join_all(nodes.map(|node| ask(member, node, ReadProgress(cluster)))).await;
+        answers.into_iter().filter_map(|answer| Some(answer.ok()??.era)).max().unwrap_or(0)
     }
 
     pub fn in_role(&self, role: Role) -> impl Iterator<Item = &NodeInfo> {

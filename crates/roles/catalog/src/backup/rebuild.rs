@@ -23,7 +23,7 @@ use super::census::{self, Census};
 use super::listing::{Objects, each_key, list_objects};
 use super::read::{Restored, place, restore};
 use super::salvage::{Salvage, Subject, salvage};
-use super::{RETRY_PAUSE, insist, report};
+use super::{RETRY_PAUSE, insist, marker, report};
 use crate::member::Member;
 
 const DATABASES_IN_FLIGHT: usize = 128;
@@ -45,7 +45,7 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
     drop_intentions(&mut table, now);
     let mut rebuild = Rebuild { member, table, now, era, has_gap, findings };
     rebuild.recover(late).await;
-    let Rebuild { mut table, findings, .. } = rebuild;
+    let Rebuild { mut table, era, findings, .. } = rebuild;
     report::write(member, &table, changed, &findings)?;
 
     unfound(&mut table);
@@ -122,6 +122,7 @@ impl Rebuild<'_> {
         let mut rows = BTreeMap::new();
         loop {
             let mut census = Census::take(self.member, &self.table, nodes).await;
+            self.pass_the_era_heard(&census).await;
             let news = census.rows.drain(..).filter(|row| adopt(&mut self.table, self.now, row.clone()));
             rows.extend(news.map(|row| (row.id, row)));
             let objects = list_objects(self.member, &self.table).await;
@@ -136,6 +137,23 @@ impl Rebuild<'_> {
                     sleep(RETRY_PAUSE).await;
                 }
             }
+        }
+    }
+
+    /// The store may be an old copy, or have lost the last catalog's backup. That catalog's terms and tokens must not be given out again.
+    async fn pass_the_era_heard(&mut self, census: &Census) {
+        let cluster = match read::cluster(&self.table) {
+            Some(cluster) => cluster,
+            None => marker::ensure(self.member.store.client()).await,
+        };
+        let heard = census.latest_era(self.member, cluster).await;
+        if heard >= self.era {
+            (self.era, self.has_gap) = (heard + 1, true);
+            self.findings.push(
+                "The backup is older than the last rebuild, and lacks every revocation, deletion, team and setting \
+                 since. Every team's and database's token is therefore revoked: make new ones."
+                    .into(),
+            );
         }
     }
 

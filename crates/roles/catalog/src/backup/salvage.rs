@@ -124,15 +124,16 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
             heads.push(candidate);
         }
     }
+    let is_doubted = subject.doubt.is_some();
     let mut tip = match heads.iter().max_by_key(|head| (head.end().position, head.is_intact)) {
         Some(last) => {
             let needs_term = subject.holdings.has_records() || row.open_segment().is_some();
             let term = if needs_term { last.last_term().await? } else { None };
             let Point { position, timestamp, .. } = last.end();
-            Tip { position, timestamp, term, lineage: subject.lineage_of(last) }
+            Tip { position, timestamp, term, lineage: subject.lineage_of(last), is_doubted }
         }
         None if row.head.is_some() => return Ok(salvage),
-        None => Tip { term: Some(Term(0)), ..Tip::default() },
+        None => Tip { term: Some(Term(0)), is_doubted, ..Tip::default() },
     };
     let mut holdings = subject.holdings.clone();
     holdings.learn(row, &mut tip);

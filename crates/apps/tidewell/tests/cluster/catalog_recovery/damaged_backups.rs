@@ -155,3 +155,33 @@ async fn a_rebuild_from_an_earlier_catalogs_backup_passes_the_lost_ones_terms() 
     assert!(term().await > before + (1 << 24), "the term was {before}");
     holds(&api, "shop", 4).await;
 }
+
+/// Rebuilds, rotates a token, and rebuilds again with nothing of that catalog left in the store.
+#[tokio::test]
+async fn a_rebuild_passes_a_catalog_that_only_the_nodes_remember() {
+    let mut cluster = start(&[]).await;
+    let (api, path) = (cluster.api(), "databases/shop/tokens");
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    let new_token =
+        async || with_new_token(&api, path, json!({"access": "read_only"})).await.database("shop");
+    let (revoked, first) = (new_token().await, backup(&cluster).await);
+    let members = lose_and_rebuild(&mut cluster, &first).await;
+    api.wait_until_healthy().await;
+    api.call("DELETE", path, json!(null)).await.unwrap();
+    let term = async || api.show("shop").await["term"].as_u64().unwrap();
+    let (later, before) = (new_token().await, term().await);
+    end(&cluster, members).await;
+    let bucket = cluster.store().bucket();
+    for key in keys(&bucket, BACKUP).await.iter().filter(|key| !first.contains(key)) {
+        bucket.delete(key).await.unwrap();
+    }
+
+    let _members = rebuild(&mut cluster, &[]).await;
+    assert!(term().await > before + (1 << 24), "the term was {before}");
+    reports(&cluster, "is older than the last rebuild");
+    for token in [revoked, later] {
+        assert_eq!(token.execute("SELECT 1", &[]).await.unwrap_err().status, 401);
+    }
+    holds(&api, "shop", 1).await;
+}
