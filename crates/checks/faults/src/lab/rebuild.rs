@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
-use serde_json::json;
+use serde_json::Value;
 
 use super::Lab;
 use crate::check::Promise;
@@ -38,12 +38,12 @@ impl Lab {
         self.rebuilding.store(rebuilding, Relaxed);
     }
 
-    /// A new leader's count starts at zero, so it means something only once it has been above that.
+    /// A new leader's count starts at zero, so it means something only once that leader has backed up. A deletion waits for
+    /// that, even one of nothing.
     async fn whole_backup(&self) -> Option<()> {
         let leader = self.leader_among(&self.role("catalog")).await?;
-        let name = format!("change-{:x}", fastrand::u64(..));
-        self.session.client.call("POST", "databases", json!({"name": name})).await.ok()?;
-        self.metric(leader, BEHIND).await.filter(|behind| *behind > 0.0)?;
+        let deletion = self.session.client.call("DELETE", "databases/nothing", Value::Null).await;
+        deletion.err().filter(|failure| failure.status == 404)?;
         patiently(|| async { self.metric(leader, BEHIND).await.filter(|behind| *behind == 0.0) }).await?;
         self.leader_among(&[leader]).await.map(drop)
     }

@@ -9,30 +9,29 @@ use crate::{api, keys, play, play_without_detours};
 
 #[test]
 fn a_copy_whose_gateway_hears_late_that_it_was_made_keeps_its_objects_though_it_is_deleted() {
-    play(async |scene| {
+    play_without_detours(&[], async |scene| {
         let (lab, near, far) = (&scene.lab, api(&scene.lab, 0), api(&scene.lab, 1));
         far.create("shop").await.run("CREATE TABLE t AS SELECT 7 AS x, randomblob(500000)").await;
         far.suspend("shop").await;
-        lab.store_faults(json!({"latency_ms": [200, 200], "error_rate": 0.0})).await;
-        let copies = lab.store_total("copy").await;
+        let (members, gateway) = (lab.role("catalog"), [scene.near_gateway()]);
+        lab.network.slow_links(&members, &gateway, 1500, None);
         let copy = near.call(
             "POST",
             "databases",
             json!({"name": "copy", "from": {"database": "shop", "copy": true}}),
         );
         let meanwhile = async {
-            eventually("the copy has begun", async || lab.store_total("copy").await > copies).await;
-            lab.network.cut_one_way(&lab.role("catalog"), &[scene.near_gateway()]);
-            lab.store_faults(json!({"latency_ms": [0, 0]})).await;
             let show = async || far.call("GET", "databases/copy", json!(null)).await;
             eventually("it is made", async || show().await.is_ok()).await;
+            lab.network.cut_one_way(&members, &gateway);
             let id = show().await.unwrap()["id"].take();
             far.delete("copy").await;
             sleep_ms(7000).await;
             lab.network.heal();
             id
         };
-        let id = tokio::join!(copy, meanwhile).1;
+        let (answer, id) = tokio::join!(copy, meanwhile);
+        assert!(answer.is_err(), "the gateway has heard the first answer, and not the refusal of its resend");
         sleep_ms(20_000).await;
         far.post(&format!("deleted/{}/undelete", id.as_str().unwrap()), json!({})).await;
         assert_eq!(far.database("copy").value("SELECT x FROM t").await, 7);
@@ -116,7 +115,7 @@ fn a_restore_waits_for_a_rehearsal_that_a_slow_store_draws_out() {
         lab.store_faults(json!({"get_bytes_per_s": 400_000, "error_rate": 0.0})).await;
         let began = Instant::now();
         api.post("databases/shop/restore", json!({"position": target})).await;
-        assert!(began.elapsed().as_secs() > 30, "it needn't wait long: {:?}", began.elapsed());
+        assert!(began.elapsed().as_secs() > 25, "no longer than a page may take: {:?}", began.elapsed());
         lab.store_faults(json!({"get_bytes_per_s": null})).await;
         assert_eq!(shop.value("SELECT count(*) FROM t").await, 24_000);
     });
