@@ -231,7 +231,8 @@ pub enum Command {
         version: u64,
         page_count: u32,
     },
-    /// Stops counting the bytes of an erased database that nothing pins. Its objects last a few seconds more.
+    /// Stops counting the bytes of an erased database and of its erased ancestors, unless something still uses them.
+    /// Their objects last a few seconds more.
     Discount {
         database: DatabaseId,
     },
