@@ -151,8 +151,9 @@ fn a_wake_leaves_a_compute_that_has_no_way_to_the_log() {
 }
 
 /// The server answers every ping, and the store answers it, so no verdict would come.
+/// Either its readers leave it or the leader replaces it, whichever comes first.
 #[test]
-fn late_reads_leave_a_page_server_whose_way_to_the_store_is_slow() {
+fn no_request_waits_long_for_a_page_server_whose_way_to_the_store_crawls() {
     play(async |lab, api| {
         for _ in 0..2 {
             longest_wait(&api, || ()).await;
@@ -160,6 +161,23 @@ fn late_reads_leave_a_page_server_whose_way_to_the_store_is_slow() {
         let slow = || lab.network.slow_links(&lab.role("store"), &first(lab, 1, "page"), 0, Some(200));
         let wait = longest_wait(&api, slow).await;
         assert!(wait < Duration::from_millis(1500), "a request waited {wait:?}");
+    })
+}
+
+/// Probes of the store still pass here, so no verdict comes first, and only heads are slow.
+#[test]
+fn late_reads_leave_a_page_server_whose_way_to_the_store_is_slow() {
+    play(async |lab, api| {
+        for name in names("sleeper", SLEEPERS) {
+            api.database(&name).run("INSERT INTO t VALUES (randomblob(30000))").await;
+        }
+        for _ in 0..2 {
+            longest_wait(&api, || ()).await;
+        }
+        longest_wait(&api, || {
+            lab.network.slow_links(&lab.role("store"), &first(lab, 1, "page"), 0, Some(10_000))
+        })
+        .await;
         let mut left = 0.0;
         for compute in lab.role("compute") {
             left += lab.metric(compute, "tidewell_compute_page_servers_left_total").await.unwrap();
