@@ -75,14 +75,21 @@ struct Lead {
 ///
 /// So a slow round trip, which proves little, changes nothing, and clocks that agree are left alone.
 fn corrected(correction_ms: i64, leads: &[Option<Lead>]) -> Option<i64> {
-    // A silent member's clock could be anything.
-    let median = |bound: fn(Lead) -> i64, silent| {
+    // A silent member's clock could be anything. Of an even number, so could the median between the middle two.
+    let median = |bound: fn(Lead) -> i64, silent, place: usize| {
         let mut bounds: Vec<_> = leads.iter().map(|lead| lead.map_or(silent, bound)).collect();
         bounds.sort_unstable();
-        bounds[bounds.len() / 2]
+        bounds[place]
     };
-    let (least, most) = (median(|lead| lead.least_ms, i64::MIN), median(|lead| lead.most_ms, i64::MAX));
+    let least = median(|lead| lead.least_ms, i64::MIN, (leads.len() - 1) / 2);
+    let most = median(|lead| lead.most_ms, i64::MAX, leads.len() / 2);
     (2 * leads.iter().flatten().count() > leads.len()).then(|| correction_ms.max(least).min(most))
+}
+
+/// Where a node starts if no member knows the time. If the median is open, the slower clock is the one that can't make
+/// what is stored expire early.
+fn cautious_start(leads: &[Option<Lead>]) -> i64 {
+    leads.iter().flatten().map(|lead| lead.most_ms).fold(0, i64::min)
 }
 
 /// As the fleet has them, since those on the command line may have been replaced. At first it may lack some.
@@ -113,14 +120,15 @@ pub async fn keep(network: Network, node: Arc<Node>) {
     };
     let (mut correction_ms, mut warned_of_ms, mut pause, mut unserved_at) =
         (0, 0, RETRY_AFTER, Instant::now());
+    let mut was_told = false;
     loop {
-        let members = members(&node);
+        let (members, knows_fleet) = (members(&node), !node.fleet().nodes.is_empty());
         let (mut answers, mut leads) =
             (members.iter().map(read).collect::<FuturesUnordered<_>>(), Vec::new());
         while let Some(answer) = answers.next().await {
             // One member that knows the time is enough to start from, even if the others would leave the median open.
             if let Some((_, Some(Lead { least_ms, most_ms }))) = answer.filter(|_| !clock.is_set()) {
-                correction_ms = set(correction_ms.max(least_ms).min(most_ms));
+                (correction_ms, was_told) = (set(correction_ms.max(least_ms).min(most_ms)), true);
             }
             leads.push(answer.map(|(own, _)| own));
         }
@@ -128,7 +136,10 @@ pub async fn keep(network: Network, node: Arc<Node>) {
             unserved_at = Instant::now();
         }
         let is_overdue = unserved_at.elapsed() > FIRST_READING_TIME_MAX;
-        if let Some(new) = corrected(correction_ms, &leads).or(is_overdue.then_some(correction_ms)) {
+        let from_ms = if clock.is_set() { correction_ms } else { cautious_start(&leads) };
+        // The command line may list too few members for their clocks to outvote what the cluster has agreed on.
+        let read_ms = corrected(from_ms, &leads).filter(|_| knows_fleet || !was_told);
+        if let Some(new) = read_ms.or(is_overdue.then_some(from_ms)) {
             correction_ms = set(new);
         }
         let behind_ms = Timestamp::now().0 as i64 - Timestamp::on_this_machine().0 as i64;
@@ -157,5 +168,18 @@ mod tests {
         assert_eq!(corrected(0, &[lead(-51, -50), lead(-52, -49), None]), Some(-49));
         assert_eq!(corrected(0, &[lead(-1, 1), lead(80_000, 80_001), None]), Some(0));
         assert_eq!(corrected(0, &[lead(50, 51), None, None]), None);
+    }
+
+    #[test]
+    fn one_fast_clock_of_two_moves_nothing() {
+        let lead = |ms| Some(Lead { least_ms: ms - 1, most_ms: ms + 1 });
+        assert_eq!(corrected(0, &[lead(0), lead(80_000)]), Some(0));
+    }
+
+    #[test]
+    fn a_fast_member_that_starts_beside_one_other_takes_the_others_time() {
+        let lead = |ms| Some(Lead { least_ms: ms - 1, most_ms: ms + 1 });
+        let leads = [lead(0), lead(-80_000), None];
+        assert_eq!(corrected(cautious_start(&leads), &leads), Some(-79_999));
     }
 }

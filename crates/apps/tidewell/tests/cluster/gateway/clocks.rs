@@ -7,6 +7,7 @@ use tidewell_testkit::{Cluster, eventually};
 use tokio::process::{Child, Command};
 
 use super::history::between_commits;
+use crate::catalog::command_of;
 use crate::start;
 
 /// Preloaded, it puts a process's wall clock `AHEAD_S` ahead while the file `FLAG` exists.
@@ -100,4 +101,20 @@ async fn a_compute_whose_clock_is_ahead_moves_no_point_in_time() {
     let found = api.get(&format!("databases/shop/commit?timestamp={time}")).await;
     assert_eq!((&found["position"], &found), (&json!(2), &api.get("databases/shop/commit?position=2").await));
     assert!(found["committed_at"].as_str().unwrap().parse::<jiff::Timestamp>().unwrap() < time);
+}
+
+#[tokio::test]
+async fn a_node_that_lists_only_the_member_with_the_wrong_clock_keeps_the_clusters_time() {
+    let cluster = start(&[]).await;
+    cluster.kill("catalog-1").await;
+    let _member = start_with_clock(&cluster, "catalog-1", 25 * 3600).await;
+    cluster.api().wait_until_healthy().await;
+    set_ahead(&cluster);
+    cluster.kill("page-1").await;
+    let log = cluster.dir().join("logs/listed.log");
+    let mut server = command_of(&cluster, "page-1", &[("--catalog", &cluster.node("catalog-1").address)]);
+    let _server = server.stderr(std::fs::File::create(&log).unwrap()).spawn().unwrap();
+    cluster.api().wait_until_healthy().await;
+    let said = std::fs::read_to_string(log).unwrap();
+    assert!(!said.contains("clock differs"), "{said}");
 }

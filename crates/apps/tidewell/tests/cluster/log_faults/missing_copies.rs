@@ -40,9 +40,9 @@ async fn a_record_that_a_read_finds_damaged_is_copied_again() {
         finder.is_some()
     })
     .await;
-    // It takes effect, though the store takes no backup of it.
-    let changed = cluster.api().call("PATCH", "databases/shop", json!({"idle_timeout_ms": 1})).await;
-    assert!(changed.unwrap_err().outcome_unknown());
+    // It takes effect at once. Its answer waits for a backup, and that time would hide a node that is healthy too soon.
+    let api = cluster.api();
+    tokio::spawn(async move { api.call("PATCH", "databases/shop", json!({"idle_timeout_ms": 1})).await });
     eventually("its segment is closed", async || cluster.api().show("shop").await["compute"].is_null()).await;
     cluster.api().wait_until_healthy().await;
 
