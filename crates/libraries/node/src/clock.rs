@@ -172,13 +172,13 @@ mod tests {
 
     #[test]
     fn one_fast_clock_of_two_moves_nothing() {
-        let lead = |ms| Some(Lead { least_ms: ms - 1, most_ms: ms + 1 });
+        let lead = |ms: i64| Some(Lead { least_ms: ms - 1, most_ms: ms + 1 });
         assert_eq!(corrected(0, &[lead(0), lead(80_000)]), Some(0));
     }
 
     #[test]
     fn a_fast_member_that_starts_beside_one_other_takes_the_others_time() {
-        let lead = |ms| Some(Lead { least_ms: ms - 1, most_ms: ms + 1 });
+        let lead = |ms: i64| Some(Lead { least_ms: ms - 1, most_ms: ms + 1 });
         let leads = [lead(0), lead(-80_000), None];
         assert_eq!(corrected(cautious_start(&leads), &leads), Some(-79_999));
     }

@@ -116,7 +116,8 @@ struct Path {
     /// Since when the work has sent something and heard nothing, as far as no large ping has followed that up.
     unheard_since: Option<Duration>,
     pinged_at: Option<Duration>,
-    /// Rises by one with each late ping, and falls by two with any other.
+    /// Rises by one with each late ping, and falls by two with any other. One that is twice as late counts twice, since pings
+    /// go one at a time, and the slowest links would otherwise take longest to be found.
     slowness: u32,
     worst_slowness: u32,
     is_slow: bool,
@@ -309,7 +310,8 @@ impl Path {
         let is_excused =
             std::mem::take(&mut self.is_backed_up) || !self.is_timed || round_trip < noise.slow_round_trip();
         let is_late = round_trip >= SLOW_ROUND_TRIP && (self.is_slow || !is_excused);
-        self.slowness = if is_late { self.slowness + 1 } else { self.slowness.saturating_sub(2) };
+        let weight = 1 + u32::from(round_trip >= 2 * noise.slow_round_trip());
+        self.slowness = if is_late { self.slowness + weight } else { self.slowness.saturating_sub(2) };
         self.is_slow = self.slowness > 0 && (self.is_slow || self.slowness >= noise.slowness_min());
         if self.is_slow {
             self.slowness = self.slowness.min(SLOWNESS_MIN);
