@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
+use tidewell_catalog_state::read;
 use tidewell_net::Router;
 use tidewell_node::probe_key;
 use tidewell_store_client::Client;
@@ -45,7 +46,10 @@ pub(super) fn routes(succession: &Arc<Succession>, router: Router) -> Router {
     let succession = succession.clone();
     router.call(move |TryStore(id)| {
         let gate = succession.gate.clone();
-        let may_lead = gate.raft_for(id).is_some_and(|raft| succession.pulse(raft).may_lead);
+        // By the table, since a leader that can't reach the store may be unable to tell this node of the fleet.
+        let nodes = gate.state.read(read::nodes);
+        let is_draining = nodes.iter().any(|it| it.state.info == gate.node.info && it.state.draining);
+        let may_lead = gate.raft_for(id).is_some() && gate.is_open() && !is_draining;
         async move {
             may_lead && gate.node.store_guard().is_lifted() && takes_a_write(&gate.store, HEIRS_TIME).await
         }
