@@ -97,3 +97,4 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [A load generator that can be believed](load-generator.md)
 - [The stand-in store: an index of shared blobs, served by `sendfile`](stand-in-store.md)
 - [Runs on many machines](many-machines.md)
+- [Stricter checks](stricter-checks.md)
