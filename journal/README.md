@@ -123,10 +123,14 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A compute whose packets are only often late keeps its work (open)](bug-often-late-compute-is-not-drained.md)
 - [A node that is killed just after a very late upload leaks an object](bug-late-upload-leaks-an-object.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
+- [Python's `connection.executescript` hides that its savepoint was refused](bug-python-connection-script-loses-its-savepoint.md)
 - [The lock holder's batch waited behind its waiters](bug-lock-holders-batch-waits-behind-its-waiters.md)
 - [An awake database still needs the catalog for some clients](bug-awake-database-needs-the-catalog.md)
 - [Reserved rowids moved the counters beside a full-text index](bug-reserved-rowids-move-the-counters.md)
 - [A stopped compute could blame a database](bug-stopped-compute-blames-a-database.md)
+- [A deferred batch can still conflict](bug-batch-that-names-a-virtual-table-conflicts.md)
+- [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
+- [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
 
 ### Fixed
 
@@ -230,7 +234,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Large WebSocket batches were refused](bug-large-socket-batches-are-refused.md)
 - [Large values skipped the teams' turns](bug-large-values-skip-the-teams-turns.md)
 - [The last listed member of the catalog never rejoined on an empty folder](bug-last-listed-member-never-rejoins.md)
-- [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
 - [A later rebuild took a head that had been given up](bug-later-rebuild-takes-a-head-that-was-given-up.md)
 - [A leader that was cut from the store kept leading](bug-leader-cut-from-the-store-keeps-leading.md)
 - [LIKE missed rows after another stream's PRAGMA](bug-like-misses-rows-after-another-streams-pragma.md)
@@ -348,7 +351,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [SIGTERM of a compute left writes in doubt](bug-sigterm-leaves-writes-in-doubt.md)
 - [SIGTERM of the only compute left writes in doubt](bug-sigterm-of-the-only-compute-leaves-writes-in-doubt.md)
 - [One silent node used up all tries for detours](bug-silent-node-uses-up-the-detours.md)
-- [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
 - [Nothing committed while every sync took 1.5 s](bug-slow-log-disks-never-commit.md)
 - [A restore was refused if its rehearsal took over 25 s](bug-slow-rehearsal-refuses-a-restore.md)
 - [A small request was dated from its last byte](bug-slow-request-reaches-a-new-namesake.md)

@@ -260,6 +260,9 @@ class Cluster:
         if sql:
             self.must(db, *sql)
 
+    def evict(self, db, **k):
+        return self.api("POST", f"databases/{db}/suspend", {"evict": True}, **k)[0]
+
     def close(self, keep_logs=None, keep_folder=False):
         for n in self.nodes:
             self.send(n, signal.SIGKILL)

@@ -150,7 +150,6 @@ fn a_wake_leaves_a_compute_that_has_no_way_to_the_log() {
     })
 }
 
-/// The server answers every ping, and the store answers it, so no verdict would come.
 /// Either its readers leave it or the leader replaces it, whichever comes first.
 #[test]
 fn no_request_waits_long_for_a_page_server_whose_way_to_the_store_crawls() {
@@ -174,10 +173,11 @@ fn late_reads_leave_a_page_server_whose_way_to_the_store_is_slow() {
         for _ in 0..2 {
             longest_wait(&api, || ()).await;
         }
-        longest_wait(&api, || {
+        let wait = longest_wait(&api, || {
             lab.network.slow_links(&lab.role("store"), &first(lab, 1, "page"), 0, Some(10_000))
         })
         .await;
+        assert!(wait < Duration::from_secs(4), "a request waited {wait:?}");
         let mut left = 0.0;
         for compute in lab.role("compute") {
             left += lab.metric(compute, "tidewell_compute_page_servers_left_total").await.unwrap();

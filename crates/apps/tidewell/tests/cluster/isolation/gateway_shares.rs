@@ -92,6 +92,15 @@ async fn fill_share(api: &Api) -> Vec<TcpStream> {
         socket.write_all(&vec![b' '; 31 * MIB + MIB / 8]).await.unwrap();
         held.push(socket);
     }
+    // Bytes count only once the gateway has read them, and until then a later request could take their room.
+    let ends: Vec<_> = held.iter().map(|it| format!(":{:04X} ", it.local_addr().unwrap().port())).collect();
+    tidewell_testkit::eventually("the kernel's queues are empty", async || {
+        let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let mut ours =
+            sockets.lines().filter(|line| line.contains(" 01 ") && ends.iter().any(|end| line.contains(end)));
+        ours.all(|line| line.contains(" 01 00000000:00000000 "))
+    })
+    .await;
     held
 }
 
