@@ -131,6 +131,8 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A deferred batch can still conflict](bug-batch-that-names-a-virtual-table-conflicts.md)
 - [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
+- [A restore whose reads hang isn't refused](bug-stuck-restore-is-not-refused.md)
+- [One member's slow clock spreads after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
 
 ### Fixed
 

@@ -8,6 +8,7 @@ import select
 import shutil
 import signal
 import socket
+import sqlite3
 import subprocess
 import tempfile
 import threading
@@ -71,6 +72,10 @@ def statement(s):
         return {"type": "integer" if isinstance(v, int) else "text", "value": str(v)}
 
     return {"sql": s} if isinstance(s, str) else {"sql": s[0], "args": [value(v) for v in s[1:]]}
+
+
+def series(n):
+    return f"WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < {n}) "
 
 
 QUICK_STORE = ["--store-latency-ms", "1..3", "--store-error-rate", "0"]
@@ -262,6 +267,29 @@ class Cluster:
 
     def evict(self, db, **k):
         return self.api("POST", f"databases/{db}/suspend", {"evict": True}, **k)[0]
+
+    def file(self, script):
+        """The bytes of a SQLite file that the script makes."""
+        db = sqlite3.connect(":memory:")
+        db.executescript(script)
+        return db.serialize()
+
+    def unhealthy(self):
+        st, _, b = self.api("GET", "nodes", timeout=25)
+        if st != 200:
+            return [f"listing: {st} {b}"]
+        ok = {n["name"] for n in b["nodes"] if n["healthy"]}
+        return [
+            n for n, v in self.nodes.items() if n not in ok and v["role"] != "store" and n not in self.down
+        ]
+
+    def wait_healthy(self, limit=120):
+        t = now()
+        while True:
+            bad = self.unhealthy()
+            if not bad or now() - t > limit:
+                return bad
+            time.sleep(0.2)
 
     def close(self, keep_logs=None, keep_folder=False):
         for n in self.nodes:
