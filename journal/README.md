@@ -392,6 +392,8 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Unknown fields in a query were ignored](bug-unknown-query-fields-are-ignored.md)
 - [A link that was turned back as unreachable took no detour](bug-unreachable-link-takes-no-detour.md)
 - [An upgrade with a dead member never ended](bug-upgrade-with-a-dead-member-never-ends.md)
+- [Deleting one database erased another](bug-deletion-erases-another-database.md)
+- [A year's usage held only 92 days](bug-years-usage-holds-a-quarter.md)
 - [Usage counted a commit that was lost](bug-usage-counts-a-lost-commit.md)
 - [A UTF-16 blob escaped the limit on NEAR](bug-utf16-blob-escapes-the-near-limit.md)
 - [`VACUUM` freed no space](bug-vacuum-frees-nothing.md)

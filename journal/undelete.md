@@ -14,7 +14,7 @@ A trashed row needs nothing new of computes, log nodes or page servers: the lead
 It keeps its name until it is asleep. Otherwise a gateway with an old route could commit to it after a new database of that name had been created. That the name is gone is
 stored, and not worked out from being asleep, because a rebuild can give such a row an open segment again.
 
-Counting the trash against a quota would have broken "delete a database to make room". Not counting it would let a team store without bound. So it is billed, left out of the quota, and held to one more quota's worth.
+Counting the trash against a quota would have broken "delete a database to make room". Not counting it would let a team store without bound. So it is billed, left out of the quota, and was held to one more quota's worth, until that [proved to be a loss](bug-deletion-erases-another-database.md).
 
 ## The audit log
 

@@ -206,9 +206,9 @@ pub enum Command {
         changes: u64,
         stored_bytes: Option<u64>,
     },
-    /// Deletes a database so that it can be brought back. Superseded if it has been configured, or brought back, since
-    /// the row's `version`.
-    Trash {
+    /// A `Trash` that also erases the oldest of its team's trash, beyond the quota. Older Raft logs hold it, and no node
+    /// sends it.
+    TrashAndEvict {
         database: DatabaseId,
         version: u64,
     },
@@ -248,6 +248,12 @@ pub enum Command {
         parent: DatabaseId,
         position: Position,
         loans: Loans,
+    },
+    /// Deletes a database so that it can be brought back. Superseded if it has been configured, or brought back, since
+    /// the row's `version`.
+    Trash {
+        database: DatabaseId,
+        version: u64,
     },
 }
 

@@ -76,6 +76,9 @@ pub enum Scope {
     All,
 }
 
+/// How long hourly usage is kept, and so the longest span that may be asked for.
+pub const USAGE_DAYS: u64 = 366;
+
 /// Reads every hour that overlaps `from..=to`, from the scope's first activity up to now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadUsage {

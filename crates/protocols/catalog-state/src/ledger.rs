@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{Format, Timestamp};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::row::{Row, Usage};
-use tidewell_wire::team::{HourlyUsage, Quota, ReadUsage, Scope, Team, Totals};
+use tidewell_wire::team::{HourlyUsage, Quota, ReadUsage, Scope, Team, Totals, USAGE_DAYS};
 
 use crate::op::Verdict;
 use crate::table::{collect, decode, load};
@@ -15,7 +15,7 @@ use crate::{Entry, Table, TableMut, keys, quota, read, trash};
 
 const HOUR_MS: u64 = 3_600_000;
 /// How long hourly usage is kept. Totals are kept for ever.
-const HOURS_KEPT: u32 = 92 * 24;
+const HOURS_KEPT: u32 = USAGE_DAYS as u32 * 24;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredTeam(pub Team);

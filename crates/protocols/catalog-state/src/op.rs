@@ -180,6 +180,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }
             Command::Delete { database } => self.delete(database),
             Command::Trash { database, version } => self.trash(database, version),
+            Command::TrashAndEvict { database, version } => self.trash_and_evict(database, version),
             Command::Erase { database, version } => self.erase(database, version),
             Command::Undelete { database, trashed_at, name } => {
                 self.undelete(database, trashed_at, name, ledger::readmit_database)

@@ -2,7 +2,7 @@
 //!
 //! A trashed row is a whole database that can't wake, so its last commits are uploaded as ever. It keeps its name until its
 //! computes have stopped, since one could otherwise answer for a later database of that name. It is deleted for good when
-//! its history window has passed. Its bytes count against no quota, but a team's trash holds no more than that quota.
+//! its history window has passed. Its bytes are billed, but count against no quota.
 
 use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_wire::catalog::Refusal;
@@ -14,7 +14,7 @@ use crate::read::PAGE_MAX;
 use crate::table::collect_from;
 use crate::{Entry, Table, TableMut, keys, ledger, read};
 
-/// Bounds the work of one command. The next deletion goes on.
+/// The most that one `TrashAndEvict` erases.
 const EVICTIONS_MAX: usize = 16;
 
 pub fn trashed(table: &impl Table, id: DatabaseId) -> Option<Trashed> {
@@ -60,7 +60,11 @@ impl<T: TableMut> Machine<'_, T> {
             entry.grave = Some(Grave::Trashed { at, until, has_name: true });
             entry.row.version += 1;
             Ok(())
-        })?;
+        })
+    }
+
+    pub fn trash_and_evict(&mut self, id: DatabaseId, version: u64) -> Verdict {
+        self.trash(id, version)?;
         let row = self.row.clone();
         if let Some(team) = row.as_ref().and_then(|row| read::team(self.table, row.team.as_ref()?)) {
             let oldest = keys::trash_by_age(&team.name, None);

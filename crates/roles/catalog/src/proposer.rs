@@ -77,6 +77,7 @@ fn lane(op: &Op) -> Lane {
         | Command::Delete { .. }
         | Command::Erase { .. }
         | Command::Trash { .. }
+        | Command::TrashAndEvict { .. }
         | Command::Undelete { .. }
         | Command::UndeleteAsNew { .. }
         | Command::Discount { .. }

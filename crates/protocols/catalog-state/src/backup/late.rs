@@ -15,13 +15,14 @@ use crate::{TableMut, apply, ledger, read};
 
 /// Whether a command holds something that neither the store nor the log nodes can tell a rebuild.
 pub fn is_replayed(command: &Command) -> bool {
-    use Command::{Configure, Create, Delete, Erase, Trash, Undelete, UndeleteAsNew};
+    use Command::{Configure, Create, Delete, Erase, Trash, TrashAndEvict, Undelete, UndeleteAsNew};
     is_about_a_team(command)
         || matches!(
             command,
             Create { .. }
                 | Configure { .. }
                 | Trash { .. }
+                | TrashAndEvict { .. }
                 | Undelete { .. }
                 | UndeleteAsNew { .. }
                 | Delete { .. }
@@ -38,9 +39,9 @@ pub fn replay(table: &mut impl TableMut, at: Timestamp, command: Command) -> Ver
     let mut machine = Machine::new(table, at);
     match command {
         Command::Create { row, .. } => machine.create_late(*row),
-        Command::Trash { database, version } | Command::Erase { database, version } => {
-            machine.trash_late(database, version)
-        }
+        Command::Trash { database, version }
+        | Command::TrashAndEvict { database, version }
+        | Command::Erase { database, version } => machine.trash_late(database, version),
         Command::Delete { database } => machine.trash_late(database, u64::MAX),
         Command::Configure { database, version, settings } => machine.edit(database, |_, entry| {
             // The row had come at least this far, and later commands are judged by that.

@@ -1,5 +1,5 @@
 use tidewell_wire::catalog::List;
-use tidewell_wire::team::{Quota, ReadUsage, Scope};
+use tidewell_wire::team::{Quota, ReadUsage, Scope, USAGE_DAYS};
 
 use crate::*;
 
@@ -76,6 +76,33 @@ fn usage_counts_once_in_the_hour_of_its_report() {
         let hours: Vec<_> = hours.iter().map(|hour| (hour.usage.commits, hour.stored_bytes)).collect();
         assert_eq!(hours, [(5, 100), (0, 100), (3, 300), (0, 300)]);
     }
+}
+
+#[test]
+fn usage_is_kept_for_as_long_as_may_be_asked_for() {
+    let mut catalog = with_team(Quota::default());
+    catalog.ok(create_in_team(1));
+    catalog.ok(catalog.wake(DB));
+    let claim = catalog.row(DB).owner.unwrap().claim;
+    for day in 0..=USAGE_DAYS + 30 {
+        catalog.now = Timestamp(day * 24 * HOUR_MS);
+        catalog.ok(Command::Meter { database: DB, claim, usage: commits(day + 1) });
+    }
+    let request = ReadUsage { scope: Scope::Database(DB), from: Timestamp(0), to: catalog.now };
+    let hours = read::usage(&catalog.table, catalog.now, &request);
+    assert_eq!(hours.iter().map(|hour| hour.usage.commits).sum::<u64>(), 367);
+}
+
+#[test]
+fn an_older_releases_deletion_is_replayed_with_the_erasure_that_it_caused() {
+    let mut catalog = with_team(Quota { stored_bytes: Some(150), ..Quota::default() });
+    for id in [1, 2] {
+        catalog.ok(create_in_team(id));
+        let database = DatabaseId(id);
+        catalog.ok(Command::TrashAndEvict { database, version: catalog.row(database).version });
+    }
+    assert!(read::trashed(&catalog.table, DB).is_none());
+    assert!(read::trashed(&catalog.table, DatabaseId(2)).is_some());
 }
 
 fn count_sizes(catalog: &mut Catalog) {

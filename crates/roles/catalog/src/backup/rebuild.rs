@@ -175,6 +175,7 @@ impl Rebuild<'_> {
         let mut deleted = BTreeSet::new();
         for (at, command) in late {
             if let Command::Trash { database, .. }
+            | Command::TrashAndEvict { database, .. }
             | Command::Erase { database, .. }
             | Command::Delete { database } = command
             {

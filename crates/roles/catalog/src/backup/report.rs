@@ -101,6 +101,7 @@ pub fn refusal(table: &MemoryTable, command: &Command, refusal: &Refusal) -> Opt
             ("undeletion", database(id)?)
         }
         Command::Trash { database: id, .. }
+        | Command::TrashAndEvict { database: id, .. }
         | Command::Erase { database: id, .. }
         | Command::Delete { database: id } => ("deletion", database(id)?),
         _ => return None,

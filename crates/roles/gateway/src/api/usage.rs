@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tidewell_core::Timestamp;
 use tidewell_wire::row;
-use tidewell_wire::team::{ReadUsage, Scope};
+use tidewell_wire::team::{ReadUsage, Scope, USAGE_DAYS};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
@@ -18,7 +18,6 @@ use crate::failure::{Failure, Result};
 use crate::routing::Meant;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
-const SPAN_DAYS_MAX: u64 = 366;
 
 #[derive(Serialize, ToSchema)]
 pub struct Usage {
@@ -109,9 +108,9 @@ pub async fn hours(
     };
     let to = span.to.map_or_else(Timestamp::now, |time| time.0);
     let from = span.from.map_or(Timestamp(to.0.saturating_sub(DAY_MS)), |time| time.0);
-    if to.0.checked_sub(from.0).is_none_or(|ms| ms > SPAN_DAYS_MAX * DAY_MS) {
+    if to.0.checked_sub(from.0).is_none_or(|ms| ms > USAGE_DAYS * DAY_MS) {
         return Err(Failure::bad_request(format_args!(
-            "`to` must follow `from` by at most {SPAN_DAYS_MAX} days"
+            "`to` must follow `from` by at most {USAGE_DAYS} days"
         )));
     }
     let hours = gateway.node.catalog.call(&ReadUsage { scope, from, to }).await?;

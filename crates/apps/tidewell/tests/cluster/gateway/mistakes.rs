@@ -52,7 +52,7 @@ async fn a_deleted_database_comes_back_with_every_commit_its_history_and_its_tok
 }
 
 #[tokio::test]
-async fn a_deleted_database_is_erased_on_request_at_the_end_of_its_window_or_for_room() {
+async fn a_deleted_database_is_erased_only_on_request_or_at_the_end_of_its_window() {
     let cluster = start(&[]).await;
     let admin = cluster.api();
     let red =
@@ -63,7 +63,7 @@ async fn a_deleted_database_is_erased_on_request_at_the_end_of_its_window_or_for
         red.suspend(name).await;
         ids.push(delete(&red, name).await);
     }
-    assert_eq!(deleted(&red).await, ["b", "c"]);
+    assert_eq!(deleted(&red).await, ["a", "b", "c"], "together they store more than the quota");
     let blue = team(&admin, json!({"name": "blue"})).await;
     assert!(deleted(&blue).await.is_empty());
     let path = format!("deleted/{}", ids[1]);
@@ -74,7 +74,9 @@ async fn a_deleted_database_is_erased_on_request_at_the_end_of_its_window_or_for
     let refusal = red.call("POST", &format!("deleted/{}/undelete", ids[2]), Value::Null).await.unwrap_err();
     assert_eq!(refusal.code, "QUOTA_EXCEEDED");
     delete(&red, "brief").await;
-    eventually("its window ends", async || deleted(&admin).await == ["c"]).await;
+    eventually("its window ends", async || deleted(&admin).await == ["a", "c"]).await;
+    red.post(&format!("deleted/{}/undelete", ids[0]), Value::Null).await;
+    assert_eq!(red.database("a").value("SELECT count(*) FROM t").await, 1);
 }
 
 #[tokio::test]
