@@ -126,9 +126,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Python's `connection.executescript` hides that its savepoint was refused](bug-python-connection-script-loses-its-savepoint.md)
 - [The lock holder's batch waited behind its waiters](bug-lock-holders-batch-waits-behind-its-waiters.md)
 - [An awake database still needs the catalog for some clients](bug-awake-database-needs-the-catalog.md)
-- [Reserved rowids moved the counters beside a full-text index](bug-reserved-rowids-move-the-counters.md)
 - [A stopped compute could blame a database](bug-stopped-compute-blames-a-database.md)
-- [A deferred batch can still conflict](bug-batch-that-names-a-virtual-table-conflicts.md)
 - [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
 - [A restore whose reads hang isn't refused](bug-stuck-restore-is-not-refused.md)
@@ -144,6 +142,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The audit log filed calls under the wrong team](bug-audit-log-files-calls-under-the-wrong-team.md)
 - [An awake database was unreachable without the catalog](bug-awake-database-unreachable-without-catalog.md)
 - [A batch committed half after its BEGIN had failed](bug-batch-commits-half-after-its-begin-times-out.md)
+- [A deferred batch could still conflict](bug-batch-that-names-a-virtual-table-conflicts.md)
 - [A batch with a stored COMMIT conflicted](bug-batch-with-a-stored-commit-conflicts.md)
 - [A branch whose gateway died held all of its parent](bug-branch-of-a-dead-gateway-holds-all-of-its-parent.md)
 - [Branches made at once passed a page server's budget](bug-branches-pass-the-page-servers-budget.md)
@@ -162,6 +161,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A step of a compute's clock misdated all later commits](bug-clock-step-misdates-later-commits.md)
 - [A cluster that was started on a drill's bucket served the drill's data](bug-cluster-on-a-drills-bucket-is-not-refused.md)
 - [A committed transaction was called aborted after a move](bug-committed-transaction-is-called-aborted-after-a-move.md)
+- [The comparison with SQLite looked away from lost transactions](bug-comparison-with-sqlite-skips-lost-transactions.md)
 - [Commits that compress well filled a page server's memory](bug-compressible-commits-fill-a-page-server.md)
 - [A flipped bit in a compute's spill file was committed](bug-compute-scratch-damage-is-committed.md)
 - [A compute that lost full packets kept its work](bug-compute-that-loses-large-packets-keeps-its-work.md)
@@ -313,6 +313,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A replica's transaction answered below the minimum position](bug-replica-transaction-answers-below-min-position.md)
 - [A dump that an editor had saved as Windows-1252 was imported with spoiled text](bug-resaved-dump-is-imported-with-spoiled-text.md)
 - [A resent `Create` made a gateway delete a database's objects](bug-resent-create-wipes-a-deleted-database.md)
+- [Reserved rowids moved the counters beside a full-text index](bug-reserved-rowids-move-the-counters.md)
 - [Restarting a drained compute left writes in doubt](bug-restart-of-a-drained-compute-leaves-writes-in-doubt.md)
 - [A restarted compute was given a write, and lost it at once](bug-restarted-compute-loses-its-first-write.md)
 - [A restore to damaged history stopped every later upload](bug-restore-to-damaged-history-stops-uploads.md)
@@ -386,6 +387,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [An undelete by id named the wrong database](bug-undelete-by-id-reports-another-database.md)
 - [An undelete was refused to a team with nothing](bug-undelete-is-refused-to-a-team-with-nothing.md)
 - [Undoing a restore gave an AUTOINCREMENT rowid twice](bug-undone-restore-gives-a-rowid-twice.md)
+- [Another stream's rollback ended a deferral of keys](bug-undone-schema-change-ends-a-deferral.md)
 - [Members that had been undrained wouldn't succeed a leader that was cut from the store](bug-undrained-members-refuse-to-succeed-a-cut-off-leader.md)
 - [An unfinished backup made a rebuild drop new databases](bug-unfinished-backup-drops-new-databases.md)
 - [A proxy's 200 passed for a finished upload](bug-unfinished-upload-counts-as-complete.md)

@@ -130,7 +130,14 @@ impl Connection {
         self.hooks().policy.denial.set(None);
         self.release_leftover_lock()?;
         let schema_changed = self.file().begin_statement()?;
-        if schema_changed { self.read_schema() } else { Ok(()) }
+        if schema_changed {
+            self.read_schema()
+        } else if self.may_have_dropped_schema() {
+            // Left to the statement, the reading would end a transaction, and `defer_foreign_keys` with it.
+            self.load_schema()
+        } else {
+            Ok(())
+        }
     }
 
     pub fn end_statement(&self) {

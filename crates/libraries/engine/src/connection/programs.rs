@@ -60,6 +60,11 @@ impl Connection {
         self.plans.clear();
     }
 
+    /// SQLite does so when a change to it is rolled back.
+    pub(super) fn may_have_dropped_schema(&self) -> bool {
+        self.programs.schema_is_uncommitted && self.handle().is_autocommit()
+    }
+
     /// Due before each of a stream's statements, once it has begun.
     pub fn expect(&mut self, kind: Kind) {
         let (is_autocommit, defer_keys) = (self.handle().is_autocommit(), self.handle().defers_keys());
@@ -101,11 +106,16 @@ impl Connection {
 
     /// What the statement in `text` would change.
     pub fn writes_of(&self, text: &str) -> Result<Vec<Write>, Error> {
+        Ok(self.examine(text)?.0)
+    }
+
+    /// The same, with its program.
+    pub fn examine(&self, text: &str) -> Result<(Vec<Write>, Statement), Error> {
         let (sql, written) = (sql::only_statement(text)?, &self.hooks().policy.written);
         written.replace(Some(Vec::new()));
-        let prepared = self.aside(|| Statement::prepare(self.handle(), sql)).map(drop);
+        let prepared = self.aside(|| Statement::prepare(self.handle(), sql));
         let written = written.take().unwrap_or_default();
-        prepared.map(|()| written).map_err(|error| self.explain(error))
+        prepared.map(|program| (written, program)).map_err(|error| self.explain(error))
     }
 
     /// Prepares `sql`, the one statement within `key`.

@@ -12,6 +12,7 @@ pub mod fiber;
 mod functions;
 mod handle;
 mod internals;
+mod journal;
 mod json_patch;
 mod like;
 mod math;

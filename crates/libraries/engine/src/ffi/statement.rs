@@ -12,8 +12,8 @@ use super::{Handle, SqliteError, lossy, slice_of, string_of, sys};
 use crate::budget::Size;
 
 pub struct Statement {
-    raw: NonNull<sys::sqlite3_stmt>,
-    handle: Arc<Handle>,
+    pub(super) raw: NonNull<sys::sqlite3_stmt>,
+    pub(super) handle: Arc<Handle>,
 }
 
 // SAFETY: it travels with its handle (see the module above).

@@ -107,15 +107,6 @@ impl Lease {
         })
     }
 
-    /// Reserves the `rows` rowids that follow `floor`. False if others have any above it.
-    fn reserve_next(&self, table: &Arc<str>, floor: i64, rows: i64) -> bool {
-        self.with(table, |counter| {
-            let last =
-                floor.checked_add(rows).filter(|_| counter.highest_of_others(self.number) <= Some(floor));
-            last.inspect(|last| counter.give(*last, self.number)).is_some()
-        })
-    }
-
     fn note_stray(&self, table: &Arc<str>, commit: Position) {
         self.with(table, |counter| counter.stray_at = counter.stray_at.max(commit));
     }
@@ -144,6 +135,8 @@ pub(crate) struct Draw {
     table: Arc<str>,
     reserved: Reserved,
     is_replay: bool,
+    /// As for the user's own text. A call for a rowid can't fail, and a reserved rowid is free.
+    pub has_journal: bool,
     /// The next rowid must be above this.
     floor: Option<i64>,
     /// The last row that took one. SQLite asks a second time for a `BEFORE` trigger.
@@ -170,29 +163,18 @@ impl Draw {
             Some(_) => None,
             None => table.look(connection, 0)?.highest,
         };
-        // A call of a function gives a statement a savepoint, at which full-text indexes write out what they hold, and that
-        // shows in the counters. A writer that will never be replayed needs no call if SQLite's own rowids are free.
-        if table.is_beside_text_index
-            && replayed.is_none()
-            && connection.file().is_writing_under_lock()
-            && lease.reserve_next(&table.name, floor.unwrap_or(0), rewritten.rows)
-        {
-            if rewritten.names_rowid {
-                lease.note_stray(&table.name, seen.next());
-            }
-            return Ok(Some(text));
-        }
         let (rowids, schema) = (replayed.map(|it| it.rowids.clone()), connection.file().schema_version());
         connection.hooks().draw.replace(Some(Self {
             lease: lease.clone(),
             table: table.name.clone(),
             reserved: Reserved { rowids: rowids.unwrap_or_default(), seen, schema },
             is_replay: replayed.is_some(),
+            has_journal: plan.has_journal,
             floor,
             last: None,
             has_failed: false,
         }));
-        Ok(Some(&rewritten.sql))
+        Ok(Some(rewritten))
     }
 
     /// Due after it. `None` if a replay's rows didn't get their rowids.

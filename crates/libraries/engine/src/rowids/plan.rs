@@ -7,7 +7,7 @@ use tidewell_hrana::{Error, Value};
 
 use crate::connection::Connection;
 use crate::ffi::{SqliteError, sys};
-use crate::sql::{self, Columns, Insert, Kind, Rewritten, Write, quoted};
+use crate::sql::{self, Columns, Insert, Kind, Write, quoted};
 
 /// SQLite holds all of a longer statement's rows at once if they call a function.
 const REWRITTEN_BYTES_MAX: usize = 1 << 20;
@@ -17,6 +17,8 @@ const ROWID_NAMES: [&str; 3] = ["rowid", "_rowid_", "oid"];
 
 pub(crate) struct Plan {
     pub numbering: Numbering,
+    /// SQLite gives the user's own text a statement journal.
+    pub(super) has_journal: bool,
     /// The tables to which it may add rows without a reservation.
     pub(super) strays: Vec<Arc<str>>,
 }
@@ -25,7 +27,7 @@ pub(crate) enum Numbering {
     /// Its answer names no new rowid.
     Unseen,
     /// It runs as `rewritten`, which asks for its rowids.
-    Reserved { table: Arc<Table>, rewritten: Rewritten },
+    Reserved { table: Arc<Table>, rewritten: String },
     /// SQLite must choose, so its answer is good only under the write lock.
     Natural,
 }
@@ -34,8 +36,6 @@ pub(crate) struct Table {
     pub(super) name: Arc<str>,
     /// It has `AUTOINCREMENT`.
     pub(super) never_reuses: bool,
-    /// The database has a full-text index.
-    pub(super) is_beside_text_index: bool,
     columns: Columns,
     look_sql: String,
 }
@@ -71,7 +71,7 @@ impl Plans {
 
     fn keep(&mut self, text: &str, plan: &Arc<Plan>) {
         let rewritten = if let Numbering::Reserved { rewritten, .. } = &plan.numbering {
-            rewritten.sql.capacity()
+            rewritten.capacity()
         } else {
             0
         };
@@ -93,14 +93,15 @@ impl Plan {
         if let Some(plan) = connection.plans.by_text.get(text) {
             return Ok(plan.clone());
         }
-        let mut writes = connection.writes_of(text)?;
+        let (mut writes, has_journal) =
+            connection.examine(text).map(|(writes, it)| (writes, it.has_journal()))?;
         let numbering = match Insert::parse(text).filter(|_| kind == Kind::Insert) {
             Some(insert) => numbering(connection, insert, text.len(), &mut writes)?,
             None => Numbering::Unseen,
         };
         writes.retain(|write| write.action == sys::SQLITE_INSERT && write.table.0 == "main");
         let strays = writes.into_iter().map(|write| write.table.1.into()).collect();
-        let plan = Arc::new(Self { numbering, strays });
+        let plan = Arc::new(Self { numbering, has_journal, strays });
         connection.plans.keep(text, &plan);
         Ok(plan)
     }
@@ -136,7 +137,7 @@ fn numbering(
         return Ok(Numbering::Natural);
     };
     // One more column or call can pass a limit of SQLite's.
-    match connection.prepared(&rewritten.sql, Kind::Insert) {
+    match connection.prepared(&rewritten, Kind::Insert) {
         Ok(prepared) => connection.put_back(prepared),
         Err(error) if error.extended_code.as_deref() == Some("SQLITE_ERROR") => {
             return Ok(Numbering::Natural);
@@ -193,15 +194,7 @@ impl Target {
              EXISTS (SELECT 1 FROM main.{table} WHERE {rowid} = ?)"
         );
         let columns = Columns { stored: names_where(6, true).collect(), rowid_names };
-        let indexes = "SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0 AND instr(lower(sql), 'fts')";
-        let is_beside_text_index = !connection.run_own(indexes, &[])?.is_empty();
-        Ok(Self::Table(Arc::new(Table {
-            name: name.into(),
-            never_reuses,
-            is_beside_text_index,
-            columns,
-            look_sql,
-        })))
+        Ok(Self::Table(Arc::new(Table { name: name.into(), never_reuses, columns, look_sql })))
     }
 }
 

@@ -54,10 +54,7 @@ impl Request<'_> {
         mut cursor: Option<&mut Cursor<'_>>,
     ) -> Result<Result<StmtResult, Error>, Setback> {
         self.stream.begin_transcript(kind, self.access).map_err(Setback::Refused)?;
-        if let Err(error) = self.lock_for_later_write(kind) {
-            self.stream.roll_back();
-            return Err(Setback::Lost(error));
-        }
+        self.lock_for_later_write(kind)?;
         let has_room = self.stream.transcript.as_mut().is_some_and(|it| it.make_room(text, stmt));
         let is_concurrent = self.stream.transcript.as_ref().is_some_and(|it| it.is_concurrent);
         if is_concurrent {
@@ -223,7 +220,7 @@ impl Stream {
     }
 
     /// Brings the transaction to the newest snapshot, and lends the lock to its next statement.
-    fn take_lock(&mut self) -> Result<(), Setback> {
+    pub(super) fn take_lock(&mut self) -> Result<(), Setback> {
         let transcript = self.transcript.take().expect("only a transcript lets a transaction lock late");
         let connection = self.connection.as_mut().expect("a running statement has a connection");
         // From here on, `state` is what a setback must leave.

@@ -129,7 +129,11 @@ impl Run<'_, '_> {
         let handle = connection.handle();
         let counts_changes = matches!(kind, Kind::Insert | Kind::UpdateOrDelete);
         let total_before = handle.counters().total_changes;
-        let mut has_row = connection.stepped(statement.step())?;
+        let has_journal = connection.hooks().draw.borrow().as_ref().map(|draw| draw.has_journal);
+        let mut has_row = connection.stepped(match has_journal {
+            Some(has_journal) => statement.begin_with_journal(has_journal),
+            None => statement.step(),
+        })?;
         // A change of schema makes SQLite prepare the statement again in its first step.
         let mut result = StmtResult { cols: statement.columns(), ..StmtResult::default() };
         // A client takes a write's first row for its success, so a write's rows wait for its end.

@@ -8,7 +8,7 @@ pub struct TableName {
 }
 
 impl TableName {
-    pub(super) fn parse(tokens: &mut Tokens<'_>) -> Option<Self> {
+    pub fn parse(tokens: &mut Tokens<'_>) -> Option<Self> {
         let first = tokens.next()?.name();
         Some(match tokens.accept(".") {
             true => Self { schema: Some(first), name: tokens.next()?.name() },

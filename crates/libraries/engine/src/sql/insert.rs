@@ -18,13 +18,6 @@ pub struct Insert<'a> {
     rest: Tokens<'a>,
 }
 
-pub struct Rewritten {
-    pub sql: String,
-    pub rows: i64,
-    /// Its rows have values for the rowid, which may be NULL.
-    pub names_rowid: bool,
-}
-
 /// How statements name one table's columns.
 pub struct Columns {
     /// Those that take a value where there is no list.
@@ -59,15 +52,14 @@ impl<'a> Insert<'a> {
     }
 
     /// `None` if its rows come from a query.
-    pub fn with_rowid_function(self, table: &Columns) -> Option<Rewritten> {
+    pub fn with_rowid_function(self, table: &Columns) -> Option<String> {
         let Self { text, columns, mut rest, .. } = self;
         let (function, rowid) = (ROWID_FUNCTION.to_str().ok()?, quoted(&table.rowid_names[0]));
         let verb = rest.next()?;
         let mut edit = Edit { text, copied: 0, result: String::new() };
         if verb.is("DEFAULT") && columns.is_none() {
             let (before, after) = (&text[..verb.start], &text[rest.next()?.end()..]);
-            let sql = format!("{before}({rowid}) VALUES ({function}(0, NULL)){after}");
-            return Some(Rewritten { sql, rows: 1, names_rowid: false });
+            return Some(format!("{before}({rowid}) VALUES ({function}(0, NULL)){after}"));
         }
         verb.is("VALUES").then_some(())?;
         let names = columns.as_ref().map_or(&table.stored, |(names, _)| names);
@@ -81,9 +73,7 @@ impl<'a> Insert<'a> {
                 edit.insert(verb.start, format_args!("({}, {rowid}) ", names.join(", ")));
             }
         }
-        let mut rows = 0;
         for row in 0.. {
-            rows += 1;
             let mut start = rest.next().filter(|token| token.is("("))?.end();
             for column in 0.. {
                 let end = end_of_value(&mut rest)?;
@@ -104,11 +94,7 @@ impl<'a> Insert<'a> {
             }
         }
         let is_whole = rest.next().is_none_or(|token| token.is_any(&[";", "ON", "RETURNING"]));
-        is_whole.then(|| Rewritten {
-            sql: edit.result + &text[edit.copied..],
-            rows,
-            names_rowid: place.is_some(),
-        })
+        is_whole.then(|| edit.result + &text[edit.copied..])
     }
 }
 
@@ -142,7 +128,7 @@ mod tests {
     fn rewritten(sql: &str, stored: &[&str], rowid_names: &[&str]) -> Option<String> {
         let owned = |names: &[&str]| names.iter().map(|name| name.to_string()).collect();
         let table = Columns { stored: owned(stored), rowid_names: owned(rowid_names) };
-        Some(Insert::parse(sql)?.with_rowid_function(&table)?.sql.replace("tidewell_rowid", "f"))
+        Some(Insert::parse(sql)?.with_rowid_function(&table)?.replace("tidewell_rowid", "f"))
     }
 
     #[test]

@@ -14,8 +14,8 @@ mod tokens;
 
 pub use alter_column::{AlterColumn, Definition, quoted};
 pub use arguments::bind;
-pub use ddl::{SavepointStep, TableChange, sets_foreign_keys};
-pub use insert::{Columns, Insert, ROWID_FUNCTION, Rewritten};
+pub use ddl::{SavepointStep, TableChange, TableName, sets_foreign_keys};
+pub use insert::{Columns, Insert, ROWID_FUNCTION};
 pub use kind::{Kind, is_plain_begin, no_statement, only_statement, statements};
 pub use policy::{Mode, Policy, Table, Write};
-pub use tokens::{Token, tokens};
+pub use tokens::{Token, Tokens, tokens};

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidewell_hrana::Stmt;
+
 use crate::host::{Client, TestDb, numbers};
 
 #[tokio::test]
@@ -87,21 +89,55 @@ async fn reserving_rowids_leaves_the_counts_as_they_would_be() {
     assert_eq!(totals[0], totals[1]);
 }
 
-/// A known failure: with another's rowid in the way, the `INSERT` must ask for its own, and the index then writes.
 #[tokio::test]
-#[should_panic(expected = "the index's writes were counted sooner")]
 async fn stepping_over_anothers_rowid_leaves_the_counts_as_they_would_be() {
-    let schema =
-        "CREATE TABLE t (id INTEGER PRIMARY KEY, u UNIQUE); CREATE VIRTUAL TABLE words USING fts5 (v)";
+    let inserts = [
+        "INSERT OR IGNORE INTO t (u) VALUES (1), (2)",
+        "INSERT OR IGNORE INTO t (u) VALUES (0), (0)",
+        "INSERT INTO plain VALUES (1), (2)",
+        // SQLite gives these a savepoint of its own accord, and needs it for the second.
+        "INSERT INTO t (u) VALUES (1), (2)",
+        "INSERT INTO t (u) VALUES (1), (0)",
+        // SQLite prepares this again once it has its argument.
+        "INSERT INTO plain VALUES ((SELECT 1 FROM t WHERE u > ?)), (2)",
+    ];
+    for (module, insert) in ["fts5", "fts4"].into_iter().flat_map(|module| inserts.map(|it| (module, it))) {
+        let schema = format!(
+            "CREATE TABLE t (id INTEGER PRIMARY KEY, u UNIQUE); INSERT INTO t (u) VALUES (0); CREATE TABLE plain (x);
+            CREATE INDEX part ON t (id) WHERE u > 5; CREATE VIRTUAL TABLE words USING {module} (v)"
+        );
+        let mut answers = Vec::new();
+        for overlap in ["", "BEGIN CONCURRENT; INSERT INTO t (u) VALUES (3); INSERT INTO plain VALUES (3)"] {
+            let db = TestDb::new(&schema).await;
+            let (mut stream, mut other) = (db.stream(), db.stream());
+            other.script(overlap).await;
+            stream.script("BEGIN; INSERT INTO words (rowid, v) VALUES (77, 'a')").await;
+            let args = insert.matches('?').map(|_| 5.into()).collect();
+            let inserted =
+                stream.run(Stmt { args, ..Stmt::new(insert) }).await.map(|it| it.affected_row_count);
+            let counts = "SELECT total_changes(), last_insert_rowid() = 77, (SELECT count(*) FROM t)";
+            answers.push((inserted, stream.ok(counts).await));
+        }
+        assert_eq!(answers[0], answers[1], "{module}: {insert}");
+    }
+}
+
+#[tokio::test]
+async fn a_concurrent_transaction_counts_as_a_serial_one_does() {
+    let schema = "CREATE TABLE docs (v); CREATE TABLE plain (x); CREATE VIRTUAL TABLE words USING fts5 (v);
+        CREATE TRIGGER indexes AFTER INSERT ON docs BEGIN INSERT INTO words VALUES (new.v); END; CREATE TABLE other (x)";
     let mut totals = Vec::new();
-    for overlap in ["", "BEGIN CONCURRENT; INSERT INTO t (u) VALUES (3)"] {
+    for begin in ["BEGIN", "BEGIN CONCURRENT"] {
         let db = TestDb::new(schema).await;
-        let (mut stream, mut other) = (db.stream(), db.stream());
-        other.script(overlap).await;
+        let mut stream = db.stream();
         stream
-            .script("BEGIN; INSERT INTO words VALUES ('a'); INSERT OR IGNORE INTO t (u) VALUES (1), (2)")
+            .script(&format!("{begin}; INSERT INTO docs VALUES ('a'); INSERT INTO plain VALUES (1), (2)"))
             .await;
         totals.push(stream.ok("SELECT total_changes()").await);
+        if begin == "BEGIN CONCURRENT" {
+            db.stream().ok("INSERT INTO other VALUES (1)").await;
+        }
+        stream.ok("COMMIT").await;
     }
-    assert_eq!(totals[0], totals[1], "the index's writes were counted sooner");
+    assert_eq!(totals[0], totals[1]);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewell_engine::{Access, Session};
-use tidewell_hrana::{Condition, Error, Stmt, StreamRequest, StreamResponse, Value};
+use tidewell_hrana::{Batch, Condition, Error, Stmt, StreamRequest, StreamResponse, Value};
 
 use tokio::time::timeout;
 
@@ -174,6 +174,8 @@ async fn a_transaction_that_writes_nothing_waits_for_no_lock() {
         "BEGIN; SELECT * FROM seen; ROLLBACK; SELECT stop; DELETE FROM seen",
         "SAVEPOINT a; SELECT * FROM seen; SAVEPOINT b; RELEASE a; SELECT stop; DELETE FROM seen",
         "BEGIN; SELECT * FROM seen; CREATE TABLE temp.mine (x); INSERT INTO mine VALUES (1); SELECT stop",
+        "BEGIN; SELECT * FROM seen; DROP TABLE IF EXISTS mine; CREATE TEMP TABLE mine AS SELECT * FROM seen;
+            CREATE INDEX i ON mine (x); DELETE FROM mine; DROP TABLE mine; SELECT stop",
         "BEGIN; SELECT * FROM seen; CREATE TABLE IF NOT EXISTS seen (x); SELECT stop",
         "BEGIN; SELECT * FROM seen; DROP TABLE IF EXISTS missing; SELECT stop",
         "BEGIN; SELECT * FROM seen; SELECT stop; SELEKT 1",
@@ -213,6 +215,100 @@ async fn a_transaction_that_will_write_waits_before_it_reads() {
         let (answer, _) = tokio::join!(stream.request(StreamRequest::Batch { batch: batch.clone() }), commit);
         let Ok(StreamResponse::Batch { result }) = answer else { panic!("{answer:?}") };
         assert!(result.step_results.last().unwrap().is_some(), "{batch:?}: {result:?}");
+    }
+}
+
+/// Sends the batch, after `before` on the same stream, while another holds the lock and is about to change `seen`.
+async fn conflicts(before: &str, batch: Batch) -> bool {
+    let warm = TestDb::new(
+        "CREATE TABLE seen (x); CREATE VIRTUAL TABLE words USING fts5 (v); CREATE TABLE docs (v);
+        CREATE TRIGGER indexes AFTER INSERT ON docs BEGIN INSERT INTO words VALUES (new.v); END;
+        CREATE VIRTUAL TABLE old USING fts4 (v); INSERT INTO old VALUES ('a'); INSERT INTO old VALUES ('b')",
+    )
+    .await;
+    // Its connections have yet to use a virtual table.
+    let db = TestDb::on(warm.storage.clone(), |_| {});
+    let (mut stream, mut writer) = (db.stream(), db.stream());
+    writer.script("BEGIN; INSERT INTO seen VALUES (1)").await;
+    stream.script(before).await;
+    let commit = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        writer.ok("COMMIT").await
+    };
+    let (answer, _) = tokio::join!(stream.request(StreamRequest::Batch { batch }), commit);
+    let Ok(StreamResponse::Batch { result }) = answer else { panic!("{answer:?}") };
+    let has_conflict = result.step_errors.iter().flatten().cloned().any(is_conflict);
+    assert!(has_conflict || result.step_results.last().unwrap().is_some(), "{result:?}");
+    has_conflict
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_never_conflicts_over_a_virtual_table_or_a_temporary_object() {
+    const TRIGGER: &str = "CREATE TEMP TRIGGER g AFTER INSERT ON mine BEGIN DELETE FROM docs; END";
+    const MINE: &str = "CREATE TEMP TABLE mine (x)";
+    let cases: [(&str, &[&str]); 13] = [
+        ("", &["DROP TABLE IF EXISTS words"]),
+        ("", &["CREATE TABLE IF NOT EXISTS copy AS SELECT * FROM words"]),
+        ("", &["SELECT optimize(old) FROM old LIMIT 1"]),
+        ("", &["CREATE TEMP TABLE docs (v)", "DELETE FROM main.docs"]),
+        ("", &["CREATE TEMP TABLE docs (v, v)", "DELETE FROM docs"]),
+        ("", &["SAVEPOINT s", "CREATE TEMP TABLE docs (v)", "ROLLBACK TO s", "DELETE FROM docs"]),
+        ("", &[MINE, TRIGGER, "INSERT INTO mine VALUES (1)"]),
+        ("", &[MINE, "CREATE TABLE mine AS SELECT * FROM temp.mine"]),
+        (MINE, &["INSERT INTO docs VALUES ('a')"]),
+        (MINE, &[TRIGGER, "INSERT INTO mine VALUES (1)"]),
+        (&format!("{MINE}; {TRIGGER}"), &["INSERT INTO temp.mine VALUES (1)"]),
+        (
+            &format!("{MINE}; {TRIGGER}"),
+            &["ALTER TABLE mine RENAME TO yours", "INSERT INTO yours VALUES (1)"],
+        ),
+        ("CREATE TEMP TABLE docs (v)", &["DROP TABLE docs", "DELETE FROM docs"]),
+    ];
+    let mut failed = Vec::new();
+    for (before, writes) in cases {
+        for begin in ["BEGIN", "BEGIN CONCURRENT"] {
+            let steps = [&[begin, "SELECT count(*) FROM seen"], writes, &["COMMIT"]].concat();
+            if conflicts(before, batch(&steps)).await {
+                failed.push(format!("{before}: {steps:?}"));
+            }
+        }
+    }
+    assert!(failed.is_empty(), "{failed:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_never_conflicts_for_a_step_that_a_failure_skips() {
+    for skipped in ["COMMIT", "RELEASE s", "PRAGMA query_only = 1"] {
+        let steps = ["SAVEPOINT s", "SELECT count(*) FROM seen", "SELECT stop", skipped, "DELETE FROM docs"];
+        let mut steps = batch(&steps);
+        steps.steps[3].condition = Some(Condition::Ok { step: 2 });
+        assert!(!conflicts("", steps).await, "{skipped}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reading_transaction_of_a_clients_batch_leaves_the_lock_to_a_later_write() {
+    let db = TestDb::new("CREATE TABLE seen (x)").await;
+    let chained = |steps: &[&str]| {
+        let mut batch = batch(steps);
+        (0..).zip(&mut batch.steps[1..]).for_each(|(step, it)| it.condition = Some(Condition::Ok { step }));
+        batch
+    };
+    let read = ["BEGIN", "SELECT count(*) FROM seen", "COMMIT"];
+    let write = "INSERT INTO seen VALUES (2)";
+    let mut guarded = chained(&[&read[..], &["ROLLBACK", write]].concat());
+    guarded.steps[3].condition = Some(Condition::Not { cond: Condition::Ok { step: 2 }.into() });
+    guarded.steps[4].condition = None;
+    for batch in [chained(&[&read[..], &[write]].concat()), guarded] {
+        let (mut stream, mut writer) = (db.stream(), db.stream());
+        writer.script("DELETE FROM seen; BEGIN; INSERT INTO seen VALUES (1)").await;
+        let commit = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            writer.ok("COMMIT").await
+        };
+        let (answer, _) = tokio::join!(stream.request(StreamRequest::Batch { batch }), commit);
+        let Ok(StreamResponse::Batch { result }) = answer else { panic!("{answer:?}") };
+        assert_eq!(result.step_results[1].as_ref().unwrap().rows, [[Value::Integer(0)]], "it waited");
     }
 }
 

@@ -3,6 +3,9 @@
 //!
 //! There are few different statements, so that one stream often finds another's program. They set PRAGMAs, read counters
 //! in triggers and replace views, while the database goes cold, wakes elsewhere and reserves rowids.
+//!
+//! A stream differs from SQLite in one way: the rest of a transaction never commits without its start. [`Aftermath`] says
+//! just which statements that affects, and what they must answer.
 
 use std::time::Duration;
 
@@ -12,7 +15,7 @@ use rand::{RngExt, SeedableRng};
 use rusqlite::Connection;
 use tidewell_core::PageSize;
 use tidewell_engine::{Access, Config, MemoryStorage, Session, Spares};
-use tidewell_hrana::StreamResponse;
+use tidewell_hrana::{StreamResponse, code};
 
 use crate::differential::{Answer, plain_answer, run_seeds};
 use crate::host::{Client, TestDb, execute};
@@ -33,6 +36,7 @@ const SCHEMA: &str = "
         INSERT INTO tally SELECT new.id / 2, 1 WHERE changes() = 0;
     END;
     CREATE VIRTUAL TABLE words USING fts5 (v);
+    CREATE VIRTUAL TABLE older USING fts4 (v);
     CREATE VIRTUAL TABLE boxes USING rtree (id, low, high);
     INSERT INTO p (name) VALUES ('ann'), ('Ann'), ('bo')";
 
@@ -51,7 +55,7 @@ const TEMPLATES: [&str; 27] = [
     "UPDATE p SET v = (v + changes()) % 40 WHERE id {=|<} 3",
     "REPLACE INTO p (id, name) VALUES ({1|2}, 'Ann')",
     "DELETE FROM {p WHERE id = 2|r|d|log}",
-    "INSERT INTO words VALUES ('w{1|2}')",
+    "INSERT INTO {words|older} VALUES ('w{1|2}')",
     "REPLACE INTO boxes VALUES ({1|2}, 0, 1)",
     "CREATE VIEW rate AS WITH k (v) AS (VALUES ({19|21})) SELECT * FROM k",
     "DROP VIEW rate",
@@ -67,8 +71,18 @@ const TEMPLATES: [&str; 27] = [
     "{COMMIT|COMMIT|ROLLBACK}",
 ];
 /// Statements that bear on each other. For a while, the streams run only one such set and a few others.
-const THEMES: [&[&str]; 5] = [
+const THEMES: [&[&str]; 7] = [
     &[],
+    &[
+        "INSERT INTO {words|older} VALUES ('w1')",
+        "INSERT {|OR IGNORE|OR REPLACE} INTO {log|d} VALUES (1), (3)",
+        "SELECT changes(), total_changes(), last_insert_rowid()",
+    ],
+    &[
+        "{BEGIN|BEGIN IMMEDIATE|COMMIT|ROLLBACK|SAVEPOINT s}",
+        "{INSERT OR ROLLBACK INTO p (v) VALUES (60)|PRAGMA query_only = 1|PRAGMA query_only = 0}",
+        "{INSERT INTO log VALUES (0)|SELECT count(*) FROM log}",
+    ],
     &["{|EXPLAIN} PRAGMA ignore_check_constraints = {0|1}", "INSERT INTO p (v) VALUES (60)"],
     &["{|EXPLAIN} PRAGMA foreign_keys = {0|1}", "INSERT INTO r VALUES (99)"],
     &["PRAGMA defer_foreign_keys = 1", "INSERT INTO r VALUES (99)", "DELETE FROM r", "SELECT * FROM r"],
@@ -92,9 +106,50 @@ fn fill(template: &str, rng: &mut StdRng) -> String {
     parts.map(choose).collect()
 }
 
+/// What a stream remembers of a transaction that ended without its client's asking.
+#[derive(Clone, Copy, PartialEq)]
+enum Aftermath {
+    Nothing,
+    /// It was in this request, whose later writes were sent for it.
+    Lost {
+        is_owed_rollback: bool,
+    },
+    /// Its client may still send `ROLLBACK`, as it was told to, or as some do after a failed `COMMIT`.
+    Told,
+}
+
+const REFUSED: &str = "refused, for its transaction has failed";
+
+impl Aftermath {
+    /// The statement's answer, if it mustn't run.
+    fn meet(&mut self, sql: &str) -> Option<Answer> {
+        let verb = sql.split_whitespace().next().unwrap();
+        let reads = ["SELECT", "EXPLAIN", "PRAGMA"].contains(&verb) && !sql.contains("user_version");
+        let (answer, next) = match (*self, sql) {
+            (Self::Nothing, _) => return None,
+            _ if reads => return None,
+            (_, "ROLLBACK") => (Some(Ok(Vec::new())), Self::Nothing),
+            (_, "COMMIT") => (Some(Err(REFUSED.into())), Self::Told),
+            (Self::Lost { .. }, _) if verb != "BEGIN" => {
+                (Some(Err(REFUSED.into())), Self::Lost { is_owed_rollback: true })
+            }
+            _ => (None, Self::Nothing),
+        };
+        *self = next;
+        answer
+    }
+
+    fn end_request(&mut self) {
+        if let Self::Lost { is_owed_rollback } = *self {
+            *self = if is_owed_rollback { Self::Told } else { Self::Nothing };
+        }
+    }
+}
+
 struct Pair {
     stream: Session,
     twin: Connection,
+    aftermath: Aftermath,
 }
 
 impl Pair {
@@ -104,20 +159,25 @@ impl Pair {
         for (sql, result) in statements.iter().zip(results) {
             let answer = match result.into_result() {
                 Ok(StreamResponse::Execute { result }) => Ok(result.rows),
+                Err(error) if error.code == code::TRANSACTION_ABORTED => Err(REFUSED.into()),
                 other => Err(other.unwrap_err().message),
             };
-            let expected = self.twins_answer(sql);
-            // What a stream says to a COMMIT or ROLLBACK of a transaction that has ended is the protocol's choice.
-            if !expected.as_ref().is_err_and(|message| message.ends_with("no transaction is active")) {
-                assert_eq!(answer, expected, "{context}: {sql} in {statements:?}");
-            }
+            let expected = self.aftermath.meet(sql).unwrap_or_else(|| self.twins_answer(sql));
+            assert_eq!(answer, expected, "{context}: {sql} in {statements:?}");
         }
+        self.aftermath.end_request();
         assert_eq!(self.stream.state().in_transaction(), !self.twin.is_autocommit(), "{context}");
     }
 
-    fn twins_answer(&self, sql: &str) -> Answer {
+    fn twins_answer(&mut self, sql: &str) -> Answer {
         self.settle_twin();
+        let was_open = !self.twin.is_autocommit();
         let answer = plain_answer(&self.twin, sql);
+        if answer.is_err() && self.twin.is_autocommit() && (was_open || sql.starts_with("BEGIN")) {
+            let commits = sql == "COMMIT";
+            self.aftermath =
+                if commits { Aftermath::Told } else { Aftermath::Lost { is_owed_rollback: !was_open } };
+        }
         self.settle_twin();
         answer
     }
@@ -146,7 +206,8 @@ async fn run_seed(seed: u64) {
     storage.load(&std::fs::read(&file).unwrap().into());
     let spares = Spares::new(Config::new(std::env::temp_dir()).into());
     let mut db = TestDb::sharing(&spares, None, storage.clone());
-    let mut pairs = [(); 3].map(|()| Pair { stream: db.stream(), twin: open() });
+    let mut pairs =
+        [(); 3].map(|()| Pair { stream: db.stream(), twin: open(), aftermath: Aftermath::Nothing });
 
     let mut templates = Vec::new();
     for turn in 0..TURNS {
@@ -156,7 +217,11 @@ async fn run_seed(seed: u64) {
         if rng.random_bool(0.1) {
             if !pairs.iter().any(|pair| pair.stream.holds_connection()) {
                 db = TestDb::sharing(&spares, None, storage.clone());
-                pairs.iter_mut().for_each(|it| it.stream = db.database.session(it.stream.state().clone()));
+                for Pair { stream, .. } in &mut pairs {
+                    let standing = stream.standing();
+                    *stream = db.database.session(stream.state().clone());
+                    stream.inherit(standing);
+                }
             }
             if rng.random_bool(0.3) {
                 db.stream().script("BEGIN CONCURRENT; COMMIT").await;
@@ -177,11 +242,7 @@ async fn run_seed(seed: u64) {
         for _ in 0..rng.random_range(1..4) {
             let count = rng.random_range(1..4);
             let request: Vec<_> = (0..count).map(|_| fill(templates.choose(rng).unwrap(), rng)).collect();
-            // Unlike SQLite, a stream refuses the writes that were sent behind a failed BEGIN or a forced rollback.
-            for part in request.split_inclusive(|sql| sql.starts_with("BEGIN") || sql.contains("OR ROLLBACK"))
-            {
-                pair.send(part, &context).await;
-            }
+            pair.send(&request, &context).await;
         }
         for end in ["COMMIT", "ROLLBACK"] {
             if !pair.twin.is_autocommit() {
@@ -189,7 +250,7 @@ async fn run_seed(seed: u64) {
             }
         }
     }
-    let tables = ["p", "c", "r", "d", "log", "tally", "words", "boxes"];
+    let tables = ["p", "c", "r", "d", "log", "tally", "words", "older", "boxes"];
     let contents = |plain: &Connection| tables.map(|it| plain_answer(plain, &format!("SELECT * FROM {it}")));
     assert_eq!(contents(&db.plain().0), contents(&open()), "seed {seed}");
 }

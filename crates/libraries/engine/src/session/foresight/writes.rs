@@ -1,0 +1,140 @@
+//! Whether a statement that is still to come may write to the main database.
+//!
+//! Temporary objects need no lock, and nor does a statement that finds nothing to do. SQLite's own program tells, for as
+//! long as the schema will be as it is now. After a change to a temporary object there are only names to go by.
+
+use tidewell_hrana::{Error, Value};
+
+use crate::connection::Connection;
+use crate::ffi::Statement;
+use crate::session::replay::is_circumstantial;
+use crate::sql::{Kind, TableName, Token, Tokens, tokens};
+
+/// Is shown a transaction's statements in order, up to its first write.
+pub(super) struct Judge<'a> {
+    connection: &'a mut Connection,
+    /// One of them may have created, altered or dropped a temporary object.
+    has_new_temps: bool,
+    /// Or created a trigger, which can write anywhere.
+    has_new_trigger: bool,
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(connection: &'a mut Connection) -> Self {
+        Self { connection, has_new_temps: false, has_new_trigger: false }
+    }
+
+    /// Takes in a statement that may run before the next.
+    pub fn pass(&mut self, kind: Kind, sql: &str) {
+        if kind == Kind::Other && (self.has_temps() || Subject::of(kind, sql).is_some_and(|it| it.in_temp)) {
+            self.has_new_temps = true;
+            self.has_new_trigger |= tokens(sql).take(3).any(|word| word.is("TRIGGER"));
+        }
+    }
+
+    fn has_temps(&self) -> bool {
+        self.has_new_temps || self.connection.hooks().policy.touched_temp.get()
+    }
+
+    pub fn may_write(&mut self, kind: Kind, sql: &str) -> Result<bool, Error> {
+        let is_known = |verb: Token| verb.is_any(&["CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX"]);
+        let may_do_nothing = match kind {
+            Kind::Query => return Ok(optimizes(sql)),
+            Kind::Insert | Kind::UpdateOrDelete => false,
+            Kind::Other if tokens(sql).next().is_some_and(is_known) => {
+                tokens(sql).take(4).any(|word| word.is("IF"))
+            }
+            _ => return Ok(kind != Kind::Other && kind.may_write()),
+        };
+        // A lock that is held already needs no more reason than that.
+        if self.connection.file().holds_write_lock() {
+            return Ok(true);
+        }
+        match Subject::of(kind, sql) {
+            Some(Subject { in_temp: true, is_new: true, .. }) => Ok(false),
+            Some(Subject { in_temp, is_new: false, name }) if self.has_new_temps => {
+                let find = "SELECT 1 FROM temp.sqlite_schema WHERE type = 'trigger'
+                    UNION ALL SELECT 1 FROM main.sqlite_schema WHERE name = ? COLLATE NOCASE LIMIT 1";
+                let name = if in_temp { Value::Null } else { name.as_str().into() };
+                Ok(self.has_new_trigger || self.look(|it| Ok(!it.run_own(find, &[name])?.is_empty()))?)
+            }
+            _ if !may_do_nothing && !self.has_temps() => Ok(true),
+            _ => match self.look(|connection| begins_to_write(connection, sql)) {
+                // It will fail so again, unless it lacks a temporary table that is still to come.
+                Err(error) if !is_circumstantial(&error) => Ok(self.has_new_temps),
+                found => found,
+            },
+        }
+    }
+
+    /// Asks about the schema. The transaction keeps the snapshot, since the answer is good for no other.
+    fn look(&mut self, ask: impl FnOnce(&Connection) -> Result<bool, Error>) -> Result<bool, Error> {
+        self.connection.begin_statement()?;
+        let found = ask(self.connection);
+        self.connection.file().bind();
+        self.connection.end_statement();
+        found
+    }
+}
+
+fn begins_to_write(connection: &Connection, sql: &str) -> Result<bool, Error> {
+    let found = connection.aside(|| {
+        let mut program = Statement::prepare(connection.handle(), &format!("EXPLAIN {sql}"))?;
+        while program.step()? {
+            if let Some((row, _)) = program.row(usize::MAX)
+                && row[1..4] == ["Transaction".into(), Value::Integer(0), Value::Integer(1)]
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    });
+    found.map_err(|error| connection.explain(error))
+}
+
+/// FTS4's `optimize()` is the one function that writes.
+fn optimizes(query: &str) -> bool {
+    let mut words = tokens(query);
+    while words.any(|word| word.is("optimize")) {
+        if words.accept("(") {
+            return true;
+        }
+    }
+    false
+}
+
+/// What a statement changes. For an index or a trigger that doesn't say that it is temporary, that is its table.
+struct Subject {
+    name: String,
+    /// The statement says so.
+    in_temp: bool,
+    /// The statement creates it.
+    is_new: bool,
+}
+
+impl Subject {
+    fn of(kind: Kind, sql: &str) -> Option<Self> {
+        let mut words = tokens(sql);
+        if kind != Kind::Other {
+            words.find(|word| word.is_any(&["INTO", "UPDATE", "DELETE"]))?;
+            _ = words.accept("FROM") || words.accept("OR") && words.next().is_some();
+            return Self::named(&mut words, false);
+        }
+        let is_new = words.accept("CREATE");
+        let says_temp = is_new && (words.accept("TEMP") || words.accept("TEMPORARY"));
+        let object = words.find(|word| word.is_any(&["TABLE", "VIEW", "INDEX", "TRIGGER"]))?;
+        _ = words.accept("IF") && words.any(|word| word.is("EXISTS"));
+        let mut subject = Self::named(&mut words, is_new)?;
+        subject.in_temp |= says_temp;
+        if is_new && !subject.in_temp && object.is_any(&["INDEX", "TRIGGER"]) {
+            words.find(|word| word.is("ON"))?;
+            return Self::named(&mut words, false);
+        }
+        Some(subject)
+    }
+
+    fn named(words: &mut Tokens<'_>, is_new: bool) -> Option<Self> {
+        let TableName { schema, name } = TableName::parse(words)?;
+        Some(Self { name, in_temp: schema.is_some_and(|it| it.eq_ignore_ascii_case("temp")), is_new })
+    }
+}
