@@ -7,7 +7,6 @@ Passes if, seconds later, the deletion can be undone and the tables restored. `c
 import time
 
 from lab.clock import HOUR, Clocks
-
 from lab.clusters import QUICK_STORE, Cluster
 from lab.operator import cli
 from lab.outcome import arguments, verdict
