@@ -29,6 +29,7 @@ use crate::frame::{Decoder, Header, Kind, PIECE_BYTES};
 use crate::handshake::{Reader, Writer};
 use crate::network::Flusher;
 use crate::outbox::Outbox;
+use crate::path::Way;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
@@ -89,7 +90,7 @@ struct State {
     calls: FxHashMap<u64, Caller>,
     last_call: u64,
     sent: u64,
-    detour: Option<String>,
+    way: Option<Arc<Way>>,
     /// When it broke, and what a call now gets.
     closed: Option<(Instant, CallError)>,
 }
@@ -155,11 +156,19 @@ impl Link {
 
     /// The address of the node that it passes through, if this end dialed and can't reach its peer directly.
     pub fn detour(&self) -> Option<String> {
-        self.0.state.lock().detour.clone()
+        self.0.state.lock().way.as_ref()?.go_between().map(str::to_owned)
     }
 
-    pub(crate) fn set_detour(&self, go_between: Option<String>) {
-        self.0.state.lock().detour = go_between;
+    pub(crate) fn set_way(&self, way: Way) {
+        let mut state = self.0.state.lock();
+        state.way = state.closed.is_none().then(|| way.into());
+    }
+
+    /// Whether the peer that this end dialed has ended the connection, though the link may have yet to read that.
+    /// A call would then be [`CallError::Lost`], where it needn't have been sent. It costs a system call.
+    pub fn has_hung_up(&self) -> bool {
+        let way = self.0.state.lock().way.clone();
+        way.is_some_and(|way| way.has_ended())
     }
 
     /// Streams don't count, since they may rightly be quiet for ever.
@@ -406,7 +415,7 @@ impl Link {
         }
         state.closed = Some((Instant::now(), unsent));
         self.0.is_closed.store(true, SeqCst);
-        state.outbox = Outbox::default();
+        (state.outbox, state.way) = Default::default();
         let calls = std::mem::take(&mut state.calls);
         drop(state);
         tracing::debug!(address = self.dialed(), peer = ?self.peer(), %cause, "a link closed");

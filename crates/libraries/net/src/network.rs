@@ -197,7 +197,8 @@ impl Network {
         let router = self.0.router.wait().await;
         match opened {
             Ok(Opened { ends, watch }) => {
-                if let Some(watch) = watch {
+                if let Some((watch, way)) = watch {
+                    link.set_way(way);
                     tokio::spawn(watch.keep(link.clone()));
                 }
                 link.run(ends, router).await;

@@ -86,6 +86,7 @@ async fn a_drained_node_of_each_role_is_left_with_nothing() {
                 .any(|shown| shown["name"] == *node && shown["databases"] == 0)
         })
         .await;
+        assert_ne!(field(&api, "busy", pointer).await, node);
         cluster.wipe(&node).await;
         database.run("INSERT INTO t VALUES (0)").await;
         assert_eq!(database.value("SELECT count(*) FROM t").await, count);

@@ -91,6 +91,63 @@ fn no_write_is_sent_to_a_drained_compute_as_it_ends() {
     });
 }
 
+/// Drains a node, and returns as soon as the list shows no databases on it.
+async fn empty(lab: &Lab, node: NodeId) {
+    drain(lab, node).await;
+    let is_empty = |shown: &Value| shown["name"] == *lab.nodes[node].name && shown["databases"] == 0;
+    let api = api(lab, 0);
+    eventually("it is empty", async || {
+        api.get("nodes").await["nodes"].as_array().unwrap().iter().any(is_empty)
+    })
+    .await;
+}
+
+#[test]
+fn a_drained_compute_can_be_killed_as_soon_as_it_shows_no_databases() {
+    play_with(AWAKE, async |scene| {
+        let lab = &scene.lab;
+        let (_, shop, compute) = shop(lab).await;
+        let through_another = api(lab, 1).database("shop");
+        through_another.run(INSERT).await;
+        empty(lab, compute).await;
+        // Whatever a gateway sends there is still on its way when the process dies.
+        lab.network.cut_one_way(&lab.role("gateway"), &[compute]);
+        tokio::join!(shop.run(INSERT), through_another.run(INSERT), async {
+            sleep_ms(5).await;
+            lab.kill(compute);
+        });
+    });
+}
+
+#[test]
+fn a_drained_node_shows_a_database_that_came_after_its_last_heartbeat() {
+    play_with(AWAKE, async |scene| {
+        let lab = &scene.lab;
+        let (api, _, _) = shop(lab).await;
+        for pointer in ["/log_nodes/0", "/page_server", "/compute"] {
+            let name = api.show("shop").await.pointer(pointer).unwrap().clone();
+            empty(lab, lab.named(name.as_str().unwrap()).unwrap()).await;
+            assert_ne!(api.show("shop").await.pointer(pointer), Some(&name));
+        }
+    });
+}
+
+#[test]
+fn a_stalled_gateway_sends_no_write_to_a_compute_that_has_died_meanwhile() {
+    play_with(AWAKE, async |scene| {
+        let lab = &scene.lab;
+        let (_, shop, compute) = shop(lab).await;
+        let gateway = lab.role("gateway")[0];
+        lab.pause(gateway);
+        tokio::join!(shop.run(INSERT), async {
+            sleep_ms(20).await;
+            lab.kill(compute);
+            sleep_ms(20).await;
+            lab.resume(gateway);
+        });
+    });
+}
+
 #[test]
 fn a_drain_waits_for_a_slow_cursor_and_serves_others_meanwhile() {
     play_with(AWAKE, async |scene| {

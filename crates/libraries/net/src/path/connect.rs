@@ -5,12 +5,14 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::mem::MaybeUninit;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::future::select_ok;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use socket2::{SockRef, Socket};
 use tidewell_wire::Ping;
 use tidewell_wire::row::Process;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -58,16 +60,34 @@ enum Purpose {
     },
 }
 
+/// How a dialer's connection reaches its peer.
+pub enum Way {
+    /// With a second handle on its socket.
+    Direct(Socket),
+    Through(String),
+}
+
+impl Way {
+    pub fn go_between(&self) -> Option<&str> {
+        if let Self::Through(address) = self { Some(address) } else { None }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        let Self::Direct(socket) = self else { return false };
+        let peeked = socket.peek(&mut [MaybeUninit::uninit()]);
+        peeked.map_or_else(|error| error.kind() != io::ErrorKind::WouldBlock, |bytes| bytes == 0)
+    }
+}
+
 pub struct Connection {
     pub peer: Process,
-    pub go_between: Option<String>,
     reader: Reader,
     writer: Writer,
 }
 
 impl Connection {
-    fn new((peer, reader, writer): (Process, Reader, Writer), go_between: Option<String>) -> Self {
-        Self { peer, go_between, reader, writer }
+    fn new((peer, reader, writer): (Process, Reader, Writer)) -> Self {
+        Self { peer, reader, writer }
     }
 
     async fn declare(&mut self, purpose: &Purpose) -> io::Result<()> {
@@ -92,7 +112,7 @@ impl Connection {
 /// A new link's bytes, and on its dialer the watch over their way.
 pub struct Opened {
     pub ends: (Process, Reader, Writer),
-    pub watch: Option<Watch>,
+    pub watch: Option<(Watch, Way)>,
 }
 
 /// What a process's networks share.
@@ -126,29 +146,34 @@ impl Connector {
             if socket.as_ref().is_err_and(is_turned_back) && !self.go_betweens(address).is_empty() {
                 sleep(TURNED_BACK_WAIT).await;
             }
-            self.handshaker.dial(socket?).await
+            self.greet(socket?).await
         };
         let detour = async {
             sleep(DIRECT_HEAD_START).await;
             Box::pin(self.detour(address)).await
         };
-        let mut connection = tokio::select! {
+        let (mut connection, way) = tokio::select! {
             biased;
-            ends = direct => Connection::new(ends?, None),
-            connection = detour => connection,
+            found = direct => found?,
+            found = detour => found,
         };
         let link = rand::random();
         connection.declare(&Purpose::Open { link }).await?;
-        let Connection { peer, go_between, reader, writer } = connection;
+        let Connection { peer, reader, writer } = connection;
         let (stream, reader, writer) = Stream::open(reader, writer);
         Ok(Opened {
             ends: (peer, reader, writer),
-            watch: Some(Watch::new(self.clone(), stream, link, go_between)),
+            watch: Some((Watch::new(self.clone(), stream, link), way)),
         })
     }
 
-    pub async fn direct(&self, address: &str) -> io::Result<Connection> {
-        Ok(Connection::new(self.handshaker.dial(TcpStream::connect(address).await?).await?, None))
+    pub async fn direct(&self, address: &str) -> io::Result<(Connection, Way)> {
+        self.greet(TcpStream::connect(address).await?).await
+    }
+
+    async fn greet(&self, socket: TcpStream) -> io::Result<(Connection, Way)> {
+        let way = Way::Direct(SockRef::from(&socket).try_clone()?);
+        Ok((Connection::new(self.handshaker.dial(socket).await?), way))
     }
 
     fn go_betweens(&self, address: &str) -> Vec<String> {
@@ -156,7 +181,7 @@ impl Connector {
     }
 
     /// Asks the go-betweens, again and again, until one gets through.
-    pub async fn detour(&self, address: &str) -> Connection {
+    pub async fn detour(&self, address: &str) -> (Connection, Way) {
         loop {
             let (began, asked, budget) = (Instant::now(), &Mutex::new(Vec::new()), &self.bearings.budget);
             let go_betweens = self.go_betweens(address);
@@ -179,18 +204,19 @@ impl Connector {
         }
     }
 
-    async fn through(&self, go_between: String, address: &str) -> io::Result<Connection> {
-        let mut first = self.direct(&go_between).await?;
+    async fn through(&self, go_between: String, address: &str) -> io::Result<(Connection, Way)> {
+        let (mut first, _) = self.direct(&go_between).await?;
         first.declare(&Purpose::PassOn { to: address.to_owned() }).await?;
         first.reader.read_u8().await?;
-        Ok(Connection::new(self.handshaker.dial_through(first.reader, first.writer).await?, Some(go_between)))
+        let ends = self.handshaker.dial_through(first.reader, first.writer).await?;
+        Ok((Connection::new(ends), Way::Through(go_between)))
     }
 
     /// Gives `None` for a connection that isn't a new link.
     pub async fn accept(&self, socket: TcpStream, network: &Network) -> io::Result<Option<Opened>> {
-        let mut connection = Connection::new(self.handshaker.accept(socket).await?, None);
+        let mut connection = Connection::new(self.handshaker.accept(socket).await?);
         let purpose = connection.purpose().await?;
-        let Connection { peer, reader, writer, .. } = connection;
+        let Connection { peer, reader, writer } = connection;
         match purpose {
             Purpose::Open { link } => {
                 let ((stream, reader, writer), mut accepted) =

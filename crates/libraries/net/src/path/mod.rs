@@ -13,4 +13,4 @@ mod stream;
 mod watch;
 
 pub use connect::Atlas;
-pub(crate) use connect::{Bearings, Connector, Opened};
+pub(crate) use connect::{Bearings, Connector, Opened, Way};

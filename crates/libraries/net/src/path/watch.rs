@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::connect::{Connection, Connector};
+use super::connect::{Connection, Connector, Way};
 use super::stream::Stream;
 use crate::Link;
 
@@ -31,7 +31,6 @@ pub struct Watch {
     stream: Arc<Stream>,
     id: u128,
     moves: u64,
-    go_between: Option<String>,
     moved_at: Instant,
     stay: Duration,
     /// When a probe was last answered, and how long that took.
@@ -39,18 +38,9 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn new(connector: Arc<Connector>, stream: Arc<Stream>, id: u128, go_between: Option<String>) -> Self {
+    pub fn new(connector: Arc<Connector>, stream: Arc<Stream>, id: u128) -> Self {
         let now = Instant::now();
-        Self {
-            connector,
-            stream,
-            id,
-            moves: 0,
-            go_between,
-            moved_at: now,
-            stay: STAY_MIN,
-            probed: (now, Duration::ZERO),
-        }
+        Self { connector, stream, id, moves: 0, moved_at: now, stay: STAY_MIN, probed: (now, Duration::ZERO) }
     }
 
     /// Runs for as long as the link lives.
@@ -64,31 +54,29 @@ impl Watch {
     async fn steer(&mut self, link: &Link) -> io::Result<()> {
         let address = link.dialed().expect("only a dialer watches");
         loop {
-            link.set_detour(self.go_between.clone());
-            let (connector, is_detoured, stay) =
-                (self.connector.clone(), self.go_between.is_some(), self.stay);
-            let connection = tokio::select! {
-                connection = self.replacement(link, address) => connection,
-                connection = way_back(&connector, address, stay), if is_detoured => connection,
+            let (connector, is_detoured, stay) = (self.connector.clone(), link.detour().is_some(), self.stay);
+            let (connection, way) = tokio::select! {
+                found = self.replacement(link, address) => found,
+                found = way_back(&connector, address, stay), if is_detoured => found,
             };
             if link.peer() != Some(&connection.peer) {
                 return Err(io::Error::other("another process has the peer's address"));
             }
-            let go_between = connection.go_between.clone();
-            tracing::info!(peer = %connection.peer.node, go_between, "a link moves");
+            tracing::info!(peer = %connection.peer.node, go_between = way.go_between(), "a link moves");
             self.moves += 1;
             if connection.take_over(&self.stream, self.id, self.moves).await.is_ok() {
                 if !is_detoured {
                     let is_soon = self.moves > 1 && self.moved_at.elapsed() < STAY_MAX;
                     self.stay = if is_soon { STAY_MAX.min(2 * stay) } else { STAY_MIN };
                 }
-                (self.go_between, self.moved_at) = (go_between, Instant::now());
+                link.set_way(way);
+                self.moved_at = Instant::now();
             }
         }
     }
 
     /// Waits until the present connection is silent while another gets through, and gives that one.
-    async fn replacement(&mut self, link: &Link, address: &str) -> Connection {
+    async fn replacement(&mut self, link: &Link, address: &str) -> (Connection, Way) {
         loop {
             let before = self.until_late(link).await;
             self.stream.probe();
@@ -147,13 +135,13 @@ impl Watch {
 }
 
 /// A dial that hangs is kept, since it ends as soon as the cut does, and each new one costs the network something.
-async fn way_back(connector: &Connector, address: &str, stay: Duration) -> Connection {
+async fn way_back(connector: &Connector, address: &str, stay: Duration) -> (Connection, Way) {
     sleep(stay).await;
     let (mut patience, mut pause) = (4 * STAY_MIN, STAY_MIN);
     loop {
         let began = Instant::now();
         match timeout(patience, Box::pin(connector.direct(address))).await {
-            Ok(Ok(connection)) if began.elapsed() <= RETURN_TIME_MAX => return connection,
+            Ok(Ok(found)) if began.elapsed() <= RETURN_TIME_MAX => return found,
             Ok(too_slow) => {
                 drop(too_slow);
                 sleep(pause).await;

@@ -11,6 +11,7 @@
 //! The leader acts on its verdicts at once, but other nodes hear of one only after it is recorded. What they know
 //! is then good under any leader, and a new one needn't send every node the whole fleet.
 
+mod drains;
 mod links;
 
 use std::cell::OnceCell;
@@ -24,6 +25,7 @@ use tidewell_wire::fleet::{
 use tidewell_wire::links::{BadLinks, Measure};
 use tidewell_wire::ring::Ring;
 
+use self::drains::Vacancy;
 use crate::{NodeRecord, Op};
 
 /// Once a heartbeat is this late the leader dials the node, and gives it no new work if there is a choice.
@@ -67,6 +69,9 @@ pub struct Peer {
     previous: Option<Incarnation>,
     /// Its record's key in `published`.
     pub changed: u64,
+    /// The version of the fleet that its last heartbeat named.
+    known: FleetVersion,
+    vacancy: Option<Vacancy>,
 }
 
 impl Peer {
@@ -162,6 +167,8 @@ impl Liveness {
             stall: Duration::ZERO,
             previous: None,
             changed: 0,
+            known: FleetVersion::default(),
+            vacancy: None,
         })
     }
 

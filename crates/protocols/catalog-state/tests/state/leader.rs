@@ -107,6 +107,32 @@ fn heartbeats_carry_only_changes_even_under_a_new_leader() {
 }
 
 #[test]
+fn a_drained_node_counts_as_empty_only_after_every_gateway_has_known_of_it_for_a_while() {
+    let (mut catalog, mut fleet) = (Catalog::default(), fleet());
+    beat(&mut fleet, "gateway-1", 1);
+    catalog.record(&mut fleet);
+    let (compute, before) = (NodeName::from("compute-1"), fleet.version());
+    let drain = Command::Drain { node: compute.clone(), seen: before.changes, draining: true };
+    fleet.recorded(&apply(&mut catalog.table, catalog.now, Op::Command(drain)).node.unwrap());
+    let after = fleet.version();
+    let mut shown_after = |ticks: u32, by_gateway, by_compute| {
+        for _ in 0..ticks {
+            fleet.tick(TICK);
+            for (name, known) in [("gateway-1", by_gateway), ("compute-1", by_compute)] {
+                beat(&mut fleet, name, 1);
+                fleet.knows(&name.into(), known);
+            }
+        }
+        fleet.peer(&compute).unwrap().databases()
+    };
+    assert_eq!([shown_after(20, before, after), shown_after(20, after, before)], [1, 1]);
+    assert_eq!([shown_after(10, after, after), shown_after(1, after, after)], [1, 0]);
+
+    let new_leader = Liveness::new(1, read::nodes(&catalog.table));
+    assert_eq!(new_leader.peer(&compute).unwrap().databases(), 1);
+}
+
+#[test]
 fn a_restarted_log_node_is_unhealthy_until_its_segments_are_copied() {
     let (mut catalog, mut fleet) = (Catalog::at(0), fleet());
     catalog.ok(catalog.wake(DB));

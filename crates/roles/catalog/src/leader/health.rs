@@ -9,6 +9,7 @@ use tidewell_catalog_state::leader::Probe;
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::{
     FleetVersion, Heartbeat, HeartbeatReply, NodeInfo, NodeReport, Progress, Role, Summon, Summons, Suspect,
+    Vitals,
 };
 use tidewell_wire::links::Measure;
 use tidewell_wire::row::Process;
@@ -88,6 +89,7 @@ impl Leader {
         }
         desk.fleet.reported(&name, links);
         desk.fleet.stalls(&name, stall);
+        desk.fleet.knows(&name, known);
         let update = desk.fleet.update_since(known);
         let has_all = update.version >= desk.fleet.version();
         // Nodes that were summoned together, or started together, are spread out.
@@ -162,11 +164,12 @@ impl Leader {
     pub async fn list_nodes(&self) -> Vec<NodeReport> {
         let alive: Vec<_> = {
             let desk = self.desk.lock();
-            desk.fleet.peers().filter(|peer| peer.state.alive).map(|peer| peer.state.info.clone()).collect()
+            let alive = desk.fleet.peers().filter(|peer| peer.state.alive);
+            alive.map(|peer| (peer.state.info.clone(), peer.is_still_in_use())).collect()
         };
-        let answers = alive.into_iter().map(async |info| {
-            // In a large fleet, nothing else would soon show that a gateway has stopped.
-            if !can_be_dialed(&info) {
+        let answers = alive.into_iter().map(async |(info, is_draining)| {
+            // In a large fleet, nothing else would soon show that a gateway has stopped, or that a drain is over.
+            if !can_be_dialed(&info) || is_draining {
                 self.summon(&info.name, false);
             }
             let answered =
@@ -193,7 +196,7 @@ impl Leader {
             let is_unrepaired = unrepaired.contains(name) || *role == Role::Log && !peer.judged;
             NodeReport {
                 state: peer.state.clone(),
-                vitals: peer.vitals.clone(),
+                vitals: Vitals { databases: peer.databases(), ..peer.vitals.clone() },
                 changed: peer.changed,
                 healthy: present && !is_unrepaired && !is_hampered && !peer.vitals.is_unsound,
                 is_unrepaired,

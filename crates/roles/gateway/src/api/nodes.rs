@@ -33,6 +33,7 @@ pub struct Node {
     alive: bool,
     draining: bool,
     retired: bool,
+    /// How many it works for. On a draining node this is at least 1 until the node can be stopped.
     databases: u64,
     /// How full its tightest budget is, from 0 to 1: a log node's disk, or a gateway's wake queue.
     pressure: f64,

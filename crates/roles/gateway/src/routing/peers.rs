@@ -59,7 +59,7 @@ impl Peers {
         self.watched.read().get(peer).is_some_and(|it| *it.borrow() != Health::Answering)
     }
 
-    /// Gives `NotSent` rather than send to a peer that is thought to be dead.
+    /// Gives `NotSent` rather than send to a peer that is thought to be dead, or has hung up.
     pub async fn call<C: Call>(
         self: &Arc<Self>,
         peer: &NodeName,
@@ -82,7 +82,12 @@ impl Peers {
             self.node.refresh_fleet();
             return Err(CallError::NotSent);
         }
-        let reply: Pending<C> = Box::pin(self.node.link(peer).call(request));
+        let link = self.node.link(peer);
+        if link.has_hung_up() {
+            self.node.suspect(peer);
+            return Err(CallError::NotSent);
+        }
+        let reply: Pending<C> = Box::pin(link.call(request));
         let mut reply = scopeguard::guard(reply, heir);
         let outcome = match timeout(OVERDUE_AFTER, &mut *reply).await {
             Ok(outcome) => outcome,
