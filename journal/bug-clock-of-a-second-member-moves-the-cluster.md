@@ -10,4 +10,4 @@ Found by an independent test of the fixes to the cluster's clock.
 
 **Cost.** None.
 
-**Test.** `clock::tests::one_fast_clock_of_two_moves_nothing`, in `tidewell-node`.
+**Test.** `clock::median::tests::one_fast_clock_of_two_moves_nothing`, in `tidewell-node`.

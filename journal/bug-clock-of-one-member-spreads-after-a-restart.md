@@ -8,6 +8,6 @@ Found by an independent test of the fixes to the cluster's clock.
 
 **Fix.** A node that no member can tell the time starts from the slowest clock that it has read, and moves only as far as a majority proves.
 
-**Cost.** Nothing can say which of two clocks is right. If the wrong one is slow, the cluster follows it until a third member answers, and what was committed or deleted meanwhile then looks older than it is.
+**Cost.** A wrong clock that was slow [then spread](bug-slow-clock-of-one-member-spreads-after-a-restart.md), until other clocks were given a say.
 
-**Test.** `clock::tests::a_fast_member_that_starts_beside_one_other_takes_the_others_time`, in `tidewell-node`.
+**Test.** `clock::median::tests::a_fast_member_that_starts_beside_one_other_takes_the_others_time`, in `tidewell-node`.

@@ -1,11 +1,17 @@
-# One member's slow clock spreads after a restart
+# One member's slow clock spread after a restart
 
-Open. Found by an independent test of the fixes to the cluster's clock.
+Found by an independent test of the fixes to the cluster's clock.
 
-**How it shows.** Everything restarts. One catalog member is 25 hours slow, and another stays away and is retired. The cluster follows the slow clock, so a database that is deleted then is erased as soon as that clock is put right.
+**How it showed.** Everything restarted. One catalog member was 25 hours slow, and another stayed away and was retired. The cluster followed the slow clock, so a database that was deleted then was erased as soon as that clock was put right.
 
-**Cause.** `cautious_start` in `node/src/clock.rs` takes the slower of two clocks that disagree. That is safe for old deletions, but it misdates new ones.
+**Cause.** Two clocks that disagree leave the median open, and a starting node took the slower. That is safe for old deletions, but it misdates new ones. The guess was then told to other nodes as the cluster's time.
 
-**What was tried.** Nothing yet. The other nodes' clocks could break the tie.
+**Fix.** Each reading of a member's clock shows that member the caller's, and the answer says how many other machines agree with the member. A node that isn't yet sure of the time goes by the member with the most,
+and only a sure node tells its time to others. Where no machine decides, as when just two are up, the members read the `Date` of an answer from the store. That counts for less, since a store may share a machine with a member.
+With two machines and no store, nothing can tell which is right: the slower clock holds until a third answers, and no deletion is acknowledged meanwhile, since that needs the store.
 
-**Test.** `known-issues/slow_clock_of_one_member_spreads_after_a_restart.py` is expected to fail.
+**Not chosen.** The last time that the catalog recorded refutes only a clock that is slower than the outage was long. A clock that stood still while its machine was off is not.
+
+**Cost.** A reading carries a machine's name and a time. A member that isn't sure reads the others every 50 ms, and while they disagree it asks the store each second. The stand-in store sends `Date`.
+
+**Tests.** `gateway::clocks::other_machines_outvote_the_slow_clock_of_one_member_of_two` and `the_store_outvotes_the_slow_clock_of_one_machine_of_two`.

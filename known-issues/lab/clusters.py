@@ -274,23 +274,6 @@ class Cluster:
         db.executescript(script)
         return db.serialize()
 
-    def unhealthy(self):
-        st, _, b = self.api("GET", "nodes", timeout=25)
-        if st != 200:
-            return [f"listing: {st} {b}"]
-        ok = {n["name"] for n in b["nodes"] if n["healthy"]}
-        return [
-            n for n, v in self.nodes.items() if n not in ok and v["role"] != "store" and n not in self.down
-        ]
-
-    def wait_healthy(self, limit=120):
-        t = now()
-        while True:
-            bad = self.unhealthy()
-            if not bad or now() - t > limit:
-                return bad
-            time.sleep(0.2)
-
     def close(self, keep_logs=None, keep_folder=False):
         for n in self.nodes:
             self.send(n, signal.SIGKILL)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{ClusterId, DiskId, Incarnation, NodeName};
+use tidewell_core::{ClusterId, DiskId, Incarnation, NodeName, Timestamp};
 
 use crate::catalog::Answer;
 use crate::compute::{ComputeError, Target};
@@ -226,9 +226,30 @@ pub struct Progress {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadProgress(pub ClusterId);
 
-/// Asks a node for its machine's time, and for the cluster's if it has learned that.
+/// Asks a catalog member for the time, and shows it the caller's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadClock;
+pub struct ReadClock {
+    pub machine: String,
+    /// The cluster's if the caller is sure of that, or else its machine's.
+    pub time: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// By the member's machine.
+    pub own: Timestamp,
+    /// The cluster's time, if the member is sure of it.
+    pub clusters: Option<Timestamp>,
+    pub backing: Backing,
+}
+
+/// The other clocks that agree with a member's own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Backing {
+    pub machines: u32,
+    /// It counts for less, since it may share a member's machine.
+    pub store: bool,
+}
 
 /// Asks a catalog member why the catalog can't go on by itself. The answer tells an operator what to do.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -248,7 +269,7 @@ crate::calls! {
     0x018c: Greet => Option<ClusterId>;
     0x018d: FindProbe => Answer<bool>;
     0x018e: ReadProgress => Option<Progress>;
-    0x018f: ReadClock => (tidewell_core::Timestamp, Option<tidewell_core::Timestamp>);
+    0x018f: ReadClock => ClockReading;
     0x0180: Heartbeat => Answer<HeartbeatReply>;
     0x0181: Suspect => Answer<bool>;
     0x0183: Attend => Summons;

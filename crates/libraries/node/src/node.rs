@@ -155,7 +155,8 @@ impl Node {
     pub fn join(self: &Arc<Self>, router: Router) -> anyhow::Result<()> {
         let incarnation = self.info.incarnation;
         let node = self.clone();
-        let router = self.link_routes(router).call(move |ReadClock| std::future::ready(node.clock.read()));
+        let router =
+            self.link_routes(router).call(move |asked: ReadClock| std::future::ready(node.tell_time(asked)));
         let node = self.clone();
         let router = router.call(move |ReadProgress(cluster)| {
             std::future::ready(node.witness.heard().filter(|_| node.cluster() == Some(cluster)))

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewell_testkit::{Cluster, eventually};
 use tokio::process::{Child, Command};
 
 use super::history::between_commits;
 use crate::catalog::command_of;
-use crate::start;
+use crate::{start, succeeds};
 
 /// Preloaded, it puts a process's wall clock `AHEAD_S` ahead while the file `FLAG` exists.
 const AHEAD: &str = "
@@ -27,7 +27,7 @@ fn set_ahead(cluster: &Cluster) {
 }
 
 /// Starts a dead node with a clock that [`set_ahead`] moves by so much.
-async fn start_with_clock(cluster: &Cluster, name: &str, ahead_s: u64) -> Child {
+async fn start_with_clock(cluster: &Cluster, name: &str, ahead_s: i64) -> Child {
     let (source, library) = (cluster.dir().join("ahead.c"), cluster.dir().join("ahead.so"));
     std::fs::write(&source, AHEAD).unwrap();
     let mut cc = Command::new("cc");
@@ -117,4 +117,46 @@ async fn a_node_that_lists_only_the_member_with_the_wrong_clock_keeps_the_cluste
     cluster.api().wait_until_healthy().await;
     let said = std::fs::read_to_string(log).unwrap();
     assert!(!said.contains("clock differs"), "{said}");
+}
+
+/// Restarts every node but `catalog-3`, which is retired, with the clock of `catalog-2` a day slow. Those that aren't
+/// members start on that machine if `share_it`. Checks that a deletion is dated by the right clock.
+async fn restart_with_a_slow_member(share_it: bool) {
+    let mut cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await;
+    let others = ["log", "page", "compute", "gateway"].map(|role| cluster.names(role)).concat();
+    for name in others.iter().chain(&cluster.names("catalog")) {
+        cluster.kill(name).await;
+    }
+    set_ahead(&cluster);
+    let mut children = vec![start_with_clock(&cluster, "catalog-2", -25 * 3600).await];
+    cluster.restart("catalog-1").await;
+    for name in &others {
+        let machine = if share_it { "machine-catalog-2" } else { name };
+        let mut node = command_of(&cluster, name, &[("--machine", machine)]);
+        node.envs(share_it.then(|| ("LD_PRELOAD", cluster.dir().join("ahead.so"))));
+        children.push(node.stderr(std::process::Stdio::null()).spawn().unwrap());
+    }
+    eventually("the gateway listens", async || api.request("GET", "/nothing").send().await.is_ok()).await;
+    let waits = async || {
+        api.call("GET", "databases", Value::Null).await.is_err_and(|it| it.message.contains("retire"))
+    };
+    eventually("the members wait for the third", waits).await;
+    succeeds(&mut cluster.command(&["nodes", "retire", "catalog-3", "--force"])).await;
+
+    api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
+    let deleted = api.get("deleted").await;
+    let at: jiff::Timestamp = deleted["deleted"][0]["deleted_at"].as_str().unwrap().parse().unwrap();
+    assert!(at > jiff::Timestamp::now() - Duration::from_secs(3600), "{deleted}");
+}
+
+#[tokio::test]
+async fn other_machines_outvote_the_slow_clock_of_one_member_of_two() {
+    restart_with_a_slow_member(false).await;
+}
+
+#[tokio::test]
+async fn the_store_outvotes_the_slow_clock_of_one_machine_of_two() {
+    restart_with_a_slow_member(true).await;
 }
