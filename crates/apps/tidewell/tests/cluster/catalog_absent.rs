@@ -7,6 +7,7 @@ use tidewell_testkit::{Cluster, eventually};
 use tokio::time::timeout;
 
 use crate::catalog::{A_WHILE, copy_folder, members, names};
+use crate::rebuilds::until_it_serves;
 use crate::{start, succeeds};
 
 /// Returns once `holder` has a pledge of `maker`'s.
@@ -32,6 +33,67 @@ async fn the_others_restart_in_turn_while_one_is_dead() {
     assert_eq!(names(&api).await, ["db-0", "db-1", "db-2"]);
     cluster.restart(&dead).await;
     api.wait_until_healthy().await;
+}
+
+async fn until_both_have_pledged(cluster: &Cluster, one: &str, other: &str) {
+    until_pledged(cluster, one, other).await;
+    until_pledged(cluster, other, one).await;
+}
+
+#[tokio::test]
+async fn the_others_restart_together_while_one_is_dead() {
+    let mut cluster = start(&[]).await;
+    let (api, [dead, one, other]) = (cluster.api(), members(&cluster).await);
+    let database = api.create("kept").await;
+    database.run("CREATE TABLE t AS SELECT 7 AS x").await;
+    cluster.kill(&dead).await;
+    for _ in 0..2 {
+        api.evict("kept").await;
+        until_both_have_pledged(&cluster, &one, &other).await;
+        cluster.kill(&one).await;
+        cluster.kill(&other).await;
+        cluster.restart(&one).await;
+        cluster.restart(&other).await;
+        until_it_serves(&api).await;
+        assert_eq!(database.value("SELECT x FROM t").await, 7);
+    }
+    cluster.restart(&dead).await;
+    api.wait_until_healthy().await;
+}
+
+/// Both disks go back to a time when the third was away, so their pledges say nothing of what it has helped to commit since.
+#[tokio::test]
+async fn old_pledges_on_old_disks_lose_no_database() {
+    let mut cluster = start(&[]).await;
+    let (api, [absent, one, other]) = (cluster.api(), members(&cluster).await);
+    let disks = [&one, &other]
+        .map(|name| (name, cluster.node(name).data_dir, cluster.dir().join(format!("old-{name}"))));
+    cluster.pause(&absent);
+    until_both_have_pledged(&cluster, &one, &other).await;
+    for (name, folder, old) in &disks {
+        cluster.pause(name);
+        copy_folder(folder, old).await;
+        cluster.resume(name);
+    }
+    cluster.resume(&absent);
+    api.wait_until_healthy().await;
+    api.create("later").await.run("CREATE TABLE t AS SELECT 7 AS x").await;
+
+    for name in [&absent, &one, &other] {
+        cluster.kill(name).await;
+    }
+    for (name, folder, old) in &disks {
+        cluster.wipe(name).await;
+        fs::rename(old, folder).unwrap();
+        cluster.restart(name).await;
+    }
+    // A withdrawal that went through the store has voided them, and then the two wait for the third.
+    if let Ok(Ok(listed)) = timeout(A_WHILE, api.call("GET", "databases", Value::Null)).await {
+        assert_eq!(listed["databases"][0]["name"], "later");
+    }
+    cluster.restart(&absent).await;
+    api.wait_until_healthy().await;
+    assert_eq!(api.database("later").value("SELECT x FROM t").await, 7);
 }
 
 #[tokio::test]

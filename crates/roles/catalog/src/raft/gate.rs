@@ -27,6 +27,7 @@ use super::behind::{self, Behind, Memory, Recall, Verdict};
 use super::holdings::Holdings;
 use super::members::{self, Directory, Join};
 use super::peers::{Ask, Peers, Reply, Told};
+use super::pledge_file::PledgeFile;
 use super::pledges::Pledges;
 use super::round::Round;
 use super::stall::Stall;
@@ -40,7 +41,7 @@ const PAUSE: Duration = Duration::from_millis(25);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 /// Long enough for a leader to miss a member, and to introduce itself.
 const INTRODUCTION_TIME: Duration = Duration::from_secs(4);
-/// Far more terms than a member that is given up for lost can have been through unheard.
+/// Far more terms than a member that is given up for lost, or whose pledges may be old, can have been through unheard.
 const TERM_LEAP: u64 = 1 << 12;
 
 pub struct Gate {
@@ -53,6 +54,7 @@ pub struct Gate {
     /// The log nodes that the operator has said to go on without.
     pub(super) given_up: Vec<NodeName>,
     pub(super) pledges: Arc<Mutex<Pledges>>,
+    pledge_file: PledgeFile,
     pub(super) stall: Stall,
     /// Has no guard, since it serves to check the store.
     pub store: Client,
@@ -80,6 +82,7 @@ impl Gate {
             membership: Membership::clone(members.effective()),
             ..Holdings::default()
         };
+        let (pledge_file, pledges) = PledgeFile::load(&node.args.data_dir)?;
         Ok(Arc::new(Self {
             behind: Behind::load(&node.args.data_dir)?,
             store: node.args.store.connect(&node.credentials)?,
@@ -87,7 +90,8 @@ impl Gate {
             given_up,
             store_patience: Mutex::new(2 * ANSWER_TIME),
             suspected: Mutex::default(),
-            pledges: Arc::default(),
+            pledges: Arc::new(pledges.into()),
+            pledge_file,
             stall: Stall::default(),
             node,
             log,
@@ -97,6 +101,10 @@ impl Gate {
             raft: OnceLock::new(),
             floor: Mutex::new(Some(None)),
         }))
+    }
+
+    pub(super) async fn save_pledges(&self) -> anyhow::Result<()> {
+        self.pledge_file.save(&self.pledges).await.context("can't record the pledges that this member holds")
     }
 
     pub fn is_open(&self) -> bool {
@@ -244,13 +252,16 @@ impl Gate {
     pub async fn start_raft(&self, may_found: impl Future<Output = u64>) -> anyhow::Result<Raft> {
         let (id, round) = self.enter().await?;
         self.stall.note_witnesses(Vec::new());
+        self.pledges.lock().settle(&round.from_disks);
+        self.save_pledges().await?;
         if id == 1 && round.all.last_log.is_none() {
             let seat = |address| round.answered.get(address).cloned().unwrap_or_else(|| self.seat());
             let seats = self.node.args.catalog.iter().map(seat);
             history::begin(&mut self.log.clone(), may_found.await, seats).await?;
         } else if let Some(highest) = round.all.vote {
+            let may_be_unheard = round.has_given_up || !round.from_disks.is_empty();
             let vote =
-                if round.has_given_up { Vote::new(highest.leader_id.term + TERM_LEAP, id) } else { highest };
+                if may_be_unheard { Vote::new(highest.leader_id.term + TERM_LEAP, id) } else { highest };
             if Some(vote) > self.on_disk.vote {
                 self.log.clone().save_vote(&vote).await?;
             }
@@ -266,6 +277,10 @@ impl Gate {
                 &others.map(|(_, seat)| seat.clone()).collect::<Vec<_>>(),
             )
             .await;
+            let restarted = round.all.recalls.values().filter(|it| it.memory == Memory::Unproven).count();
+            if restarted > 1 && !round.spoken_for.is_empty() {
+                absence::pledge_at_start(self, id, round.spoken_for.clone(), round.all.clone()).await;
+            }
         }
         self.directory.learn(&self.seat());
         *self.floor.lock() = Some(round.floor());
