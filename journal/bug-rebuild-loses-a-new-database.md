@@ -8,11 +8,12 @@ It was found by reading, while the rebuild's other losses were being fixed.
 
 **Fix.** Every creation, import, branch and copy waits for the backup. If the catalog is lost or rebuilt during the wait, the call gets `OUTCOME_UNKNOWN`.
 
-**Still open.** If the leader has waited 4 s for the store, the creation is acknowledged all the same, and is lost if every catalog disk goes before the store is back.
-Answering `OUTCOME_UNKNOWN` there, as a deletion does, would close the gap (`IfStalled::Fail`). But then every creation would fail throughout any outage of the store, which wakes of new
-databases and commits ride out, and several tests rely on that. That ordinary fault seemed to matter more than an empty database under two faults at once.
+At first a creation was acknowledged all the same once the leader had waited 4 s for the store, and was then lost if every catalog disk went before the store was back.
+Answering `OUTCOME_UNKNOWN` there would have failed every creation throughout any outage of the store, which wakes of new databases and commits ride out.
+So the gateway now leaves the row with the log nodes of two machines, and checks that no rebuild has begun meanwhile. They sync it to a file, give it to a rebuild, and drop it once a backup has caught up.
 
 **Cost.** A creation takes one or two writes to the store longer, and 4 s longer in an outage. Creations that are under way together share those writes.
+In an outage it gets `OUTCOME_UNKNOWN` unless log nodes on two machines answer, and each of those keeps 10,000 rows at most.
 
-**Tests.** `catalog_recovery::names::a_database_that_was_just_created_keeps_its_name_and_team`. What is open is shown by
-`a_database_that_was_created_while_the_store_took_no_writes_is_kept_or_reported`, which is expected to fail.
+**Tests.** In `catalog_recovery::names`: `a_database_that_was_just_created_keeps_its_name_and_team`, `a_database_that_was_created_while_the_store_took_no_writes_survives_a_rebuild`
+and `a_creation_that_only_the_catalog_could_keep_is_not_acknowledged`.

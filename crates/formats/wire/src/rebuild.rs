@@ -22,6 +22,21 @@ pub fn lineage(term_or_generation: u64) -> u64 {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SealAll;
 
+/// All that one log node has for a rebuild.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sealed {
+    pub node: NodeInfo,
+    pub segments: Vec<HeldSegment>,
+    /// It found bad frames at its start that could be any segment's.
+    pub has_nameless_damage: bool,
+    /// From [`KeepCreation`].
+    pub creations: Vec<Row>,
+}
+
+/// Has a log node keep a new database's row on disk, until the catalog's backup has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepCreation(pub Row);
+
 /// What one log node has of a segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldSegment {
@@ -33,6 +48,8 @@ pub struct HeldSegment {
     /// The highest commit point that the node heard.
     pub commit: Position,
     pub held: Vec<RangeInclusive<Position>>,
+    /// The records whose frames it found damaged or torn.
+    pub unreadable: Vec<Position>,
     /// Of each record from the commit point on, each range's last, and each that has a need, with the one before that.
     pub stamps: Vec<Stamp>,
 }
@@ -100,6 +117,7 @@ crate::calls! {
     0x01b0: NameStore => String;
     0x01b1: CheckProbe => Option<bool>;
     0x02e0: ListWritten => Written;
-    0x0203: SealAll => Result<(NodeInfo, Vec<HeldSegment>), String>;
+    0x02e1: KeepCreation => Result<(), String>;
+    0x0203: SealAll => Result<Sealed, String>;
     0x03f0: ListRows => Vec<Row>;
 }

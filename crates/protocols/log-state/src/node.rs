@@ -161,12 +161,17 @@ impl<P: Clone + PartialEq> LogNode<P> {
         self.list_segments()
     }
 
+    pub fn has_nameless_damage(&self) -> bool {
+        self.has_nameless_damage
+    }
+
     /// Every segment, without its stamps.
     pub fn list_segments(&self) -> Vec<HeldSegment> {
         let list = |(&id, segment): (&SegmentId, &Segment<P>)| {
             let Segment { database, term, commit, ref grant, ref records, .. } = *segment;
             let handle = grant.as_ref().map(|grant| grant.handle);
-            HeldSegment { database, id, term, handle, commit, held: records.ranges(), stamps: Vec::new() }
+            let (held, unreadable) = (records.ranges(), segment.unreadable.clone());
+            HeldSegment { database, id, term, handle, commit, held, unreadable, stamps: Vec::new() }
         };
         self.segments.iter().map(list).collect()
     }

@@ -7,10 +7,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewell_core::{Body, DatabaseId, Position, Record};
 use tidewell_net::Router;
-use tidewell_wire::fleet::NodeInfo;
-use tidewell_wire::rebuild::{HeldSegment, ListWritten, Need, SealAll, Stamp, Written};
+use tidewell_wire::rebuild::{HeldSegment, KeepCreation, ListWritten, Need, SealAll, Sealed, Stamp, Written};
 
 use crate::copy::Copier;
+use crate::creations::Creations;
 use crate::server::Server;
 
 const SEGMENTS_IN_FLIGHT: usize = 16;
@@ -20,18 +20,20 @@ const UPLOADS_KEPT: usize = 8192;
 pub struct Inventory {
     server: Arc<Server>,
     copier: Arc<Copier>,
+    creations: Arc<Creations>,
     /// A trim leaves no other trace of an upload that the catalog may forget.
     uploads: Mutex<VecDeque<(DatabaseId, Position)>>,
 }
 
 impl Inventory {
-    pub fn new(server: Arc<Server>, copier: Arc<Copier>) -> Arc<Self> {
-        Arc::new(Self { server, copier, uploads: Mutex::default() })
+    pub fn new(server: Arc<Server>, copier: Arc<Copier>, creations: Arc<Creations>) -> Arc<Self> {
+        Arc::new(Self { server, copier, creations, uploads: Mutex::default() })
     }
 
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
-        let (sealed, listed) = (self.clone(), self.clone());
+        let (sealed, listed, creations) = (self.clone(), self.clone(), self.creations.clone());
         router
+            .call(move |KeepCreation(row)| creations.clone().keep(row))
             .call(move |SealAll| sealed.clone().seal_all())
             .call(move |ListWritten| std::future::ready(listed.written()))
     }
@@ -49,13 +51,19 @@ impl Inventory {
         Written { segments, uploads: self.uploads.lock().clone().into() }
     }
 
-    async fn seal_all(self: Arc<Self>) -> Result<(NodeInfo, Vec<HeldSegment>), String> {
+    async fn seal_all(self: Arc<Self>) -> Result<Sealed, String> {
         let segments = self.server.update(|state, _| state.seal_all());
         // The rebuild may give those positions out again.
         self.uploads.lock().clear();
         self.server.durable().await;
         let stamped = stream::iter(segments).map(|segment| self.stamp(segment));
-        Ok((self.server.node.info.clone(), stamped.buffer_unordered(SEGMENTS_IN_FLIGHT).try_collect().await?))
+        let segments = stamped.buffer_unordered(SEGMENTS_IN_FLIGHT).try_collect().await?;
+        Ok(Sealed {
+            node: self.server.node.info.clone(),
+            segments,
+            has_nameless_damage: self.server.apply(|state, _| state.has_nameless_damage()),
+            creations: self.creations.rows(),
+        })
     }
 
     /// Reads every record. Fails if one has been trimmed or found damaged since it was listed. The next list then lacks it.

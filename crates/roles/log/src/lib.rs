@@ -5,6 +5,7 @@
 //! of its own. The writer sends the acknowledgements. Reads from disk, polls of the catalog and rewriting run beside.
 
 mod copy;
+mod creations;
 mod disk;
 mod inventory;
 mod metrics;
@@ -22,6 +23,7 @@ use tidewell_wire::fleet::Role;
 use tidewell_wire::log::{CopySegment, FromLog, Request, ToLog, Trim};
 
 use crate::copy::Copier;
+use crate::creations::Creations;
 use crate::disk::Folder;
 use crate::inventory::Inventory;
 use crate::server::Server;
@@ -49,7 +51,9 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let copier = Arc::new(Copier::new(server.clone()));
     tokio::spawn(copier.clone().mend(to_mend));
     let (requests, trims, reads, replies) = (server.clone(), server.clone(), server.clone(), copier.clone());
-    let inventory = Inventory::new(server.clone(), copier.clone());
+    let creations =
+        Creations::start(node.clone()).context("can't read the creations that this node keeps")?;
+    let inventory = Inventory::new(server.clone(), copier.clone(), creations);
     node.serve(
         inventory
             .routes(Router::new())

@@ -45,6 +45,13 @@ impl Logged {
         self.copies.iter().flat_map(|(_, copy)| &copy.held)
     }
 
+    /// Whether the record there may have been on two disks, of which one is damaged and the other too, or unread.
+    /// One bad frame beside two sound copies that lack it was never committed.
+    fn may_have_lost(&self, position: Position) -> bool {
+        let damaged = self.copies.iter().filter(|(_, copy)| copy.unreadable.contains(&position)).count();
+        damaged >= 2 || damaged == 1 && self.copies.len() < 3
+    }
+
     /// Forgets the records from `first` to `last`.
     fn cut(&mut self, first: Position, last: Position) {
         self.stamps.retain(|at, _| !(first..=last).contains(at));
@@ -85,6 +92,8 @@ pub struct Chain {
     pub page_count: Option<u32>,
     /// The log nodes know of commits up to here, or may, which don't follow on from `end`.
     pub lost_through: Option<Position>,
+    /// The record after `end` is damaged, and may have been committed.
+    pub ends_at_damage: bool,
 }
 
 impl Holdings {
@@ -95,8 +104,10 @@ impl Holdings {
         logged.copies.push((node.clone(), copy));
     }
 
+    /// Counts damaged ones too.
     pub fn has_records(&self) -> bool {
-        self.0.values().any(|logged| !logged.stamps.is_empty())
+        let is_damaged = |logged: &Logged| logged.copies.iter().any(|(_, copy)| !copy.unreadable.is_empty());
+        self.0.values().any(|logged| !logged.stamps.is_empty() || is_damaged(logged))
     }
 
     pub fn highest_term(&self) -> Term {
@@ -281,6 +292,9 @@ impl Holdings {
                 && !is_closed(row, *id)
         };
         let others = self.0.iter().filter(|(id, _)| (among.contains(id) || was_missed(id)) && !is_left(id));
+        let ends_at_damage = others
+            .clone()
+            .any(|(_, logged)| Some(logged.term) >= last_term && logged.may_have_lost(end.next()));
         let beyond = others.flat_map(|(_, logged)| {
             let stamps = logged.stamps.values().chain(&logged.struck);
             let may_count = stamps.filter(|stamp| Some(stamp.term) >= last_term);
@@ -291,6 +305,7 @@ impl Holdings {
             end,
             page_count: None,
             lost_through: beyond.max().filter(|beyond| *beyond > end),
+            ends_at_damage,
         };
 
         // A take-over recovers the row's own segment, and waits for members that haven't answered here.

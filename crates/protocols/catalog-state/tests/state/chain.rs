@@ -118,6 +118,7 @@ impl History {
                     handle: None,
                     commit: at(commit),
                     held: vec![at(first)..=at(last)],
+                    unreadable: Vec::new(),
                     stamps: stamps.collect(),
                 };
                 if first <= last {

@@ -27,6 +27,7 @@ fn hold(holdings: &mut Holdings, segment: usize, first: u64, last: u64, commit: 
         handle: None,
         commit: Position(commit),
         held: vec![Position(first)..=Position(last)],
+        unreadable: Vec::new(),
         stamps: (first..=last).map(|position| stamp(segment, position)).collect(),
     };
     (0..3).filter(|_| first <= last).for_each(|number| holdings.add(&node(number), copy.clone()));

@@ -1,4 +1,4 @@
-//! What the other nodes know that the backup may not: the log nodes' segments, and the page servers' rows.
+//! What the other nodes know that the backup may not: the log nodes' segments and creations, and the page servers' rows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,7 +9,7 @@ use tidewell_catalog_state::{Table, read};
 use tidewell_core::{ClusterId, DatabaseId, NodeName};
 use tidewell_net::CallError;
 use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, ReadProgress, Role};
-use tidewell_wire::rebuild::{ListRows, SealAll};
+use tidewell_wire::rebuild::{ListRows, SealAll, Sealed};
 use tidewell_wire::row::Row;
 use tidewell_wire::{Call, Ping};
 use tokio::time::{Instant, sleep, timeout};
@@ -37,7 +37,11 @@ pub struct Census {
     pub silent_log_nodes: Vec<NodeInfo>,
     /// Those that didn't, and that the operator has given up.
     pub given_up: Vec<NodeInfo>,
+    /// The page servers', and then the creations that the log nodes keep.
     pub rows: Vec<Row>,
+    creations: Vec<Row>,
+    /// The log nodes with bad frames that could be any database's.
+    damaged: BTreeSet<NodeName>,
     /// Page servers that may still act on rows that they didn't give.
     pub silent_page_servers: Vec<NodeInfo>,
     /// Too many log disks are unread to be sure that every commit was seen.
@@ -105,7 +109,7 @@ impl Census {
             })
         };
         let (began, mut complained) = (Instant::now(), Instant::now());
-        let silent = loop {
+        let (silent, lacks_a_disk) = loop {
             let all_have_called = began.elapsed() >= CALLING_TIME;
             let callers = member.callers.of(read::cluster(table));
             census.nodes.extend(callers.into_iter().map(|node| (node.name.clone(), node)));
@@ -122,7 +126,7 @@ impl Census {
             let names = silent.iter().map(|node| &node.name);
             let awaited: Vec<_> = names.filter(|name| !is_given_up(member, name)).collect();
             if all_have_called && (awaited.is_empty() || !census.is_partial && began.elapsed() >= GRACE) {
-                break silent;
+                break (silent.clone(), !machines.is_empty());
             }
             if complained.elapsed() >= COMPLAIN_EVERY {
                 complained = Instant::now();
@@ -135,6 +139,13 @@ impl Census {
             sleep(PAUSE).await;
         };
         census.findings.extend(silent.iter().map(|node| format!("Log node {} didn't answer.", node.name)));
+        // Most power cuts leave such frames, and they can have lost a commit only beside another fault.
+        for node in census.damaged.iter().filter(|_| lacks_a_disk) {
+            census.findings.push(format!(
+                "Log node {node} has damaged or torn frames that name no database, and another log disk is unread or \
+                 replaced, so commits may be lost unseen."
+            ));
+        }
         if census.is_partial {
             let finding =
                 "The log disks of several machines are unread or replaced, so commits may be lost unseen.";
@@ -154,6 +165,7 @@ impl Census {
                 None => census.silent_page_servers.push(node),
             }
         }
+        census.rows.append(&mut census.creations);
         census
     }
 
@@ -178,7 +190,11 @@ impl Census {
         let mut silent = Vec::new();
         for (node, answer) in nodes.into_iter().zip(answers) {
             match answer {
-                Ok(Ok((info, segments))) if info.name == node.name => {
+                Ok(Ok(Sealed { node: info, segments, has_nameless_damage, creations }))
+                    if info.name == node.name =>
+                {
+                    self.creations.extend(creations);
+                    self.damaged.extend(has_nameless_damage.then(|| info.name.clone()));
                     for segment in segments {
                         self.holdings.entry(segment.database).or_default().add(&info, segment);
                     }

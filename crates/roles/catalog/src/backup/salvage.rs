@@ -169,8 +169,15 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
     let chosen = chosen.filter(|_| !from_nothing);
 
     let uploaded = chosen.map_or(Position(0), |head| head.end().position);
-    salvage.chain =
-        Some(holdings.chain(row, uploaded, tip, &[&census.log_nodes[..], &census.silent_log_nodes].concat()));
+    let chain =
+        holdings.chain(row, uploaded, tip, &[&census.log_nodes[..], &census.silent_log_nodes].concat());
+    if chain.ends_at_damage {
+        let position = chain.end.next();
+        salvage.damage.push(format!(
+            "the log's record at position {position} is damaged or torn, and has no other copy"
+        ));
+    }
+    salvage.chain = Some(chain);
     salvage.passed_over =
         heads.iter().any(|other| other.is_intact && chosen.is_none_or(|head| !head.follows(other)));
     if let Some(chosen) = chosen {

@@ -13,16 +13,17 @@ use tidewell_core::{DatabaseId, HeadRef, Loans, Position, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::copy_to;
 use tidewell_node::{Catalog, Uploading};
-use tidewell_wire::catalog::{Command, Lookup, Refusal};
+use tidewell_wire::catalog::{CatalogError, Command, Lookup, Refusal};
 use tidewell_wire::page::Branch;
+use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use tidewell_wire::row::{Row, Settings};
 use tokio_util::task::AbortOnDropHandle;
 use utoipa::ToSchema;
 
+use super::Shared;
 use super::databases::{DatabaseDetail, SettingsChange};
 use super::extract::{Caller, Input, Time};
 use super::history::{Pinned, Point};
-use super::{IfStalled, Shared};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -216,7 +217,7 @@ impl Gateway {
     ) -> Result<Row> {
         let (id, name) = (row.id, row.name.clone());
         self.authority.check(grant).await?;
-        // A rebuild gives a database that its backup lacks the default settings, under which this one could lose data.
+        // A rebuild from the store alone gives a database that the backup lacks the default settings, under which this one could lose data.
         let keeps_more =
             row.settings.delete_protection || row.settings.history_ms > Settings::default().history_ms;
         let row = Box::new(row);
@@ -224,13 +225,22 @@ impl Gateway {
             Some((parent, position, loans)) => Command::CreateBranch { row, parent, position, loans },
             None => Command::Create { row, branch_of: None },
         };
-        let if_stalled = if keeps_more { IfStalled::Fail } else { IfStalled::GoOn };
-        let applied = self.backed_up(self.propose(&command), if_stalled).await?;
+        let era = self.node.catalog.call(&ReadEra).await?;
+        let applied = self.propose(&command).await?;
+        // A client that repeats an unanswered creation may take a taken name for its success, so a refusal waits too.
+        let saved = self.node.catalog.call(&AwaitBackup { era }).await;
         // Whatever the verdict: a copy sent again finds the row that the first one made.
-        match (applied.row.filter(|row| row.id == id), applied.verdict) {
-            (Some(row), _) => Ok(row),
-            (None, Err(Refusal::NameTaken)) => Err(name_taken(&name)),
-            (None, verdict) => Err(refusal_of_new(verdict.err().unwrap_or(Refusal::Superseded))),
+        let row = match (applied.row.filter(|row| row.id == id), applied.verdict) {
+            (Some(row), _) => row,
+            (None, Err(Refusal::NameTaken)) => return Err(name_taken(&name)),
+            (None, verdict) => return Err(refusal_of_new(verdict.err().unwrap_or(Refusal::Superseded))),
+        };
+        if keeps_more
+            || saved != Err(CatalogError::BackupStalled)
+            || !self.leave_with_log_nodes(&row, era).await
+        {
+            self.require_backup(era, saved).await?;
         }
+        Ok(row)
     }
 }

@@ -8,6 +8,7 @@ mod deletion;
 mod extract;
 mod files;
 mod history;
+mod keepers;
 mod nodes;
 mod set_aside;
 mod slow;
@@ -27,7 +28,7 @@ use axum::http::{StatusCode, header};
 use axum::routing::get;
 use bytes::Bytes;
 use tidewell_hrana::code;
-use tidewell_wire::catalog::{Applied, CatalogError, Command};
+use tidewell_wire::catalog::{Answer, Applied, CatalogError, Command};
 use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use utoipa::OpenApi;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
@@ -135,14 +136,6 @@ async fn health(State(gateway): Shared) -> Result<&'static str> {
     if gateway.is_draining() { Err(Failure::unavailable("the gateway is draining")) } else { Ok("ok\n") }
 }
 
-/// What becomes of a change that waits for the catalog's backup, while the store takes no writes.
-#[derive(Clone, Copy, PartialEq)]
-enum IfStalled {
-    Fail,
-    /// It is acknowledged after the wait. By then the log nodes have heard of it, and would notice old catalog disks.
-    GoOn,
-}
-
 impl Gateway {
     async fn propose(&self, command: &Command) -> Result<Applied> {
         self.node.catalog.call(command).await.map_err(|error| match error {
@@ -159,26 +152,20 @@ impl Gateway {
 
     /// Makes a revocation or a deletion, and waits until the catalog's backup has it. Nothing else could tell a rebuild.
     async fn durably<T>(&self, change: impl Future<Output = Result<T>>) -> Result<T> {
-        self.backed_up(change, IfStalled::Fail).await
-    }
-
-    async fn backed_up<T>(
-        &self,
-        change: impl Future<Output = Result<T>>,
-        if_stalled: IfStalled,
-    ) -> Result<T> {
         let era = self.node.catalog.call(&ReadEra).await?;
         let outcome = change.await?;
-        let mut saved = self.node.catalog.call(&AwaitBackup { era }).await;
+        self.require_backup(era, self.node.catalog.call(&AwaitBackup { era }).await).await?;
+        Ok(outcome)
+    }
+
+    /// Fails unless the backup has a change of that era. `saved` is the answer to a first wait for that.
+    async fn require_backup(&self, era: u64, mut saved: Answer<bool>) -> Result<()> {
         if saved == Err(CatalogError::BackupStalled) {
-            if if_stalled == IfStalled::GoOn {
-                return Ok(outcome);
-            }
             // A backup of the whole table may have been in the way.
             saved = self.node.catalog.call(&AwaitBackup { era }).await;
         }
         let message = match saved {
-            Ok(true) => return Ok(outcome),
+            Ok(true) => return Ok(()),
             Ok(false) => {
                 "the catalog was rebuilt meanwhile, and may lack the change; repeat the call".to_owned()
             }

@@ -1,6 +1,7 @@
 //! What survives the loss of the catalog's disks, and what a rebuild reports.
 
 mod damaged_backups;
+mod damaged_logs;
 mod heads;
 mod members;
 mod names;

@@ -6,10 +6,10 @@ use serde_json::{Value, json};
 use tidewell_testkit::eventually;
 use tokio::time::{sleep, timeout};
 
-use super::{backup, fail_writes, id_of, lose_and_rebuild, reports, with_new_token};
+use super::{backup, fail_writes, id_of, lose_and_rebuild, rebuild, reports, with_new_token};
 use crate::catalog::{A_WHILE, BACKUP, keys, lose_the_catalog, names};
 use crate::rebuilds::{
-    STAY_AWAKE, add, create, holds, recovered_name, report, start_members, until_it_serves,
+    STAY_AWAKE, add, create, holds, recovered_name, restart_all, start_members, until_it_serves,
 };
 use crate::{sqlite_file, start};
 
@@ -128,15 +128,43 @@ async fn a_database_that_was_just_created_keeps_its_name_and_team() {
     assert_eq!(names(&team).await, ["empty"]);
 }
 
-/// An open bug. Only the lost disks knew of it.
 #[tokio::test]
-#[should_panic(expected = "an acknowledged creation is gone, and unreported")]
-async fn a_database_that_was_created_while_the_store_took_no_writes_is_kept_or_reported() {
+async fn a_database_that_was_created_while_the_store_took_no_writes_survives_a_rebuild() {
     let mut cluster = start(&[]).await;
-    let (api, backup) = (cluster.api(), backup(&cluster).await);
+    let team = with_new_token(&cluster.api(), "teams", json!({"name": "acme"})).await;
+    let backup = backup(&cluster).await;
     fail_writes(&cluster, Some(BACKUP)).await;
-    let is_acknowledged = api.call("POST", "databases", json!({"name": "unwritten"})).await.is_ok();
-    let _members = lose_and_rebuild(&mut cluster, &backup).await;
-    let is_known = names(&api).await == ["unwritten"] || report(&cluster).contains("unwritten");
-    assert!(is_known || !is_acknowledged, "an acknowledged creation is gone, and unreported");
+    team.post("databases", json!({"name": "unwritten", "idle_timeout_ms": 7000})).await;
+    lose_the_catalog(&cluster, &backup).await;
+    cluster.wipe("log-1").await;
+    restart_all(&mut cluster, "log").await;
+    let _members = rebuild(&mut cluster, &[]).await;
+    assert_eq!(names(&team).await, ["unwritten"]);
+    assert_eq!(team.show("unwritten").await["idle_timeout_ms"], 7000);
+    let keeps_it = |node: &String| {
+        let file = std::fs::read(cluster.node(node).data_dir.join("creations")).unwrap_or_default();
+        String::from_utf8_lossy(&file).contains("unwritten")
+    };
+    eventually("the log nodes drop it", async || !cluster.names("log").iter().any(keeps_it)).await;
+}
+
+#[tokio::test]
+async fn a_creation_that_only_the_catalog_could_keep_is_not_acknowledged() {
+    let cluster = start(&[]).await;
+    fail_writes(&cluster, Some(BACKUP)).await;
+    for name in &cluster.names("log")[1..] {
+        cluster.kill(name).await;
+    }
+    let answer = cluster.api().call("POST", "databases", json!({"name": "shop"})).await;
+    assert!(answer.as_ref().is_err_and(|it| it.outcome_unknown()), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_taken_name_is_refused_as_such_while_the_store_takes_no_writes() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await;
+    fail_writes(&cluster, Some(BACKUP)).await;
+    let answer = api.call("POST", "databases", json!({"name": "shop", "delete_protection": true})).await;
+    assert_eq!(answer.unwrap_err().status, 409);
 }
