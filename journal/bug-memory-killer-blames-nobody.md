@@ -5,11 +5,11 @@ requests came.
 
 **Cause.** A process that the kernel kills runs no handler, so it named nobody.
 
-**Fix.** While one database holds a third of a compute's memory, the compute keeps a note in its folder with the kernel's count of
-such kills. If its next run finds that the count has changed, it reports a crash. A note alone would have blamed a busy database
-for an operator's `kill -9`.
+**Fix.** While one database holds a third of a compute's memory, the compute keeps a note in its folder. If systemd
+[finds that the kernel killed it](bug-stopped-compute-blames-a-database.md), the next run reports a crash. A note alone would have blamed
+a busy database for an operator's `kill -9`.
 
 **Cost.** A compute reads one counter every 50 ms. One that is replaced together with its folder still reports nothing.
 
-**Test.** `isolation::compute_shares::a_database_for_whose_memory_computes_are_killed_is_set_aside`. It alters the note's count,
-since a test can't run its machine out of memory, so a real kill by the kernel has not been tried.
+**Test.** `isolation::compute_shares::a_database_for_whose_memory_computes_are_killed_is_set_aside`. It runs the unit's command with systemd's
+verdict made up, since a test can't run its machine out of memory. A real kill under systemd has not been tried.

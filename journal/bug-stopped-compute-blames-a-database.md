@@ -1,16 +1,16 @@
 # A stopped compute could blame a database
 
-Found by an independent test of teams and limits, in reading the fix for computes that are killed for memory.
+Found by an independent test of teams and limits, in reading the [fix for computes that are killed for memory](bug-memory-killer-blames-nobody.md).
+A compute that was stopped or killed while one database held a third of its memory blamed that database, if the kernel killed any process for
+memory before the restart. Twice in an hour set the database aside.
 
-**Cause.** The note of which database held the memory outlived a `SIGTERM`. The kernel counts its kills for the whole machine, so
-any other process's before the next start counted as that database's crash.
+**Cause.** The evidence was the kernel's count of such kills, which is the whole machine's.
 
-**Fix.** A compute that is told to end stops watching and removes the note at once.
+**Tried first.** A compute that is told to end removes its note. That left `SIGKILL` and crashes, after which no evidence that a process can read
+for itself will do: the kernel's log needs privileges, and a control group's own count starts again with its service.
 
-**Left.** After a `SIGKILL` or a crash the two cases leave the same evidence. The kernel's log has the process's id, but reading it
-needs privileges, and a control group's own count starts again with its service. It takes two such coincidences within an hour, each
-while the database holds a third of the compute's memory, to set one aside.
+**Fix.** The count is gone. systemd knows whom the kernel killed, and tells the unit's `ExecStopPost`, which then renames the note. Only a renamed note blames anybody.
 
-**Cost.** A kill for memory during a shutdown blames nobody.
+**Cost.** Under another supervisor no database is blamed for memory, unless that renames the note too. Nor is one for a kill during a shutdown.
 
-**Test.** `isolation::compute_shares::a_compute_that_is_told_to_end_leaves_no_database_to_blame`.
+**Test.** `a_compute_that_is_killed_for_another_reason_blames_nobody` and `a_compute_that_is_told_to_end_leaves_no_database_to_blame`, in `isolation::compute_shares`.

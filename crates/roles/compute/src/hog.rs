@@ -1,10 +1,10 @@
 //! Says which database a compute was holding its memory for, when the kernel killed it for want of memory.
 //!
-//! Such a process has no last words. So while one database holds much of it, the compute keeps a note in its folder: that
-//! database, and how many processes the kernel has killed for memory. If its next run finds the note and a different
-//! count, it reports a crash. A compute that is told to end leaves no note. The count is the machine's, so after a
-//! `SIGKILL` the kill of another process can't be told from its own.
+//! Such a process has no last words. So while one database holds much of it, the compute names that database in a note in
+//! its folder. Only the service manager learns why a process was killed: if it was for memory, that renames the note, and
+//! the next run reports a crash. A note that hasn't been renamed blames nobody.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
@@ -17,38 +17,31 @@ use tokio::time::sleep;
 use crate::host::Host;
 
 const NOTE: &str = "hog";
+/// As `deploy/tidewell@.service` renames it.
+const VERDICT: &str = "hog.killed";
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const HOG_BYTES_MIN: u64 = 64 << 20;
 /// A hog holds at least this part of the process's memory.
 const HOG_PART: u64 = 3;
 
-/// The number after `name`, in one of the kernel's tables.
-fn reading(file: &str, name: &str) -> Option<u64> {
-    let table = fs::read_to_string(file).ok()?;
-    table.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
-}
-
-/// The machine's boot, and its count of kills since.
-fn kills() -> Option<(String, u64)> {
-    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    Some((boot.trim().to_owned(), reading("/proc/vmstat", "oom_kill ")?))
+fn resident_bytes() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 
 fn note_for(host: &Host) -> Option<String> {
     (process_memory_bytes() >= HOG_BYTES_MIN).then_some(())?;
     let hog = host.all_awake().into_iter().max_by_key(|database| database.engine.memory_bytes())?;
     let bytes = Some(hog.engine.memory_bytes()).filter(|bytes| *bytes >= HOG_BYTES_MIN)?;
-    (bytes * HOG_PART >= reading("/proc/self/status", "VmRSS:")? << 10).then_some(())?;
-    let (boot, count) = kills()?;
-    Some(format!("{} {boot} {count}\n", hog.claim().database()))
+    (bytes * HOG_PART >= resident_bytes()?).then(|| format!("{}\n", hog.claim().database()))
 }
 
-fn culprit(note: &str) -> Option<DatabaseId> {
-    let [database, boot, count] = note.strip_suffix('\n')?.split(' ').collect::<Vec<_>>()[..] else {
-        return None;
-    };
-    let (this_boot, count_now) = kills()?;
-    (boot == this_boot && count.parse::<u64>().ok()? != count_now).then(|| database.parse().ok())?
+/// It is given once, so a verdict that can't be removed is none.
+fn take_culprit(folder: &Path) -> Option<DatabaseId> {
+    let verdict = fs::read_to_string(folder.join(VERDICT)).ok()?;
+    fs::remove_file(folder.join(VERDICT)).ok()?;
+    verdict.strip_suffix('\n')?.parse().ok()
 }
 
 /// Watches until the compute is `terminated`, after which its end is no database's doing.
@@ -66,7 +59,7 @@ async fn watch(host: Arc<Host>) {
     let node = host.context.node.clone();
     let path = node.args.data_dir.join(NOTE);
     let mut noted = fs::read_to_string(&path).ok();
-    if let Some(database) = noted.as_deref().and_then(culprit) {
+    if let Some(database) = take_culprit(&node.args.data_dir) {
         tokio::spawn(async move {
             let reported =
                 node.catalog.call(&Command::Crashed { database, crash: rand::random() }).await.is_ok();

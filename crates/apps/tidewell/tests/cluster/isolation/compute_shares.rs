@@ -1,5 +1,7 @@
 //! What one team's databases can take of a compute between them.
 
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -119,28 +121,54 @@ async fn a_teams_heavy_statements_do_not_get_a_thread_each() {
     }
 }
 
-/// No test may exhaust its machine, so this changes the note's count of kills where the kernel would change its own.
+/// Kills the compute while the database holds its memory, and starts it again as systemd would after such a `result`.
+async fn kill_beside_hog(cluster: &mut Cluster, result: &str, meanwhile: impl FnOnce(&Path)) {
+    let folder = cluster.node("compute-1").data_dir;
+    let note = folder.join("hog");
+    let mut stream = cluster.api().database("hog").stream();
+    stream.rows("BEGIN").await;
+    stream.rows(&format!("CREATE TABLE t AS {} SELECT zeroblob(100000) FROM n", series(1100))).await;
+    eventually("the compute notes it", async || fs::metadata(&note).is_ok_and(|it| it.len() > 0)).await;
+    cluster.kill("compute-1").await;
+    meanwhile(&note);
+    let unit = include_str!("../../../../../../deploy/tidewell@.service");
+    let command =
+        unit.lines().find_map(|line| line.strip_prefix("ExecStopPost=-")).unwrap().replace("$$", "$");
+    let mut shell = tokio::process::Command::new("sh");
+    shell.args(["-c", &command]).env("SERVICE_RESULT", result).env("STATE_DIRECTORY", &folder);
+    shell.status().await.unwrap();
+    cluster.restart("compute-1").await;
+    eventually("the note is read", async || !note.exists() && !folder.join("hog.killed").exists()).await;
+}
+
+/// No test may exhaust its machine, so the kernel's verdict is made up.
 #[tokio::test]
 async fn a_database_for_whose_memory_computes_are_killed_is_set_aside() {
     let mut cluster = one_compute(8192).await;
-    let (api, note) = (cluster.api(), cluster.node("compute-1").data_dir.join("hog"));
-    let hog = api.create("hog").await;
-    for (round, is_for_memory) in [false, true, true].into_iter().enumerate() {
-        assert!(api.show("hog").await["set_aside_at"].is_null(), "before round {round}");
-        let mut stream = hog.stream();
-        stream.rows("BEGIN").await;
-        stream.rows(&format!("CREATE TABLE t AS {} SELECT zeroblob(100000) FROM n", series(1100))).await;
-        eventually("the compute notes it", async || std::fs::metadata(&note).is_ok_and(|it| it.len() > 0))
-            .await;
-        cluster.kill("compute-1").await;
-        let noted = std::fs::read_to_string(&note).unwrap();
-        if is_for_memory {
-            std::fs::write(&note, format!("{} 999999999\n", noted.rsplit_once(' ').unwrap().0)).unwrap();
-        }
-        cluster.restart("compute-1").await;
-        eventually("the note is read", async || !note.exists()).await;
+    let api = cluster.api();
+    api.create("hog").await;
+    for result in ["signal", "oom-kill", "oom-kill"] {
+        assert!(api.show("hog").await["set_aside_at"].is_null(), "before {result}");
+        kill_beside_hog(&mut cluster, result, |_| {}).await;
     }
     eventually("it is set aside", async || api.show("hog").await["set_aside_at"].is_string()).await;
+}
+
+/// Another process's kill for memory moves only the machine's count of those, so no count in the note may matter.
+#[tokio::test]
+async fn a_compute_that_is_killed_for_another_reason_blames_nobody() {
+    let mut cluster = one_compute(8192).await;
+    let hog = cluster.api().create("hog").await;
+    for _ in 0..2 {
+        kill_beside_hog(&mut cluster, "signal", |note| {
+            if let Some((start, _)) = fs::read_to_string(note).unwrap().rsplit_once(' ') {
+                fs::write(note, format!("{start} 999999999\n")).unwrap();
+            }
+        })
+        .await;
+    }
+    hog.run("SELECT 1").await;
+    assert!(cluster.api().show("hog").await["set_aside_at"].is_null());
 }
 
 #[tokio::test]
