@@ -125,8 +125,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
 - [Python's `connection.executescript` hides that its savepoint was refused](bug-python-connection-script-loses-its-savepoint.md)
 - [The lock holder's batch waited behind its waiters](bug-lock-holders-batch-waits-behind-its-waiters.md)
-- [An awake database still needs the catalog for some clients](bug-awake-database-needs-the-catalog.md)
-- [A stopped compute could blame a database](bug-stopped-compute-blames-a-database.md)
+- [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
 - [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
 - [A restore whose reads hang isn't refused](bug-stuck-restore-is-not-refused.md)
@@ -316,6 +315,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Reserved rowids moved the counters beside a full-text index](bug-reserved-rowids-move-the-counters.md)
 - [Restarting a drained compute left writes in doubt](bug-restart-of-a-drained-compute-leaves-writes-in-doubt.md)
 - [A restarted compute was given a write, and lost it at once](bug-restarted-compute-loses-its-first-write.md)
+- [A gateway that restarted without the catalog reached no database](bug-restarted-gateway-needs-the-catalog.md)
 - [A restore to damaged history stopped every later upload](bug-restore-to-damaged-history-stops-uploads.md)
 - [Retiring a log node hid its missing copies](bug-retired-log-node-hides-missing-copies.md)
 - [A retired node that came back was listed as healthy](bug-retired-log-node-is-listed-as-healthy.md)
@@ -371,6 +371,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A remembered route followed a database to its new name](bug-stale-route-writes-to-a-renamed-database.md)
 - [Statements committed alone after SQLite had rolled back](bug-statements-commit-alone-after-sqlite-rolls-back.md)
 - [A steady reader of a cursor was cut off](bug-steady-reader-of-a-cursor-is-cut-off.md)
+- [A stopped compute could blame a database](bug-stopped-compute-blames-a-database.md)
 - [Stored scripts were read without a limit](bug-stored-scripts-are-read-without-a-limit.md)
 - [A take-over that had been superseded opened segments for ever](bug-superseded-take-over-never-ends.md)
 - [The checker took a documented error for a breach](bug-suspend-interrupt-is-called-a-breach.md)

@@ -1,9 +1,8 @@
-"""Without the catalog, an awake database is out of reach of a team's token, and of a gateway that has restarted.
+"""Without the catalog, an awake database is out of reach of a team's token.
 
 A team's database is awake. Every catalog member is killed, and 6 s later a row is inserted.
 
   team_token  with the team's token, whose revocation only the catalog could tell
-  restart     with the database's token, through a gateway that has restarted since and so knows no compute
   control     with the database's token
 
 Right: the row is committed.
@@ -15,7 +14,7 @@ from lab.clusters import QUICK_STORE, Cluster
 from lab.core import CALM, TABLE
 from lab.outcome import arguments, short, verdict
 
-options = arguments(["team_token", "restart", "control"], ["team_token", "restart"])
+options = arguments(["team_token", "control"], ["team_token"])
 lines = []
 for case in options.cases:
     with Cluster(options.binary, [*QUICK_STORE, *CALM, "--idle-timeout-ms", "600000"]) as cluster:
@@ -24,9 +23,6 @@ for case in options.cases:
         own = cluster.do("POST", "databases/shop/tokens", {"access": "read_write"})["token"]
         cluster.must("shop", TABLE, token=team)
         cluster.kill(*cluster.role("catalog"))
-        if case == "restart":
-            cluster.kill("gateway-1")
-            cluster.start("gateway-1")
         time.sleep(6)
         error = cluster.sql(
             "shop", "INSERT INTO t VALUES (1, 0)", token=team if case == "team_token" else own

@@ -42,7 +42,7 @@ pub struct FindAwake {
 }
 
 crate::calls! {
-    0x04e0: FindAwake => Option<(Row, Timestamp)>;
+    0x04e0: FindAwake => Option<(Row, Naming)>;
     0x01e0: Resolve => Answer<Option<(Row, Naming)>>;
     0x01e1: ListOwned => Answer<Vec<DatabaseId>>;
     0x01e2: ReadOusted => Answer<Vec<(NodeName, Duration)>>;

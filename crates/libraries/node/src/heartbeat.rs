@@ -18,7 +18,7 @@ use tidewell_wire::fleet::{
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Node, joined};
+use crate::{Node, computes, joined};
 
 /// So that a flood of misses or of news can't become a flood of heartbeats.
 const GAP_MIN: Duration = Duration::from_millis(25);
@@ -39,6 +39,10 @@ async fn run(node: Arc<Node>) {
     }
     let recorder = node.clone();
     tokio::spawn(async move { joined::remember(&recorder).await });
+    if node.info.role == Role::Gateway {
+        let recorder = node.clone();
+        tokio::spawn(async move { computes::remember(&recorder).await });
+    }
     let mut attended = HashSet::new();
     loop {
         let began = Instant::now();

@@ -38,13 +38,19 @@ pub async fn remember(node: &Node) {
     let (mut fleet, mut recorded) = (node.watch_fleet(), Vec::new());
     while fleet.changed().await.is_ok() {
         let joined = now(node);
-        if joined.iter().all(|member| recorded.contains(member)) {
-            continue;
+        let has_news = joined.iter().any(|member| !recorded.contains(member));
+        if has_news && node.record(FILE, &Joined(joined.clone())).await {
+            recorded = joined;
         }
-        let (path, bytes) = (node.args.data_dir.join(FILE), Joined(joined.clone()).encode());
-        match tokio::task::spawn_blocking(move || write_atomically(&path, &bytes)).await {
-            Ok(Ok(())) => recorded = joined,
-            failure => tracing::warn!(?failure, "can't record the catalog's members"),
-        }
+    }
+}
+
+impl Node {
+    /// Replaces a file in the node's folder. It can do without one, so a failure is only logged.
+    pub(crate) async fn record<T: Format>(&self, file: &str, value: &T) -> bool {
+        let (path, bytes) = (self.args.data_dir.join(file), value.encode());
+        let written = tokio::task::spawn_blocking(move || write_atomically(&path, &bytes)).await;
+        let written = written.unwrap_or_else(|error| Err(error.into()));
+        written.inspect_err(|error| tracing::warn!(%error, "can't record the {}", T::NAME)).is_ok()
     }
 }

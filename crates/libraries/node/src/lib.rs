@@ -7,6 +7,7 @@ mod args;
 mod atlas;
 mod catalog;
 mod clock;
+mod computes;
 mod cpu;
 mod credentials;
 mod disk;

@@ -12,10 +12,10 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use tidewell_core::NodeName;
 use tidewell_net::Link;
-use tidewell_wire::fleet::{Fleet, FleetUpdate, NodeState};
+use tidewell_wire::fleet::{Fleet, FleetUpdate, NodeState, Role};
 use tidewell_wire::links::{BadLinks, Condition, Far};
 
-use crate::Node;
+use crate::{Node, computes};
 
 /// Names one version of one node's fleet, since a process may hold several nodes.
 pub(crate) struct Stamp(AtomicU64);
@@ -36,6 +36,7 @@ impl Stamp {
 #[derive(Default)]
 pub struct View {
     stamp: u64,
+    /// A gateway that has yet to hear from the catalog has the computes that it remembers.
     pub fleet: Arc<Fleet>,
     bad_links: BadLinks,
     links: RefCell<HashMap<NodeName, Link>>,
@@ -97,7 +98,11 @@ impl Node {
         VIEW.with_borrow_mut(|view| {
             if view.stamp != stamp {
                 let bad_links = self.links.bad.lock().clone();
-                *view = Rc::new(View { stamp, fleet: self.fleet(), bad_links, links: RefCell::default() });
+                let mut fleet = self.fleet();
+                if fleet.nodes.is_empty() && self.info.role == Role::Gateway {
+                    fleet = computes::remembered(self).into();
+                }
+                *view = Rc::new(View { stamp, fleet, bad_links, links: RefCell::default() });
             }
             view.clone()
         })

@@ -2,11 +2,13 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tidewell_core::Timestamp;
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
+use tidewell_wire::names::Naming;
 use tidewell_wire::row::{Row, Usage};
 
 use crate::activity::Activity;
@@ -31,8 +33,15 @@ pub struct Database {
     /// Its team's, among the executor's tasks.
     pub group: Option<u32>,
     pub activity: Mutex<Activity>,
-    /// When it got its name, and the version of the row that came with that.
-    named: Mutex<(Timestamp, u64)>,
+    named: Mutex<Named>,
+}
+
+struct Named {
+    /// When the database got its name.
+    at: Timestamp,
+    /// That of the row that came with this.
+    version: u64,
+    known_since: Instant,
 }
 
 impl Database {
@@ -51,7 +60,7 @@ impl Database {
             engine: tidewell_engine::Database::sharing(context.spares.clone(), team.as_deref(), storage),
             streams: Streams::new(context, position),
             activity: Mutex::new(Activity::new()),
-            named: Mutex::default(),
+            named: Mutex::new(Named { at: Timestamp::default(), version: 0, known_since: Instant::now() }),
         })
     }
 
@@ -92,20 +101,22 @@ impl Database {
 
     pub fn note_naming(&self, Placement { row, naming, .. }: &Placement) {
         let mut named = self.named.lock();
-        if row.version >= named.1 {
-            *named = (naming.at, row.version);
+        if row.version >= named.version {
+            let known_since = if naming.at == named.at { named.known_since } else { Instant::now() };
+            *named = Named { at: naming.at, version: row.version, known_since };
         }
     }
 
-    pub fn named_at(&self) -> Timestamp {
-        self.named.lock().0
+    pub fn naming(&self) -> Naming {
+        let named = self.named.lock();
+        Naming { at: named.at, age_min: named.known_since.elapsed(), is_exact: false }
     }
 
     /// Refuses a request that came by a name which the database has given up since its gateway looked.
     pub fn check_name(&self, target: &Target) -> Result<(), ComputeError> {
         target.placement.as_deref().inspect(|placement| self.note_naming(placement));
         match &target.name {
-            Some((name, at)) if *at != self.named_at() || *name != self.claim().row().name => {
+            Some((name, at)) if *at != self.named.lock().at || *name != self.claim().row().name => {
                 Err(ComputeError::NotHere)
             }
             _ => Ok(()),

@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tidewell_core::{DatabaseId, Timestamp};
+use tidewell_core::DatabaseId;
 use tidewell_engine::crash::blamed;
 use tidewell_log_client::Writer;
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::fleet::Vitals;
-use tidewell_wire::names::FindAwake;
+use tidewell_wire::names::{FindAwake, Naming};
 use tidewell_wire::row::{Row, Usage};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -136,11 +136,11 @@ impl Host {
     }
 
     /// A primary answers only once its log nodes have confirmed that it hasn't been replaced.
-    pub async fn find_awake(self: &Arc<Self>, name: FindAwake) -> Option<(Row, Timestamp)> {
+    pub async fn find_awake(self: &Arc<Self>, name: FindAwake) -> Option<(Row, Naming)> {
         let id = *self.names.lock().get(&name)?;
         let database = self.find(&Target::awake(id, name.replica)).await.ok()?;
         crate::requests::confirmed_tip(&database).await.ok()?;
-        Some((Row::clone(&database.claim().row()), database.named_at()))
+        Some((Row::clone(&database.claim().row()), database.naming()))
     }
 
     pub fn all_awake(&self) -> Vec<Arc<Database>> {

@@ -40,13 +40,19 @@ pub struct Tenure {
     pub at: Timestamp,
     earliest: Option<Instant>,
     latest: Option<Instant>,
+    /// This gateway's clock can be compared with `at`.
+    has_clock: bool,
 }
 
 impl Tenure {
     /// From an answer that has just come, to a question sent at `asked`.
     pub fn new(Naming { at, age_min, is_exact }: Naming, asked: Instant) -> Self {
         let earliest = asked.checked_sub(age_min).filter(|_| is_exact);
-        Self { at, earliest, latest: Instant::now().checked_sub(age_min) }
+        Self { at, earliest, latest: Instant::now().checked_sub(age_min), has_clock: true }
+    }
+
+    pub fn by_clock(self, has_clock: bool) -> Self {
+        Self { has_clock, ..self }
     }
 
     /// Whether it began after a request `arrived`, or `None` if it seems so. The cluster's clock can be set back,
@@ -56,6 +62,8 @@ impl Tenure {
             Some(false)
         } else if self.earliest.is_some_and(|earliest| earliest > arrived) {
             Some(true)
+        } else if !self.has_clock {
+            None
         } else {
             // A time that is still to come is no time at all: the id is an old, random one, or a clock was wrong.
             let age = (now().0 + CLOCK_MARGIN_MS).checked_sub(self.at.0);
@@ -114,10 +122,25 @@ mod tests {
     }
 
     #[test]
+    fn a_gateway_without_the_clusters_time_goes_only_by_the_age_of_a_name() {
+        let verdicts = [1, 30].map(|age_s| {
+            let naming = Naming { age_min: Duration::from_secs(age_s), ..Naming::default() };
+            let now = Instant::now();
+            Tenure::new(naming, now).by_clock(false).began_after(now - HELD, HELD, || Timestamp(9000))
+        });
+        assert_eq!(verdicts, [None, Some(false)]);
+    }
+
+    #[test]
     fn a_request_that_was_not_held_goes_by_no_clock() {
         let arrived = Instant::now();
         for at in (4000..6000).map(Timestamp) {
-            let tenure = Tenure { at, earliest: None, latest: Some(arrived + Duration::from_millis(1)) };
+            let tenure = Tenure {
+                at,
+                earliest: None,
+                latest: Some(arrived + Duration::from_millis(1)),
+                has_clock: true,
+            };
             assert_eq!(
                 tenure.began_after(arrived, Duration::ZERO, || Timestamp(5000)),
                 Some(false),

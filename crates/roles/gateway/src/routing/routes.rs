@@ -20,7 +20,7 @@ use tidewell_wire::catalog::{self, Answer, CatalogError, Placement};
 use tidewell_wire::compute::Target;
 use tidewell_wire::fleet::Role;
 use tidewell_wire::fleet::UNSETTLED_ROUTE_LASTS;
-use tidewell_wire::names::{FindAwake, Naming, Resolve};
+use tidewell_wire::names::{FindAwake, Resolve};
 use tidewell_wire::row::Row;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
@@ -181,12 +181,14 @@ impl Routes {
 
     async fn ask_computes(&self, to: Destination<'_>) -> Option<Arc<Route>> {
         let (fleet, question) =
-            (self.node.fleet(), FindAwake { name: to.name.to_owned(), replica: to.replica });
+            (self.node.view().fleet.clone(), FindAwake { name: to.name.to_owned(), replica: to.replica });
+        // It learns the cluster's time from the catalog.
+        let has_clock = !self.node.fleet().nodes.is_empty();
         let ask = |compute: &NodeName| {
             let (compute, reply) = (compute.clone(), self.node.link(compute).call(&question));
             async move {
-                let (row, at) = reply.await.ok()??;
-                let tenure = Tenure::new(Naming { at, ..Naming::default() }, Instant::now());
+                let (row, naming) = reply.await.ok()??;
+                let tenure = Tenure::new(naming, Instant::now()).by_clock(has_clock);
                 Some(Route::new(&row, tenure, [&compute].into_iter(), FOUND_WITHOUT_CATALOG_LASTS))
             }
         };

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use serde_json::json;
-use tidewell_testkit::Api;
+use serde_json::{Value, json};
+use tidewell_testkit::{Api, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::{delete, send_head};
+use super::{delete, granted, send_head};
 use crate::start;
 
 const EMPTYING: &str = r#"{"requests":[{"type":"execute","stmt":{"sql":"DELETE FROM t"}}]}"#;
@@ -89,5 +89,33 @@ async fn a_gateway_finds_an_awake_database_without_the_catalog() {
         cluster.kill(&member).await;
     }
     other.database("shop").run("INSERT INTO t VALUES ('new')").await;
+    assert_eq!(api.database("shop").rows("SELECT x FROM t").await, json!([["kept"], ["new"]]));
+}
+
+#[tokio::test]
+async fn a_gateway_that_restarts_without_the_catalog_serves_just_the_tokens_that_it_did() {
+    let mut cluster = start(&["--idle-timeout-ms", "600000"]).await;
+    let api = cluster.api();
+    create_shop(&api, "kept").await;
+    let issue = async || granted(&api, "databases/shop/tokens", json!({"access": "read_write"})).await;
+    let revoked = issue().await;
+    api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
+    let valid = issue().await;
+    let list = cluster.node("gateway-1").data_dir.join("computes");
+    eventually("the gateway lists every compute", async || {
+        let list = std::fs::read(&list).unwrap_or_default();
+        cluster.names("compute").iter().all(|name| String::from_utf8_lossy(&list).contains(name))
+    })
+    .await;
+    for node in cluster.names("catalog").iter().chain(&cluster.names("gateway")) {
+        cluster.kill(node).await;
+    }
+    cluster.restart("gateway-1").await;
+    let shop = valid.database("shop");
+    eventually("it finds the database", async || shop.script("SELECT 1").await.is_ok()).await;
+    shop.run("INSERT INTO t VALUES ('new')").await;
+    // Only the catalog's word refuses a token, so this is held.
+    let refused = timeout(Duration::from_secs(4), revoked.database("shop").script("DELETE FROM t")).await;
+    assert!(!matches!(refused, Ok(Ok(_))));
     assert_eq!(api.database("shop").rows("SELECT x FROM t").await, json!([["kept"], ["new"]]));
 }
