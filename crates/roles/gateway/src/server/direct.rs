@@ -27,7 +27,7 @@ use super::{IDLE_TIME_MAX, Place};
 use crate::body::SMALL_BYTES;
 use crate::gateway::Gateway;
 use crate::routing::Meant;
-use crate::sql;
+use crate::sql::{self, Caller, Probe};
 
 const READ_BYTES: usize = 16 << 10;
 /// For the rest of a request, since many clients write the head and the body apart.
@@ -55,6 +55,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
         // A token of its own, since each look at one takes its lock.
         let stopping = gateway.stopping.child_token();
         let (mut stopped, mut idle) = (pin!(stopping.cancelled()), pin!(sleep(IDLE_TIME_MAX)));
+        let mut is_known = false;
         loop {
             if this.received.is_empty() {
                 tokio::select! {
@@ -66,6 +67,10 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
             }
             let (mut deadline, meant) = (None, Meant::AsOf(this.reads[0].0.into_std()));
             let mut request = loop {
+                if !is_known && let Some(caller) = plain::caller(&this.received) {
+                    is_known = true;
+                    this.probe(&caller).await;
+                }
                 match plain::sort(&this.received, gateway.options.domain.as_deref()) {
                     Sorted::Plain(request) => break request,
                     Sorted::Other => return Some((this.received, meant)),
@@ -86,6 +91,14 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
         }
         this.socket.shutdown().await.ok();
         None
+    }
+
+    /// A client that has gone is noticed later, since its request may still end its transaction.
+    async fn probe(&mut self, caller: &Caller) {
+        if caller.is_watched(self.gateway) {
+            *self.place.probe.lock() = Probe::Sent;
+            self.send(&mut Probe::BYTES.to_vec()).await;
+        }
     }
 
     /// Reads through the stack, which is warm, and keeps only what arrived.

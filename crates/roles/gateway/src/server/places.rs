@@ -22,6 +22,7 @@ use tokio::time::timeout;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::metrics::Counted;
+use crate::sql::Probe;
 
 /// How long a new connection has to show a token before it may be cut off.
 const GRACE: Duration = Duration::from_secs(1);
@@ -57,6 +58,7 @@ pub struct Place {
     task: AtomicWaker,
     /// An answer has begun that only the connection's end delimits, so an early end must look like a failure.
     pub must_reset: AtomicBool,
+    pub probe: Mutex<Probe>,
     at_end: Mutex<Option<Box<dyn FnOnce() + Send>>>,
     _held: (OwnedSemaphorePermit, Counted),
 }
@@ -86,6 +88,7 @@ impl Places {
             is_cut_off: false.into(),
             task: AtomicWaker::new(),
             must_reset: false.into(),
+            probe: Mutex::default(),
             at_end: Mutex::default(),
             _held: (permit, Counted::by(&self.open)),
         });

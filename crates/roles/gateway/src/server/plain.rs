@@ -11,7 +11,7 @@ use tidewell_wire::compute::Endpoint;
 
 use crate::auth::bearer_in;
 use crate::body::SMALL_BYTES;
-use crate::sql::{Address, MIN_POSITION};
+use crate::sql::{Address, Caller, MIN_POSITION};
 
 const HEAD_BYTES_MAX: usize = 8 << 10;
 const HEADERS_MAX: usize = 32;
@@ -51,16 +51,26 @@ pub fn sort(received: &[u8], domain: Option<&str>) -> Sorted {
     }
 }
 
+/// Who sent the first request, plain or not, once its head is whole.
+pub fn caller(received: &[u8]) -> Option<Caller> {
+    let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
+    let mut request = httparse::Request::new(&mut headers);
+    request.parse(received).ok().filter(|status| status.is_complete() && request.version == Some(1))?;
+    Some(Caller::of(|name| values(&request, name).next(), request.headers.first()?.name))
+}
+
+fn values<'a>(request: &httparse::Request<'_, 'a>, name: &'static str) -> impl Iterator<Item = &'a [u8]> {
+    let named = request.headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name));
+    named.map(|header| header.value)
+}
+
 fn recognise(
     received: &[u8],
     request: &httparse::Request,
     head_bytes: usize,
     domain: Option<&str>,
 ) -> Option<Plain> {
-    let all = |name: &'static str| {
-        let named = request.headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name));
-        named.map(|header| header.value)
-    };
+    let all = |name| values(request, name);
     let path = request.path?;
     let is_plain = (request.method, request.version) == (Some("POST"), Some(1))
         && path.starts_with('/')

@@ -18,7 +18,7 @@ use tidewell_wire::compute;
 use tokio::time::timeout;
 
 use super::address::{Address, Endpoint};
-use super::caller::{self, Caller};
+use super::caller;
 use super::forward::{Answer, Query};
 use super::translate::Translator;
 use super::{protobuf, socket, stranded};
@@ -176,9 +176,7 @@ pub async fn relay(
     };
     if let Some(root) = root {
         caller::direct(gateway, address, (&root, to.name), &mut answer);
-    } else if address.caller == (Caller::KeepsBaton { is_direct: true })
-        && gateway.options.public_url.is_none()
-    {
+    } else if address.caller.is_watched(gateway) {
         caller::watch(gateway, place, to, endpoint, &answer);
     }
     Ok(answer)

@@ -19,6 +19,8 @@ pub struct Network {
     pub delayed: Notify,
     /// Has it replace its connections to the gateway and keep its clients', as an HTTP proxy does with idle ones.
     pub purge: Notify,
+    /// It also replaces one whose last answer said `Connection: close`, as an HTTP proxy does.
+    pub reads_answers: AtomicBool,
     /// Whole lines, which it adds to each request.
     headers: &'static str,
 }
@@ -41,7 +43,7 @@ impl Network {
                 tokio::spawn(async move {
                     loop {
                         tokio::select! {
-                            () = network.carry(&mut client, &gateway) => break,
+                            is_replaced = network.carry(&mut client, &gateway) => if !is_replaced { break },
                             () = network.purge.notified() => {}
                         }
                     }
@@ -51,8 +53,9 @@ impl Network {
         (network, near)
     }
 
-    async fn carry(&self, client: &mut TcpStream, gateway: &str) {
-        let Ok(mut gateway) = TcpStream::connect(gateway).await else { return };
+    /// Gives whether the client's connection is kept.
+    async fn carry(&self, client: &mut TcpStream, gateway: &str) -> bool {
+        let Ok(mut gateway) = TcpStream::connect(gateway).await else { return false };
         [&*client, &gateway].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
         let ((mut from_client, mut to_client), (mut from_gateway, mut to_gateway)) =
             (client.split(), gateway.split());
@@ -64,9 +67,22 @@ impl Network {
                 && to_gateway.write_all(&self.pass(&bytes[..count]).await).await.is_ok()
             {}
         };
+        let answers = async {
+            let (mut bytes, mut answer) = (vec![0; 64 << 10], String::new());
+            while let Ok(count @ 1..) = from_gateway.read(&mut bytes).await {
+                if self.reads_answers.load(Relaxed) {
+                    answer += &String::from_utf8_lossy(&bytes[..count]);
+                }
+                let is_last = answer.contains("Connection: close") && answer.ends_with("]}");
+                if to_client.write_all(&bytes[..count]).await.is_err() || is_last {
+                    return is_last;
+                }
+            }
+            false
+        };
         tokio::select! {
-            () = requests => {}
-            _ = tokio::io::copy(&mut from_gateway, &mut to_client) => {}
+            () = requests => false,
+            is_replaced = answers => is_replaced,
         }
     }
 
