@@ -10,6 +10,6 @@ transaction was aborted as idle.
 **Fix.** Streams that hold a write lock have a share of their own. Letting them skip the wait was the first idea, but a team with
 many databases could then fill a compute again.
 
-**Cost.** A third `--buffer-mb` at worst. A batch that commits and then waits for the lock again still keeps its room in that share.
+**Cost.** A third `--buffer-mb` at worst. A batch that commits and then waits for the lock again [needed a further fix](bug-batch-after-a-commit-holds-up-the-next-writer.md).
 
 **Test.** `isolation::compute_shares::the_lock_holders_batch_does_not_wait_behind_those_that_wait_for_its_lock`.

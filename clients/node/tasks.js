@@ -1,8 +1,9 @@
 // Runs a transfer's debit and credit as two tasks of one transaction, and prints its error. The debit breaks a CHECK.
+// The argument names the client.
 
 import { connect } from "./connect.js";
 
-const db = await connect.serverless();
+const db = await connect[process.argv[2]]();
 let tasks;
 const transfer = db.transaction((run) => {
   const debit = () => run("UPDATE accounts SET n = 1 WHERE id = 1");

@@ -100,9 +100,10 @@ impl Condition {
     }
 }
 
-#[derive(Deserialize)]
+/// The `type` of a condition.
+#[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum ConditionKind {
+pub enum ConditionKind {
     Ok,
     Error,
     Not,

@@ -18,12 +18,14 @@ mod standing;
 mod stmt;
 mod value;
 
-pub use batch::{Batch, BatchResult, Condition, Step};
+pub use batch::{Batch, BatchResult, Condition, ConditionKind, Step};
 pub use cursor::{CursorEntry, CursorRequest, CursorResponse};
 pub use error::{Error, code};
 pub use json::{from_json, json_bytes, to_json, write_json_line};
 pub use parts::{PART_BYTES, json_parts};
-pub use pipeline::{PipelineRequest, PipelineResponse, StreamRequest, StreamResponse, StreamResult};
+pub use pipeline::{
+    PipelineRequest, PipelineResponse, RequestKind, StreamRequest, StreamResponse, StreamResult,
+};
 pub use socket::{ClientMessage, ServerMessage, SocketRequest, SocketResponse};
 pub use standing::{Manner, Remains, Ruling, Standing, Verb, refuse_to_close};
 pub use stmt::{Col, DescribeParam, DescribeResult, NamedArg, Stmt, StmtResult};

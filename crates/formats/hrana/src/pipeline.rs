@@ -79,9 +79,10 @@ impl From<Result<StreamResponse, Error>> for StreamResult {
     }
 }
 
-#[derive(Deserialize)]
+/// The `type` of a request, and of its response.
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Kind {
+pub enum RequestKind {
     Execute,
     Batch,
     Sequence,
@@ -94,7 +95,7 @@ enum Kind {
 
 #[derive(Deserialize)]
 struct FlatRequest {
-    r#type: Kind,
+    r#type: RequestKind,
     stmt: Option<Stmt>,
     batch: Option<Batch>,
     sql: Option<String>,
@@ -106,23 +107,23 @@ impl TryFrom<FlatRequest> for StreamRequest {
 
     fn try_from(FlatRequest { r#type, stmt, batch, sql, sql_id }: FlatRequest) -> Result<Self, String> {
         Ok(match r#type {
-            Kind::Execute => Self::Execute { stmt: required(stmt, "stmt")? },
-            Kind::Batch => Self::Batch { batch: required(batch, "batch")? },
-            Kind::Sequence => Self::Sequence { sql, sql_id },
-            Kind::Describe => Self::Describe { sql, sql_id },
-            Kind::StoreSql => {
+            RequestKind::Execute => Self::Execute { stmt: required(stmt, "stmt")? },
+            RequestKind::Batch => Self::Batch { batch: required(batch, "batch")? },
+            RequestKind::Sequence => Self::Sequence { sql, sql_id },
+            RequestKind::Describe => Self::Describe { sql, sql_id },
+            RequestKind::StoreSql => {
                 Self::StoreSql { sql_id: required(sql_id, "sql_id")?, sql: required(sql, "sql")? }
             }
-            Kind::CloseSql => Self::CloseSql { sql_id: required(sql_id, "sql_id")? },
-            Kind::GetAutocommit => Self::GetAutocommit,
-            Kind::Close => Self::Close,
+            RequestKind::CloseSql => Self::CloseSql { sql_id: required(sql_id, "sql_id")? },
+            RequestKind::GetAutocommit => Self::GetAutocommit,
+            RequestKind::Close => Self::Close,
         })
     }
 }
 
 #[derive(Deserialize)]
 struct FlatResponse {
-    r#type: Kind,
+    r#type: RequestKind,
     result: Option<AnyResult>,
     is_autocommit: Option<bool>,
 }
@@ -152,7 +153,7 @@ impl TryFrom<FlatResponse> for StreamResponse {
     fn try_from(flat: FlatResponse) -> Result<Self, String> {
         let any = || required(flat.result, "result");
         Ok(match flat.r#type {
-            Kind::Execute => {
+            RequestKind::Execute => {
                 let any = any()?;
                 let result = StmtResult {
                     cols: any.cols,
@@ -165,21 +166,21 @@ impl TryFrom<FlatResponse> for StreamResponse {
                 };
                 Self::Execute { result }
             }
-            Kind::Batch => {
+            RequestKind::Batch => {
                 let AnyResult { step_results, step_errors, .. } = any()?;
                 Self::Batch { result: BatchResult { step_results, step_errors } }
             }
-            Kind::Describe => {
+            RequestKind::Describe => {
                 let AnyResult { params, cols, is_explain, is_readonly, .. } = any()?;
                 Self::Describe { result: DescribeResult { params, cols, is_explain, is_readonly } }
             }
-            Kind::Sequence => Self::Sequence,
-            Kind::StoreSql => Self::StoreSql,
-            Kind::CloseSql => Self::CloseSql,
-            Kind::GetAutocommit => {
+            RequestKind::Sequence => Self::Sequence,
+            RequestKind::StoreSql => Self::StoreSql,
+            RequestKind::CloseSql => Self::CloseSql,
+            RequestKind::GetAutocommit => {
                 Self::GetAutocommit { is_autocommit: required(flat.is_autocommit, "is_autocommit")? }
             }
-            Kind::Close => Self::Close,
+            RequestKind::Close => Self::Close,
         })
     }
 }

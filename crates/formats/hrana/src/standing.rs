@@ -27,6 +27,11 @@ pub enum Standing {
     Orphaned,
     /// Forfeited, by SQLite's own rollback. Until a write is refused, later requests find what they would in SQLite.
     Vanished,
+    /// Autocommit, after a transaction was lost with an error that its client may have hidden. The next statement fails.
+    Untold,
+    /// Autocommit, after a `ROLLBACK` that was sent as `@tursodatabase/serverless` sends it. Statements of the
+    /// transaction may be queued behind that, which only a compute can find out.
+    Dismissed,
 }
 
 /// What a statement means to a transaction.
@@ -105,14 +110,16 @@ impl Standing {
     /// Rules on a statement before it runs, and gives the standing from then on.
     pub fn meet(self, verb: Verb) -> (Ruling, Self) {
         match (self, verb) {
-            (Self::Autocommit | Self::Open, _) => (Ruling::Run, self),
+            (Self::Autocommit | Self::Open | Self::Dismissed, _) => (Ruling::Run, self),
             (_, Verb::Rollback) => (Ruling::Succeed, Self::Autocommit),
             (Self::Unsettled | Self::Orphaned, Verb::Commit) => (Ruling::Fail, Self::Unsettled),
             (_, Verb::Commit) => (Ruling::Fail, Self::Ended),
             (Self::Aborted, _) | (Self::Forfeited | Self::Orphaned, Verb::Write | Verb::Savepoint) => {
                 (Ruling::Fail, self)
             }
-            (Self::Vanished, Verb::Write | Verb::Savepoint) => (Ruling::Fail, Self::Forfeited),
+            (Self::Vanished, Verb::Write | Verb::Savepoint) | (Self::Untold, _) => {
+                (Ruling::Fail, Self::Forfeited)
+            }
             (_, Verb::Read) => (Ruling::Run, self),
             _ => (Ruling::Run, Self::Autocommit),
         }

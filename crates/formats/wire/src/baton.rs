@@ -17,7 +17,7 @@ use crate::signed::Signer;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Baton {
     pub database: DatabaseId,
-    /// Drawn when the stream opens.
+    /// Drawn anew whenever the stream carries on from its baton alone. See [`Baton::next_stream`].
     pub stream: u64,
     /// Rises with each answer, so that a held stream can refuse a repeated request.
     pub sequence: u64,
@@ -45,6 +45,16 @@ impl Baton {
     /// statements under status 200, with a baton, and an unanswered request must not be sent again.
     pub fn in_transaction(&self) -> bool {
         self.standing.in_transaction()
+    }
+
+    /// Whether the stream was opened for its latest transaction, so that its client may mean to close it afterwards.
+    pub fn is_for_one_transaction(&self) -> bool {
+        self.stream & 1 == 1 && self.standing != Standing::Autocommit
+    }
+
+    /// Makes a stream's id from a random number. Its lowest bit is set until the stream is used in autocommit.
+    pub fn next_stream(last: Option<&Self>, random: u64) -> u64 {
+        random << 1 | u64::from(last.is_none_or(Self::is_for_one_transaction))
     }
 
     /// The baton to hand back when a request failed as a whole, and so left its stream at `standing`. It leads to the

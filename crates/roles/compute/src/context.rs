@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use crate::Options;
 use crate::batches::Batches;
 use crate::pages::{Cache, Lateness, Meter};
-use crate::requests::{Bulk, Parts};
+use crate::requests::{Bulk, Parts, Stragglers};
 use crate::streams::Gateways;
 
 const SURVEYS_AT_ONCE: usize = 4;
@@ -42,6 +42,7 @@ pub struct Context {
     pub teams: TeamEpochs,
     pub parts: Parts,
     pub bulk: Bulk,
+    pub stragglers: Stragglers,
     /// Large requests in progress and answers not yet read, in all databases.
     pub buffered_bytes: AtomicUsize,
     pub metrics: Metrics,
@@ -72,6 +73,7 @@ impl Context {
             teams: TeamEpochs::new(node.catalog.clone()),
             parts: Parts::default(),
             bulk: Bulk::default(),
+            stragglers: Stragglers::default(),
             buffered_bytes: AtomicUsize::new(0),
             metrics: Metrics::new(&node.metrics),
             node,

@@ -7,13 +7,13 @@ use std::time::Duration;
 use tidewell_core::Position;
 use tidewell_hrana::{
     Batch, BatchResult, CursorEntry, Error, Standing, Stmt, StmtResult, StreamRequest, StreamResponse,
-    StreamResult, code, refuse_to_close,
+    StreamResult, code,
 };
 
 use super::cursor::{Cursor, Outcome};
 use super::foresight::Foresight;
 use super::room::Room;
-use super::standing::{is_hosts, lost_savepoint};
+use super::standing::is_hosts;
 use super::{Access, CommitMark, Stream, maybe_committed};
 use crate::connection::Connection;
 use crate::ffi::fiber::{self, Cancelled};
@@ -103,12 +103,8 @@ impl<'a> Request<'a> {
             self.check_refusal(&response)?;
             results.push(response.map_err(|error| self.room.fit(error)).into());
         }
-        if let Some(error) = self.setback.take().filter(|_| self.asks_and_closes())
-            && self.stream.report().commits == 0
-        {
-            refuse_to_close(&mut results, &error);
-            self.stream.is_closed = false;
-            self.stream.abort(&error.message);
+        if self.asks_and_closes() {
+            self.check_closing(&mut results);
         }
         Ok(results)
     }
@@ -138,9 +134,6 @@ impl<'a> Request<'a> {
                 // The clients that ask on their way out keep the answer for their next stream.
                 let is_leaving = self.asks_and_closes()
                     && matches!(self.work, Work::Pipeline(all) if all.len() == self.index as usize + 2);
-                if is_leaving && self.trusts_savepoint && self.stream.has_live_transaction() {
-                    return Err(lost_savepoint());
-                }
                 StreamResponse::GetAutocommit { is_autocommit: is_leaving || self.stream.is_autocommit() }
             }
             StreamRequest::Close => {

@@ -1,6 +1,6 @@
 //! Holds a stream to the rules of [`Standing`]: which statements may run, and what their failures leave.
 
-use tidewell_hrana::{Batch, Condition, StreamRequest};
+use tidewell_hrana::{Batch, Condition, StreamRequest, StreamResult, refuse_to_close};
 use tidewell_hrana::{Error, Remains, Ruling, Standing, Stmt, StmtResult, Verb, code};
 
 use super::Stream;
@@ -26,9 +26,15 @@ pub(super) fn is_hosts(error: &Error) -> bool {
     [code::OVERLOADED, code::UNAVAILABLE, code::OUTCOME_UNKNOWN, code::DAMAGED].contains(&error.code.as_str())
 }
 
-pub(super) fn lost_savepoint() -> Error {
+fn lost_savepoint() -> Error {
     let message =
         "this SAVEPOINT and what follows it are lost, since its client closes the stream: send BEGIN first";
+    Error::new(code::SQL_INPUT_ERROR, message)
+}
+
+fn closed_in_transaction() -> Error {
+    let message = "this transaction was rolled back, since its client closes the stream in the middle of it, as with a \
+        statement that was prepared before BEGIN. Send ROLLBACK, and prepare the statement inside the transaction";
     Error::new(code::SQL_INPUT_ERROR, message)
 }
 
@@ -80,6 +86,11 @@ impl Stream {
                 let message = "this statement did not run, since its client lost its stream in a transaction. That \
                     was rolled back, unless its COMMIT had been sent. Send ROLLBACK";
                 return Error::new(code::OUTCOME_UNKNOWN, message);
+            }
+            Standing::Untold => {
+                let message = "this statement did not run, since the script before it was rolled back: it left a \
+                    SAVEPOINT open, and its client closes the stream. Send BEGIN first";
+                return Error::new(code::TRANSACTION_ABORTED, message);
             }
             Standing::Forfeited | Standing::Vanished => {
                 "this statement did not run, since its transaction has failed"
@@ -148,6 +159,27 @@ impl Request<'_> {
     /// Whether the request has statements, and ends with `get_autocommit` and `close`.
     pub(super) fn asks_and_closes(&self) -> bool {
         matches!(self.work, Work::Pipeline([_, .., StreamRequest::GetAutocommit, StreamRequest::Close]))
+    }
+
+    /// Keeps the stream of a request that [asks and closes](Self::asks_and_closes) open, if its client would otherwise
+    /// carry on with a transaction that is gone.
+    pub(super) fn check_closing(&mut self, results: &mut [StreamResult]) {
+        let is_cut_short = self.continues_transaction.then(closed_in_transaction);
+        if let Some(error) =
+            self.setback.take().or(is_cut_short).filter(|_| self.stream.report().commits == 0)
+        {
+            refuse_to_close(results, &error);
+            self.stream.is_closed = false;
+            self.stream.abort(&error.message);
+        } else if let [.., is_autocommit, close] = results
+            && self.trusts_savepoint
+            && self.stream.has_live_transaction()
+        {
+            // Python's `connection.executescript` hides this error, but keeps the baton.
+            (*is_autocommit, *close) = (Err(lost_savepoint()).into(), Err(lost_savepoint()).into());
+            self.stream.is_closed = false;
+            self.stream.stand(Standing::Untold, "");
+        }
     }
 
     /// The Rust and Python clients don't know that a savepoint can begin a transaction.

@@ -253,7 +253,14 @@ impl Storage for PrimaryStorage {
     }
 
     fn lock(&self) -> BoxFuture<'_, Result<Box<dyn WriteLock>, Error>> {
-        Box::pin(async { Ok(Box::new(self.0.take_turn().await.map_err(failure::for_statement)?) as _) })
+        Box::pin(async {
+            let turn = tokio::select! {
+                biased;
+                turn = self.0.take_turn() => turn,
+                Err(refusal) = crate::requests::step_aside(&self.0.pages.claim.context) => Err(refusal),
+            };
+            Ok(Box::new(turn.map_err(failure::for_statement)?) as _)
+        })
     }
 
     fn has_concurrent_transactions(&self) -> bool {

@@ -2,8 +2,10 @@
 //!
 //! A step can take twelve bytes to send, and forty times that to parse and answer. So such requests wait, unparsed, until
 //! their team's share of the compute's buffers has room. A request keeps its room while it waits for a write lock, so the
-//! streams that hold one have a share of their own. So do other held streams, which can't be idle for long.
+//! streams that hold one have a share of their own. So do other held streams, which can't be idle for long. A request that
+//! gives up its lock and waits for it again moves from the first of those to the second.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::INLINE_BYTES_MAX;
+use crate::context::Context;
 use crate::failure;
 use crate::host::Host;
 use crate::streams::Holding;
@@ -26,6 +29,13 @@ const PARTS_FEW: usize = 1024;
 const UNIT_BYTES: usize = 1024;
 const PARTS_A_UNIT: usize = 4;
 const WAIT_MAX: Duration = Duration::from_secs(20);
+/// The lock's next holder may be waiting for the room, and counts as idle meanwhile.
+const STEP_ASIDE_TIME_MAX: Duration = Duration::from_secs(2);
+
+tokio::task_local! {
+    /// The engine asks for the write lock in the request's own task.
+    static PAID: RefCell<Option<Box<Room>>>;
+}
 
 /// What its streams hold, and its team's group. The whole process has none.
 type Lane = (Option<Holding>, Option<u32>);
@@ -33,8 +43,27 @@ type Lane = (Option<Holding>, Option<u32>);
 #[derive(Default)]
 pub struct Bulk(Mutex<HashMap<Lane, Arc<Semaphore>>>);
 
-/// Dropped with the parsed request.
-pub type Paid = Vec<OwnedSemaphorePermit>;
+/// A request of few parts has no room.
+pub struct Paid(Option<Box<Room>>);
+
+struct Room {
+    holding: Option<Holding>,
+    size: Size,
+    _permits: Vec<OwnedSemaphorePermit>,
+}
+
+#[derive(Clone, Copy)]
+struct Size {
+    team: u32,
+    parts: usize,
+}
+
+impl Paid {
+    /// Keeps the room for as long as `work` has the parsed request.
+    pub fn over<T>(self, work: impl Future<Output = T>) -> impl Future<Output = T> {
+        PAID.scope(RefCell::new(self.0), work)
+    }
+}
 
 impl Bulk {
     fn lane(&self, lane: Lane, units: usize) -> Arc<Semaphore> {
@@ -56,7 +85,7 @@ pub async fn pay(host: &Host, sql: &Sql) -> Result<Paid, ComputeError> {
     let too_many =
         |why| failure::invalid(400, code::PROTOCOL_ERROR, format_args!("the body is not valid: {why}"));
     match look(sql, json_parts).map_err(too_many)? {
-        ..=PARTS_FEW => Ok(Paid::new()),
+        ..=PARTS_FEW => Ok(Paid(None)),
         parts => Box::pin(wait_for_room(host, sql, parts)).await,
     }
 }
@@ -72,17 +101,42 @@ async fn wait_for_room(host: &Host, sql: &Sql, parts: usize) -> Result<Paid, Com
         baton.and_then(|baton| host.awake(target.database).find_map(|it| it.streams.holding(baton.stream)));
     let placed = || Some(crate::wake::group(Some(target.placement.as_ref()?.row.team.as_ref()?)));
     let team = host.group(target).or_else(placed).unwrap_or(target.database.0 as u32);
+    Ok(Paid(Some(Room::take(context, holding, Size { team, parts }, WAIT_MAX).await?)))
+}
 
-    let share = ((context.options.buffer_mb << 20) / UNIT_BYTES / 2).clamp(1, u32::MAX as usize);
-    let units = (parts / PARTS_A_UNIT).min(share) as u32;
-    let paid = async {
-        let mut paid = Paid::new();
-        for (group, size) in [(Some(team), share), (None, 2 * share)] {
-            paid.extend(context.bulk.lane((holding, group), size).acquire_many_owned(units).await);
-        }
-        paid
+/// For the running request, when it waits for a write lock. It must stop waiting if this fails.
+pub async fn step_aside(context: &Context) -> Result<(), ComputeError> {
+    let among_holders = |paid: &RefCell<Option<Box<Room>>>| {
+        paid.borrow().as_ref().filter(|room| room.holding == Some(Holding::WriteLock)).map(|room| room.size)
     };
-    let refusal =
-        |_| failure::overloaded("the team has too many requests of many statements or values in progress");
-    timeout(WAIT_MAX, paid).await.map_err(refusal)
+    if let Ok(Some(size)) = PAID.try_with(among_holders) {
+        let room =
+            Box::pin(Room::take(context, Some(Holding::Connection), size, STEP_ASIDE_TIME_MAX)).await?;
+        PAID.with(|paid| paid.replace(Some(room)));
+    }
+    Ok(())
+}
+
+impl Room {
+    async fn take(
+        context: &Context,
+        holding: Option<Holding>,
+        size: Size,
+        patience: Duration,
+    ) -> Result<Box<Self>, ComputeError> {
+        let share = ((context.options.buffer_mb << 20) / UNIT_BYTES / 2).clamp(1, u32::MAX as usize);
+        let units = (size.parts / PARTS_A_UNIT).min(share) as u32;
+        let taken = async {
+            let mut permits = Vec::new();
+            for (group, lane_units) in [(Some(size.team), share), (None, 2 * share)] {
+                permits
+                    .extend(context.bulk.lane((holding, group), lane_units).acquire_many_owned(units).await);
+            }
+            Box::new(Self { holding, size, _permits: permits })
+        };
+        let refusal = |_| {
+            failure::overloaded("the team has too many requests of many statements or values in progress")
+        };
+        timeout(patience, taken).await.map_err(refusal)
+    }
 }

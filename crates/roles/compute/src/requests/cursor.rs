@@ -35,7 +35,7 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link, paid: super::bulk
     crate::wake::send_clues(&host.context, &sql.target, batch.steps.iter().map(|step| &step.stmt));
     let likely_to_commit = |open| guess::likely_to_commit(open, batch.steps.iter().map(|step| &step.stmt));
     let (exchange, session) =
-        Exchange::begin(host, &sql, gateway, baton.as_deref(), likely_to_commit).await?;
+        Exchange::begin(host, &sql, gateway, (baton.as_deref(), &[]), likely_to_commit).await?;
     let (context, (first, reply)) = (host.context.clone(), oneshot::channel());
     host.context.spawn(async move {
         let response = Response {
@@ -48,8 +48,7 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link, paid: super::bulk
             step: 0,
             started: false,
         };
-        blamed(sql.target.database, response.run(session, batch)).await;
-        drop(paid);
+        paid.over(blamed(sql.target.database, response.run(session, batch))).await;
     });
     reply.await.unwrap_or(Err(ComputeError::OutcomeUnknown))
 }

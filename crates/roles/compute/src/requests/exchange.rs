@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tidewell_core::Position;
 use tidewell_engine::{Access, CommitMark, Session, SessionState};
-use tidewell_hrana::{Error, Standing, code};
+use tidewell_hrana::{Error, Standing, StreamRequest, code};
 use tidewell_log_client::End;
 use tidewell_net::Link;
 use tidewell_wire::baton::Baton;
@@ -53,12 +53,12 @@ pub struct Cut {
 }
 
 impl Exchange {
-    /// `likely_to_commit` is told whether a transaction is open.
+    /// A cursor has no `requests`. `likely_to_commit` is told whether a transaction is open.
     pub async fn begin(
         host: &Arc<Host>,
         sql: &Sql,
         gateway: Link,
-        baton: Option<&str>,
+        (baton, requests): (Option<&str>, &[StreamRequest]),
         likely_to_commit: impl FnOnce(bool) -> bool,
     ) -> Result<(Self, Session), ComputeError> {
         let context = &host.context;
@@ -70,6 +70,10 @@ impl Exchange {
             let why = "a read-only token can't continue a stream that a read-write token holds open";
             return Err(failure::invalid(403, "FORBIDDEN", why));
         }
+        let judged = match baton.as_ref().filter(|baton| baton.standing == Standing::Dismissed) {
+            Some(baton) => Some(Box::pin(context.stragglers.judge(baton, requests)).await),
+            None => None,
+        };
         let held = baton.as_ref().filter(|baton| baton.held_by.as_ref() == Some(context.node.process()));
         let mut visit = host.visit(&sql.target, held.map(|baton| baton.stream)).await?;
         visit.buffer(sql.body.len());
@@ -85,6 +89,9 @@ impl Exchange {
         let Resumed { mut session, ticket, listed } = resume(&visit, sql, baton.as_ref(), &gateway).await?;
         if let Some(baton) = baton.as_ref().filter(|_| listed) {
             session.recall(postcard::from_bytes(&baton.session).expect("this process wrote it"));
+        }
+        if let Some(standing) = judged {
+            session.inherit(standing);
         }
         session.begin_request(sql.request);
         session.expect(sql.manner);

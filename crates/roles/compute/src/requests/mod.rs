@@ -12,6 +12,7 @@ mod guess;
 mod parts;
 mod pipeline;
 mod resume;
+mod stragglers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,9 +29,10 @@ use tidewell_wire::row::Row;
 use tokio::time::timeout;
 
 pub use self::abandoned::Abandoned;
-pub use self::bulk::Bulk;
+pub use self::bulk::{Bulk, step_aside};
 pub use self::parts::Parts;
 use self::parts::Reply;
+pub use self::stragglers::Stragglers;
 use crate::database::Database;
 use crate::failure;
 use crate::host::Host;
@@ -63,7 +65,9 @@ pub async fn sql(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
 async fn answer(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
     let database = sql.target.database;
     let reply = match (bulk::pay(&host, &sql).await, sql.endpoint) {
-        (Ok(_paid), Endpoint::Pipeline) => blamed(database, pipeline::answer(&host, sql, gateway)).await,
+        (Ok(paid), Endpoint::Pipeline) => {
+            paid.over(blamed(database, pipeline::answer(&host, sql, gateway))).await
+        }
         (Ok(paid), Endpoint::Cursor) => {
             blamed(database, Box::pin(cursor::answer(&host, sql, gateway, paid))).await
         }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewell_engine::{CommitMark, Session};
-use tidewell_hrana::{Error, PipelineRequest, StreamResponse, StreamResult, to_json};
+use tidewell_hrana::{Error, PipelineRequest, Standing, StreamResponse, StreamResult, Verb, to_json};
 use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Sql, SqlAnswer};
 use tokio::sync::oneshot;
 
 use super::exchange::{Cut, Exchange};
 use super::parts::{PART_BYTES, Reply};
-use super::{guess, parse};
+use super::{guess, parse, stragglers};
 use crate::failure;
 use crate::host::Host;
 
@@ -37,7 +37,8 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
     }
     let likely_to_commit = |open| guess::likely_to_commit(open, guess::statements(&request.requests));
     let (exchange, mut session) =
-        Exchange::begin(host, &sql, gateway, request.baton.as_deref(), likely_to_commit).await?;
+        Exchange::begin(host, &sql, gateway, (request.baton.as_deref(), &request.requests), likely_to_commit)
+            .await?;
     exchange.visit.pages.note_request(guess::statements(&request.requests));
     let is_futile = async {
         host.abandoned.wait(sql.id).await;
@@ -52,6 +53,11 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
         Ok(results) => results,
         Err(error) => return Err(exchange.refuse(session, error)),
     };
+    if stragglers::is_script(&request.requests, Verb::Rollback)
+        && matches!(results[0], StreamResult::Ok { .. })
+    {
+        session.inherit(Standing::Dismissed);
+    }
     let is_divisible =
         session.commit_marks().first().is_some_and(|first| first.position < session.report().seen);
     let encoded = to_json(&results);

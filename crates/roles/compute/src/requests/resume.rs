@@ -25,8 +25,10 @@ pub async fn resume(
     gateway: &Link,
 ) -> Result<Resumed, ComputeError> {
     // A stream that carries on from its baton gets a new id, so that no older baton can reach its connection.
-    let fresh =
-        |session| Resumed { session, ticket: Ticket { stream: rand::random(), sequence: 1 }, listed: false };
+    let fresh = |session| {
+        let ticket = Ticket { stream: Baton::next_stream(baton, rand::random()), sequence: 1 };
+        Resumed { session, ticket, listed: false }
+    };
     let Some(baton) = baton else { return Ok(fresh(database.engine.session(SessionState::default()))) };
     let ticket = Ticket { stream: baton.stream, sequence: baton.sequence };
     if baton.held_by.as_ref() == Some(database.context().node.process()) {
@@ -53,7 +55,9 @@ pub async fn resume(
         // The session would say that the transaction was rolled back, and should be run again. That must not be said of
         // one that may have committed, and a second copy of the request that committed must not run.
         let may_have_committed = match baton.standing {
-            _ if !baton.writable || sql.target.replica => false,
+            _ if sql.target.replica => false,
+            // The lost request may have come under another token than its baton was issued to.
+            _ if !baton.writable && sql.read_only => fate == Fate::Committing,
             Standing::Open => fate != Fate::RolledBack,
             standing => standing == Standing::Aborted && fate == Fate::Committing,
         };

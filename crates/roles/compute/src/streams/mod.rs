@@ -286,7 +286,7 @@ impl Streams {
     pub fn give_up(&self, ticket: Ticket, seen: Position, may_write: bool) -> Fate {
         let mut table = self.table.lock();
         if !may_write && table.held.get(&ticket.stream).is_some_and(|held| held.writable) {
-            return Fate::Forgotten;
+            return Fate::Committing;
         }
         let running = table.held.get_mut(&ticket.stream).filter(|held| held.parked.is_none());
         if let Some(held) = running {
@@ -317,9 +317,13 @@ impl Streams {
         Some(held)
     }
 
+    /// A stream whose request is running stays until that has ended, since it may yet commit.
     pub fn discard_all(&self) {
-        let held = std::mem::take(&mut self.table.lock().held);
-        self.context.metrics.held_streams.dec_by(held.len() as i64);
+        let mut table = self.table.lock();
+        let parked: Vec<_> = table.held.extract_if(|_, held| held.parked.is_some()).collect();
+        table.held.values_mut().for_each(|running| running.given_up = true);
+        drop(table);
+        self.context.metrics.held_streams.dec_by(parked.len() as i64);
         self.changed.notify_waiters();
     }
 
@@ -364,6 +368,6 @@ impl Streams {
 
 impl Drop for Streams {
     fn drop(&mut self) {
-        self.discard_all();
+        self.context.metrics.held_streams.dec_by(self.table.get_mut().held.len() as i64);
     }
 }

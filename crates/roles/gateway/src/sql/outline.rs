@@ -1,10 +1,11 @@
 //! The results of a request that failed as a whole, and where they leave its stream.
 
+use serde::de::value::StringDeserializer;
 use serde::{Deserialize, Deserializer};
 use tidewell_engine::{script_verb, verb};
 use tidewell_hrana::{
-    BatchResult, DescribeResult, Error, Manner, Remains, Ruling, Standing, StmtResult, StreamRequest,
-    StreamResponse, StreamResult, Verb, refuse_to_close,
+    BatchResult, ConditionKind, DescribeResult, Error, Manner, Remains, RequestKind as Kind, Ruling,
+    Standing, StmtResult, StreamRequest, StreamResponse, StreamResult, Verb, refuse_to_close,
 };
 
 /// As much of a request as its answer depends on. That can often be read when the whole is malformed.
@@ -16,28 +17,13 @@ pub struct Outline {
 
 #[derive(Deserialize)]
 pub struct Request {
-    #[serde(rename = "type")]
-    kind: Kind,
+    #[serde(rename = "type", deserialize_with = "if_known")]
+    kind: Option<Kind>,
     #[serde(default)]
     stmt: Stmt,
     #[serde(default, deserialize_with = "of_script")]
     sql: Option<Verb>,
     batch: Option<Batch>,
-}
-
-#[derive(Clone, Copy, PartialEq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Kind {
-    Execute,
-    Batch,
-    Sequence,
-    Describe,
-    Close,
-    GetAutocommit,
-    IsAutocommit,
-    Not,
-    #[serde(other)]
-    Other,
 }
 
 #[derive(Deserialize)]
@@ -60,9 +46,13 @@ struct Stmt {
 
 #[derive(Deserialize)]
 struct Condition {
-    #[serde(rename = "type")]
-    kind: Kind,
+    #[serde(rename = "type", deserialize_with = "if_known")]
+    kind: Option<ConditionKind>,
     cond: Option<Box<Condition>>,
+}
+
+fn if_known<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Option<T>, D::Error> {
+    Ok(T::deserialize(StringDeserializer::<D::Error>::new(String::deserialize(from)?)).ok())
 }
 
 fn of_statement<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Verb>, D::Error> {
@@ -75,12 +65,12 @@ fn of_script<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Verb>, D::Erro
 
 impl From<&StreamRequest> for Request {
     fn from(request: &StreamRequest) -> Self {
-        let other = Self { kind: Kind::Other, stmt: Stmt::default(), sql: None, batch: None };
+        let other = Self { kind: None, stmt: Stmt::default(), sql: None, batch: None };
         match request {
-            StreamRequest::Execute { stmt } => Self { kind: Kind::Execute, stmt: stmt.into(), ..other },
+            StreamRequest::Execute { stmt } => Self { kind: Some(Kind::Execute), stmt: stmt.into(), ..other },
             StreamRequest::Batch { batch } => batch.into(),
             StreamRequest::Sequence { sql, .. } => {
-                Self { kind: Kind::Sequence, sql: sql.as_deref().map(script_verb), ..other }
+                Self { kind: Some(Kind::Sequence), sql: sql.as_deref().map(script_verb), ..other }
             }
             _ => other,
         }
@@ -90,11 +80,11 @@ impl From<&StreamRequest> for Request {
 impl From<&tidewell_hrana::Batch> for Request {
     fn from(batch: &tidewell_hrana::Batch) -> Self {
         let steps = batch.steps.iter().map(|step| Step {
-            condition: step.condition.as_ref().map(|_| Condition { kind: Kind::Other, cond: None }),
+            condition: step.condition.as_ref().map(|_| Condition { kind: None, cond: None }),
             stmt: (&step.stmt).into(),
         });
         Self {
-            kind: Kind::Batch,
+            kind: Some(Kind::Batch),
             stmt: Stmt::default(),
             sql: None,
             batch: Some(Batch { steps: steps.collect() }),
@@ -110,7 +100,17 @@ impl From<&tidewell_hrana::Stmt> for Stmt {
 
 impl Outline {
     pub fn closes(&self) -> bool {
-        self.requests.iter().flatten().last().is_some_and(|request| request.kind == Kind::Close)
+        self.requests.iter().flatten().last().is_some_and(|request| request.kind == Some(Kind::Close))
+    }
+
+    pub fn has_commit(&self) -> bool {
+        let requests = self.requests.iter().flatten().filter(|request| request.kind != Some(Kind::Describe));
+        let batches = requests.clone().map(|request| &request.batch).chain([&self.batch]).flatten();
+        let steps = batches.flat_map(|batch| &batch.steps).map(|step| step.stmt.sql);
+        requests
+            .flat_map(|request| [request.stmt.sql, request.sql])
+            .chain(steps)
+            .any(|verb| verb == Some(Verb::Commit))
     }
 
     pub fn errors_max(&self) -> usize {
@@ -123,9 +123,9 @@ impl Outline {
 impl Condition {
     /// `None` if it depends on other steps, which may have run unseen.
     fn holds(&self, is_autocommit: bool) -> Option<bool> {
-        match self.kind {
-            Kind::IsAutocommit => Some(is_autocommit),
-            Kind::Not => self.cond.as_ref()?.holds(is_autocommit).map(|holds| !holds),
+        match self.kind? {
+            ConditionKind::IsAutocommit => Some(is_autocommit),
+            ConditionKind::Not => self.cond.as_ref()?.holds(is_autocommit).map(|holds| !holds),
             _ => None,
         }
     }
@@ -152,8 +152,12 @@ impl<'a> Walk<'a> {
         let Some(requests) = &outline.requests else { return (vec![Err(self.error.clone()).into()], false) };
         let before = self.standing;
         let mut results: Vec<StreamResult> = requests.iter().map(|it| self.request(it).into()).collect();
-        if let [_, .., Request { kind: Kind::GetAutocommit, .. }, Request { kind: Kind::Close, .. }] =
-            &requests[..]
+        if let [
+            _,
+            ..,
+            Request { kind: Some(Kind::GetAutocommit), .. },
+            Request { kind: Some(Kind::Close), .. },
+        ] = &requests[..]
         {
             if before.in_transaction() && self.first == Some(false) {
                 refuse_to_close(&mut results, self.error);
@@ -161,6 +165,12 @@ impl<'a> Walk<'a> {
                 return (results, false);
             }
             results[requests.len() - 2] = Ok(StreamResponse::GetAutocommit { is_autocommit: true }).into();
+        }
+        if let [Request { kind: Some(Kind::Sequence), .. }, Request { kind: Some(Kind::GetAutocommit), .. }] =
+            &requests[..]
+            && self.first == Some(true)
+        {
+            self.standing = Standing::Dismissed;
         }
         (results, outline.closes())
     }
@@ -173,23 +183,23 @@ impl<'a> Walk<'a> {
 
     pub fn request(&mut self, request: &Request) -> Result<StreamResponse, Error> {
         Ok(match (request.kind, &request.batch) {
-            (Kind::Execute, _) => StreamResponse::Execute { result: self.statement(request.stmt.sql)? },
-            (Kind::Sequence, _) => self.statement(request.sql).map(|_| StreamResponse::Sequence)?,
+            (Some(Kind::Execute), _) => StreamResponse::Execute { result: self.statement(request.stmt.sql)? },
+            (Some(Kind::Sequence), _) => self.statement(request.sql).map(|_| StreamResponse::Sequence)?,
             // The Rust and Python clients read `get_autocommit` only if no whole request has failed.
-            (Kind::Batch, Some(batch)) if !batch.steps.is_empty() => {
+            (Some(Kind::Batch), Some(batch)) if !batch.steps.is_empty() => {
                 let outcomes = batch.steps.iter().map(|step| self.step(step));
                 let (step_results, step_errors) =
                     outcomes.map(|it| (it.clone().and_then(Result::ok), it.and_then(Result::err))).unzip();
                 StreamResponse::Batch { result: BatchResult { step_results, step_errors } }
             }
             // They also describe a statement before they send it.
-            (Kind::Describe, _) if request.sql == Some(Verb::Rollback) => {
+            (Some(Kind::Describe), _) if request.sql == Some(Verb::Rollback) => {
                 StreamResponse::Describe { result: DescribeResult::default() }
             }
-            (Kind::GetAutocommit, _) => {
+            (Some(Kind::GetAutocommit), _) => {
                 StreamResponse::GetAutocommit { is_autocommit: !self.standing.in_transaction() }
             }
-            (Kind::Close, _) => StreamResponse::Close,
+            (Some(Kind::Close), _) => StreamResponse::Close,
             // `store_sql` too: the baton doesn't hold its text, and the id may still name an older one.
             _ => return Err(self.error.clone()),
         })

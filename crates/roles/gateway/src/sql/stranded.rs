@@ -9,8 +9,8 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use tidewell_hrana::{
-    CursorEntry, CursorResponse, Error, Manner, PipelineResponse, StmtResult, code, from_json, json_parts,
-    to_json, write_json_line,
+    CursorEntry, CursorResponse, Error, Manner, PipelineResponse, Standing, StmtResult, code, from_json,
+    json_parts, to_json, write_json_line,
 };
 use tidewell_wire::baton::{Baton, REPLAYED};
 use tidewell_wire::compute::Endpoint;
@@ -45,7 +45,7 @@ pub fn answer(
     }
     gateway.metrics.failed(&failure);
     let is_copy = failure.status == REPLAYED && failure.code == code::OUTCOME_UNKNOWN;
-    let error = error_for(&baton, failure);
+    let error = error_for(&baton, outline.has_commit() && !to.is_some_and(|to| to.replica), failure);
     let bytes = outline.errors_max().saturating_mul(to_json(&error).len() + ENTRY_BYTES);
     let payer = to.map(|to| gateway.bodies.payer(to)).unwrap_or_default();
     let charge =
@@ -77,13 +77,21 @@ pub fn has_say(failure: &Failure) -> bool {
         && failure.code != code::STREAM_EXPIRED
 }
 
-/// Inside a transaction, it is of no use to send the one statement again.
-fn error_for(baton: &Baton, failure: Failure) -> Error {
+/// Inside a transaction, it is of no use to send the one statement again. And only a compute can tell a first `COMMIT`
+/// from one that is sent again, so a refusal says nothing of the transaction's fate.
+fn error_for(baton: &Baton, may_commit: bool, failure: Failure) -> Error {
     let mut error = Error::from(failure);
-    if baton.in_transaction() && [code::OVERLOADED, code::UNAVAILABLE].contains(&error.code.as_str()) {
-        error
-            .message
-            .insert_str(0, "the transaction can't go on, so send ROLLBACK before you run it again: ");
+    if ![code::OVERLOADED, code::UNAVAILABLE].contains(&error.code.as_str()) {
+        return error;
+    }
+    if may_commit && matches!(baton.standing, Standing::Open | Standing::Unsettled) {
+        let message = "this request did not commit. If a COMMIT was sent before and its answer was lost, that happened \
+            whole or not at all; if not, the transaction is rolled back. Send ROLLBACK";
+        return Error::new(code::OUTCOME_UNKNOWN, format!("{message}: {}", error.message));
+    }
+    if baton.in_transaction() {
+        let advice = "the transaction can't go on, so send ROLLBACK, and run it again unless you had sent its COMMIT: ";
+        error.message.insert_str(0, advice);
     }
     error
 }

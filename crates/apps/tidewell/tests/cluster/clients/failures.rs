@@ -6,6 +6,7 @@
 //! `POINT`, and if that is `rollback` it changes its mind there.
 
 mod defects;
+mod habits;
 mod network;
 mod proxies;
 
@@ -156,6 +157,17 @@ impl Tenant {
         }
         self.transfers(cell).await;
     }
+}
+
+/// Runs an application to its end. Gives the first line that it printed, and then the answer to `query`.
+async fn run(dir: &Path, line: &str, query: &str) -> (String, Value) {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.import("shop", sqlite_file(SCHEMA)).await.unwrap();
+    let mut application = Application::on_existing(&api, "shop", "http", dir, line).await;
+    let said = application.hear().await.unwrap_or_default();
+    assert!(timeout(PATIENCE, application.child.wait()).await.unwrap().unwrap().success());
+    (said, api.database("shop").value(query).await)
 }
 
 struct Matrix {

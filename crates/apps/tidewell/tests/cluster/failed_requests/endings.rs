@@ -64,6 +64,19 @@ async fn a_stream_that_is_closing_claims_no_transaction() {
     }
 }
 
+/// The Rust client decides whether a statement closes its stream when it prepares it.
+#[tokio::test]
+async fn a_statement_that_closes_its_stream_in_the_middle_of_a_transaction_fails() {
+    let (cluster, shop) = shop(&[]).await;
+    for sql in [DEBIT, "SELECT 1"] {
+        let mut rust = Client::begun(&cluster.api(), "v3").await;
+        assert_eq!(rust.send(leaving(&[sql])).await[0]["error"]["code"], "SQL_INPUT_ERROR");
+        assert_eq!(codes(&rust.send(leaving(&[CREDIT])).await)[0], ABORTED);
+        assert_eq!(codes(&rust.send(leaving(&["ROLLBACK"])).await), [OK; 3]);
+    }
+    assert_eq!(stored(&shop).await, "");
+}
+
 #[tokio::test]
 async fn a_script_fails_if_its_stream_closes_over_its_savepoint() {
     let (cluster, shop) = shop(&[]).await;
@@ -75,6 +88,7 @@ async fn a_script_fails_if_its_stream_closes_over_its_savepoint() {
     ] {
         let mut codes = codes(&Client::new(&cluster.api(), "v3").send(leaving(statements)).await);
         codes.retain(|code| code != OK);
+        codes.dedup();
         assert_eq!(codes, failure.as_slice(), "{statements:?}");
     }
     assert_eq!(stored(&shop).await, "credit");

@@ -5,6 +5,7 @@ mod endings;
 mod lost;
 mod refusals;
 mod repeats;
+mod room;
 mod tokens;
 
 use serde_json::{Value, json};

@@ -1,6 +1,9 @@
 //! Requests under a baton whose answer was lost.
 
+use std::time::Duration;
+
 use serde_json::json;
+use tokio::time::sleep;
 
 use super::*;
 
@@ -55,4 +58,45 @@ async fn no_statement_is_told_that_a_committed_transaction_was_aborted() {
         assert_eq!(client.run(&["ROLLBACK"]).await, [OK]);
         assert_eq!(client.run(&["SELECT 1"]).await, [OK]);
     }
+}
+
+#[tokio::test]
+async fn a_commit_that_runs_on_through_a_drain_is_not_called_aborted() {
+    let cluster = start(&["--computes", "2"]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t (v)").await;
+    let (mut client, drain) =
+        (Client::begun(&api, "v3").await, format!("nodes/{}/drain", api.compute_of("shop").await));
+    let are_running = async |count| {
+        let is_endless =
+            |stream: &&Value| stream["sql"].as_str().is_some_and(|sql| sql.contains("RECURSIVE"));
+        eventually("the queries run", async || {
+            running(&api).await.iter().filter(is_endless).count() == count
+        })
+        .await;
+    };
+    // The drain waits for this query before it ends any stream.
+    let mut reader = Client::new(&api, "v3");
+    let query = tokio::spawn(async move { reader.run(&[ENDLESS]).await });
+    are_running(1).await;
+    api.post(&drain, Value::Null).await;
+    sleep(Duration::from_secs(1)).await;
+    let mut first = client.clone();
+    let _first = tokio::spawn(async move { first.run(&[ENDLESS, "COMMIT"]).await });
+    are_running(2).await;
+    query.abort();
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(client.run(&["COMMIT"]).await, [UNKNOWN]);
+}
+
+#[tokio::test]
+async fn a_repeated_commit_that_reaches_no_compute_is_not_called_refused() {
+    let (cluster, _) = shop(&["--node-option", "gateway=--hold-ms=3000"]).await;
+    let client = Client::begun(&cluster.api(), "v3").await;
+    assert_eq!(client.clone().run(&["COMMIT"]).await, [OK]);
+    cluster.api().suspend("shop").await;
+    cluster.kill("compute-1").await;
+    assert_eq!(client.clone().run(&["COMMIT"]).await, [UNKNOWN]);
+    assert_eq!(codes(&client.clone().send(leaving(&["COMMIT"])).await)[0], UNKNOWN);
 }

@@ -45,3 +45,16 @@ async fn a_readers_earlier_baton_does_not_end_the_transaction_that_a_writer_has_
     assert_eq!(writer.run(&["COMMIT"]).await, [OK]);
     assert_eq!(stored(&shop).await, "debit");
 }
+
+#[tokio::test]
+async fn a_readers_transaction_that_a_writer_has_committed_is_not_called_aborted() {
+    let (cluster, _) = shop(&[]).await;
+    let read_only = with_token(&cluster.api(), "databases/shop/tokens", json!({"access": "read_only"})).await;
+    let mut reader = Client::new(&read_only, "v3");
+    reader.run(&["BEGIN"]).await;
+    let writer = Client { api: cluster.api(), ..reader.clone() };
+    assert_eq!(writer.clone().run(&[DEBIT, "COMMIT"]).await, [OK; 2]);
+    for mut client in [writer, reader] {
+        assert_eq!(client.run(&["COMMIT"]).await, [UNKNOWN]);
+    }
+}

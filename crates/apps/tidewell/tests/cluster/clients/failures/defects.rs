@@ -2,17 +2,6 @@
 
 use super::*;
 
-/// Runs an application to its end. Gives the first line that it printed, and then the answer to `query`.
-async fn run(dir: &Path, line: &str, query: &str) -> (String, Value) {
-    let cluster = start(&[]).await;
-    let api = cluster.api();
-    api.import("shop", sqlite_file(SCHEMA)).await.unwrap();
-    let mut application = Application::on_existing(&api, "shop", "http", dir, line).await;
-    let said = application.hear().await.unwrap_or_default();
-    assert!(timeout(PATIENCE, application.child.wait()).await.unwrap().unwrap().success());
-    (said, api.database("shop").value(query).await)
-}
-
 /// The driver sends no `BEGIN` before such a write.
 #[tokio::test]
 #[should_panic(expected = "it has committed alone")]
@@ -22,12 +11,13 @@ async fn pythons_first_write_can_be_rolled_back_however_it_begins() {
     assert_eq!(rows, 0, "it has committed alone");
 }
 
-/// The client queues its `ROLLBACK` at the first failure, and other tasks' statements behind it.
+/// The client queues its `ROLLBACK` at the first failure, and other tasks' statements behind it. Its deprecated
+/// `transaction()` shares its stream with whatever comes next.
 #[tokio::test]
 #[should_panic(expected = "the credit has committed alone")]
-async fn serverless_commits_no_task_of_a_transaction_that_has_failed() {
+async fn serverless_commits_no_task_of_a_failed_transaction_on_a_shared_stream() {
     let (node, ..) = installed().await;
-    let (said, sum) = run(node, "node tasks.js", "SELECT sum(n) FROM accounts").await;
+    let (said, sum) = run(node, "node tasks.js serverless-shared", "SELECT sum(n) FROM accounts").await;
     assert!(said.contains("CHECK constraint failed"), "{said}");
     assert_ne!(sum, 10, "the credit has committed alone");
     assert_eq!(sum, 0);

@@ -1,0 +1,30 @@
+//! Plain programs whose clients would split a transaction, if the server didn't know their ways.
+
+use super::*;
+
+const TOTAL: &str = "SELECT sum(n) FROM accounts";
+
+/// The client queues its `ROLLBACK` at the first failure, and other tasks' statements behind it.
+#[tokio::test]
+async fn serverless_commits_no_task_of_a_transaction_that_has_failed() {
+    let (node, ..) = installed().await;
+    let (said, total) = run(node, "node tasks.js serverless", TOTAL).await;
+    assert!(said.contains("CHECK constraint failed"), "{said}");
+    assert_eq!(total, 0, "a credit has committed alone");
+}
+
+/// Up to the write, it sends just what the failed tasks do.
+#[tokio::test]
+async fn serverless_writes_on_after_rolling_back_its_connections_first_transaction() {
+    let (node, ..) = installed().await;
+    let (_, hits) = run(node, "node after-rollback.js", "SELECT count(*) FROM hits").await;
+    assert_eq!(hits, 1);
+}
+
+#[tokio::test]
+async fn python_hears_that_its_script_was_lost_before_the_rest_can_commit() {
+    let (_, python, _) = installed().await;
+    let (said, total) = run(python, ".venv/bin/python savepoint.py", TOTAL).await;
+    assert_eq!(total, 0, "the credit has committed alone");
+    assert!(said.contains("it left a SAVEPOINT open"), "{said}");
+}
