@@ -136,31 +136,48 @@ fn a_replica_of_an_awake_primary_needs_no_catalog() {
     });
 }
 
-/// An open bug. Nothing bounds how long a write keeps the lock while it waits for pages.
+const ROOMY: &[&str] = &["compute=--cache-mb=256"];
+/// Each row says which page comes next.
+const CHASE: &str =
+    "WITH RECURSIVE c (id) AS (VALUES (0) UNION ALL SELECT next FROM c JOIN t USING (id) LIMIT 4000)
+    INSERT INTO seen SELECT count(*) FROM c";
+
 #[test]
-#[should_panic(expected = "SQLITE_BUSY")]
 fn a_write_that_waits_for_many_cold_pages_lets_other_writers_commit() {
-    play(async |scene| {
-        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
-        let shop = api.create("shop").await;
-        let rows = "WITH RECURSIVE n (i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n WHERE i < 3999)";
-        shop.run("CREATE TABLE t (id INTEGER PRIMARY KEY, next, pad); CREATE TABLE seen (x)").await;
-        shop.run(&format!("{rows} INSERT INTO t SELECT i, (i * 1237 + 1) % 4000, randomblob(3000) FROM n"))
-            .await;
-        api.evict("shop").await;
-        shop.run("INSERT INTO seen VALUES (0)").await;
-        // As with far too little CPU, each fetch takes long, and each row says which page comes next.
-        lab.network.slow_links(&lab.role("page"), &lab.role("compute"), 0, Some(100_000));
-        let chase =
-            "WITH RECURSIVE c (id) AS (VALUES (0) UNION ALL SELECT next FROM c JOIN t USING (id) LIMIT 4000)
-            INSERT INTO seen SELECT count(*) FROM c";
-        let other = async {
+    play_with(ROOMY, |scene| write_beside_a_cold_write(scene, CHASE.into()));
+}
+
+/// An open bug. A transaction can't be run again once any of its statements has answered.
+#[test]
+#[should_panic(expected = "another writer is locked out")]
+fn a_transaction_that_waits_for_many_cold_pages_lets_other_writers_commit() {
+    play_with(ROOMY, |scene| write_beside_a_cold_write(scene, format!("BEGIN IMMEDIATE; {CHASE}; COMMIT")));
+}
+
+async fn write_beside_a_cold_write(scene: Scene, script: String) {
+    let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+    let shop = api.create("shop").await;
+    let rows = "WITH RECURSIVE n (i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n WHERE i < 3999)";
+    shop.run("CREATE TABLE t (id INTEGER PRIMARY KEY, next, pad); CREATE TABLE seen (x)").await;
+    shop.run(&format!("{rows} INSERT INTO t SELECT i, (i * 1237 + 1) % 4000, randomblob(3000) FROM n")).await;
+    api.evict("shop").await;
+    shop.run("INSERT INTO seen VALUES (0)").await;
+    // As with far too little CPU, each fetch takes long.
+    lab.network.slow_links(&lab.role("page"), &lab.role("compute"), 0, Some(100_000));
+    let others = async {
+        loop {
             sleep_ms(1000).await;
-            shop.run("INSERT INTO seen VALUES (1)").await;
-        };
-        tokio::select! {
-            _ = async { tokio::join!(shop.script(chase), std::future::pending::<()>()) } => {}
-            () = other => {}
+            if let Err(failure) = shop.script("INSERT INTO seen VALUES (1)").await {
+                assert_ne!(failure.code, "SQLITE_BUSY", "another writer is locked out");
+                panic!("{failure:?}");
+            }
         }
-    });
+    };
+    // Over such a link, one of its own pages may come too late.
+    let outcome = tokio::select! {
+        outcome = shop.script(&script) => outcome,
+        () = others => unreachable!(),
+    };
+    outcome.as_ref().err().inspect(|failure| assert_eq!(failure.code, "UNAVAILABLE"));
+    assert_eq!(shop.value("SELECT count(*) FROM seen WHERE x = 4000").await, u8::from(outcome.is_ok()));
 }

@@ -11,6 +11,7 @@
 use std::ffi::c_int;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::activity::Wait;
@@ -33,6 +34,8 @@ const COLD_STATEMENTS: u8 = 8;
 /// A statement that reads this many pages is taken for a scan.
 const SCAN_PAGES: usize = 512;
 const LARGE_COMMIT_BYTES: u64 = 256 << 10;
+/// A statement that may give way does so once it has waited this long for pages, with writers behind it.
+const HOLD_UP_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) struct DatabaseFile {
     storage: Arc<dyn Storage>,
@@ -60,6 +63,10 @@ pub(crate) struct DatabaseFile {
     pub may_write_tentatively: bool,
     /// The transaction keeps a lock that it was lent, though it has yet to write.
     pub keeps_write_lock: bool,
+    /// If the running statement may give way, how long its waits for pages have held up other writers. It then gives up
+    /// the lock, and runs on only to fetch its pages: its commit fails as [stale](crate::session::stale).
+    pub held_up: Option<Duration>,
+    pub has_given_way: bool,
     /// To be taken in place of the newest.
     pub next_snapshot: Option<Arc<dyn Snapshot>>,
     /// The pages that the running statement has read or written, and whether it has written any.
@@ -112,6 +119,8 @@ impl DatabaseFile {
             reads_everything: false,
             may_write_tentatively: false,
             keeps_write_lock: false,
+            held_up: None,
+            has_given_way: false,
             next_snapshot: None,
             trail: Default::default(),
             snapshot: None,
@@ -194,6 +203,7 @@ impl DatabaseFile {
         self.read_ahead.end_statement();
         (self.needs_no_scout, self.reads_everything, self.routes) = Default::default();
         (self.may_write_tentatively, self.next_snapshot, self.was_stale) = Default::default();
+        (self.held_up, self.has_given_way) = Default::default();
         self.is_observed &= !is_autocommit;
         if !self.is_bound() {
             self.snapshot = None;
@@ -310,6 +320,10 @@ impl DatabaseFile {
                 if let Some(failure) = self.failure.as_ref().filter(is_unread) {
                     return Err(failure.clone());
                 }
+                if self.held_up >= Some(HOLD_UP_MAX) && self.writes.is_some() && self.keeps_writers_waiting()
+                {
+                    (self.write_lock, self.has_given_way) = (None, true);
+                }
                 let class = if self.holds_write_lock() { ReadClass::LockHolder } else { ReadClass::Demand };
                 self.cold_statements_left = COLD_STATEMENTS;
                 match self.schema {
@@ -321,7 +335,7 @@ impl DatabaseFile {
                     let was_read_ahead = self.read_ahead.expects(page);
                     lookout.note_miss(page, was_read_ahead);
                     let is_urgent = self.keeps_writers_waiting() || self.reads_everything;
-                    if (is_urgent || self.holds_write_lock()) && !was_read_ahead {
+                    if (is_urgent || self.holds_write_lock() || self.has_given_way) && !was_read_ahead {
                         let prefetcher = Prefetcher {
                             snapshot,
                             usage: &lookout.usage,
@@ -335,7 +349,8 @@ impl DatabaseFile {
                 let watch = watch.filter(|_| !self.needs_no_scout);
                 watch.inspect(|(lookout, _)| lookout.call_if_often_missing(line.is_some()));
                 let _waiting = self.lookout.as_ref().map(|lookout| lookout.watch.waiting(Wait::Pages));
-                fiber::block_on(async {
+                let began = Instant::now();
+                let image = fiber::block_on(async {
                     if let Some((lookout, patience)) = watch {
                         tokio::select! {
                             biased;
@@ -346,7 +361,11 @@ impl DatabaseFile {
                         line.inspect(|line| line.notify_waiters());
                     }
                     read.await
-                })??
+                })??;
+                self.held_up = self.held_up.map(|so_far| {
+                    so_far + if self.keeps_writers_waiting() { began.elapsed() } else { Duration::ZERO }
+                });
+                image
             }
         };
         assert_eq!(image.len(), self.page_size.bytes(), "the host gave a page of the wrong size");
