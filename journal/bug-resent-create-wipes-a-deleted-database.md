@@ -9,3 +9,7 @@ An independent test of storage held back the catalog's answers to a gateway for 
 **Cost.** The objects of a failed import, copy or branch stay about 5 s longer.
 
 **Test.** The scene `a_copy_whose_gateway_hears_late_that_it_was_made_keeps_its_objects_though_it_is_deleted`.
+
+The finder's script held the catalog's answers back from the import's first upload on. A gateway now asks the catalog for its era before it sends `Create`, so that cut comes too soon, and the script can't set
+its case up. A copy that cuts when `Create` itself passes finds every row in the branch and in the undeleted database, and gets `DAMAGED` from both on 73f3dc6. The scene cuts at the same point, and
+asserts that the first answer was lost.
