@@ -8,4 +8,4 @@ An independent test of storage flipped a bit in one database's ledger, and went 
 
 **Cost.** A stuck database's reads of its newest commits fail somewhat sooner. One whose head's own ledger is damaged still uploads nothing until the object is put back.
 
-**Test.** `a_database_whose_ledger_is_damaged_leaves_memory_for_its_neighbours`.
+**Test.** `a_database_whose_uploads_fail_leaves_memory_for_its_neighbours`. The store refuses that database's uploads there, since [a damaged ledger](bug-damaged-ledger-stops-its-uploads.md) doesn't stop them.

@@ -6,7 +6,7 @@ An independent test of storage found it. It came in with [the rehearsal](bug-res
 
 **Cause.** The compute waited for the rehearsal only as long as for a page.
 
-**Fix.** The page server answers "ask again" while bytes still move to or from the store, and keeps the rehearsal running for the next call. A store that gives nothing is refused as before.
+**Fix.** The page server answers "ask again", and keeps the rehearsal running for the next call. The compute waits [while the rehearsal gets further](bug-stuck-restore-is-not-refused.md).
 
 **Cost.** Such a restore takes as long as its reads.
 

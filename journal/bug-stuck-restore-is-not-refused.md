@@ -1,11 +1,20 @@
-# A restore whose reads hang isn't refused
+# A restore whose reads hung wasn't refused
 
-Open. Found by an independent test of the fixes to storage.
+An independent test of the fixes to storage found it.
 
-**How it shows.** The store never answers reads of one block, while another database on that page server uploads. A restore gets no answer in 90 s. When the store recovers it commits, over a write that was acknowledged after its caller left. With no other database at work it is refused after 60 s.
+**It showed** when the store never answered reads of one block, while another database on that page server uploaded. A restore got no answer in 90 s. When the store recovered it committed, over a write that
+had been acknowledged after its caller left.
 
-**Cause.** It came in with the fix for [slow rehearsals](bug-slow-rehearsal-refuses-a-restore.md). `rehearse_restore` in `page/src/history.rs` judges by the progress of the whole process, and the loop in `compute/src/primary/restore.rs` has no bound.
+**Cause.** It came in with the fix for [slow rehearsals](bug-slow-rehearsal-refuses-a-restore.md). The page server judged a rehearsal by the progress of its whole process, and the compute asked again without
+limit. Nothing told the compute that the caller had gone.
 
-**What was tried.** Nothing yet. The rehearsal should count its own reads.
+**Fix.** A rehearsal counts its own finished reads. The compute refuses the restore once that count hasn't passed its highest value for 45 s, so a rehearsal that fails and starts again makes no progress either.
+That refusal is an answer of its own: as a plain 503 the gateway sent the restore again, and the caller waited twice as long.
 
-**Test.** `known-issues/stuck_restore_is_not_refused.py` is expected to fail.
+A gateway now tells the compute when a restore's caller hangs up. The compute gives the restore up then, or if the gateway's link closes. It looks for the last time with the write lock held.
+
+Two other waits go by a whole process's progress: a suspend's, and a large transaction's upload. They were left, since each ends when the store's client gives its own request up, and neither starts again.
+
+**Cost.** A restore is refused if the store finishes none of its reads, of up to 8 MiB each, in 45 s, even if it serves others meanwhile.
+
+**Tests.** The scenes `stalled_storage::a_restore_whose_reads_hang_is_refused_though_other_databases_upload` and `a_restore_whose_caller_has_gone_undoes_no_later_write`.

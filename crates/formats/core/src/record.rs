@@ -153,7 +153,7 @@ impl UndatedRecord {
 }
 
 impl Record {
-    /// The most that a record may hold, compressed or not. A log node's budget may set a lower limit.
+    /// The most that a record in the log may hold, compressed or not. A log node's budget may set a lower limit.
     pub const BYTES_MAX: usize = 64 << 20;
 
     pub fn encode(&self) -> Bytes {
@@ -164,7 +164,8 @@ impl Record {
     pub fn undated(&self) -> UndatedRecord {
         let Self { database, term, position, timestamp, page_count, .. } = *self;
         let plain = append_postcard(&self.body, Vec::with_capacity(self.body.bytes_max()));
-        let packed = (plain.len() >= COMPRESS_FROM_BYTES).then(|| compression::compress(&plain)).flatten();
+        let may_pack = (COMPRESS_FROM_BYTES..=Self::BYTES_MAX).contains(&plain.len());
+        let packed = may_pack.then(|| compression::compress(&plain)).flatten();
         let (expanded_bytes, body) = match packed {
             Some(packed) => (Some(plain.len() as u32), packed),
             None => (None, plain.into()),

@@ -6,6 +6,9 @@
 //!
 //! Every head repeats the ledger, and a day of a busy database's history takes megabytes to list. So epochs are moved
 //! to *volumes* of their own, with the objects that they were the last to use, and come back when they start to expire.
+//!
+//! If a head's ledger is damaged, the next head starts a new one, and *carries* the old as its first volume. Like any
+//! damaged volume, that keeps all that it may list until it can be read again, or until all of it has expired.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +21,8 @@ use crate::{Epoch, Extent, Manifest, ObjectId, Point, signposts};
 
 /// Less garbage than this isn't worth waking an idle database for. It goes at the next visit.
 const GARBAGE_WORTH_A_VISIT_BYTES: u64 = 8 << 20;
+/// The number of the first epoch after a carried ledger, whose own numbers are unknown.
+const FIRST_AFTER_CARRIED: u64 = 1 << 32;
 
 /// What must be kept.
 #[derive(Clone, Debug)]
@@ -55,6 +60,18 @@ pub struct Volume {
     numbers: (u64, u64),
     until: (Timestamp, Timestamp),
     needed_bytes: u64,
+}
+
+impl Volume {
+    /// Whether it is an earlier head's whole ledger, which lies at that head's end.
+    pub fn is_carried(&self) -> bool {
+        self.extent.offset > 0
+    }
+
+    /// Whether all its epochs came before the one of this number.
+    pub fn precedes(&self, number: u64) -> bool {
+        self.numbers.1 < number
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,6 +132,34 @@ impl Ledger {
         ledger
     }
 
+    /// Makes an [inherited](Self::inherited) ledger stand in for the damaged one at `extent`, of a head that ends at `end`
+    /// and needs `stored_bytes`. Any of its objects may serve any of the epochs that are hidden.
+    #[must_use]
+    pub fn carrying(mut self, extent: Extent, end: Point, stored_bytes: u64) -> Self {
+        let (numbers, until) = ((0, FIRST_AFTER_CARRIED - 1), (end.timestamp, end.timestamp));
+        self.own(extent.object, extent.range().end);
+        self.objects.values_mut().for_each(|owned| owned.epochs = Some(numbers));
+        let needed_bytes = stored_bytes.saturating_sub(self.needed_bytes());
+        let volumes = vec![Volume { extent, start: Point::default(), numbers, until, needed_bytes }];
+        Self { volumes, epochs_closed: FIRST_AFTER_CARRIED, ..self }
+    }
+
+    pub fn carried(&self) -> Option<Volume> {
+        self.volumes.first().copied().filter(Volume::is_carried)
+    }
+
+    /// Gives a carried ledger that has been read after all the numbers that its place as a volume has. Its own volumes
+    /// must be unbound.
+    pub fn renumber(&mut self) {
+        let closed = std::mem::replace(&mut self.epochs_closed, FIRST_AFTER_CARRIED);
+        let shift = |number: &mut u64| *number = (*number + FIRST_AFTER_CARRIED).saturating_sub(closed);
+        self.past.iter_mut().for_each(|past| shift(&mut past.number));
+        for (first, last) in self.objects.values_mut().flat_map(|owned| &mut owned.epochs) {
+            shift(first);
+            shift(last);
+        }
+    }
+
     /// The latest epoch outside the volumes whose start passes a test, with its number.
     pub fn latest(&self, test: impl Fn(&Point) -> bool) -> Option<(u64, &Epoch)> {
         self.past.iter().rfind(|past| test(&past.epoch.start)).map(|past| (past.number, &past.epoch))
@@ -150,8 +195,10 @@ impl Ledger {
         }
         let (start, numbers) = (first.epoch.start, (first.number, last.number));
         let until = (first.until.timestamp, last.until.timestamp);
+        // A carried ledger may hold the start of any object's story.
+        let are_told = self.carried().is_none();
         let ends_here = |id: &ObjectId, owned: &mut Owned| {
-            !used.contains(id) && owned.epochs.is_some_and(|(_, last)| last >= numbers.0)
+            are_told && !used.contains(id) && owned.epochs.is_some_and(|(_, last)| last >= numbers.0)
         };
         let objects = self.objects.extract_if(.., ends_here).collect();
         let contents = Self { past: self.past.split_off(from), objects, ..Self::default() };
@@ -162,12 +209,18 @@ impl Ledger {
         Some(sealed)
     }
 
-    /// Takes back the oldest volumes, whose contents these are.
-    pub fn unbind(&mut self, contents: &[Arc<Self>]) {
-        self.volumes.drain(..contents.len());
+    /// Takes back the volumes from this one on, whose contents these are.
+    pub fn unbind(&mut self, from: usize, contents: &[Arc<Self>]) {
+        self.volumes.drain(from..from + contents.len());
         for volume in contents {
             self.past.extend(volume.past.iter().cloned());
-            self.objects.extend(&volume.objects);
+            for (&id, told) in &volume.objects {
+                let owned = self.objects.entry(id).or_insert(*told);
+                owned.bytes = owned.bytes.max(told.bytes);
+                let uses = owned.epochs.into_iter().chain(told.epochs);
+                owned.epochs = uses.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
+            }
+            self.garbage.extend(&volume.garbage);
         }
         self.past.sort_by_key(|past| past.number);
     }
@@ -188,7 +241,7 @@ impl Ledger {
 
     /// Lets epochs that have been unbound early go into a volume again.
     pub fn rebind(&mut self) {
-        assert!(self.volumes.is_empty());
+        assert!(self.volumes.iter().all(Volume::is_carried));
         self.next_to_bind = 0;
     }
 
@@ -325,6 +378,11 @@ impl Ledger {
     pub fn deletable(&self, since: Timestamp, now: Timestamp) -> Vec<ObjectId> {
         let ripe = self.garbage.iter().filter(|garbage| since < garbage.after && garbage.after <= now);
         ripe.map(|garbage| garbage.object).collect()
+    }
+
+    /// Has all garbage wait until this time. That of a carried ledger has been passed over by the deletions since.
+    pub fn defer_garbage(&mut self, until: Timestamp) {
+        self.garbage.iter_mut().for_each(|garbage| garbage.after = garbage.after.max(until));
     }
 
     pub fn forget_deleted(&mut self, through: Timestamp) {

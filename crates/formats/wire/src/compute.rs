@@ -76,7 +76,8 @@ pub struct Sql {
     pub min_position: Option<Position>,
 }
 
-/// Nobody waits for the answer to the [`Sql`] with this id, so it may be stopped if it only reads.
+/// Nobody waits for the answer to the [`Sql`] with this id, so it may be stopped if it only reads. A [`Restore`]
+/// with this id is given up, unless it has begun to commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Abandon(pub u64);
 
@@ -151,9 +152,11 @@ pub struct Halt(pub Target);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recover(pub Placement);
 
-/// Commits a record that puts the database back to `position`, which must be uploaded. Answers with its position.
+/// Commits a record that puts the database back to `position`, which must be uploaded. Answers with its position,
+/// or with none if it has waited in vain for the store, and is not to be sent again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Restore {
+    pub id: u64,
     pub target: Target,
     pub position: Position,
     pub token: Token,
@@ -185,5 +188,5 @@ crate::calls! {
     0x0403: Suspend => Result<(), ComputeError>;
     0x0474: Halt => Result<(), ComputeError>;
     0x0404: Recover => Result<(), ComputeError>;
-    0x0405: Restore => Result<Position, ComputeError>;
+    0x0405: Restore => Result<Option<Position>, ComputeError>;
 }

@@ -111,12 +111,20 @@ pub struct Describe {
 }
 
 /// The same for the pinned target of a restore, once the server has found that it could upload that restore.
-/// `None` means that the rehearsal is getting on: ask again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RehearseRestore {
     pub target: Describe,
     /// The restore's own. No other restore may go by this rehearsal, since the store can be damaged in between.
     pub pin: PinId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Rehearsed {
+    Whole(Description),
+    /// Ask again. A rehearsal that has failed starts again from 0.
+    SoFar {
+        reads: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -190,7 +198,7 @@ crate::calls! {
     0x0300: Prepare => ();
     0x0303: ReadPages => Result<Pages, PageError>;
     0x0304: Describe => Result<Description, PageError>;
-    0x0312: RehearseRestore => Result<Option<Description>, PageError>;
+    0x0312: RehearseRestore => Result<Rehearsed, PageError>;
     0x0305: Flush => Result<Row, PageError>;
     0x0306: Newest => Result<(Position, Description), PageError>;
     0x0309: IsWorking => bool;

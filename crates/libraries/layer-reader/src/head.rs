@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use tidewell_core::{
     DatabaseId, Format, FormatError, HeadRef, ObjectRef, PageSize, Position, Record, Timestamp, checksum,
 };
 use tidewell_layer_format::{
-    Chunk, Epoch, Error, Extent, Ledger, Manifest, ObjectId, Point, Records, Result, Root, in_object, word,
+    Chunk, Epoch, Error, Extent, Ledger, Manifest, ObjectId, Point, Records, Result, Root, Volume, in_object,
+    word,
 };
 
 use crate::head_bytes::HeadBytes;
@@ -108,15 +109,30 @@ impl Shelf {
         if is_small && bytes as u64 <= 8 * INLINE_DECODE_BYTES { index() } else { blocking(index).await }
     }
 
-    /// Takes some volumes back into a ledger.
-    pub async fn unbind(&self, ledger: &mut Ledger, volumes: usize) -> Result<()> {
-        let loads: Vec<_> =
-            ledger.volumes()[..volumes].iter().map(|volume| self.volume(volume.extent)).collect();
-        ledger.unbind(&try_join_all(loads).await?);
+    /// Takes a ledger's volumes back into it, but for a carried one.
+    pub async fn unbind_own(&self, ledger: &mut Ledger) -> Result<()> {
+        self.unbind_from(ledger, ledger.carried().iter().count()).await
+    }
+
+    async fn unbind_from(&self, ledger: &mut Ledger, from: usize) -> Result<()> {
+        let loads: Vec<_> = ledger.volumes()[from..].iter().map(|&volume| self.volume(volume)).collect();
+        ledger.unbind(from, &try_join_all(loads).await?);
         Ok(())
     }
 
-    pub async fn volume(&self, extent: Extent) -> Result<Arc<Ledger>> {
+    pub fn volume(&self, volume: Volume) -> BoxFuture<'_, Result<Arc<Ledger>>> {
+        Box::pin(async move {
+            let mut contents = self.ledger(volume.extent).await?;
+            if volume.is_carried() {
+                let carried = Arc::make_mut(&mut contents);
+                self.unbind_from(carried, 0).await?;
+                carried.renumber();
+            }
+            Ok(contents)
+        })
+    }
+
+    async fn ledger(&self, extent: Extent) -> Result<Arc<Ledger>> {
         load_piece(extent, &self.store, self.database, |bytes| Ledger::decode(&bytes)).await
     }
 
@@ -188,22 +204,49 @@ impl Head {
         Extent { owner: None, object: self.root.id, offset, length: self.root.ledger_length }
     }
 
+    /// If its own is damaged, a new one that carries that.
     pub async fn ledger(&self) -> Result<Arc<Ledger>> {
-        let Shelf { store, database, .. } = &self.shelf;
-        if self.root.author != *database {
-            let reader = self.shelf.lazy_reader(self.root.epoch.snapshot).await?;
-            let mut ledger = Ledger::inherited(&self.root.epoch, &reader.snapshot, self.root.signposts);
-            ledger.own_hot_set(self.reference.hot_set.as_deref());
-            return Ok(Arc::new(ledger));
+        if self.root.author != self.shelf.database {
+            return self.inherited_ledger().await.map(Arc::new);
         }
-        load_piece(self.ledger_extent(), store, *database, |bytes| Ledger::decode(&bytes)).await
+        match self.shelf.ledger(self.ledger_extent()).await {
+            Err(Error::Damaged { .. }) => {
+                let (ledger, end) = (self.inherited_ledger().await?, self.root.epoch.end());
+                Ok(Arc::new(ledger.carrying(self.ledger_extent(), end, self.reference.stored_bytes)))
+            }
+            ledger => ledger,
+        }
+    }
+
+    /// Whether a ledger that it has given isn't its own, which is damaged.
+    pub fn is_stood_in_for(&self, ledger: &Ledger) -> bool {
+        ledger.carried().is_some_and(|carried| carried.extent.object == self.root.id)
+    }
+
+    async fn inherited_ledger(&self) -> Result<Ledger> {
+        let reader = self.shelf.lazy_reader(self.root.epoch.snapshot).await?;
+        let mut ledger = Ledger::inherited(&self.root.epoch, &reader.snapshot, self.root.signposts);
+        ledger.own_hot_set(self.reference.hot_set.as_deref());
+        Ok(ledger)
     }
 
     /// Its ledger, with every volume unbound.
     pub async fn whole_ledger(&self) -> Result<Ledger> {
         let mut ledger = Ledger::clone(&*self.ledger().await?);
-        let volumes = ledger.volumes().len();
-        self.shelf.unbind(&mut ledger, volumes).await?;
+        self.shelf.unbind_from(&mut ledger, 0).await?;
+        Ok(ledger)
+    }
+
+    /// The same, or else all that came after an earlier head's damaged ledger. It says too little for any deletion.
+    pub async fn legible_ledger(&self) -> Result<Ledger> {
+        let damage = match self.whole_ledger().await {
+            Err(error) if error.is_damage() => error,
+            whole => return whole,
+        };
+        let mut ledger = Ledger::clone(&*self.ledger().await?);
+        ledger.carried().filter(|_| !self.is_stood_in_for(&ledger)).ok_or(damage)?;
+        ledger.unbind(0, &[Arc::default()]);
+        self.shelf.unbind_own(&mut ledger).await?;
         Ok(ledger)
     }
 
@@ -213,18 +256,14 @@ impl Head {
             return Ok(Some(self.root.epoch.clone()));
         }
         let ledger = self.ledger().await?;
-        let bound = match ledger.volumes().iter().rfind(|volume| test(&volume.start)) {
-            Some(volume) => Some(self.shelf.volume(volume.extent).await?),
+        let latest = |ledger: &Ledger| ledger.latest(&test).map(|(number, epoch)| (number, epoch.clone()));
+        let unbound = latest(&ledger);
+        let volume = ledger.volumes().iter().rfind(|volume| test(&volume.start));
+        let bound = match volume.filter(|it| unbound.as_ref().is_none_or(|found| !it.precedes(found.0))) {
+            Some(&volume) => latest(&*self.shelf.volume(volume).await?),
             None => None,
         };
-        let latest = |ledger: &Ledger| ledger.latest(&test).map(|(number, epoch)| (number, epoch.clone()));
-        Ok(bound
-            .as_deref()
-            .and_then(latest)
-            .into_iter()
-            .chain(latest(&ledger))
-            .max_by_key(|found| found.0)
-            .map(|found| found.1))
+        Ok(bound.into_iter().chain(unbound).max_by_key(|found| found.0).map(|found| found.1))
     }
 
     /// A position below the floor is still there if it was pinned when the floor passed it.

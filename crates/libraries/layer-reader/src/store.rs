@@ -4,6 +4,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -78,7 +80,8 @@ pub struct Store {
 enum Writes {
     Sent,
     Noted(Written),
-    Dropped,
+    /// The handle is a rehearsal's, and counts the reads that it has finished.
+    Dropped(Arc<AtomicU64>),
 }
 
 /// The keys that some handles have begun to write.
@@ -176,10 +179,16 @@ impl Store {
         Self { writes: Writes::Noted(written.clone()), ..self.clone() }
     }
 
-    /// The same store, for a rehearsal: it reads as usual, and its whole objects go nowhere.
+    /// The same store, for a rehearsal: its whole objects go nowhere, and it counts each read that it finishes.
     #[must_use]
-    pub fn dropping_writes(&self) -> Self {
-        Self { writes: Writes::Dropped, ..self.clone() }
+    pub fn rehearsing(&self, reads: Arc<AtomicU64>) -> Self {
+        Self { writes: Writes::Dropped(reads), ..self.clone() }
+    }
+
+    pub(crate) fn note_read(&self) {
+        if let Writes::Dropped(reads) = &self.writes {
+            reads.fetch_add(1, Relaxed);
+        }
     }
 
     pub fn note_write(&self, key: &str) {
@@ -317,7 +326,7 @@ impl Store {
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
         let mut ticket = self.join(self.class, database_of(key).unwrap_or(DatabaseId(0)), &range);
         ticket.called().await;
-        self.read_with(ticket, self.class, key, range).await
+        self.read_with(ticket, self.class, key, range).await.inspect(|_| self.note_read())
     }
 
     pub fn join(&self, class: ReadClass, database: DatabaseId, range: &Range<u64>) -> Ticket {
@@ -360,7 +369,7 @@ impl Store {
     }
 
     pub async fn put_pieces(&self, key: &str, pieces: Vec<Bytes>) -> Result<()> {
-        if matches!(self.writes, Writes::Dropped) {
+        if matches!(self.writes, Writes::Dropped(_)) {
             return Ok(());
         }
         self.note_write(key);

@@ -104,7 +104,7 @@ impl Store {
             tokio::spawn(self.clone().land(place, shared, begin(transfer)));
         }
         let landed = outcome.wait_for(Option::is_some).await.ok().and_then(|outcome| outcome.clone());
-        landed.unwrap_or(Err(Error::stopping())).map(downcast)
+        landed.unwrap_or(Err(Error::stopping())).map(downcast).inspect(|_| self.note_read())
     }
 
     async fn land<T: Cached>(self, place: Key, shared: Arc<Shared>, read: impl Future<Output = Result<T>>) {

@@ -41,7 +41,7 @@ impl Audit {
         Ok(spool)
     }
 
-    /// Reads the ledger, without which nothing more can be uploaded, the history that it lists, and the signposts.
+    /// Reads the ledger, the history that it lists, and the signposts.
     pub async fn the_rest(&mut self, head: &Head) -> Result<()> {
         let ledger = head.whole_ledger().await?;
         // The oldest come first, since they are the next to expire.

@@ -67,7 +67,7 @@ impl Candidate {
         let recorded_id = recorded.and_then(|head| ObjectId::parse(database, &head.object.key));
         let examine = async |reference: &HeadRef| {
             let head = Head::open(store, database, reference).await?;
-            let (_, ledger) = tokio::try_join!(head.view(reference.position), head.whole_ledger())?;
+            let (_, ledger) = tokio::try_join!(head.view(reference.position), head.legible_ledger())?;
             let hot_pages = reference.hot_pages().map(ObjectId::from);
             let is_intact =
                 ledger.needed().all(|object| objects.contains(&object) || Some(object) == hot_pages);
@@ -235,7 +235,7 @@ pub async fn discover(
         signposts: root.signposts,
         hot_set: None,
     };
-    let ledger = Head::open(store, database, &reference).await?.whole_ledger().await?;
+    let ledger = Head::open(store, database, &reference).await?.legible_ledger().await?;
     reference.stored_bytes = ledger.needed_bytes() + length;
     reference.floor = floor.max(ledger.unbroken_from().unwrap_or(root.epoch.start.position));
     Ok(Some(reference))

@@ -160,8 +160,7 @@ impl Draft {
 
     /// A restore uses old packs again, and the ledger must have each one's whole story in one place.
     pub async fn unbind_all(&mut self) -> Result<()> {
-        let volumes = self.ledger.volumes().len();
-        self.shelf.unbind(&mut self.ledger, volumes).await?;
+        self.shelf.unbind_own(&mut self.ledger).await?;
         self.ledger.rebind();
         Ok(())
     }
@@ -184,14 +183,14 @@ impl Draft {
     /// can expire yet. It lists only history, and mustn't stop the upload of the present.
     async fn unbind_expiring(&mut self, retention: &Retention) -> Result<bool> {
         let volumes = self.ledger.volumes().iter().take_while(|it| it.start.timestamp <= retention.cutoff());
-        let contents = join_all(volumes.map(|volume| self.shelf.volume(volume.extent))).await;
+        let contents = join_all(volumes.map(|&volume| self.shelf.volume(volume))).await;
         if contents.is_empty() {
             return Ok(true);
         }
         let mut ledger = self.ledger.clone();
         for volume in contents {
             match volume {
-                Ok(volume) => ledger.unbind(&[volume]),
+                Ok(volume) => ledger.unbind(0, &[volume]),
                 Err(error) if error.is_damage() => {
                     tracing::warn!(database = %self.shelf.database, %error, "part of its history can't be read");
                     if !ledger.drop_oldest_volume(&self.epoch, retention) {
@@ -200,6 +199,9 @@ impl Draft {
                 }
                 Err(error) => return Err(error),
             }
+        }
+        if self.ledger.carried().is_some() {
+            ledger.defer_garbage(Timestamp(retention.now.0 + retention.grace_ms));
         }
         self.ledger = ledger;
         Ok(true)

@@ -16,7 +16,7 @@ use tokio::task::JoinHandle;
 use crate::Spool;
 use crate::pack::Packer;
 
-const BLOCK_BYTES: usize = 1 << 20;
+pub(crate) const BLOCK_BYTES: usize = 1 << 20;
 const BLOCKS_COMPRESSING: usize = 4;
 const BLOCKS_A_FETCH: usize = 8;
 const FETCHES_IN_FLIGHT: usize = 8;

@@ -4,15 +4,16 @@
 //! see until the catalog has recorded its head.
 //!
 //! The commits after the snapshot are a list of spans. The last is always of records, and takes new ones. Any other
-//! is closed, and the next checkpoint is of the first. So a stored log never has a restore or a large transaction in
-//! it: each of those starts an epoch.
+//! is closed, and the next checkpoint is of the first. So a stored log never has a restore or a large transaction's
+//! pointer in it: each of those starts an epoch.
 //!
 //! A checkpoint may be made beside uploads of records, which then run past it. It waits until an upload takes it in.
 
 mod restores;
 mod strays;
+mod unpack;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -20,7 +21,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_core::{
-    Body, DatabaseId, Generation, HeadRef, PageSize, PinId, Position, ReadClass, Record, Timestamp, TreeShape,
+    Body, DatabaseId, Generation, HeadRef, PageSize, PinId, Position, ReadClass, Record, Term, Timestamp,
+    TreeShape,
 };
 use tidewell_layer_format::{Block, Chunk, Error, GroupKey, Point, Records, Result, Retention, Sheet};
 use tidewell_layer_reader::{CacheKey, Head, Reader, Shelf, Snapshot, Span, Store, View, large};
@@ -89,6 +91,8 @@ pub struct Backlog {
     pub settled: bool,
     /// The snapshot stores many pages that the database no longer has.
     pub has_shrunk: bool,
+    /// What the record would take that [`Timeline::unpack`] can make, if there is one.
+    pub unpacked_bytes: Option<usize>,
 }
 
 pub struct Timeline {
@@ -110,6 +114,8 @@ struct State {
     /// Each restore that was applied here, until its pin is asked for.
     restores: Vec<(Position, PinId)>,
     strays: Vec<Strays>,
+    /// The term of each large transaction that may yet be unpacked.
+    large_terms: BTreeMap<Position, Term>,
 }
 
 struct Unuploaded {
@@ -126,6 +132,15 @@ impl State {
             self.closed
                 .push_back(Span::Records(std::mem::replace(&mut self.open, Arc::new(Records::new(end)))));
         }
+    }
+
+    /// `is_shared` says that the record's pages in memory are slices of it.
+    fn await_upload(&mut self, point: Point, encoded: Bytes, is_shared: bool) {
+        let memory_bytes = RECORD_OVERHEAD_BYTES + if is_shared { 0 } else { encoded.len() };
+        self.unuploaded_bytes += encoded.len();
+        self.unuploaded_memory_bytes += memory_bytes;
+        let at = self.unuploaded.partition_point(|it| it.point.position < point.position);
+        self.unuploaded.insert(at, Unuploaded { point, encoded, memory_bytes: memory_bytes as u32 });
     }
 
     fn uploadable(&self) -> Position {
@@ -239,6 +254,7 @@ impl Timeline {
             checkpoint_ready: state.ready.is_some(),
             settled: state.head.as_ref().is_none_or(Head::is_settled),
             has_shrunk: state.has_shrunk(self.shelf.page_size),
+            unpacked_bytes: state.next_to_unpack().map(|large| large.bytes_max()),
         }
     }
 
@@ -255,17 +271,16 @@ impl Timeline {
             Body::Pages(changes) => {
                 let mut state = self.state.lock();
                 state.open.push(point, changes);
-                let memory_bytes = RECORD_OVERHEAD_BYTES + if shared { 0 } else { encoded.len() };
-                state.unuploaded_bytes += encoded.len();
-                state.unuploaded_memory_bytes += memory_bytes;
-                state.unuploaded.push_back(Unuploaded { point, encoded, memory_bytes: memory_bytes as u32 });
+                state.await_upload(point, encoded, shared);
                 if state.open.memory_bytes() >= SPAN_BYTES_MAX {
                     state.close_records();
                 }
                 return Ok(());
             }
             Body::Stored { manifest, .. } => {
-                Span::Large(point, Arc::new(Box::pin(large::load(store, *database, &manifest)).await?))
+                let manifest = Box::pin(large::load(store, *database, &manifest)).await?;
+                self.state.lock().large_terms.insert(position, record.term);
+                Span::Large(point, Arc::new(manifest))
             }
             Body::Restore { target, pin } => {
                 let target = Box::pin(self.view(target..=target)).await?;
@@ -505,6 +520,7 @@ impl Timeline {
         let unuploaded_bytes = state.unuploaded_bytes;
         let start = head.root.epoch.start.position;
         state.closed.retain(|span| span.end().position > start);
+        state.large_terms.retain(|&position, _| position > start);
         if start > state.start().position {
             state.ready = None;
         }
@@ -522,7 +538,11 @@ impl Timeline {
     pub async fn delete_garbage(&self, now: Timestamp) -> Result<usize> {
         let Some(head) = self.head() else { return Ok(0) };
         let since = self.state.lock().deleted_through;
-        let ripe = head.ledger().await?.deletable(since, now);
+        let ledger = head.ledger().await?;
+        if head.is_stood_in_for(&ledger) {
+            return Ok(0);
+        }
+        let ripe = ledger.deletable(since, now);
         self.shelf
             .store
             .background()

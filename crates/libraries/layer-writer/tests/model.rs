@@ -70,6 +70,7 @@ struct World {
     store: Store,
     now: Timestamp,
     restores_in_a_row: u32,
+    has_damage: bool,
     databases: Vec<Database>,
 }
 
@@ -354,6 +355,32 @@ impl World {
         }
     }
 
+    /// Goes on for a while with its head's ledger damaged, and perhaps later ones too, and then puts the objects back.
+    async fn do_without_the_ledger(&mut self, at: usize) {
+        // A restore that waits may need the history that is about to be hidden.
+        while !self.databases[at].log.is_empty() {
+            self.upload(at, Depth::Settle, true).await;
+        }
+        let mut sound = BTreeMap::new();
+        for round in 0..self.rng.random_range(1..6) {
+            if round == 0 || self.rng.random_ratio(1, 4) {
+                let key = self.databases[at].head.as_ref().unwrap().object.key.clone();
+                let bytes = sound.entry(key.clone()).or_insert(self.store.get(&key).await.unwrap());
+                self.store.put(&key, bytes.slice(..bytes.len() - 1)).await.unwrap();
+                self.crash(at).await;
+            }
+            self.commit(at, false).await;
+            let depth = *[Depth::Log, Depth::Checkpoint, Depth::Settle].choose(&mut self.rng).unwrap();
+            self.upload(at, depth, true).await;
+            self.now.0 += GRACE_MS;
+            self.collect(at).await;
+            self.check_some(at, self.databases[at].newest().0).await;
+        }
+        for (key, bytes) in sound {
+            self.store.put(&key, bytes).await.unwrap();
+        }
+    }
+
     async fn step(&mut self) {
         let at = self.rng.random_range(0..self.databases.len());
         self.now.0 += self.rng.random_range(0..700);
@@ -388,6 +415,11 @@ impl World {
                 self.upload(at, depth, recorded).await;
             }
             (60..62, _) => self.commit(at, true).await,
+            (62..66, Some(_)) if self.has_damage => self.do_without_the_ledger(at).await,
+            (66..70, _) if self.has_damage => {
+                self.commit(at, true).await;
+                self.databases[at].timeline.unpack().await.unwrap();
+            }
             _ => self.commit(at, false).await,
         }
     }
@@ -395,6 +427,8 @@ impl World {
     /// Lets every database go idle, follows its due times to their end, and checks what is left.
     async fn drain(&mut self) {
         for at in 0..self.databases.len() {
+            // What an expired, unread ledger listed is left to sweeps, and a copy's bears its source's generations.
+            self.databases[at].generation.0 += if self.has_damage { 1000 } else { 0 };
             self.upload(at, Depth::Settle, true).await;
             while !self.databases[at].log.is_empty() {
                 self.upload(at, Depth::Settle, true).await;
@@ -429,9 +463,18 @@ impl World {
 
 #[test]
 fn every_kept_position_reads_right_and_nothing_leaks() {
+    run_worlds(24, false);
+}
+
+#[test]
+fn nothing_is_lost_while_a_ledger_is_damaged_or_when_a_large_transaction_becomes_a_record() {
+    run_worlds(8, true);
+}
+
+fn run_worlds(count: u64, has_damage: bool) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let seeds: Vec<_> =
-        number("SEED").map_or_else(|| (0..number("SEEDS").unwrap_or(24)).collect(), |seed| vec![seed]);
+        number("SEED").map_or_else(|| (0..number("SEEDS").unwrap_or(count)).collect(), |seed| vec![seed]);
     let run = |seed| async move {
         let options = StoreOptions {
             cache_bytes: [256 << 10, 64 << 20][seed as usize % 2],
@@ -449,6 +492,7 @@ fn every_kept_position_reads_right_and_nothing_leaks() {
             store,
             now: Timestamp(1),
             restores_in_a_row,
+            has_damage,
             databases: Vec::new(),
         };
         world.start().await;
@@ -471,5 +515,5 @@ fn every_kept_position_reads_right_and_nothing_leaks() {
         });
     }
     let bytes = read_from_hot_sets.load(Relaxed);
-    assert!(seeds.len() == 1 || bytes > 100_000, "only {bytes} bytes were read from hot sets");
+    assert!(seeds.len() == 1 || has_damage || bytes > 100_000, "only {bytes} bytes were read from hot sets");
 }

@@ -31,9 +31,9 @@ mod wake;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_core::DatabaseId;
+use tidewell_core::{DatabaseId, Position};
 use tidewell_engine::crash::{self, blamed};
-use tidewell_net::Router;
+use tidewell_net::{Link, Router};
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::Call;
 use tidewell_wire::activity::{KeepSlowRequest, ReadRunning, ReadSlowRequests, ReadStatements};
@@ -96,7 +96,7 @@ fn routes(host: &Arc<Host>) -> Router {
         let host = host.clone();
         move |call| handle(host.clone(), call)
     }
-    let (serving, placing) = (host.clone(), host.clone());
+    let (serving, placing, restoring) = (host.clone(), host.clone(), host.clone());
     Router::new()
         .call_in_line(
             move |sql| requests::place(&placing, sql),
@@ -137,9 +137,16 @@ fn routes(host: &Arc<Host>) -> Router {
         }))
         .call(on(host, |host, QuotaSet(database)| async move { host.quota_set(database).await }))
         .call(on(host, |host, Evict(database)| async move { host.evict(database) }))
-        .call(on(host, |host, Restore { target, position, token }| async move {
-            let visit = host.visit(&target, None).await?;
-            let primary = visit.primary().ok_or(ComputeError::NotHere)?;
-            Permit::new(token, visit.clone()).over(blamed(target.database, primary.restore(position))).await?
-        }))
+        .call_in_line(
+            |_| Default::default(),
+            move |call, link| restore(restoring.clone(), call, link.clone()),
+        )
+}
+
+async fn restore(host: Arc<Host>, call: Restore, gateway: Link) -> Result<Option<Position>, ComputeError> {
+    let Restore { id, target, position, token } = call;
+    let visit = host.visit(&target, None).await?;
+    let primary = visit.primary().ok_or(ComputeError::NotHere)?;
+    let work = primary.restore(position, || host.abandoned.has(id) || gateway.is_closed());
+    Permit::new(token, visit.clone()).over(blamed(target.database, work)).await?
 }

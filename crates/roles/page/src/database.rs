@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::damage;
+use crate::history::Rehearsal;
 use crate::keeper::{self, Keeper};
 use crate::lessons::Pupil;
 use crate::memory::Share;
@@ -53,7 +54,7 @@ pub struct Database {
     pub share: Share,
     pub pupil: Pupil,
     /// Those that have outlasted a call, by their restores' pins.
-    pub rehearsals: Mutex<HashMap<PinId, AbortOnDropHandle<Result<(), PageError>>>>,
+    pub rehearsals: Mutex<HashMap<PinId, Rehearsal>>,
     notes: Mutex<Notes>,
 }
 

@@ -1,18 +1,20 @@
 //! Work on a database's history for other nodes, which saves them fetching a head that this server has just written.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use futures::FutureExt;
 use tidewell_core::{HeadRef, Loans, Position, Timestamp};
 use tidewell_layer_format::Retention;
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::{Depth, Upload};
-use tidewell_wire::page::{Branch, Description, FindTime, PageError, RehearseRestore};
+use tidewell_wire::page::{Branch, FindTime, PageError, RehearseRestore, Rehearsed};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::damage;
 use crate::database::Database;
-use crate::reads::{PATIENCE, describe, page_error, within};
+use crate::reads::{PATIENCE, describe, page_error};
 use crate::server::Server;
 
 pub async fn find_time(server: Arc<Server>, request: FindTime) -> Result<Option<Position>, PageError> {
@@ -26,28 +28,39 @@ pub async fn branch(server: Arc<Server>, request: Branch) -> Result<(HeadRef, Lo
     tidewell_layer_writer::branch(&head, request.position, request.child).await.map_err(page_error)
 }
 
+/// It has a task of its own, so that one which outlasts its call goes on until the caller asks again.
+pub struct Rehearsal {
+    task: AbortOnDropHandle<Result<(), PageError>>,
+    reads: Arc<AtomicU64>,
+}
+
 pub async fn rehearse_restore(
     server: Arc<Server>,
     RehearseRestore { target, pin }: RehearseRestore,
-) -> Result<Option<Description>, PageError> {
+) -> Result<Rehearsed, PageError> {
     let description = describe(server.clone(), target.clone()).await?;
-    let (database, moved) = (server.find(target.database).await?, server.store.counters().progress());
-    // In a task of its own, so that one which outlasts its call goes on until the caller asks again.
-    let begin =
-        || AbortOnDropHandle::new(tokio::spawn(rehearse(server.clone(), database.clone(), target.position)));
+    let database = server.find(target.database).await?;
+    let begin = || {
+        let reads = Arc::<AtomicU64>::default();
+        let work = rehearse(server.clone(), database.clone(), target.position, reads.clone());
+        Rehearsal { task: AbortOnDropHandle::new(tokio::spawn(work)), reads }
+    };
     let mut rehearsal = database.rehearsals.lock().remove(&pin).unwrap_or_else(begin);
-    match within(PATIENCE, &server, (&mut rehearsal).map(Ok)).await {
-        Ok(ended) => ended.unwrap_or(Err(PageError::NotHere)).map(|()| Some(description)),
-        Err(late) => {
-            let mut rehearsals = database.rehearsals.lock();
-            rehearsals.retain(|_, other| !other.is_finished());
-            rehearsals.insert(pin, rehearsal);
-            if server.store.counters().progress() == moved { Err(late) } else { Ok(None) }
-        }
+    if let Ok(ended) = timeout(PATIENCE, &mut rehearsal.task).await {
+        return ended.unwrap_or(Err(PageError::NotHere)).map(|()| Rehearsed::Whole(description));
     }
+    let (reads, mut rehearsals) = (rehearsal.reads.load(Relaxed), database.rehearsals.lock());
+    rehearsals.retain(|_, other| !other.task.is_finished());
+    rehearsals.insert(pin, rehearsal);
+    Ok(Rehearsed::SoFar { reads })
 }
 
-async fn rehearse(server: Arc<Server>, database: Arc<Database>, position: Position) -> Result<(), PageError> {
+async fn rehearse(
+    server: Arc<Server>,
+    database: Arc<Database>,
+    position: Position,
+    reads: Arc<AtomicU64>,
+) -> Result<(), PageError> {
     let timeline = database.applied(position).await?;
     let head = timeline.head();
     if head.as_ref().map_or(Position(0), |head| head.reference().position) < position {
@@ -63,7 +76,7 @@ async fn rehearse(server: Arc<Server>, database: Arc<Database>, position: Positi
         lesson: None,
         scratch: &server.node.args.data_dir,
     };
-    if let Err(error) = Box::pin(timeline.rehearse_restore(position, upload)).await {
+    if let Err(error) = Box::pin(timeline.rehearse_restore(position, upload, reads)).await {
         return Err(damage::judge(&server, &database, damage::object_of(head), error).await);
     }
     Ok(())

@@ -46,6 +46,8 @@ pub struct Demands {
     pub learn_at: Option<Timestamp>,
     /// A checkpoint has met damage, and the next waits until then. Records still go up.
     pub checkpoint_after: Option<Timestamp>,
+    /// The most memory that a large transaction may take as a record meanwhile.
+    pub room_bytes: usize,
 }
 
 impl Demands {
@@ -60,6 +62,8 @@ pub enum Chore {
     Upload(Depth),
     /// Make a checkpoint, and meanwhile upload records when [`log_is_due`].
     Checkpoint,
+    /// Make a record of a large transaction, which damage keeps from getting its checkpoint.
+    Unpack,
     /// Delete garbage and strays, expire history, and record when that is next due.
     Tidy,
     /// Upload a head whose hot set has what this wake read, unless it has that already.
@@ -131,6 +135,7 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
     if let Some(time) = demands.checkpoint_after.filter(|&time| now < time) {
         match log_is_due(backlog, demands, now) || at_rest && backlog.uploadable > backlog.uploaded {
             true => Chore::Upload(Depth::Log),
+            false if backlog.unpacked_bytes.is_some_and(|bytes| bytes <= demands.room_bytes) => Chore::Unpack,
             false => Chore::Wait(demands.upload_by.filter(|_| !aged).into_iter().chain([time]).min()),
         }
     } else if at_rest && (unuploaded || !backlog.settled) && !demands.memory_pressure {

@@ -89,7 +89,7 @@ impl Station {
     }
 
     pub fn demands(&self) -> Demands {
-        self.database.demands()
+        Demands { room_bytes: self.server.memory.room_to_unpack(), ..self.database.demands() }
     }
 
     pub fn amend(&self, change: impl FnOnce(&mut Demands)) {
@@ -129,6 +129,7 @@ impl Station {
                 database.hurry_ingest();
                 metrics.upload_seconds.observe(Timestamp::now().0.saturating_sub(began.0) as f64 / 1e3);
             }
+            Event::Unpacked(backlog) => database.share.set(&backlog),
             Event::Learned => database.pupil.taught.send_replace(()),
             Event::Expired => self.give_back(),
             Event::Deleted(count) => drop(metrics.objects_deleted.inc_by(count as u64)),

@@ -1,9 +1,12 @@
 //! The store, the log's disks or the catalog's answers are slow for longer than any timer.
 
-use serde_json::json;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tidewell_faults::lab::Lab;
 use tidewell_faults::sleep_ms;
-use tidewell_testkit::eventually;
-use tokio::time::Instant;
+use tidewell_testkit::{Api, Database, eventually};
+use tokio::time::{Instant, timeout};
 
 use crate::{api, keys, play, play_without_detours};
 
@@ -94,29 +97,74 @@ fn a_branch_whose_gateway_dies_as_it_is_made_holds_only_what_it_uses() {
     });
 }
 
+const ROOMY: &[&str] =
+    &["log=--log-disk-limit-mb=1024", "compute=--cache-mb=256", "page=--upload-age-ms=60000"];
+
+/// Gives a database, and a restore of it that the store, which is now slow, takes about a minute to give the reads for.
+async fn slow_to_restore(lab: &Lab, api: &Api) -> (Database, Value) {
+    let shop = api.create("shop").await;
+    let rows = "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 24000)";
+    shop.run(&format!("CREATE TABLE t AS {rows} SELECT randomblob(100) AS x, randomblob(850) AS y FROM n"))
+        .await;
+    api.evict("shop").await;
+    // The target is no checkpoint, and its own reads every group.
+    let target =
+        shop.run("UPDATE t SET y = zeroblob(850) WHERE rowid % 4 = 0; INSERT INTO t VALUES (1, 1)").await - 1;
+    api.evict("shop").await;
+    lab.store_faults(json!({"get_bytes_per_s": 400_000, "error_rate": 0.0})).await;
+    (shop, json!({"position": target}))
+}
+
 #[test]
 fn a_restore_waits_for_a_rehearsal_that_a_slow_store_draws_out() {
-    const ROOMY: &[&str] =
-        &["log=--log-disk-limit-mb=1024", "compute=--cache-mb=256", "page=--upload-age-ms=60000"];
     play_without_detours(ROOMY, async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
-        let shop = api.create("shop").await;
-        let rows = "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 24000)";
-        shop.run(&format!(
-            "CREATE TABLE t AS {rows} SELECT randomblob(100) AS x, randomblob(850) AS y FROM n"
-        ))
-        .await;
-        api.evict("shop").await;
-        // The target is no checkpoint, and its own reads every group.
-        let target =
-            shop.run("UPDATE t SET y = zeroblob(850) WHERE rowid % 4 = 0; INSERT INTO t VALUES (1, 1)").await
-                - 1;
-        api.evict("shop").await;
-        lab.store_faults(json!({"get_bytes_per_s": 400_000, "error_rate": 0.0})).await;
+        let (shop, target) = slow_to_restore(lab, &api).await;
         let began = Instant::now();
-        api.post("databases/shop/restore", json!({"position": target})).await;
+        api.post("databases/shop/restore", target).await;
         assert!(began.elapsed().as_secs() > 25, "no longer than a page may take: {:?}", began.elapsed());
         lab.store_faults(json!({"get_bytes_per_s": null})).await;
         assert_eq!(shop.value("SELECT count(*) FROM t").await, 24_000);
+    });
+}
+
+#[test]
+fn a_restore_whose_reads_hang_is_refused_though_other_databases_upload() {
+    play_without_detours(ROOMY, async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let (shop, target) = slow_to_restore(lab, &api).await;
+        // A gateway that has a route tries again after most refusals.
+        shop.rows("SELECT 1").await;
+        let meanwhile = async {
+            sleep_ms(15_000).await;
+            lab.store_faults(json!({"get_bytes_per_s": 0})).await;
+            // Each server gets some of them.
+            for number in 0..90 {
+                let name = format!("other-{number}");
+                api.create(&name).await.run("CREATE TABLE t (x)").await;
+                sleep_ms(1000).await;
+            }
+        };
+        tokio::select! {
+            answer = api.call("POST", "databases/shop/restore", target) => {
+                assert_eq!(answer.unwrap_err().code, "UNAVAILABLE")
+            }
+            () = meanwhile => panic!("the restore still waits"),
+        }
+        lab.store_faults(json!({"get_bytes_per_s": null})).await;
+        assert_eq!(shop.value("SELECT count(*) FROM t").await, 24_001);
+    });
+}
+
+#[test]
+fn a_restore_whose_caller_has_gone_undoes_no_later_write() {
+    play_without_detours(ROOMY, async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let (shop, target) = slow_to_restore(lab, &api).await;
+        timeout(Duration::from_secs(15), api.post("databases/shop/restore", target)).await.unwrap_err();
+        shop.run("CREATE TABLE later (x)").await;
+        lab.store_faults(json!({"get_bytes_per_s": null})).await;
+        sleep_ms(30_000).await;
+        assert_eq!(shop.value("SELECT count(*) FROM sqlite_schema WHERE name = 'later'").await, 1);
     });
 }

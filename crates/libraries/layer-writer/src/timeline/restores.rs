@@ -5,9 +5,10 @@
 //! position share a snapshot.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use tidewell_core::Position;
-use tidewell_layer_format::Result;
+use tidewell_layer_format::{Ledger, Result};
 use tidewell_layer_reader::{Reader, Snapshot, Span};
 
 use super::{Timeline, Upload};
@@ -41,12 +42,18 @@ pub(super) fn run<'a>(closed: impl Iterator<Item = &'a Span>, uploaded: Position
 
 impl Timeline {
     /// Reads all that the upload of a restore to this uploaded position will need, and stores nothing. Once a restore has
-    /// committed, nothing after it can be uploaded until it has been.
-    pub async fn rehearse_restore(&self, target: Position, upload: Upload<'_>) -> Result<()> {
-        let Some(head) = self.head() else { return Ok(()) };
-        let (view, _) = tokio::try_join!(head.view(target), head.whole_ledger())?;
-        let base = Reader { store: self.shelf.store.dropping_writes(), ..view.reader.clone() };
-        self.fold(base, &Span::Restore(view.point, Arc::new(view)), &upload).await.map(drop)
+    /// committed, nothing after it can be uploaded until it has been. `reads` shows how it is getting on.
+    pub async fn rehearse_restore(
+        &self,
+        target: Position,
+        upload: Upload<'_>,
+        reads: Arc<AtomicU64>,
+    ) -> Result<()> {
+        let Some(mut head) = self.head() else { return Ok(()) };
+        head.shelf.store = self.shelf.store.rehearsing(reads);
+        let ledger = async { head.shelf.unbind_own(&mut Ledger::clone(&*head.ledger().await?)).await };
+        let (view, ()) = tokio::try_join!(head.view(target), ledger)?;
+        self.fold(view.reader.clone(), &Span::Restore(view.point, Arc::new(view)), &upload).await.map(drop)
     }
 
     pub(super) async fn add_restores(

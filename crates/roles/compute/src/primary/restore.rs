@@ -1,37 +1,70 @@
 //! A restore: one more commit, which says that the database is again as it was at an earlier position.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tidewell_core::{Body, Position};
+use tidewell_core::{Body, PinId, Position};
 use tidewell_wire::compute::ComputeError;
-use tidewell_wire::page::{Describe, RehearseRestore};
+use tidewell_wire::page::{Describe, Description, RehearseRestore, Rehearsed};
 use tidewell_wire::row::PinPurpose;
+use tokio::time::{Instant, sleep};
 
 use super::Primary;
 use super::large::Pinned;
 use crate::pages::server;
 
+/// A rehearsal is stuck if it gets no further for this long.
+const STILL_TIME_MAX: Duration = Duration::from_secs(45);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
 impl Primary {
-    /// `target` must be uploaded. Gives the new commit's position.
-    pub async fn restore(self: &Arc<Self>, target: Position) -> Result<Position, ComputeError> {
-        let claim = &self.pages.claim;
-        let pin = Pinned::new(claim, PinPurpose::Restore { position: target, term: self.term }).await?;
-        let rehearsal = RehearseRestore {
-            target: Describe { database: claim.database(), position: target },
-            pin: pin.id,
+    /// `target` must be uploaded. Gives the new commit's position, or none if the rehearsal is stuck.
+    ///
+    /// A caller that has gone may write on, and the restore mustn't undo that. So it is given up then, and
+    /// `is_abandoned` is asked for the last time with the write lock held.
+    pub async fn restore(
+        self: &Arc<Self>,
+        target: Position,
+        is_abandoned: impl Fn() -> bool,
+    ) -> Result<Option<Position>, ComputeError> {
+        let prepare = async {
+            let purpose = PinPurpose::Restore { position: target, term: self.term };
+            let pin = Pinned::new(&self.pages.claim, purpose).await?;
+            let Some(rehearsed) = self.rehearse(target, pin.id).await? else { return Ok(None) };
+            Ok::<_, ComputeError>(Some((pin, rehearsed.page_count, self.take_turn().await?)))
         };
-        let page_count = loop {
-            if let Some(rehearsed) = server::ask(claim, &rehearsal).await.map_err(server::refusal)? {
-                break rehearsed.page_count;
+        let abandoned = async {
+            while !is_abandoned() {
+                sleep(LOOK_EVERY).await;
             }
         };
-        let turn = self.take_turn().await?;
+        let prepared = tokio::select! {
+            biased;
+            prepared = prepare => prepared?.filter(|_| !is_abandoned()),
+            () = abandoned => None,
+        };
+        let Some((pin, page_count, turn)) = prepared else { return Ok(None) };
         let from = self.pages.versions().tip().page_count;
         turn.resize(from, page_count).await?;
         let mut record = turn.blank_record(page_count);
         record.body = Body::Restore { target, pin: pin.id };
         turn.publish_pointer(&record, pin, 0, None).await?;
         let landed = self.catch_up() >= record.position;
-        if landed { Ok(record.position) } else { Err(ComputeError::OutcomeUnknown) }
+        if landed { Ok(Some(record.position)) } else { Err(ComputeError::OutcomeUnknown) }
+    }
+
+    /// Waits for as long as the page server's rehearsal gets further than it has been.
+    async fn rehearse(&self, position: Position, pin: PinId) -> Result<Option<Description>, ComputeError> {
+        let claim = &self.pages.claim;
+        let rehearsal = RehearseRestore { target: Describe { database: claim.database(), position }, pin };
+        let (mut furthest, mut since) = (0, Instant::now());
+        while since.elapsed() < STILL_TIME_MAX {
+            match server::ask(claim, &rehearsal).await.map_err(server::refusal)? {
+                Rehearsed::Whole(description) => return Ok(Some(description)),
+                Rehearsed::SoFar { reads } if reads > furthest => (furthest, since) = (reads, Instant::now()),
+                Rehearsed::SoFar { .. } => {}
+            }
+        }
+        Ok(None)
     }
 }

@@ -23,11 +23,15 @@ impl Abandoned {
         ids.push_front(id);
     }
 
+    pub fn has(&self, id: u64) -> bool {
+        self.0.lock().contains(&id)
+    }
+
     /// Returns soon after this request has been noted.
     pub async fn wait(&self, id: u64) {
         loop {
             sleep(LOOK_EVERY).await;
-            if self.0.lock().contains(&id) {
+            if self.has(id) {
                 return;
             }
         }

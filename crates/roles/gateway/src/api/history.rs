@@ -9,12 +9,12 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, PinId, Position, Timestamp};
+use tidewell_core::{DatabaseId, NodeName, PinId, Position, Timestamp};
 use tidewell_layer_reader::{Head, Store};
 use tidewell_transfer as transfer;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, ReadPins, Refusal};
-use tidewell_wire::compute::{OUTSIDE_HISTORY, Restore, Target, Token};
+use tidewell_wire::compute::{Abandon, OUTSIDE_HISTORY, Restore, Target, Token};
 use tidewell_wire::page::{FindTime, Flush, PageError};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -26,7 +26,7 @@ use super::turns::Turn;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::routing::{Destination, Errand, Meant};
+use crate::routing::{Destination, Errand, Meant, Pending};
 
 /// A branch, an export or a suspend waits for the upload of every restore before it.
 const RESTORES_WAITING_MAX: usize = 16;
@@ -263,14 +263,18 @@ pub struct Restored {
     restored_position: u64,
 }
 
-struct Restoring(Position, Token);
+struct Restoring<'a>(Position, Token, &'a Gateway);
 
-impl Errand for Restoring {
-    type Answer = Position;
+impl Errand for Restoring<'_> {
+    type Answer = Option<Position>;
     type Call = Restore;
 
     fn call(&self, target: Target, _: bool) -> Restore {
-        Restore { target, position: self.0, token: self.1.clone() }
+        Restore { id: rand::random(), target, position: self.0, token: self.1.clone() }
+    }
+
+    fn abandoned(&self, compute: &NodeName, call: &Restore, _: Pending<Restore>) {
+        drop(self.2.node.link(compute).call(&Abandon(call.id)));
     }
 
     fn can_resend(&self) -> bool {
@@ -304,13 +308,15 @@ pub async fn restore(
 
 impl Gateway {
     async fn restore(self: &Arc<Self>, pinned: Pinned, caller: &Grant) -> Result<Restored> {
-        let restoring = Restoring(pinned.position, self.authority.token(caller));
+        let restoring = Restoring(pinned.position, self.authority.token(caller), self);
         let meant = Meant::Exactly(pinned.row.id);
         let to = Destination { grant: &Grant::Admin, name: &pinned.row.name, meant, replica: false };
         let (position, _) = self.deliver(to, &restoring).await.map_err(|failure| match &*failure.code {
             tidewell_hrana::code::SQLITE_FULL => Refusal::Quota(failure.message).into(),
             _ => failure,
         })?;
+        let stuck = || Failure::unavailable("the store isn't giving the history that the restore needs");
+        let position = position.ok_or_else(stuck)?;
         Ok(Restored { position: position.0, restored_position: pinned.position.0 })
     }
 }

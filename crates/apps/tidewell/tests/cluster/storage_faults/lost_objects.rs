@@ -2,7 +2,7 @@
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewell_testkit::{Cluster, Database, eventually};
 
 use super::{fill, id_of, objects, random_file, stored_bytes};
@@ -14,14 +14,6 @@ async fn flip_a_bit(cluster: &Cluster, key: &Path, at: impl Fn(usize) -> usize) 
     let at = at(bytes.len());
     bytes[at] ^= 1;
     bucket.put(key, bytes.into()).await.unwrap();
-}
-
-async fn with_a_damaged_ledger(cluster: &Cluster) -> Database {
-    let api = cluster.api();
-    let hurt = api.import("hurt", sqlite_file("CREATE TABLE t (x)")).await.unwrap();
-    let head = api.show("hurt").await["head"]["object"]["key"].as_str().unwrap().into();
-    flip_a_bit(cluster, &head, |length| length - 30).await;
-    hurt
 }
 
 async fn delete_those_that_start_with(cluster: &Cluster, name: &str, magic: &[u8]) -> usize {
@@ -75,10 +67,12 @@ async fn a_second_restore_to_one_position_is_refused_if_its_history_was_damaged_
 }
 
 /// Has a checkpoint fail on a damaged block, commits `later`, and restores to a position that needs none of that block.
-async fn restore_past_damage(later: &str) {
+/// Gives the restore's position.
+async fn restore_after_damage(later: &str, ingest_mb: u32) -> (Cluster, Value) {
+    let memory = ["--node-option", &format!("page=--ingest-mb={ingest_mb}")];
     let options = ["--idle-timeout-ms", "600000", "--node-option", "page=--upload-age-ms=200"];
     let mut cluster =
-        start(&[&options[..], &["--page-servers", "1", "--log-disk-limit-mb", "64"]].concat()).await;
+        start(&[&options[..], &memory, &["--page-servers", "1", "--log-disk-limit-mb", "64"]].concat()).await;
     let (api, server) = (cluster.api(), cluster.names("page").remove(0));
     let shop = api.create("shop").await;
     let sound = shop.run("CREATE TABLE t (x, y); CREATE TABLE u (x); INSERT INTO u VALUES (1)").await;
@@ -100,6 +94,34 @@ async fn restore_past_damage(later: &str) {
 
     shop.run(later).await;
     let position = api.post("databases/shop/restore", json!({"position": sound})).await["position"].take();
+    (cluster, position)
+}
+
+async fn restore_past_damage(later: &str) {
+    let (cluster, position) = restore_after_damage(later, 640).await;
+    let api = cluster.api();
+    eventually("it is uploaded", async || api.show("shop").await["uploaded_position"] == position).await;
+    api.evict("shop").await;
+    assert_eq!(api.database("shop").rows("SELECT x FROM u").await, json!([[1]]));
+}
+
+#[tokio::test]
+async fn a_restore_gets_past_a_damaged_block_despite_later_commits() {
+    restore_past_damage("INSERT INTO u VALUES (2)").await;
+}
+
+#[tokio::test]
+async fn a_restore_gets_past_a_damaged_block_despite_a_later_large_transaction() {
+    restore_past_damage("INSERT INTO u VALUES (randomblob(20000000))").await;
+}
+
+/// An open bug. Without a checkpoint a large transaction is stored only as a record, which has to fit in memory.
+#[tokio::test]
+#[should_panic(expected = "the restore doesn't get past the damage")]
+async fn a_restore_gets_past_a_damaged_block_despite_a_transaction_larger_than_memory() {
+    let (cluster, position) = restore_after_damage("INSERT INTO u VALUES (randomblob(20000000))", 64).await;
+    let (api, server) = (cluster.api(), cluster.names("page").remove(0));
+    let failures = async || cluster.metric(&server, "tidewell_page_upload_failures").await.unwrap_or(0.0);
     let (before, is_uploaded) =
         (failures().await, async || api.show("shop").await["uploaded_position"] == position);
     // One attempt may have begun before the restore.
@@ -108,20 +130,6 @@ async fn restore_past_damage(later: &str) {
     })
     .await;
     assert!(is_uploaded().await, "the restore doesn't get past the damage");
-    api.evict("shop").await;
-    assert_eq!(shop.rows("SELECT x FROM u").await, json!([[1]]));
-}
-
-#[tokio::test]
-async fn a_restore_gets_past_a_damaged_block_despite_later_commits() {
-    restore_past_damage("INSERT INTO u VALUES (2)").await;
-}
-
-/// An open bug. A large transaction is stored only by a checkpoint, which needs the one before it.
-#[tokio::test]
-#[should_panic(expected = "the restore doesn't get past the damage")]
-async fn a_restore_gets_past_a_damaged_block_despite_a_later_large_transaction() {
-    restore_past_damage("INSERT INTO u VALUES (randomblob(20000000))").await;
 }
 
 #[tokio::test]
@@ -188,13 +196,15 @@ async fn a_checkpoint_that_keeps_meeting_a_damaged_block_leaves_nothing_and_the_
 }
 
 #[tokio::test]
-async fn a_database_whose_ledger_is_damaged_leaves_memory_for_its_neighbours() {
+async fn a_database_whose_uploads_fail_leaves_memory_for_its_neighbours() {
     const ROW: &str = "INSERT OR REPLACE INTO t (rowid, x) VALUES (1, randomblob(1000000))";
     let options = ["page=--ingest-mb=32", "page=--upload-age-ms=200", "gateway=--hold-ms=2000"];
     let flags = options.map(|option| ["--node-option", option]).concat();
     let cluster = start(&[&flags[..], &["--page-servers", "1"]].concat()).await;
     let api = cluster.api();
-    let hurt = with_a_damaged_ledger(&cluster).await;
+    let hurt = api.import("hurt", sqlite_file("CREATE TABLE t (x)")).await.unwrap();
+    let faults = json!({"put_error_rate": 1.0, "put_error_keys": id_of(&cluster, "hurt").await});
+    cluster.store().set_faults(faults).await;
     for _ in 0..32 {
         hurt.run(ROW).await;
     }
@@ -205,16 +215,47 @@ async fn a_database_whose_ledger_is_damaged_leaves_memory_for_its_neighbours() {
     eventually("it is uploaded", async || api.show("sound").await["uploaded_position"] == position).await;
 }
 
-/// An open bug. A head that began a new ledger would disown the history and the packs that the damaged one lists.
+/// Gives the head that it has damaged, and two positions, of which only that head's ledger lists the first.
+async fn with_a_damaged_ledger(cluster: &Cluster) -> (Database, Path, [u64; 2]) {
+    let api = cluster.api();
+    let shop = api.import("shop", random_file(300)).await.unwrap();
+    let old = shop.run("INSERT INTO t VALUES (1)").await;
+    let last = shop.run(&format!("DELETE FROM t; {}", fill(400, "randomblob(1000)"))).await;
+    api.evict("shop").await;
+    let head = api.show("shop").await["head"]["object"]["key"].as_str().unwrap().into();
+    flip_a_bit(cluster, &head, |length| length - 30).await;
+    (shop, head, [old, last])
+}
+
 #[tokio::test]
-#[should_panic(expected = "a damaged ledger keeps new commits from the store")]
-async fn a_database_whose_ledger_is_damaged_still_uploads_its_commits() {
-    let cluster = start(&["--page-servers", "1", "--node-option", "page=--upload-age-ms=200"]).await;
-    let (api, server) = (cluster.api(), cluster.names("page").remove(0));
-    let position = with_a_damaged_ledger(&cluster).await.run("INSERT INTO t VALUES (1)").await;
-    let is_uploaded = async || api.show("hurt").await["uploaded_position"] == position;
-    let failures = async || cluster.metric(&server, "tidewell_page_upload_failures").await.unwrap_or(0.0);
-    eventually("it is uploaded, or keeps failing", async || is_uploaded().await || failures().await >= 3.0)
-        .await;
-    assert!(is_uploaded().await, "a damaged ledger keeps new commits from the store");
+async fn a_database_whose_ledger_is_damaged_uploads_its_commits_and_keeps_its_history() {
+    let cluster = start(&["--node-option", "page=--grace-ms=300"]).await;
+    let api = cluster.api();
+    let (shop, head, [old, last]) = with_a_damaged_ledger(&cluster).await;
+    let restore =
+        async |position| api.call("POST", "databases/shop/restore", json!({"position": position})).await;
+    let position = shop.run(&fill(200, "randomblob(1000)")).await;
+    api.evict("shop").await;
+    assert_eq!(api.show("shop").await["uploaded_position"], position);
+    assert_eq!(restore(old).await.unwrap_err().code, "DAMAGED");
+    restore(last).await.unwrap();
+    api.evict("shop").await;
+    assert_eq!(shop.value("SELECT count(hex(x)) FROM t").await, 400);
+
+    flip_a_bit(&cluster, &head, |length| length - 30).await;
+    restore(old).await.unwrap();
+    api.evict("shop").await;
+    assert_eq!(shop.value("SELECT count(hex(x)) FROM t").await, 301);
+}
+
+#[tokio::test]
+async fn history_whose_ledger_is_damaged_expires() {
+    let cluster = start(&["--node-option", "page=--grace-ms=300"]).await;
+    let api = cluster.api();
+    let ((shop, ..), id) = (with_a_damaged_ledger(&cluster).await, id_of(&cluster, "shop").await);
+    shop.run("DELETE FROM t; VACUUM; INSERT INTO t VALUES (randomblob(200000))").await;
+    api.evict("shop").await;
+    api.call("PATCH", "databases/shop", json!({"history_ms": 0})).await.unwrap();
+    eventually("the history has gone", async || stored_bytes(&cluster, &id).await < 500_000).await;
+    assert_eq!(shop.value("SELECT max(length(hex(x))) FROM t").await, 400_000);
 }
