@@ -113,7 +113,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild lost a database that had just been created](bug-rebuild-loses-a-new-database.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
-- [A damaged ledger in a head stops that database's uploads](bug-damaged-ledger-stops-its-uploads.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
@@ -128,7 +127,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
 - [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
-- [A restore whose reads hang isn't refused](bug-stuck-restore-is-not-refused.md)
 - [One member's slow clock spreads after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
 
 ### Fixed
@@ -180,6 +178,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A damaged piece of the backup erased live databases](bug-damaged-backup-piece-erases-live-databases.md)
 - [A damaged piece of the backup undid a deletion](bug-damaged-backup-piece-undoes-a-deletion.md)
 - [A damaged block filled the store](bug-damaged-block-fills-the-store.md)
+- [A damaged ledger in a head stopped that database's uploads](bug-damaged-ledger-stops-its-uploads.md)
 - [defer_foreign_keys was forgotten before BEGIN](bug-deferral-of-keys-is-forgotten-before-begin.md)
 - [Deferred batches conflicted](bug-deferred-batches-conflict.md)
 - [A drain failed long requests](bug-drain-fails-long-requests.md)
@@ -373,6 +372,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A steady reader of a cursor was cut off](bug-steady-reader-of-a-cursor-is-cut-off.md)
 - [A stopped compute could blame a database](bug-stopped-compute-blames-a-database.md)
 - [Stored scripts were read without a limit](bug-stored-scripts-are-read-without-a-limit.md)
+- [A restore whose reads hung wasn't refused](bug-stuck-restore-is-not-refused.md)
 - [A take-over that had been superseded opened segments for ever](bug-superseded-take-over-never-ends.md)
 - [The checker took a documented error for a breach](bug-suspend-interrupt-is-called-a-breach.md)
 - [Under systemd, nodes never saw new keys for the store](bug-systemd-unit-never-sees-new-store-keys.md)

@@ -8,7 +8,6 @@ import select
 import shutil
 import signal
 import socket
-import sqlite3
 import subprocess
 import tempfile
 import threading
@@ -72,10 +71,6 @@ def statement(s):
         return {"type": "integer" if isinstance(v, int) else "text", "value": str(v)}
 
     return {"sql": s} if isinstance(s, str) else {"sql": s[0], "args": [value(v) for v in s[1:]]}
-
-
-def series(n):
-    return f"WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < {n}) "
 
 
 QUICK_STORE = ["--store-latency-ms", "1..3", "--store-error-rate", "0"]
@@ -264,15 +259,6 @@ class Cluster:
         self.do("POST", "databases", {"name": db, **settings})
         if sql:
             self.must(db, *sql)
-
-    def evict(self, db, **k):
-        return self.api("POST", f"databases/{db}/suspend", {"evict": True}, **k)[0]
-
-    def file(self, script):
-        """The bytes of a SQLite file that the script makes."""
-        db = sqlite3.connect(":memory:")
-        db.executescript(script)
-        return db.serialize()
 
     def close(self, keep_logs=None, keep_folder=False):
         for n in self.nodes:
