@@ -342,6 +342,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A second error hid that a COMMIT was aborted](bug-serverless-hides-that-a-commit-was-aborted.md)
 - [The serverless client was sent to a wrong URL](bug-serverless-is-sent-to-a-wrong-url.md)
 - [The shell dropped lines that were typed ahead](bug-shell-drops-lines-typed-ahead.md)
+- [The shell dropped tabs, and the ends of long lines, from what was pasted](bug-shell-drops-tabs-from-a-paste.md)
 - [The shell failed after its idle connection closed](bug-shell-fails-after-its-idle-connection-closes.md)
 - [The shell forgot its PRAGMAs](bug-shell-forgets-its-pragmas.md)
 - [The shell ran what followed `.quit`](bug-shell-runs-what-follows-quit.md)

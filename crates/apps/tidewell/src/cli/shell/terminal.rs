@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rustix::io::ioctl_fionbio;
-use rustyline::DefaultEditor;
+use rustix::termios::{LocalModes, OptionalActions, Termios, tcgetattr, tcsetattr};
 use rustyline::error::ReadlineError;
+use rustyline::{Cmd, DefaultEditor, KeyEvent};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
@@ -17,6 +18,8 @@ pub struct Terminal {
     /// Its feature `buffer-redux` keeps the lines that were read together with the one that it gives.
     editor: DefaultEditor,
     history: PathBuf,
+    /// How the terminal was set before.
+    found: Termios,
 }
 
 impl Terminal {
@@ -24,7 +27,13 @@ impl Terminal {
         let mut editor = DefaultEditor::new()?;
         let history = std::env::home_dir().unwrap_or_default().join(".tidewell_history");
         let _ = editor.load_history(&history);
-        Ok(Self { editor, history })
+        editor.bind_sequence(KeyEvent::from('\t'), Cmd::Insert(1, "\t".into()));
+        // While a statement runs, the terminal's own line editing would cut a long line short.
+        let found = tcgetattr(std::io::stdin())?;
+        let mut unedited = found.clone();
+        unedited.local_modes.remove(LocalModes::ICANON);
+        tcsetattr(std::io::stdin(), OptionalActions::Now, &unedited)?;
+        Ok(Self { editor, history, found })
     }
 
     pub fn read_line(&mut self, prompt: &str) -> rustyline::Result<String> {
@@ -51,6 +60,12 @@ impl Terminal {
             }
             has_dropped = true;
         }
+    }
+}
+
+impl Drop for Terminal {
+    fn drop(&mut self) {
+        let _ = tcsetattr(std::io::stdin(), OptionalActions::Now, &self.found);
     }
 }
 

@@ -99,6 +99,27 @@ async fn lines_typed_ahead_all_run_unless_one_fails() {
     assert!(!terminal.enter("SELECT mistake;").await.contains("has not been run"));
 }
 
+/// Gives what is stored of a text that is typed while a statement runs.
+async fn typed_ahead(text: &str) -> serde_json::Value {
+    let (_cluster, shop, terminal) = harbour().await;
+    terminal.enter_unanswered("CREATE TABLE note (x);").await;
+    terminal.press(&format!("INSERT INTO note VALUES ('{text}');\rSELECT 6 * 7 AS last;\r"));
+    terminal.wire.release();
+    terminal.shows("42").await;
+    shop.value("SELECT x FROM note").await
+}
+
+#[tokio::test]
+async fn a_tab_that_is_typed_ahead_is_kept() {
+    assert_eq!(typed_ahead("a\tb").await, "a\tb");
+}
+
+#[tokio::test]
+async fn a_long_line_that_is_typed_ahead_is_kept_whole() {
+    let text = "x".repeat(4200);
+    assert_eq!(typed_ahead(&text).await, text);
+}
+
 #[tokio::test]
 async fn nothing_runs_after_quit() {
     let (_cluster, shop, mut terminal) = harbour().await;
