@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tidewell_core::DatabaseId;
 use tidewell_net::{CallError, Network};
 use tidewell_wire::Call;
@@ -24,7 +25,9 @@ const PAUSE_MAX: Duration = Duration::from_millis(100);
 #[derive(Clone)]
 pub struct Catalog {
     network: Network,
-    members: Arc<[String]>,
+    /// Those that it started with.
+    listed: Arc<[String]>,
+    joined: Arc<Mutex<Vec<String>>>,
     /// The member that last answered as leader.
     leader: watch::Sender<Option<String>>,
     attempt_time: Duration,
@@ -36,7 +39,8 @@ impl Catalog {
     pub fn new(network: Network, members: &[String]) -> Self {
         Self {
             network,
-            members: members.into(),
+            listed: members.into(),
+            joined: Arc::default(),
             leader: watch::Sender::new(None),
             attempt_time: ATTEMPT_TIME,
             allegiance: None,
@@ -51,6 +55,15 @@ impl Catalog {
     /// A client on another network, which shares what it learns of the leader with this one.
     pub(crate) fn on(&self, network: Network, attempt_time: Duration) -> Self {
         Self { network, attempt_time, ..self.clone() }
+    }
+
+    /// Has it try these members as well, in place of any that were given before.
+    pub(crate) fn set_joined(&self, members: &[String]) {
+        *self.joined.lock() = members.iter().filter(|it| !self.listed.contains(it)).cloned().collect();
+    }
+
+    fn members(&self) -> Vec<String> {
+        [&self.listed[..], &self.joined.lock()].concat()
     }
 
     /// Takes a member's word that it leads, for the requests that are waiting too.
@@ -69,7 +82,7 @@ impl Catalog {
         request: &C,
     ) -> Answer<T> {
         let no_leader = CatalogError::NotLeader { leader_address: None };
-        if self.members.is_empty() {
+        if self.listed.is_empty() {
             return Err(no_leader);
         }
         let explained = async {
@@ -94,7 +107,7 @@ impl Catalog {
     pub async fn unstall(&self, give_up: Option<String>) -> Option<String> {
         let request = Unstall { give_up, is_relayed: false };
         let answers =
-            self.members.iter().map(|at| timeout(UNSTALL_TIME, self.network.link(at).call(&request)));
+            self.members().into_iter().map(|at| timeout(UNSTALL_TIME, self.network.link(&at).call(&request)));
         join_all(answers).await.into_iter().find_map(|answer| answer.ok()?.ok()?)
     }
 
@@ -116,13 +129,14 @@ impl Catalog {
     async fn find_leader<T, C: Call<Reply = Answer<T>>>(&self, request: &C) -> Answer<T> {
         let mut leader = self.leader.subscribe();
         let mut next = leader.borrow_and_update().clone();
-        let mut turn = rand::random_range(0..self.members.len());
+        let mut turn = rand::random_range(0..self.listed.len());
         let mut may_have_run = false;
         let started = Instant::now();
         for attempt in 1usize.. {
             let address = next.take().unwrap_or_else(|| {
                 turn += 1;
-                self.members[turn % self.members.len()].clone()
+                let mut members = self.members();
+                members.swap_remove(turn % members.len())
             });
             let reply = timeout(self.attempt_time, self.attempt(&address, request));
             let elsewhere =
@@ -156,7 +170,7 @@ impl Catalog {
                 Some(Err(error)) => may_have_run |= error.may_have_run(),
                 None => may_have_run = true,
             }
-            if attempt >= self.members.len() {
+            if attempt >= self.listed.len() {
                 sleep((started.elapsed() / 4).clamp(Duration::from_millis(5), PAUSE_MAX)).await;
             }
         }

@@ -39,8 +39,11 @@ pub async fn remember(node: &Node) {
     while fleet.changed().await.is_ok() {
         let joined = now(node);
         let has_news = joined.iter().any(|member| !recorded.contains(member));
-        if has_news && node.record(FILE, &Joined(joined.clone())).await {
-            recorded = joined;
+        if has_news {
+            node.catalog.set_joined(&joined);
+            if node.record(FILE, &Joined(joined.clone())).await {
+                recorded = joined;
+            }
         }
     }
 }

@@ -156,3 +156,29 @@ async fn when_nothing_speaks_for_a_dead_member_the_error_names_a_command_that_wo
     succeeds(&mut cluster.command(&command.split(' ').skip(1).collect::<Vec<_>>())).await;
     assert_eq!(database.value("SELECT x FROM t").await, 7);
 }
+
+#[tokio::test]
+async fn the_only_listed_member_can_be_given_up_through_those_that_joined() {
+    let mut cluster = start(&["--catalog-nodes", "1"]).await;
+    let (api, joined) = (cluster.api(), ["catalog-2", "catalog-3"]);
+    api.create("kept").await;
+    for name in joined {
+        let address = cluster.add_node(name, "catalog-1").await.address;
+        eventually("it votes", async || api.healthy(Some(name)).await).await;
+        let file = cluster.node("gateway-1").data_dir.join("members");
+        let knows = async || String::from_utf8_lossy(&fs::read(&file).unwrap_or_default()).contains(&address);
+        eventually("the gateway knows of it", knows).await;
+    }
+    for name in joined.iter().chain(&["catalog-1"]) {
+        cluster.kill(name).await;
+    }
+    for name in joined {
+        cluster.restart(name).await;
+    }
+    let retire = async || {
+        let mut command = cluster.command(&["nodes", "retire", "catalog-1", "--force"]);
+        command.output().await.unwrap().status.success()
+    };
+    eventually("the first member is retired", retire).await;
+    assert_eq!(names(&api).await, ["kept"]);
+}
