@@ -111,7 +111,20 @@ pub struct AwaitBackup {
     pub era: u64,
 }
 
+/// Asks how far the catalog and its backup have come, as indexes of Raft's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBackup;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BackupReach {
+    pub era: u64,
+    pub applied: u64,
+    /// The store has every change up to here.
+    pub saved: u64,
+}
+
 crate::calls! {
+    0x01b8: ReadBackup => Answer<BackupReach>;
     0x0121: AwaitBackup => Answer<bool>;
     0x012f: ReadEra => Answer<u64>;
     0x01b0: NameStore => String;

@@ -8,6 +8,7 @@ mod trash;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format};
 use tidewell_wire::catalog::Command;
+use tidewell_wire::fleet::Role;
 
 pub use self::chain::{Chain, Holdings, Tip};
 pub use self::late::{is_about_a_team, is_replayed, replay};
@@ -39,7 +40,12 @@ impl Format for Backup {
 
 /// Whether an op is worth a backup by itself. The others are saved along with the next that is.
 pub fn is_news(op: &Op) -> bool {
-    !matches!(op, Op::Node { .. } | Op::BackedUp(_) | Op::Command(Command::Meter { .. } | Command::Audit(_)))
+    match op {
+        // A rebuild waits for a drained log node, unless it knows that to have stopped.
+        Op::Node { info, alive } => info.role == Role::Log && !alive,
+        Op::BackedUp(_) | Op::Command(Command::Meter { .. } | Command::Audit(_)) => false,
+        _ => true,
+    }
 }
 
 pub fn ids(table: &impl Table) -> Vec<DatabaseId> {

@@ -19,7 +19,7 @@ use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, Role, Suspect};
 use tidewell_wire::log::PollRows;
 use tidewell_wire::names::{ListOwned, ReadOusted, Resolve};
-use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
+use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra};
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
 use tidewell_wire::trash::{ListTrash, ReadTrashed};
@@ -91,6 +91,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .call(|leader, report: Suspect| async move { Ok(leader.suspect(report).await) })
         .call(|leader, FindProbe(probe)| async move { identity::find_probe(&leader.member, probe).await })
         .call(|leader, ReadEra| async move { Ok(leader.era) })
+        .call(|leader, ReadBackup| async move { backup::progress(&leader.member, leader.era).await })
         .call(|leader, AwaitBackup { era }| async move {
             if era != leader.era {
                 return Ok(false);

@@ -33,6 +33,7 @@ use tidewell_catalog_state::backup::is_news;
 use tidewell_catalog_state::{Backup, Op};
 use tidewell_core::{Format, Timestamp};
 use tidewell_wire::catalog::{Answer, CatalogError};
+use tidewell_wire::rebuild::BackupReach;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
@@ -119,6 +120,11 @@ pub async fn found(member: &Member) -> anyhow::Result<()> {
 pub struct Saved {
     through: watch::Sender<u64>,
     wanted: Notify,
+}
+
+pub async fn progress(member: &Member, era: u64) -> Answer<BackupReach> {
+    member.barrier.pass().await?;
+    Ok(BackupReach { era, applied: member.state.applied_index(), saved: *member.saved.through.borrow() })
 }
 
 /// Waits until the store has every change so far.

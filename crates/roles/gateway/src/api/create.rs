@@ -15,12 +15,13 @@ use tidewell_layer_writer::copy_to;
 use tidewell_node::{Catalog, Uploading};
 use tidewell_wire::catalog::{CatalogError, Command, Lookup, Refusal};
 use tidewell_wire::page::Branch;
-use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
+use tidewell_wire::rebuild::ReadEra;
 use tidewell_wire::row::{Row, Settings};
 use tokio_util::task::AbortOnDropHandle;
 use utoipa::ToSchema;
 
 use super::Shared;
+use super::backup::{IDLE_WAITS_MAX, require_saved};
 use super::databases::{DatabaseDetail, SettingsChange};
 use super::extract::{Caller, Input, Time};
 use super::history::{Pinned, Point};
@@ -228,7 +229,7 @@ impl Gateway {
         let era = self.node.catalog.call(&ReadEra).await?;
         let applied = self.propose(&command).await?;
         // A client that repeats an unanswered creation may take a taken name for its success, so a refusal waits too.
-        let saved = self.node.catalog.call(&AwaitBackup { era }).await;
+        let saved = self.await_backup(era, if keeps_more { IDLE_WAITS_MAX } else { 1 }).await;
         // Whatever the verdict: a copy sent again finds the row that the first one made.
         let row = match (applied.row.filter(|row| row.id == id), applied.verdict) {
             (Some(row), _) => row,
@@ -239,7 +240,7 @@ impl Gateway {
             || saved != Err(CatalogError::BackupStalled)
             || !self.leave_with_log_nodes(&row, era).await
         {
-            self.require_backup(era, saved).await?;
+            require_saved(saved)?;
         }
         Ok(row)
     }

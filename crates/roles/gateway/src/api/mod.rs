@@ -2,13 +2,13 @@
 
 mod activity;
 mod audit;
+mod backup;
 mod create;
 mod databases;
 mod deletion;
 mod extract;
 mod files;
 mod history;
-mod keepers;
 mod nodes;
 mod set_aside;
 mod slow;
@@ -27,9 +27,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
 use bytes::Bytes;
-use tidewell_hrana::code;
-use tidewell_wire::catalog::{Answer, Applied, CatalogError, Command};
-use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
+use tidewell_wire::catalog::{Applied, CatalogError, Command};
 use utoipa::OpenApi;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -150,32 +148,6 @@ impl Gateway {
         Ok(verdict.map(|()| row)?)
     }
 
-    /// Makes a revocation or a deletion, and waits until the catalog's backup has it. Nothing else could tell a rebuild.
-    async fn durably<T>(&self, change: impl Future<Output = Result<T>>) -> Result<T> {
-        let era = self.node.catalog.call(&ReadEra).await?;
-        let outcome = change.await?;
-        self.require_backup(era, self.node.catalog.call(&AwaitBackup { era }).await).await?;
-        Ok(outcome)
-    }
-
-    /// Fails unless the backup has a change of that era. `saved` is the answer to a first wait for that.
-    async fn require_backup(&self, era: u64, mut saved: Answer<bool>) -> Result<()> {
-        if saved == Err(CatalogError::BackupStalled) {
-            // A backup of the whole table may have been in the way.
-            saved = self.node.catalog.call(&AwaitBackup { era }).await;
-        }
-        let message = match saved {
-            Ok(true) => return Ok(()),
-            Ok(false) => {
-                "the catalog was rebuilt meanwhile, and may lack the change; repeat the call".to_owned()
-            }
-            Err(why) => {
-                format!("the change is in force, but would not yet survive the loss of the catalog: {why}")
-            }
-        };
-        Err(Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message))
-    }
-
     /// Runs work to its end even if its client goes away, so that it never leaves objects half made.
     async fn to_the_end<T: Send + 'static>(
         &self,
@@ -192,6 +164,8 @@ async fn outcome_of<T>(work: tokio::task::JoinHandle<Result<T>>) -> Result<T> {
 
 #[cfg(test)]
 mod tests {
+    use tidewell_hrana::code;
+
     use super::*;
 
     #[tokio::test]
