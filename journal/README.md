@@ -110,7 +110,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
-- [A rebuild lost a database that had just been created](bug-rebuild-loses-a-new-database.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
@@ -127,7 +126,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
 - [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
-- [One member's slow clock spreads after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
 
 ### Fixed
 
@@ -285,17 +283,21 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild from an earlier catalog's backup took terms back](bug-rebuild-from-an-earlier-backup-takes-terms-back.md)
 - [A rebuild went back to an old head](bug-rebuild-goes-back-to-an-old-head.md)
 - [A rebuild hung on one damaged object](bug-rebuild-hangs-on-a-damaged-object.md)
+- [A rebuild didn't report a damaged last record](bug-rebuild-ignores-damaged-log-frames.md)
 - [An old orphan stopped a rebuild](bug-rebuild-is-stopped-by-an-old-orphan.md)
+- [A rebuild lost a database that had just been created](bug-rebuild-loses-a-new-database.md)
 - [A rebuild lost acknowledged teams and settings](bug-rebuild-loses-teams-and-settings.md)
 - [A rebuild passed over a damaged head silently](bug-rebuild-passes-over-a-damaged-head-silently.md)
 - [A rebuild preferred the log to a head, and lost a large commit](bug-rebuild-prefers-the-log-to-a-head-and-loses-a-large-commit.md)
 - [A rebuild renamed a database without saying so](bug-rebuild-renames-a-database-unreported.md)
 - [A rebuild skipped log disks that had changed their name](bug-rebuild-skips-log-disks-that-changed-their-name.md)
+- [A rebuild waited for log nodes that were removed from an idle cluster](bug-rebuild-waits-for-log-nodes-removed-while-idle.md)
 - [A rebuild whose store lacked the last era gave out its terms again](bug-rebuild-without-a-backup-takes-terms-back.md)
 - [`--rebuild-without` stayed in force](bug-rebuild-without-stays-in-force.md)
 - [The recovery drill failed as written](bug-recovery-drill-fails-as-written.md)
 - [A refusal left a transaction open](bug-refusal-leaves-a-transaction-open.md)
 - [A member that was refused kept its vote](bug-refused-catalog-member-keeps-its-vote.md)
+- [A refused creation was said to be in force](bug-refused-creation-is-said-to-be-in-force.md)
 - [Refused requests held up the owner's wake](bug-refused-requests-hold-up-anothers-wake.md)
 - [A setting that was refused took effect](bug-refused-setting-takes-effect.md)
 - [Log nodes that had been removed stopped a rebuild](bug-removed-log-nodes-stop-a-rebuild.md)
@@ -309,10 +311,12 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A stalled disk kept a primary behind its replica](bug-replica-shows-a-restore-before-the-primary.md)
 - [A replica's stream went back after a cursor](bug-replica-stream-goes-back-after-a-cursor.md)
 - [A replica's transaction answered below the minimum position](bug-replica-transaction-answers-below-min-position.md)
+- [Requests missed the members that had joined since a node's start](bug-requests-miss-an-unlisted-leader.md)
 - [A dump that an editor had saved as Windows-1252 was imported with spoiled text](bug-resaved-dump-is-imported-with-spoiled-text.md)
 - [A resent `Create` made a gateway delete a database's objects](bug-resent-create-wipes-a-deleted-database.md)
 - [Reserved rowids moved the counters beside a full-text index](bug-reserved-rowids-move-the-counters.md)
 - [Restarting a drained compute left writes in doubt](bug-restart-of-a-drained-compute-leaves-writes-in-doubt.md)
+- [Two members that restarted together beside a dead one stopped wakes](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
 - [A restarted compute was given a write, and lost it at once](bug-restarted-compute-loses-its-first-write.md)
 - [A gateway that restarted without the catalog reached no database](bug-restarted-gateway-needs-the-catalog.md)
 - [A restore to damaged history stopped every later upload](bug-restore-to-damaged-history-stops-uploads.md)
@@ -354,10 +358,12 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [SIGTERM of a compute left writes in doubt](bug-sigterm-leaves-writes-in-doubt.md)
 - [SIGTERM of the only compute left writes in doubt](bug-sigterm-of-the-only-compute-leaves-writes-in-doubt.md)
 - [One silent node used up all tries for detours](bug-silent-node-uses-up-the-detours.md)
+- [One member's slow clock spread after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
 - [Nothing committed while every sync took 1.5 s](bug-slow-log-disks-never-commit.md)
 - [A restore was refused if its rehearsal took over 25 s](bug-slow-rehearsal-refuses-a-restore.md)
 - [A small request was dated from its last byte](bug-slow-request-reaches-a-new-namesake.md)
 - [Slow schemas stalled other teams' transfers](bug-slow-schemas-stall-others-transfers.md)
+- [Behind a slow store, changes of settings kept getting `OUTCOME_UNKNOWN`](bug-slow-store-fails-changes-of-settings.md)
 - [A slow store never got a large checkpoint](bug-slow-store-never-gets-a-checkpoint.md)
 - [A slow store had large commits refused](bug-slow-store-refuses-large-commits.md)
 - [A slow store stopped pledges](bug-slow-store-stops-catalog-pledges.md)

@@ -15,3 +15,7 @@ and its default settings keep no less than its own did.
 be asked for.
 
 **Test.** `catalog_recovery::names::settings_and_teams_are_acknowledged_only_once_they_are_backed_up`.
+
+**An older script.** A tester's script for [a restore that races an upload](catalog-backup.md) shortens a window while the store holds every write, and expects 200. That answer is now `OUTCOME_UNKNOWN`, since 200 would
+acknowledge a change that a rebuild can lose. The change still takes effect at once. With the script reading the new window back instead, all eight of its databases were whole after the rebuild.
+`rebuilds::a_head_that_gave_up_needed_history_is_passed_over` checks the same without a race.

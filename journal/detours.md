@@ -119,3 +119,9 @@ The same storm ran in the simulator, where CPU is free, at the full rate, with 4
 There is no sound table for one real machine. Other work kept its load between 70 and 290, and the p99 with no fault ranged from 0.7 to 10 s.
 
 What each mechanism gains by itself wasn't separated, except that the cuts between nodes moved no writer, and so are the detours' doing. Nor was the cost of the stream's copy on the commit path measured.
+
+## A cut that seemed not to be routed round
+
+A tester's script cuts a compute from every log node, through a relay of its own, and on a busy machine it failed with "the catalog has no leader". The relay was at fault. It has one thread, and
+read all of `/proc/net/tcp` for each connection that it hadn't seen. With 15,000 sockets on the machine, it carried no traffic at all for 56 s of the cut's 60, and for 31 s with the release before these fixes, which showed it fewer connections.
+Once it asked the kernel for the one socket, the longest gap between commits was 3.1 s in both runs, against 2.4 and 4.5 s for that release.
