@@ -43,6 +43,19 @@ impl Error {
         Self { retry_after_ms: Some(retry_after_ms), ..Self::new(code, reason) }
     }
 
+    /// For a script that has committed something before its statement `number` failed, and so must not be sent again.
+    #[must_use]
+    pub fn after_a_commit(self, number: u32) -> Self {
+        if ![code::OVERLOADED, code::UNAVAILABLE, code::TRANSACTION_ABORTED].contains(&self.code.as_str()) {
+            return self;
+        }
+        let message = format!(
+            "part of the script has committed, and its statement {number} then failed: {}",
+            self.message
+        );
+        Self::new(code::OUTCOME_UNKNOWN, message)
+    }
+
     /// The message as a client reads it.
     pub fn text(&self) -> Cow<'_, str> {
         match self.retry_after_ms {

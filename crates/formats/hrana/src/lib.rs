@@ -25,6 +25,7 @@ pub use json::{from_json, json_bytes, to_json, write_json_line};
 pub use parts::{PART_BYTES, json_parts};
 pub use pipeline::{
     PipelineRequest, PipelineResponse, RequestKind, StreamRequest, StreamResponse, StreamResult,
+    is_script_in_a_batch,
 };
 pub use socket::{ClientMessage, ServerMessage, SocketRequest, SocketResponse};
 pub use standing::{Manner, Remains, Ruling, Standing, Verb, refuse_to_close};

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::json::required;
-use crate::{Batch, BatchResult, Col, DescribeParam, DescribeResult, Error, Stmt, StmtResult, Value, code};
+use crate::{
+    Batch, BatchResult, Col, Condition, DescribeParam, DescribeResult, Error, Stmt, StmtResult, Value, code,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PipelineRequest {
@@ -62,6 +64,12 @@ impl PipelineRequest {
             _ => Ok(()),
         })
     }
+}
+
+/// Whether this is how the Rust and Python clients send a script. They show only its first error, and not whose it is.
+pub fn is_script_in_a_batch(requests: &[StreamRequest]) -> bool {
+    let [StreamRequest::Batch { batch }, StreamRequest::GetAutocommit, ..] = requests else { return false };
+    (0..).zip(batch.steps.iter().skip(1)).all(|(step, next)| next.condition == Some(Condition::Ok { step }))
 }
 
 impl StreamResult {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewell_core::Position;
 use tidewell_hrana::{
     Batch, BatchResult, CursorEntry, Error, Standing, Stmt, StmtResult, StreamRequest, StreamResponse,
-    StreamResult, code,
+    StreamResult, code, is_script_in_a_batch,
 };
 
 use super::cursor::{Cursor, Outcome};
@@ -166,17 +166,7 @@ impl<'a> Request<'a> {
         if seen > last.position {
             self.mark_commit(seen);
         }
-        result.map_err(|(place, error)| {
-            if ![code::OVERLOADED, code::UNAVAILABLE, code::TRANSACTION_ABORTED]
-                .contains(&error.code.as_str())
-            {
-                return error;
-            }
-            let (number, cause) = (place + 1, error.message);
-            let message =
-                format!("part of the script has committed, and its statement {number} then failed: {cause}");
-            Error::new(code::OUTCOME_UNKNOWN, message)
-        })
+        result.map_err(|(place, error)| error.after_a_commit(place + 1))
     }
 
     /// The running step's result stands only once `position` is durable.
@@ -194,6 +184,9 @@ impl<'a> Request<'a> {
             let (result, error) = match runs.then(|| self.execute(&step.stmt, None)) {
                 Some(Ok(result)) => (Some(result), None),
                 Some(Err(error)) if self.refuses(&error) => return Err(error),
+                Some(Err(error)) if self.is_script_that_has_committed() => {
+                    (None, Some(self.room.fit(error.after_a_commit(self.step + 1))))
+                }
                 Some(Err(error)) => (None, Some(self.room.fit(error))),
                 None => (None, None),
             };
@@ -202,6 +195,12 @@ impl<'a> Request<'a> {
             results.step_errors.push(error);
         }
         Ok(results)
+    }
+
+    fn is_script_that_has_committed(&self) -> bool {
+        self.index == 0
+            && self.stream.report().commits > 0
+            && matches!(self.work, Work::Pipeline(requests) if is_script_in_a_batch(requests))
     }
 
     pub fn cursor(&mut self, batch: &Batch, mut cursor: Cursor<'_>) -> Result<Vec<CursorEntry>, Error> {

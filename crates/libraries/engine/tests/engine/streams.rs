@@ -1,7 +1,7 @@
 //! What a stream keeps, and what it must not leave for the next.
 
 use tidewell_engine::{Access, SessionState};
-use tidewell_hrana::{Stmt, StreamRequest, StreamResponse, code};
+use tidewell_hrana::{Condition, Stmt, StreamRequest, StreamResponse, code};
 
 use crate::host::{Client, TestDb, batch, execute, numbers};
 
@@ -132,6 +132,21 @@ async fn a_script_that_has_committed_is_never_refused() {
     let error =
         db.stream().request(StreamRequest::Sequence { sql: Some(sql), sql_id: None }).await.unwrap_err();
     assert_eq!((error.code.as_str(), error.retry_after_ms, db.position()), (code::OUTCOME_UNKNOWN, None, 2));
+}
+
+#[tokio::test]
+async fn a_script_that_has_committed_is_not_refused_when_it_comes_as_a_batch() {
+    for (is_chained, expected) in [(true, code::OUTCOME_UNKNOWN), (false, code::UNAVAILABLE)] {
+        let db = TestDb::new("CREATE TABLE t (n)").await;
+        db.database.stop();
+        let endless = format!("{} SELECT count(*) FROM n", numbers(u64::MAX / 2));
+        let mut batch = batch(&["INSERT INTO t VALUES (1)", &endless]);
+        batch.steps[1].condition = is_chained.then_some(Condition::Ok { step: 0 });
+        let requests = [StreamRequest::Batch { batch }, StreamRequest::GetAutocommit, StreamRequest::Close];
+        let first = db.stream().pipeline(&requests, Access::ReadWrite).await.unwrap().remove(0);
+        let Ok(StreamResponse::Batch { result }) = first.into_result() else { panic!("it is a batch") };
+        assert_eq!((result.step_errors[1].as_ref().unwrap().code.as_str(), db.position()), (expected, 2));
+    }
 }
 
 #[tokio::test]
