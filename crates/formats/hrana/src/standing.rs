@@ -24,6 +24,7 @@ pub enum Standing {
     /// Autocommit, after a transaction has failed to begin. The writes that were sent for it fail.
     Forfeited,
     /// The same, for a client that has lost its baton in a transaction. Its `COMMIT` may have happened.
+    /// Without a mark in the URL it is only a suspicion, which the compute acts on.
     Orphaned,
     /// Forfeited, by SQLite's own rollback. Until a write is refused, later requests find what they would in SQLite.
     Vanished,
@@ -81,6 +82,8 @@ pub struct Manner {
     pub expects_transaction: bool,
     /// Its URL says that it was in a transaction, whatever its baton says.
     pub is_marked: bool,
+    /// It may be one that forgets its baton, and the gateway knows no URL to mark for it.
+    pub is_unmarkable: bool,
 }
 
 impl Standing {

@@ -38,12 +38,17 @@ pub struct Permit {
     vouched: Mutex<Instant>,
     has_allowed_commit: AtomicBool,
     lineage: OnceLock<Lineage>,
+    /// When the request arrived, if it may be the rest of a transaction whose client has forgotten its baton.
+    suspect_since: OnceLock<Instant>,
 }
 
 /// The last check before a record of the running request goes to the log.
 pub async fn allow_commit() -> Result<(), ComputeError> {
     let permit = RUNNING.with(Arc::clone);
     permit.check().await?;
+    if let Some(arrived) = permit.suspect_since.get() {
+        permit.database.streams.refuse_orphan(*arrived)?;
+    }
     // Noted now, since the request may be cut off at any moment after its record is queued.
     if let Some(lineage) = permit.lineage.get() {
         let position = permit.database.pages.versions().tip().position.next();
@@ -115,6 +120,7 @@ impl Permit {
             vouched: Mutex::new(Instant::now()),
             has_allowed_commit: false.into(),
             lineage: OnceLock::new(),
+            suspect_since: OnceLock::new(),
         })
     }
 
@@ -125,6 +131,14 @@ impl Permit {
     /// Names the stream whose transaction the request continues.
     pub fn commits_for(&self, lineage: Lineage) {
         self.lineage.get_or_init(|| lineage);
+    }
+
+    pub fn suspect(&self) {
+        self.suspect_since.get_or_init(Instant::now);
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.suspect_since.get().is_some()
     }
 
     /// The one check that the gateway can't have made before it sent the request.

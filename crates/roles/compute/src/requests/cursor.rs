@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::exchange::{Cut, Exchange};
 use super::parts::{Outlet, PART_BYTES, Reply};
+use super::sent::Sent;
 use super::{guess, parse};
 use crate::failure;
 use crate::host::Host;
@@ -35,7 +36,8 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link, paid: super::bulk
     crate::wake::send_clues(&host.context, &sql.target, batch.steps.iter().map(|step| &step.stmt));
     let likely_to_commit = |open| guess::likely_to_commit(open, batch.steps.iter().map(|step| &step.stmt));
     let (exchange, session) =
-        Exchange::begin(host, &sql, gateway, (baton.as_deref(), &[]), likely_to_commit).await?;
+        Exchange::begin(host, &sql, gateway, (baton.as_deref(), Sent::Cursor(&batch)), likely_to_commit)
+            .await?;
     let (context, (first, reply)) = (host.context.clone(), oneshot::channel());
     host.context.spawn(async move {
         let response = Response {

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tidewell_core::Position;
 use tidewell_engine::{Access, CommitMark, Session, SessionState};
-use tidewell_hrana::{Error, Standing, StreamRequest, code};
+use tidewell_hrana::{Error, Standing, code};
 use tidewell_log_client::End;
 use tidewell_net::Link;
 use tidewell_wire::baton::Baton;
@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use super::DURABLE_WAIT_MAX;
 use super::resume::{Resumed, resume};
+use super::sent::Sent;
 use crate::database::{Side, Visit};
 use crate::failure;
 use crate::host::Host;
@@ -36,6 +37,8 @@ pub struct Exchange {
     pub access: Access,
     /// The request's token may write.
     writable: bool,
+    /// Its client may forget its baton, and would then look like a new one.
+    is_forgetful: bool,
     /// For the baton of this request's answer.
     pub ticket: Ticket,
     /// The stream is in the database's table, as running.
@@ -53,12 +56,12 @@ pub struct Cut {
 }
 
 impl Exchange {
-    /// A cursor has no `requests`. `likely_to_commit` is told whether a transaction is open.
+    /// `likely_to_commit` is told whether a transaction is open.
     pub async fn begin(
         host: &Arc<Host>,
         sql: &Sql,
         gateway: Link,
-        (baton, requests): (Option<&str>, &[StreamRequest]),
+        (baton, sent): (Option<&str>, Sent<'_>),
         likely_to_commit: impl FnOnce(bool) -> bool,
     ) -> Result<(Self, Session), ComputeError> {
         let context = &host.context;
@@ -71,7 +74,7 @@ impl Exchange {
             return Err(failure::invalid(403, "FORBIDDEN", why));
         }
         let judged = match baton.as_ref().filter(|baton| baton.standing == Standing::Dismissed) {
-            Some(baton) => Some(Box::pin(context.stragglers.judge(baton, requests)).await),
+            Some(baton) => Some(Box::pin(context.stragglers.judge(baton, sent)).await),
             None => None,
         };
         let held = baton.as_ref().filter(|baton| baton.held_by.as_ref() == Some(context.node.process()));
@@ -86,7 +89,18 @@ impl Exchange {
             permit.check_epoch()?;
         }
 
-        let Resumed { mut session, ticket, listed } = resume(&visit, sql, baton.as_ref(), &gateway).await?;
+        let is_forgetful = sql.manner.is_unmarkable && !sql.read_only && sent.may_be_serverless();
+        if is_forgetful
+            && baton.as_ref().is_none_or(|baton| baton.standing == Standing::Orphaned)
+            && !sent.begins()
+        {
+            permit.suspect();
+        }
+        let resumed = resume(&visit, sql, baton.as_ref(), &gateway).await;
+        if let Some(baton) = baton.as_ref().filter(|_| is_forgetful) {
+            visit.streams.note_return(baton.stream);
+        }
+        let Resumed { mut session, ticket, listed } = resumed?;
         if let Some(baton) = baton.as_ref().filter(|_| listed) {
             session.recall(postcard::from_bytes(&baton.session).expect("this process wrote it"));
         }
@@ -118,8 +132,18 @@ impl Exchange {
             (false, false) => Access::ReadWrite,
         };
         let writable = !sql.read_only;
-        let exchange =
-            Self { visit, permit, access, writable, ticket, listed, transaction_at, confirmation, gateway };
+        let exchange = Self {
+            visit,
+            permit,
+            access,
+            writable,
+            is_forgetful,
+            ticket,
+            listed,
+            transaction_at,
+            confirmation,
+            gateway,
+        };
         if let Some((at, wanted)) = snapshot.zip(sql.min_position).filter(|(at, wanted)| at < wanted) {
             let why = format_args!("the open transaction reads position {at}, and can't move on to {wanted}");
             return Err(failure::unavailable(why));
@@ -216,7 +240,12 @@ impl Exchange {
     /// Puts the stream in the database's table, if it isn't there.
     pub fn list(&mut self) -> Result<(), ComputeError> {
         if !self.listed {
-            self.visit.streams.reserve(self.ticket, self.permit.token(), self.writable, &self.gateway)?;
+            self.visit.streams.reserve(
+                self.ticket,
+                self.permit.token(),
+                (self.writable, self.is_forgetful),
+                &self.gateway,
+            )?;
             permit::watch_parked(&self.visit, self.ticket.stream);
             self.listed = true;
         }
@@ -261,6 +290,11 @@ impl Exchange {
 
     pub fn baton(&self, state: &SessionState, held: bool, standing: Standing, position: Position) -> String {
         let context = self.visit.context();
+        // Its transaction may be found lost only later, so the suspicion is handed on.
+        let is_suspect = standing == Standing::Autocommit
+            && self.permit.is_suspect()
+            && self.visit.streams.may_have_orphans();
+        let standing = if is_suspect { Standing::Orphaned } else { standing };
         context.batons.seal(&Baton {
             database: self.visit.claim().database(),
             stream: self.ticket.stream,

@@ -12,6 +12,7 @@ mod guess;
 mod parts;
 mod pipeline;
 mod resume;
+mod sent;
 mod stragglers;
 
 use std::sync::Arc;

@@ -4,14 +4,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewell_engine::{CommitMark, Session};
-use tidewell_hrana::{Error, PipelineRequest, Standing, StreamResponse, StreamResult, Verb, to_json};
+use tidewell_hrana::{
+    Error, PipelineRequest, Standing, StreamResponse, StreamResult, Verb, is_script_in_a_batch, to_json,
+};
 use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Sql, SqlAnswer};
 use tokio::sync::oneshot;
 
 use super::exchange::{Cut, Exchange};
 use super::parts::{PART_BYTES, Reply};
-use super::{guess, parse, stragglers};
+use super::sent::Sent;
+use super::{guess, parse};
 use crate::failure;
 use crate::host::Host;
 
@@ -25,6 +28,7 @@ struct Ran {
     counted: Option<Box<dyn Send + Sync>>,
     /// The same, if they saw anything after their first commit, and so might stand only in part.
     divisible: Option<Vec<StreamResult>>,
+    is_script: bool,
 }
 
 async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, ComputeError> {
@@ -35,10 +39,10 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
         // Leaves its line, so that one database's readers can use many threads.
         tokio::task::yield_now().await;
     }
+    let sent = Sent::Pipeline(&request.requests);
     let likely_to_commit = |open| guess::likely_to_commit(open, guess::statements(&request.requests));
     let (exchange, mut session) =
-        Exchange::begin(host, &sql, gateway, (request.baton.as_deref(), &request.requests), likely_to_commit)
-            .await?;
+        Exchange::begin(host, &sql, gateway, (request.baton.as_deref(), sent), likely_to_commit).await?;
     exchange.visit.pages.note_request(guess::statements(&request.requests));
     let is_futile = async {
         host.abandoned.wait(sql.id).await;
@@ -53,16 +57,22 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
         Ok(results) => results,
         Err(error) => return Err(exchange.refuse(session, error)),
     };
-    if stragglers::is_script(&request.requests, Verb::Rollback)
-        && matches!(results[0], StreamResult::Ok { .. })
-    {
+    if sent.is_script(Verb::Rollback) && matches!(results[0], StreamResult::Ok { .. }) {
         session.inherit(Standing::Dismissed);
     }
     let is_divisible =
         session.commit_marks().first().is_some_and(|first| first.position < session.report().seen);
     let encoded = to_json(&results);
     let counted = (encoded.len() > PART_BYTES).then(|| exchange.visit.engine.count_answer(encoded.len()));
-    Ok(Box::new(Ran { exchange, session, encoded, counted, divisible: is_divisible.then_some(results) }))
+    let is_script = is_divisible && is_script_in_a_batch(&request.requests);
+    Ok(Box::new(Ran {
+        exchange,
+        session,
+        encoded,
+        counted,
+        divisible: is_divisible.then_some(results),
+        is_script,
+    }))
 }
 
 pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
@@ -72,7 +82,12 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
         Err(Cut { kept: None, failure }) => return Err(failure),
         Err(Cut { kept: Some(kept), failure }) => {
             if let Some(results) = &mut ran.divisible {
-                fail_after(results, kept, &failure::for_statement(failure));
+                let error = failure::for_statement(failure);
+                fail_after(
+                    results,
+                    kept,
+                    &if ran.is_script { error.after_a_commit(kept.step + 2) } else { error },
+                );
                 ran.encoded = to_json(results);
             }
             kept.position

@@ -9,11 +9,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_engine::script_verb;
-use tidewell_hrana::{Standing, StreamRequest, Verb};
+use tidewell_hrana::Standing;
 use tidewell_wire::baton::Baton;
 use tokio::sync::Notify;
 use tokio::time::timeout;
+
+use super::sent::Sent;
 
 /// The `close` is sent at the same moment, but may need a new connection.
 const WAIT_MAX: Duration = Duration::from_secs(2);
@@ -26,19 +27,13 @@ pub struct Stragglers {
     changed: Notify,
 }
 
-/// Whether the requests are one script with this meaning, as that client sends it.
-pub fn is_script(requests: &[StreamRequest], verb: Verb) -> bool {
-    matches!(requests, [StreamRequest::Sequence { sql: Some(sql), .. }, StreamRequest::GetAutocommit]
-        if script_verb(sql) == verb)
-}
-
 impl Stragglers {
-    /// The standing that a request under a [`Standing::Dismissed`] baton is to find. A cursor has no `requests`.
-    pub async fn judge(&self, baton: &Baton, requests: &[StreamRequest]) -> Standing {
-        if !baton.is_for_one_transaction() || is_script(requests, Verb::Begin) {
+    /// The standing that a request under a [`Standing::Dismissed`] baton is to find.
+    pub async fn judge(&self, baton: &Baton, sent: Sent<'_>) -> Standing {
+        if !baton.is_for_one_transaction() || sent.begins() {
             return Standing::Autocommit;
         }
-        if matches!(requests, [StreamRequest::Close]) {
+        if sent.is_close() {
             let mut closed = self.closed.lock();
             closed.truncate(REMEMBERED - 1);
             closed.push_front(baton.stream);

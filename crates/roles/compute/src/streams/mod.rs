@@ -2,6 +2,7 @@
 
 mod carriers;
 mod endings;
+mod orphans;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use self::carriers::Carriers;
 pub use self::carriers::Gateways;
 use self::endings::Endings;
 pub use self::endings::Fate;
+use self::orphans::Losses;
 use crate::context::Context;
 use crate::failure;
 use crate::lease::LEASE;
@@ -66,6 +68,8 @@ struct Held {
     token: Token,
     /// A token that may write has used it, so no other may end it.
     writable: bool,
+    /// Its client may forget its baton, and would then look like a new one.
+    is_forgetful: bool,
     carriers: Carriers,
     inherit_until: Instant,
 }
@@ -83,6 +87,7 @@ pub struct Replayed;
 struct Table {
     held: FxHashMap<u64, Held>,
     endings: Endings,
+    losses: Losses,
     /// [`Streams::expire`] will run again without being asked.
     watched: bool,
 }
@@ -103,7 +108,12 @@ pub struct Census {
 impl Streams {
     /// For a database that woke at `position`.
     pub fn new(context: Arc<Context>, position: Position) -> Self {
-        let table = Table { held: FxHashMap::default(), endings: Endings::new(position), watched: false };
+        let table = Table {
+            held: FxHashMap::default(),
+            endings: Endings::new(position),
+            losses: Losses::default(),
+            watched: false,
+        };
         Self { context, table: Mutex::new(table), changed: Notify::new(), needs_watching: Notify::new() }
     }
 
@@ -129,10 +139,15 @@ impl Streams {
     ) -> Result<Option<(Session, Token)>, Replayed> {
         let (mut session, suspects, token) = loop {
             let changed = {
-                let mut table = self.table.lock();
-                let Some(held) = table.held.get_mut(&ticket.stream) else { return Ok(None) };
+                let Table { held, losses, .. } = &mut *self.table.lock();
+                let Some(held) = held.get_mut(&ticket.stream) else { return Ok(None) };
                 if held.sequence != ticket.sequence {
                     return Err(Replayed);
+                }
+                // A gateway is closing it for a client that has hung up.
+                if !sql.manner.is_unmarkable {
+                    losses.note(ticket.stream, held);
+                    held.is_forgetful = false;
                 }
                 if let Some((session, _)) = held.parked.take() {
                     let is_live = session.state().in_transaction() && !held.aborted;
@@ -191,7 +206,7 @@ impl Streams {
         &self,
         ticket: Ticket,
         token: &Token,
-        writable: bool,
+        (writable, is_forgetful): (bool, bool),
         gateway: &Link,
     ) -> Result<(), ComputeError> {
         let mut table = self.table.lock();
@@ -212,6 +227,7 @@ impl Streams {
                 given_up: false,
                 token: token.clone(),
                 writable,
+                is_forgetful,
                 carriers: Carriers::new(gateway),
                 inherit_until: Instant::now() + LEASE,
             },
@@ -264,13 +280,20 @@ impl Streams {
 
     /// Rolls back the transaction that waits for `ticket`, unless its stream has moved on.
     pub fn abort_parked(&self, ticket: Ticket, reason: &str) {
-        let Table { held, endings, .. } = &mut *self.table.lock();
+        let Table { held, endings, losses, .. } = &mut *self.table.lock();
         if let Some(held) = held.get_mut(&ticket.stream).filter(|held| held.sequence == ticket.sequence) {
-            self.abort(held, ticket.stream, endings, reason);
+            self.abort(held, ticket.stream, (endings, losses), reason);
         }
     }
 
-    fn abort(&self, held: &mut Held, stream: u64, endings: &mut Endings, reason: &str) {
+    fn abort(
+        &self,
+        held: &mut Held,
+        stream: u64,
+        (endings, losses): (&mut Endings, &mut Losses),
+        reason: &str,
+    ) {
+        losses.note(stream, held);
         if let Some((session, _)) =
             held.parked.as_mut().filter(|(it, _)| it.state().in_transaction() && !held.aborted)
         {
@@ -288,6 +311,8 @@ impl Streams {
         if !may_write && table.held.get(&ticket.stream).is_some_and(|held| held.writable) {
             return Fate::Committing;
         }
+        let Table { held, losses, .. } = &mut *table;
+        held.get(&ticket.stream).inspect(|held| losses.note(ticket.stream, held));
         let running = table.held.get_mut(&ticket.stream).filter(|held| held.parked.is_none());
         if let Some(held) = running {
             held.given_up = true;
@@ -310,6 +335,9 @@ impl Streams {
     /// The caller drops the stream, once it has let go of the table.
     fn remove(&self, table: &mut Table, stream: u64) -> Option<Held> {
         let held = table.held.remove(&stream)?;
+        if held.is_cut_off() {
+            table.losses.note(stream, &held);
+        }
         self.context.metrics.held_streams.dec();
         if held.awaited {
             self.changed.notify_waiters();
@@ -332,7 +360,7 @@ impl Streams {
     pub fn expire(&self, writer_waits: bool) -> Census {
         let mut table = self.table.lock();
         let (before, mut transactions) = (table.held.len(), 0);
-        let Table { held: streams, endings, .. } = &mut *table;
+        let Table { held: streams, endings, losses, .. } = &mut *table;
         streams.retain(|&stream, held| {
             let Some((session, since)) = &mut held.parked else { return true };
             if !session.state().in_transaction() || held.aborted {
@@ -349,7 +377,7 @@ impl Streams {
                     .then(|| format!("it sat idle for {} s{blocking}", limit.as_secs())),
             };
             match reason {
-                Some(reason) => self.abort(held, stream, endings, &reason),
+                Some(reason) => self.abort(held, stream, (endings, losses), &reason),
                 None => transactions += 1,
             }
             let has_connection = held.parked.as_ref().is_some_and(|(session, _)| session.holds_connection());

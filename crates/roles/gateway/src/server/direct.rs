@@ -11,6 +11,7 @@ use std::io::Write;
 use std::mem::{self, MaybeUninit};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, ready};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -69,7 +70,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
             let mut request = loop {
                 if !is_known && let Some(caller) = plain::caller(&this.received) {
                     is_known = true;
-                    this.probe(&caller).await;
+                    this.meet(&caller).await;
                 }
                 match plain::sort(&this.received, gateway.options.domain.as_deref()) {
                     Sorted::Plain(request) => break request,
@@ -94,7 +95,8 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
     }
 
     /// A client that has gone is noticed later, since its request may still end its transaction.
-    async fn probe(&mut self, caller: &Caller) {
+    async fn meet(&mut self, caller: &Caller) {
+        self.place.is_from_fetch.store(matches!(caller, Caller::Other { is_direct: true, .. }), Relaxed);
         if caller.is_watched(self.gateway) {
             *self.place.probe.lock() = Probe::Sent;
             self.send(&mut Probe::BYTES.to_vec()).await;

@@ -59,6 +59,8 @@ pub struct Place {
     /// An answer has begun that only the connection's end delimits, so an early end must look like a failure.
     pub must_reset: AtomicBool,
     pub probe: Mutex<Probe>,
+    /// Its first request was as `fetch` writes one. hyper loses the case of headers, which shows that.
+    pub is_from_fetch: AtomicBool,
     at_end: Mutex<Option<Box<dyn FnOnce() + Send>>>,
     _held: (OwnedSemaphorePermit, Counted),
 }
@@ -89,6 +91,7 @@ impl Places {
             task: AtomicWaker::new(),
             must_reset: false.into(),
             probe: Mutex::default(),
+            is_from_fetch: false.into(),
             at_end: Mutex::default(),
             _held: (permit, Counted::by(&self.open)),
         });

@@ -29,6 +29,7 @@ use crate::server::Place;
 const PROXY_HEADERS: [&str; 6] =
     ["via", "forwarded", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto", "x-real-ip"];
 const NO_BASE_URL: &[u8] = br#""base_url":null"#;
+const REFUSAL: &[u8] = br#""code":"OUTCOME_UNKNOWN""#;
 
 /// A client whose `ROLLBACK` was lost too never sends another, so its writes can't be refused for ever. Statements that
 /// it had queued come back to back, and the refusals end at the first gap after the shorter time.
@@ -40,7 +41,7 @@ const GAP_MS: u64 = 200;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mark {
     InTransaction,
-    /// With the times of the first and the latest answer since the client lost its baton.
+    /// With the times of the first refusal and the latest answer since the client lost its baton.
     Orphaned(Timestamp, Timestamp),
 }
 
@@ -152,18 +153,26 @@ pub fn direct(gateway: &Gateway, address: &Address, (root, name): (&str, &str), 
     let standing = leading_baton(gateway, &start).map(|baton| baton.standing).unwrap_or_default();
     let mark = match (standing, address.mark) {
         (Standing::Orphaned, Some(Mark::Orphaned(first, _))) => Some(Mark::Orphaned(first, Timestamp::now())),
-        (Standing::Orphaned, _) => Some(Mark::Orphaned(Timestamp::now(), Timestamp::now())),
+        (Standing::Orphaned, _) if find(&start, REFUSAL).is_some() => {
+            Some(Mark::Orphaned(Timestamp::now(), Timestamp::now()))
+        }
+        // It has only read since, and so has been told nothing.
+        (Standing::Orphaned, mark) => mark,
         _ => standing.in_transaction().then_some(Mark::InTransaction),
     };
     if mark == address.mark {
         return;
     }
-    let Some(at) = start.windows(NO_BASE_URL.len()).position(|window| window == NO_BASE_URL) else { return };
+    let Some(at) = find(&start, NO_BASE_URL) else { return };
     let mark = mark.map(|mark| mark.to_string());
     let segments = [Some("db"), Some(name), address.replica.then_some("replica"), mark.as_deref()];
     let url = segments.into_iter().flatten().fold(format!("{root}/"), |url, segment| url + segment + "/");
     let (key, rest) = (&start[..at + NO_BASE_URL.len() - "null".len()], &start[at + NO_BASE_URL.len()..]);
     answer.replace_start(Bytes::from([key, &to_json(&url), rest].concat()));
+}
+
+fn find(bytes: &[u8], part: &[u8]) -> Option<usize> {
+    bytes.windows(part.len()).position(|window| window == part)
 }
 
 /// Has the answer's transaction rolled back if the connection ends before it brings another request.

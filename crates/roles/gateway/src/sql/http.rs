@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -18,7 +19,7 @@ use tidewell_wire::compute;
 use tokio::time::timeout;
 
 use super::address::{Address, Endpoint};
-use super::caller;
+use super::caller::{self, Caller};
 use super::forward::{Answer, Query};
 use super::translate::Translator;
 use super::{protobuf, socket, stranded};
@@ -47,13 +48,10 @@ pub async fn answer(
 ) -> Response {
     let (head, body) = request.into_parts();
     let body = Lingering::new(Body::new(body));
+    let host = if place.is_from_fetch.load(Relaxed) { "host" } else { "Host" };
     address.complete(
         |name| head.headers.get(name).map(HeaderValue::as_bytes),
-        // Its case is lost by now, so it is taken for a proxy's.
-        head.headers
-            .keys()
-            .next()
-            .map_or("", |name| if name == header::HOST { "Host" } else { name.as_str() }),
+        head.headers.keys().next().map_or("", |name| if name == header::HOST { host } else { name.as_str() }),
         gateway.options.domain.as_deref(),
     );
     let id = RequestId(rand::random());
@@ -165,7 +163,8 @@ pub async fn relay(
     let root = address.caller.root(gateway, address.mark.is_some());
     // A client that can't be given its plain URL again must not be held to the mark.
     let is_marked = root.is_some() && address.mark.is_some_and(|mark| mark.holds(Timestamp::now()));
-    let manner = Manner { is_marked, ..address.manner };
+    let is_unmarkable = root.is_none() && matches!(address.caller, Caller::Other { .. });
+    let manner = Manner { is_marked, is_unmarkable, ..address.manner };
     let to = match destination(address, &grant) {
         Ok(to) => to,
         Err(failure) => return stranded::answer(gateway, None, (endpoint, manner), &body, failure),

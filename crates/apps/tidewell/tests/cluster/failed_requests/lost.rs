@@ -20,7 +20,7 @@ async fn connect(client: &Client) -> TcpStream {
 }
 
 /// Sends a pipeline on a connection of its own, without its last `missing` bytes.
-async fn post(client: &Client, headers: &str, sql: &str, missing: usize) -> TcpStream {
+pub(super) async fn post(client: &Client, headers: &str, sql: &str, missing: usize) -> TcpStream {
     let (request, mut socket) = (request(client, headers, "pipeline", sql), connect(client).await);
     socket.write_all(&request.as_bytes()[..request.len() - missing]).await.unwrap();
     socket
@@ -111,6 +111,8 @@ async fn a_client_that_forgets_its_baton_is_known_by_its_base_url() {
         codes(&send(marked, fetch, &begun["baton"], "CREATE TEMP TABLE u (v)").await["results"]),
         [OK]
     );
+    // Its refusals last only for a while, which a query doesn't start.
+    assert_eq!(send(marked, fetch, none, "SELECT 1").await["base_url"], Value::Null);
     let orphan = send(marked, fetch, none, CREDIT).await;
     let commit = send(marked, fetch, &orphan["baton"], "COMMIT").await;
     assert_eq!([codes(&orphan["results"]), codes(&commit["results"])], [[UNKNOWN]; 2]);
@@ -128,6 +130,33 @@ async fn a_client_that_forgets_its_baton_is_known_by_its_base_url() {
             Value::Null,
             "{headers}"
         );
+    }
+}
+
+/// An open bug: a client whose `ROLLBACK` was lost too sends the same, and must be able to write again.
+#[tokio::test]
+#[should_panic(expected = "the refusals have lapsed")]
+async fn a_client_that_has_forgotten_its_baton_is_refused_for_as_long_as_it_tries_again() {
+    let (cluster, _) = shop(&["--node-option", "gateway=--public-url=http://127.0.0.1:1"]).await;
+    let mut path = "/db/shop/in-transaction/".to_owned();
+    for (pause, why) in [(0, "it isn't refused"), (6, "the refusals have lapsed")] {
+        tokio::time::sleep(std::time::Duration::from_secs(pause)).await;
+        let request = cluster.api().request("POST", &format!("{path}v3/pipeline"));
+        let response = Api::send(request.json(&json!({"requests": [execute(CREDIT)]}))).await.unwrap();
+        let answer: Value = response.json().await.unwrap();
+        assert_eq!(codes(&answer["results"]), [UNKNOWN], "{why}");
+        path = answer["base_url"].as_str().unwrap().replace("http://127.0.0.1:1", "");
+    }
+}
+
+#[tokio::test]
+async fn a_large_request_gets_a_base_url_just_as_a_small_one_would() {
+    let (cluster, shop) = shop(&[]).await;
+    let client = Client::new(&cluster.api(), "v3");
+    let (own, begin) = (&client.api.url["http://".len()..], format!("BEGIN{}", " ".repeat(100_000)));
+    for (name, expected) in [("host", (shop.url() + "in-transaction/").into()), ("Host", Value::Null)] {
+        let headers = format!("{name}: {own}\r\nconnection: keep-alive\r\n");
+        assert_eq!(answer_to(&client, &headers, &begin).await["base_url"], expected);
     }
 }
 

@@ -3,6 +3,7 @@
 mod cursors;
 mod endings;
 mod lost;
+mod orphans;
 mod refusals;
 mod repeats;
 mod room;

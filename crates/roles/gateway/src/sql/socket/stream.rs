@@ -110,7 +110,7 @@ impl Stream {
             (self.meant, next) = (meant, jobs.try_recv().ok());
             let is_last = matches!(next, Some(Job { work: Work::Close, .. }));
             let expects_transaction = self.standing.is_forfeited() && pong < self.forfeited_at;
-            self.manner = Manner { is_blind: self.socket.is_blind, expects_transaction, is_marked: false };
+            self.manner = Manner { is_blind: self.socket.is_blind, expects_transaction, ..Manner::default() };
             self.standing = self.standing.for_request(self.manner);
             let result = self.work(&token, work, is_last, &mut share.1).await;
             if self.standing.is_forfeited() {

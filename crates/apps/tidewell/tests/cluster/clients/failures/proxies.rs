@@ -19,24 +19,32 @@ async fn behind_a_proxy(name: &str, headers: &'static str, has_public_url: bool)
     (cluster, tenant)
 }
 
-async fn serverless_loses_a_statement(has_public_url: bool) {
+async fn serverless_loses_a_statement(has_public_url: bool, is_concurrent: bool) {
     let (_cluster, mut tenant) = behind_a_proxy("serverless", FORWARDED, has_public_url).await;
+    let setting = json!({"concurrent_transactions": is_concurrent});
+    tenant.admin.call("PATCH", "databases/serverless", setting).await.unwrap();
     assert_eq!(tenant.reach("statement", HARMLESS).await, None);
     tenant.network.loses_one.store(true, Relaxed);
     tenant.order("").await;
     assert_eq!(tenant.transfers("a lost statement").await, 1);
+    tenant.goes_on("a lost statement").await;
 }
 
-/// An open bug: the client forgets its baton, and the gateway knows no URL to mark.
+#[tokio::test]
+async fn serverless_commits_nothing_after_a_lost_statement() {
+    serverless_loses_a_statement(false, false).await;
+}
+
+/// An open bug: the client forgets its baton, the gateway knows no URL to mark, and no lock holds the next write back.
 #[tokio::test]
 #[should_panic(expected = "half a transfer has committed after a lost statement")]
-async fn serverless_commits_nothing_after_a_lost_statement() {
-    serverless_loses_a_statement(false).await;
+async fn serverless_commits_nothing_after_a_lost_statement_of_a_transaction_that_holds_no_lock() {
+    serverless_loses_a_statement(false, true).await;
 }
 
 #[tokio::test]
 async fn with_a_public_url_serverless_commits_nothing_after_a_lost_statement() {
-    serverless_loses_a_statement(true).await;
+    serverless_loses_a_statement(true, true).await;
 }
 
 /// An open bug: the gateway gets just what a program that debits twice would send.
