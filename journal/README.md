@@ -106,7 +106,8 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 ### Open, in whole or in part
 
 - [The serverless client committed half after a network error](bug-serverless-commits-half-after-a-network-error.md)
-- [The serverless client commits what is queued behind its `ROLLBACK` (open)](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
+- [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
+- [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
@@ -115,14 +116,11 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
-- [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
 - [A compute whose packets are only often late keeps its work (open)](bug-often-late-compute-is-not-drained.md)
 - [A node that is killed just after a very late upload leaks an object](bug-late-upload-leaks-an-object.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
-- [Python's `connection.executescript` hides that its savepoint was refused](bug-python-connection-script-loses-its-savepoint.md)
-- [The lock holder's batch waited behind its waiters](bug-lock-holders-batch-waits-behind-its-waiters.md)
 - [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
 - [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
@@ -136,6 +134,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [ALTER COLUMN spoiled another column's Latin-1 default](bug-alter-column-spoils-latin1-in-other-columns.md)
 - [The audit log filed calls under the wrong team](bug-audit-log-files-calls-under-the-wrong-team.md)
 - [An awake database was unreachable without the catalog](bug-awake-database-unreachable-without-catalog.md)
+- [A batch that committed and waited again held up the next writer](bug-batch-after-a-commit-holds-up-the-next-writer.md)
 - [A batch committed half after its BEGIN had failed](bug-batch-commits-half-after-its-begin-times-out.md)
 - [A deferred batch could still conflict](bug-batch-that-names-a-virtual-table-conflicts.md)
 - [A batch with a stored COMMIT conflicted](bug-batch-with-a-stored-commit-conflicts.md)
@@ -155,6 +154,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A step of the clock made a live database seem new](bug-clock-step-hides-a-live-database.md)
 - [A step of a compute's clock misdated all later commits](bug-clock-step-misdates-later-commits.md)
 - [A cluster that was started on a drill's bucket served the drill's data](bug-cluster-on-a-drills-bucket-is-not-refused.md)
+- [A commit after a read-only token was called aborted](bug-commit-after-a-read-only-token-is-called-aborted.md)
 - [A committed transaction was called aborted after a move](bug-committed-transaction-is-called-aborted-after-a-move.md)
 - [The comparison with SQLite looked away from lost transactions](bug-comparison-with-sqlite-skips-lost-transactions.md)
 - [Commits that compress well filled a page server's memory](bug-compressible-commits-fill-a-page-server.md)
@@ -179,6 +179,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A damaged ledger in a head stopped that database's uploads](bug-damaged-ledger-stops-its-uploads.md)
 - [defer_foreign_keys was forgotten before BEGIN](bug-deferral-of-keys-is-forgotten-before-begin.md)
 - [Deferred batches conflicted](bug-deferred-batches-conflict.md)
+- [A drain called a running `COMMIT` aborted](bug-drain-calls-a-running-commit-aborted.md)
 - [A drain failed long requests](bug-drain-fails-long-requests.md)
 - [A drain never ended while kept streams were busy](bug-drain-never-ends-under-short-requests.md)
 - [A database on a draining compute needed the catalog](bug-draining-compute-needs-the-catalog.md)
@@ -235,6 +236,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A later rebuild took a head that had been given up](bug-later-rebuild-takes-a-head-that-was-given-up.md)
 - [A leader that was cut from the store kept leading](bug-leader-cut-from-the-store-keeps-leading.md)
 - [LIKE missed rows after another stream's PRAGMA](bug-like-misses-rows-after-another-streams-pragma.md)
+- [The lock holder's batch waited behind its waiters](bug-lock-holders-batch-waits-behind-its-waiters.md)
 - [A take-over never ended if its first record was slow to arrive](bug-log-node-forgets-a-slow-take-over.md)
 - [A lower disk limit stranded a database](bug-lower-log-limit-strands-a-database.md)
 - [A lowered quota didn't hold](bug-lowered-quota-does-not-hold.md)
@@ -267,7 +269,10 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A proxy's page was taken for a damaged object](bug-proxy-page-is-called-damage.md)
 - [Python's second commit() succeeded with nothing stored](bug-python-commit-again-reports-success-for-nothing.md)
 - [Python committed half a transaction after a failed COMMIT](bug-python-commits-half-after-a-failed-commit.md)
+- [Python's `connection.executescript` hid that its savepoint was refused](bug-python-connection-script-loses-its-savepoint.md)
+- [Python's script was refused after part of it had committed](bug-python-script-is-refused-after-part-committed.md)
 - [Python's script lost its savepoint](bug-python-script-loses-its-savepoint.md)
+- [Python's transaction was aborted behind HAProxy](bug-python-transaction-is-aborted-behind-haproxy.md)
 - [Python's next write committed alone after a rollback in a cursor](bug-python-write-commits-alone-after-a-rollback-in-a-cursor.md)
 - [Python's write deadlocked with its own cursor](bug-python-write-deadlocks-with-its-own-cursor.md)
 - [A quota call aborted a transaction](bug-quota-call-aborts-a-transaction.md)
@@ -304,6 +309,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The repair of large records never ended](bug-repair-of-large-records-never-ends.md)
 - [A repeated request ran again behind its ROLLBACK](bug-repeated-baton-runs-again-after-a-rollback.md)
 - [A repeated COMMIT was called aborted](bug-repeated-commit-is-called-aborted.md)
+- [A repeated `COMMIT` was refused, though it had committed](bug-repeated-commit-is-refused-though-it-committed.md)
 - [A replaced compute began a stale transaction](bug-replaced-compute-begins-a-stale-transaction.md)
 - [A replaced compute served a concurrent transaction's first read](bug-replaced-compute-serves-a-concurrent-first-read.md)
 - [A view of constants outlived its replacement](bug-replaced-view-gives-its-old-rows.md)
@@ -345,6 +351,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A cancelled BEGIN left its connection failing for ever](bug-serverless-fails-for-ever-after-a-cancelled-begin.md)
 - [A second error hid that a COMMIT was aborted](bug-serverless-hides-that-a-commit-was-aborted.md)
 - [The serverless client was sent to a wrong URL](bug-serverless-is-sent-to-a-wrong-url.md)
+- [The serverless client got no mark after a large request](bug-serverless-is-unmarked-after-a-large-request.md)
 - [The shell dropped lines that were typed ahead](bug-shell-drops-lines-typed-ahead.md)
 - [The shell dropped tabs, and the ends of long lines, from what was pasted](bug-shell-drops-tabs-from-a-paste.md)
 - [The shell failed after its idle connection closed](bug-shell-fails-after-its-idle-connection-closes.md)
@@ -375,6 +382,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A dump with one Latin-1 value was refused](bug-sqlite3-dump-with-latin1-is-refused.md)
 - [A used baton ran without a limit](bug-stale-baton-runs-without-a-limit.md)
 - [A remembered route followed a database to its new name](bug-stale-route-writes-to-a-renamed-database.md)
+- [A statement that was prepared before `BEGIN` ended its transaction](bug-statement-prepared-before-begin-ends-the-transaction.md)
 - [Statements committed alone after SQLite had rolled back](bug-statements-commit-alone-after-sqlite-rolls-back.md)
 - [A steady reader of a cursor was cut off](bug-steady-reader-of-a-cursor-is-cut-off.md)
 - [A stopped compute could blame a database](bug-stopped-compute-blames-a-database.md)
