@@ -9,3 +9,6 @@ A tester found plain SQL whose checkpoint panicked, on each page server in turn.
 **Cost.** Nothing.
 
 **Test.** `a_checkpoint_places_a_chain_whose_owner_was_once_an_overflow_page`.
+
+**Others like it.** Any panic in a checkpoint ends its page server. A later reading of the indexing, assertions and arithmetic in checkpoints, layout, ledgers, manifests, hot sets and routes found none
+that pages or stored data can reach. The layers' random model also passed 64 seeds with sheets of 32 pages in place of 16,384, which makes a sheet that wasn't loaded far likelier. Nothing was changed.

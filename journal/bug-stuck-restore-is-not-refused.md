@@ -17,4 +17,5 @@ Two other waits go by a whole process's progress: a suspend's, and a large trans
 
 **Cost.** A restore is refused if the store finishes none of its reads, of up to 8 MiB each, in 45 s, even if it serves others meanwhile.
 
-**Tests.** The scenes `stalled_storage::a_restore_whose_reads_hang_is_refused_though_other_databases_upload` and `a_restore_whose_caller_has_gone_undoes_no_later_write`.
+**Tests.** The scenes `stalled_storage::a_restore_whose_reads_hang_is_refused_though_uploads_go_on` and `a_restore_whose_caller_has_gone_undoes_no_later_write`. Earlier forms of the first passed without the fix, since
+nothing was uploaded on its page server, so it now checks that.

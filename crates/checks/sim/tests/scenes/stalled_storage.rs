@@ -129,28 +129,31 @@ fn a_restore_waits_for_a_rehearsal_that_a_slow_store_draws_out() {
 }
 
 #[test]
-fn a_restore_whose_reads_hang_is_refused_though_other_databases_upload() {
-    play_without_detours(ROOMY, async |scene| {
+fn a_restore_whose_reads_hang_is_refused_though_uploads_go_on() {
+    // The target's records stay cached, so that only the rehearsal's own reads hang.
+    const CACHED: &[&str] = &[ROOMY[0], ROOMY[1], "page=--upload-age-ms=1000", "page=--cache-mb=512"];
+    play_without_detours(CACHED, async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
         let (shop, target) = slow_to_restore(lab, &api).await;
         // A gateway that has a route tries again after most refusals.
-        shop.rows("SELECT 1").await;
+        shop.run("CREATE TABLE later (x)").await;
+        let before = api.show("shop").await["position"].as_u64().unwrap();
         let meanwhile = async {
-            sleep_ms(15_000).await;
+            sleep_ms(25_000).await;
             lab.store_faults(json!({"get_bytes_per_s": 0})).await;
-            // Each server gets some of them.
-            for number in 0..90 {
-                let name = format!("other-{number}");
-                api.create(&name).await.run("CREATE TABLE t (x)").await;
+            for _ in 0..90 {
+                shop.run("INSERT INTO later VALUES (1)").await;
                 sleep_ms(1000).await;
             }
         };
         tokio::select! {
             answer = api.call("POST", "databases/shop/restore", target) => {
-                assert_eq!(answer.unwrap_err().code, "UNAVAILABLE")
+                let refusal = answer.unwrap_err();
+                assert!(refusal.code == "UNAVAILABLE" && refusal.message.contains("history"), "{refusal:?}");
             }
             () = meanwhile => panic!("the restore still waits"),
         }
+        assert!(api.show("shop").await["uploaded_position"].as_u64().unwrap() > before + 20);
         lab.store_faults(json!({"get_bytes_per_s": null})).await;
         assert_eq!(shop.value("SELECT count(*) FROM t").await, 24_001);
     });
