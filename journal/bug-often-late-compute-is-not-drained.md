@@ -1,12 +1,16 @@
-# A compute whose packets are only often late keeps its work (open)
+# A compute whose packets are only often late kept its work
 
-Found by a review of the tests' history. 5e430eb had changed the fault in the scene `a_slow_compute_is_drained`, and raised its bound from 1,500 ms to 2,000.
+Fixed, except on a machine that is short of CPU. Found by a review of the tests' history: 5e430eb had changed the fault in the scene `a_slow_compute_is_drained`, and raised its bound.
 
-**How it shows.** The first fault is back, as a scene of its own: each packet that leaves the compute is delayed by 0 to 100 ms. Of 20 seeds, 3 pass. In 8, commits took over 100 ms for longer than 1.5 s, and in 3 of those
-for all of the 4 s that were watched. In the other 9 the database moved in time, but the listing was not as the scene requires. No commit was lost.
+**How it showed.** With the first fault, each packet that leaves the compute is delayed by 0 to 100 ms. In 8 of 20 seeds, commits took over 100 ms for longer than 1.5 s. No commit was lost.
 
-**Cause.** A ping is late after 40 ms, so two in five are prompt. A link's slowness rises by one with a late ping and falls by two with a prompt one, and so drifts down here.
+**Cause.** A ping is late after 40 ms, so two in five weren't. Each of those undid two late ones, even if it took 39 ms, and two in a row cleared a slow link.
 
-**Why it is open.** No fix was tried. The obvious one, weighing late pings more, would also drain computes on a machine that is merely busy, and needs storms at full size to judge.
+**Fix.** A ping of 10 to 40 ms undoes only a quarter of a late one, and a slow link needs three to six prompt pings in a row to clear. Raising only that second count left the listing wrong in some seeds, since a link was cleared just after it had become slow.
 
-**Test.** `links::a_compute_whose_packets_are_only_often_late_is_drained`, with the first fault and bound, is marked `#[should_panic]`.
+**Cost.** A link that has mended counts as slow for up to 0.4 s longer.
+
+**Still open.** A node that waits for a core allows for four times that wait, or it would blame its links for its own delays. With waits of 20 ms, such a link passes for a sound one. In the scene, 5 of 80 seeds fail, and those are all
+seeds whose threads often lose their core for up to 20 ms. A seed alone decides that, and none of the scene's own four is among them. Dropping the allowance would drain computes that are merely busy.
+
+**Tests.** The scene `links::a_compute_whose_packets_are_only_often_late_is_drained`, with the first fault and bound. In the node's library, `a_link_that_is_only_often_late_is_slow_on_a_busy_machine_too` is expected to fail.

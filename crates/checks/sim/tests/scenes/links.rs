@@ -99,9 +99,8 @@ fn a_slow_compute_is_drained() {
     });
 }
 
-/// An open bug. Two pings in five are prompt here, so the links keep passing for sound ones.
+/// Two pings in five aren't late here.
 #[test]
-#[should_panic(expected = "panicked at crates/checks/sim/tests/scenes/links.rs")]
 fn a_compute_whose_packets_are_only_often_late_is_drained() {
     play(async |mut scene| {
         let (database, compute) = busy(&mut scene, "compute").await;

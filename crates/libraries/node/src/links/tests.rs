@@ -174,6 +174,34 @@ fn a_steady_delay_is_slow_but_stray_ones_and_a_node_s_own_backlog_are_not() {
     assert_eq!(world.until("log", Some(Slow)), None);
 }
 
+/// Times a link whose pings take from 0 to 100 ms, while this node waits `stall_ms` for a core.
+fn an_often_late_link_stays_slow(stall_ms: u64) {
+    let mut world = World::using("log");
+    for (ping, round_trip_ms) in [55, 25, 95, 5, 65, 35, 45, 85, 15, 75].repeat(10).into_iter().enumerate() {
+        world.watch.stalled(Duration::from_millis(stall_ms));
+        world.watch.saw(&far("log"), world.load[&far("log")]);
+        world.watch.pinged(
+            &far("log"),
+            Way::Aside,
+            Pong::Answered(Some(Duration::from_millis(round_trip_ms))),
+        );
+        world.watch.tick(Duration::from_millis(TICK_MS));
+        assert!(ping < 20 || world.condition("log") == Some(Slow), "the link passes for a sound one");
+    }
+}
+
+#[test]
+fn a_link_that_is_only_often_late_is_slow() {
+    an_often_late_link_stays_slow(0);
+}
+
+/// An open bug: a node that is short of CPU can't tell such a link from its own delays.
+#[test]
+#[should_panic(expected = "the link passes for a sound one")]
+fn a_link_that_is_only_often_late_is_slow_on_a_busy_machine_too() {
+    an_often_late_link_stays_slow(20);
+}
+
 #[test]
 fn a_link_that_flaps_is_distrusted_ever_longer_though_nothing_uses_it() {
     let mut world = World::using("log");

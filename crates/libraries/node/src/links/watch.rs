@@ -27,7 +27,11 @@ const TIMED_MAX: usize = 16;
 const LARGE_PING_EVERY: Duration = Duration::from_secs(1);
 const WARD_EVERY: Duration = Duration::from_millis(390);
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
-const SLOWNESS_MIN: u32 = 3;
+/// A ping that takes longer than this, and isn't late, hardly speaks for its link.
+const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(10);
+const SLOWNESS_MIN: f64 = 3.0;
+/// A slow link has at least half of this after a late ping, so that a few prompt ones in a row don't clear it.
+const SLOWNESS_MAX: f64 = 12.0;
 const ASK_WITNESS_EVERY: Duration = Duration::from_millis(200);
 /// How long a silence must outlast the witness's answer.
 const CUT_AFTER: Duration = Duration::from_millis(250);
@@ -116,10 +120,10 @@ struct Path {
     /// Since when the work has sent something and heard nothing, as far as no large ping has followed that up.
     unheard_since: Option<Duration>,
     pinged_at: Option<Duration>,
-    /// Rises by one with each late ping, and falls by two with any other. One that is twice as late counts twice, since pings
-    /// go one at a time, and the slowest links would otherwise take longest to be found.
-    slowness: u32,
-    worst_slowness: u32,
+    /// Rises by one with each late ping. It falls by two with a prompt one, and by a quarter with any other. One that is twice as late
+    /// counts twice, since pings go one at a time, and the slowest links would otherwise take longest to be found.
+    slowness: f64,
+    worst_slowness: f64,
     is_slow: bool,
     is_compared: bool,
     silence: Option<Silence>,
@@ -146,13 +150,13 @@ struct Noise {
 }
 
 impl Noise {
-    fn add(&mut self, wait: Duration, slowness: u32) {
+    fn add(&mut self, wait: Duration, slowness: f64) {
         // Whatever lasts longer than even the most noise could excuse was a fault.
         let mix = |known: &mut f64, new: f64, most: f64| {
             *known = known.max(if new <= NOISE_MARGIN * most { new.min(most) } else { 0.0 });
         };
         mix(&mut self.wait_s, wait.as_secs_f64(), NOISE_MAX.wait_s);
-        mix(&mut self.slowness, slowness.into(), NOISE_MAX.slowness);
+        mix(&mut self.slowness, slowness, NOISE_MAX.slowness);
     }
 
     fn fade(&mut self, elapsed: Duration) {
@@ -169,8 +173,12 @@ impl Noise {
         SLOW_ROUND_TRIP.max(Duration::from_secs_f64(STALL_MARGIN * self.stall_s))
     }
 
-    fn slowness_min(self) -> u32 {
-        SLOWNESS_MIN.max((SLOWNESS_MARGIN * self.slowness).ceil() as u32)
+    fn prompt_round_trip(self) -> Duration {
+        PROMPT_ROUND_TRIP.max(Duration::from_secs_f64(STALL_MARGIN * self.stall_s))
+    }
+
+    fn slowness_min(self) -> f64 {
+        SLOWNESS_MIN.max((SLOWNESS_MARGIN * self.slowness).ceil())
     }
 }
 
@@ -235,7 +243,7 @@ impl Watch {
 
     /// After a late answer the next ping needn't wait for a tick.
     pub fn follow_up(&mut self, far: &Far) -> Option<Action> {
-        let path = self.paths.get_mut(far).filter(|path| path.slowness > 0 && !path.is_slow)?;
+        let path = self.paths.get_mut(far).filter(|path| path.slowness > 0.0 && !path.is_slow)?;
         let was_pinging = std::mem::replace(&mut path.is_pinging[Way::Aside as usize], true);
         (!was_pinging).then(|| Action::Ping(far.clone(), Way::Aside))
     }
@@ -258,7 +266,7 @@ impl Watch {
         if let Some(since) = path.quiet_since.take()
             && path.silence.take().is_some_and(|silence| !silence.is_cut)
         {
-            self.noise.add(self.now - since, 0);
+            self.noise.add(self.now - since, 0.0);
         }
     }
 
@@ -306,18 +314,24 @@ impl Watch {
 
 impl Path {
     /// Takes in a round trip. If that ends a spell in which the link never came to be slow, gives the spell's worst.
-    fn time(&mut self, round_trip: Duration, noise: Noise) -> u32 {
+    fn time(&mut self, round_trip: Duration, noise: Noise) -> f64 {
         let is_excused =
             std::mem::take(&mut self.is_backed_up) || !self.is_timed || round_trip < noise.slow_round_trip();
         let is_late = round_trip >= SLOW_ROUND_TRIP && (self.is_slow || !is_excused);
-        let weight = 1 + u32::from(round_trip >= 2 * noise.slow_round_trip());
-        self.slowness = if is_late { self.slowness + weight } else { self.slowness.saturating_sub(2) };
-        self.is_slow = self.slowness > 0 && (self.is_slow || self.slowness >= noise.slowness_min());
+        let weight = match is_late {
+            true if round_trip >= 2 * noise.slow_round_trip() => 2.0,
+            true => 1.0,
+            false if (noise.prompt_round_trip()..SLOW_ROUND_TRIP).contains(&round_trip) => -0.25,
+            false => -2.0,
+        };
+        self.slowness = (self.slowness + weight).max(0.0);
+        self.is_slow = self.slowness > 0.0 && (self.is_slow || self.slowness >= noise.slowness_min());
         if self.is_slow {
-            self.slowness = self.slowness.min(SLOWNESS_MIN);
+            let least = if is_late { SLOWNESS_MAX / 2.0 } else { 0.0 };
+            self.slowness = self.slowness.clamp(least, SLOWNESS_MAX);
         }
-        self.worst_slowness = if self.is_slow { 0 } else { self.worst_slowness.max(self.slowness) };
-        if self.slowness == 0 { std::mem::take(&mut self.worst_slowness) } else { 0 }
+        self.worst_slowness = if self.is_slow { 0.0 } else { self.worst_slowness.max(self.slowness) };
+        if self.slowness == 0.0 { std::mem::take(&mut self.worst_slowness) } else { 0.0 }
     }
 
     fn is_cut(&self) -> bool {
@@ -346,7 +360,7 @@ impl Path {
                 actions.push(Action::AskWitness(far.clone()));
             }
         }
-        let is_doubted = self.silence.is_some() || self.slowness >= SLOWNESS_MIN - 1;
+        let is_doubted = self.silence.is_some() || self.slowness >= SLOWNESS_MIN - 1.0;
         if !std::mem::replace(&mut self.is_compared, is_doubted) && is_doubted && now < self.needed_until {
             actions.push(Action::Compare(far.clone()));
         }
