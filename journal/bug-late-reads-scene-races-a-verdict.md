@@ -7,4 +7,4 @@ but the scene also required that a compute had left by itself.
 
 **Fix.** It is now two scenes. One keeps the fault and the bound of 1.5 s. The other has larger heads and a rate that probes pass, and requires that a compute leaves. A higher rate alone didn't do, since small heads then came in time.
 
-**Not covered.** The second scene allows a wait of 4 s, so it is less strict than the old one, as an independent check found. The first scene once waited 4 s too, in 12 seeds of an earlier build. In 2 of 20 seeds a request waited over 1.5 s there, and 3.1 s at worst: a compute leaves only once two of its databases are late together.
+The second scene allowed a wait of 4 s for a time, until [a lone late read](bug-lone-late-read-stays-on-its-page-server.md) could leave too. Both now have the bound of 1.5 s.

@@ -177,12 +177,43 @@ fn late_reads_leave_a_page_server_whose_way_to_the_store_is_slow() {
             lab.network.slow_links(&lab.role("store"), &first(lab, 1, "page"), 0, Some(10_000))
         })
         .await;
-        assert!(wait < Duration::from_secs(4), "a request waited {wait:?}");
+        assert!(wait < Duration::from_millis(1500), "a request waited {wait:?}");
         let mut left = 0.0;
         for compute in lab.role("compute") {
             left += lab.metric(compute, "tidewell_compute_page_servers_left_total").await.unwrap();
         }
         assert!(left > 0.0);
+    })
+}
+
+#[test]
+fn a_lone_late_read_leaves_its_page_server() {
+    play(async |lab, api| {
+        let slow = first(lab, 1, "page")[0];
+        let mut sleepers = Vec::new();
+        for name in names("sleeper", SLEEPERS) {
+            api.database(&name).run("INSERT INTO t VALUES (randomblob(60000))").await;
+            sleepers.push((api.show(&name).await["page_server"] == lab.nodes[slow].name, name));
+        }
+        for (_, name) in &sleepers {
+            api.evict(name).await;
+        }
+        let read = async |name: &str| api.database(name).run("SELECT hex(n) FROM t").await;
+        join_all(sleepers.iter().map(|(_, name)| read(name))).await;
+        let mut wait = Duration::ZERO;
+        for (_, name) in sleepers.iter().filter(|(is_on_it, _)| *is_on_it).take(4) {
+            lab.heal().await;
+            // Each compute learns how quick the other servers are.
+            for (_, name) in &sleepers {
+                api.evict(name).await;
+            }
+            join_all(sleepers.iter().filter(|(_, other)| other != name).map(|(_, name)| read(name))).await;
+            lab.network.slow_links(&lab.role("store"), &[slow], 0, Some(10_000));
+            let began = Instant::now();
+            read(name).await;
+            wait = wait.max(began.elapsed());
+        }
+        assert!(wait < Duration::from_millis(1500), "a request waited {wait:?}");
     })
 }
 

@@ -14,10 +14,12 @@ const LATE_MIN: Duration = Duration::from_millis(300);
 const MARGIN: f64 = 1.15;
 /// A server lags once reads of this many databases are late on it together, and for a while after that.
 const LATE_DATABASES: usize = 2;
+/// Or once one has waited this many times as long, and the server has got nothing from the store meanwhile.
+const LONE_MARGIN: u32 = 2;
 const LAGS_FOR: Duration = Duration::from_secs(1);
 /// A server's slowest read is remembered for one to two of these.
 const PERIOD: Duration = Duration::from_secs(2);
-/// Fewer say nothing of how slow a sound server can be.
+/// Fewer say too little of how slow a sound server can be, without `LONE_MARGIN`.
 const READS_MIN: u32 = 4;
 
 /// A read that took this long needed the store. A server that has answered one within `STALLED_AFTER` is only busy.
@@ -56,11 +58,11 @@ impl Server {
         }
     }
 
-    fn slowest(&mut self, now: Instant) -> Option<Duration> {
+    fn slowest(&mut self, reads_min: u32, now: Instant) -> Option<Duration> {
         self.age(now);
         let [(count, slowest), (earlier_count, earlier)] = self.answered;
         let unanswered = self.waiting.first().map_or(Duration::ZERO, |(since, ..)| now - *since);
-        (count + earlier_count >= READS_MIN).then_some(slowest.max(earlier).max(unanswered))
+        (count + earlier_count >= reads_min).then_some(slowest.max(earlier).max(unanswered))
     }
 }
 
@@ -99,20 +101,28 @@ impl Lateness {
         may
     }
 
-    fn lags(&mut self, name: &NodeName, now: Instant) -> bool {
+    /// How long a read on this server may take, going by the others that have lately answered at least `reads_min`.
+    fn late_after(&mut self, name: &NodeName, reads_min: u32, now: Instant) -> Option<Duration> {
         let others = self.servers.iter_mut().filter(|(other, _)| *other != name);
-        let mut others: Vec<_> = others.filter_map(|(_, other)| other.slowest(now)).collect();
+        let mut others: Vec<_> = others.filter_map(|(_, other)| other.slowest(reads_min, now)).collect();
         others.sort();
+        others.get(others.len() / 2).map(|typical| LATE_MIN.max(typical.mul_f64(MARGIN)))
+    }
+
+    fn lags(&mut self, name: &NodeName, now: Instant) -> bool {
+        let [together_after, alone_after] = [READS_MIN, 1].map(|reads| self.late_after(name, reads, now));
         let Some(server) = self.servers.get_mut(name) else { return false };
-        if let Some(typical) = others.get(others.len() / 2)
-            && now - server.cold_answer_at > STALLED_AFTER
-        {
-            let late_after = LATE_MIN.max(typical.mul_f64(MARGIN));
+        let stalled = now - server.cold_answer_at;
+        let are_several_late = |after| {
             let mut late = BTreeSet::new();
-            let mut reads = server.waiting.iter().take_while(|(since, ..)| now - *since > late_after);
-            if reads.any(|(_, database, _)| late.insert(database) && late.len() >= LATE_DATABASES) {
-                server.lags_until = now + LAGS_FOR;
-            }
+            let mut reads = server.waiting.iter().take_while(|(since, ..)| now - *since > after);
+            reads.any(|(_, database, _)| late.insert(database) && late.len() >= LATE_DATABASES)
+        };
+        let waited = server.waiting.first().map(|(since, ..)| stalled.min(now - *since));
+        if stalled > STALLED_AFTER && together_after.is_some_and(are_several_late)
+            || alone_after.is_some_and(|after| waited > Some(LONE_MARGIN * after))
+        {
+            server.lags_until = now + LAGS_FOR;
         }
         now < server.lags_until
     }
