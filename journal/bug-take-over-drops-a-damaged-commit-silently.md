@@ -8,7 +8,7 @@ Found by an independent test of the log and the catalog.
 
 **Fix.** The scan keeps the header of each bad frame, and the answer lists those positions, or says that some bad frames had no header. If two members may have lost the record after the end that the take-over found, the compute logs an error with the database and the position, and the alert `CommitsMayBeLost` fires. The log node names each such record as it starts, too.
 
-**Cost.** A power cut that tears one record on two nodes gives a report though nothing was lost.
+**Cost.** A power cut that tears one record on two nodes gives a report though nothing was lost. So does one lost disk beside a torn frame with no header, for every database that was awake on those two nodes, since that frame could be any one's.
 
 **Test.** `log_faults::take_overs::a_commit_that_two_disks_may_have_lost_is_reported`, and `one_lost_disk_loses_nothing_and_reports_nothing` beside it.
 

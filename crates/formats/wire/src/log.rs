@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, DiskId, Handle, Incarnation, Position, SegmentId, Term};
+use tidewell_core::{DatabaseId, DiskId, Generation, Handle, Incarnation, Position, SegmentId, Term};
 
 use crate::Notice;
 use crate::catalog::Answer;
@@ -163,7 +163,19 @@ pub struct CopySegment {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PollRows(pub Vec<DatabaseId>);
 
+/// From a take-over that has found the log to end at `end`, on disks that it can't trust: how far has the page server
+/// followed it? If further, the server uploads what it has. It gives no position if its row has another generation or a
+/// later term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadFollowed {
+    pub database: DatabaseId,
+    pub term: Term,
+    pub generation: Generation,
+    pub end: Position,
+}
+
 crate::calls! {
+    0x0203: ReadFollowed => Option<Position>;
     0x0120: PollRows => Answer<Vec<Option<Row>>>;
     0x0202: CopySegment => Result<(), String>;
 }

@@ -138,6 +138,13 @@ impl<M: Watched> Cell<M> {
                 let nodes = nodes.iter().map(|node| node.as_str()).collect::<Vec<_>>().join(", ");
                 tracing::error!(%database, %position, nodes, "commits from here on may be lost: two of their disks failed");
             }
+            Output::AskPageServer { ticket, to, question } => {
+                let (shared, reply) = (self.shared.clone(), self.shared.node.link(&to).call(&question));
+                tokio::spawn(async move {
+                    let position = reply.await.ok().flatten();
+                    shared.step(tag, Input::Followed { ticket, position });
+                });
+            }
             Output::ReadRow { ticket } => {
                 let shared = self.shared.clone();
                 tokio::spawn(async move {

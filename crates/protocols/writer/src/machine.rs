@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewell_core::{NodeName, Position, SegmentId};
 use tidewell_wire::catalog::{Answer, Applied, Command};
 use tidewell_wire::fleet::Fleet;
-use tidewell_wire::log::{Reply, Request};
+use tidewell_wire::log::{ReadFollowed, Reply, Request};
 use tidewell_wire::row::Row;
 
 pub trait Machine {
@@ -36,6 +36,11 @@ pub enum Input {
         ticket: u64,
         answer: Answer<Option<Row>>,
     },
+    /// Answers [`Output::AskPageServer`], which may also go unanswered.
+    Followed {
+        ticket: u64,
+        position: Option<Position>,
+    },
     /// A copy of the row, which may be stale.
     Row(Box<Row>),
 }
@@ -55,7 +60,12 @@ pub enum Output {
     ReadRow {
         ticket: u64,
     },
-    /// A take-over goes on without a record at `position`, though these nodes may have acknowledged and then lost it.
+    AskPageServer {
+        ticket: u64,
+        to: NodeName,
+        question: ReadFollowed,
+    },
+    /// A take-over has found no record at `position`, though these nodes may have acknowledged and then lost it.
     Doubt {
         position: Position,
         nodes: Vec<NodeName>,

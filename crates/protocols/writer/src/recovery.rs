@@ -1,12 +1,15 @@
 //! The first half of a take-over: raise the term, seal the open segment, decide where the log ends, and fetch the
 //! records that may or may not have committed. The writer then commits them all, in a segment of its own.
+//!
+//! Restarted log nodes can't tell whether their disks have gone back, so the page server is then asked too. If it has
+//! followed the log past that end, the take-over waits for its upload and decides again.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewell_core::{NodeName, Position, Term};
+use tidewell_core::{Generation, NodeName, Position, Term};
 use tidewell_wire::catalog::Command;
-use tidewell_wire::log::{Reply, Request, SealAnswer, Until};
+use tidewell_wire::log::{ReadFollowed, Reply, Request, SealAnswer, Until};
 use tidewell_wire::row::{Member, Owner, Row, Segment};
 
 use crate::machine::{Asking, Context, Input, Output, backoff};
@@ -18,6 +21,8 @@ const RESEALS_PER_LOOK: u32 = 8;
 const FETCH_TIME: Duration = Duration::from_millis(300);
 const FETCH_TIME_MAX: Duration = Duration::from_secs(30);
 const FETCH_BYTES_MAX: u32 = 4 << 20;
+const CONSULT_TIME: Duration = Duration::from_secs(1);
+const UPLOAD_WAIT: Duration = Duration::from_millis(500);
 
 pub struct Recovery {
     row: Row,
@@ -28,6 +33,9 @@ pub struct Recovery {
     round: u64,
     /// Fetches that got no answer in time. Each gives the next twice as long, whatever the round.
     late_fetches: u32,
+    /// The page server's last word of how far it has followed the log.
+    followed: Option<(Generation, Position)>,
+    has_reported_loss: bool,
     stage: Stage,
 }
 
@@ -35,11 +43,17 @@ enum Stage {
     Raising(Box<Asking>),
     Sealing(Sealing),
     Rereading(Answers, Box<Asking>),
+    /// Each of these two lasts until that time.
+    Consulting(Answers, Ends, Duration),
+    AwaitingUpload(Duration),
     Fetching(Fetching),
 }
 
 /// In the order of the segment's members.
 type Answers = [Option<SealAnswer>; 3];
+
+/// Everything up to the first is known to be committed, and anything up to the second may be.
+type Ends = (Position, Position);
 
 struct Sealing {
     answers: Answers,
@@ -74,7 +88,9 @@ impl Recovery {
     pub fn start(row: Row, owner: Owner, first_ticket: u64, cx: &mut Context<'_>) -> Self {
         let command = Command::RaiseTerm { database: row.id, term: row.term, owner: owner.clone() };
         let stage = Stage::Raising(Asking::start(first_ticket, Some(command), cx).into());
-        Self { term: row.term.next(), row, owner, round: first_ticket, late_fetches: 0, stage }
+        let (late_fetches, followed, has_reported_loss) = Default::default();
+        let (term, round) = (row.term.next(), first_ticket);
+        Self { term, row, owner, round, late_fetches, followed, has_reported_loss, stage }
     }
 
     pub fn step(&mut self, input: Input, cx: &mut Context<'_>) -> Outcome {
@@ -115,6 +131,10 @@ impl Recovery {
                     Err(_) => asking.retry_later(cx),
                 }
             }
+            (Stage::Consulting(.., until), Input::Followed { ticket, position }) if ticket == self.round => {
+                self.followed = position.map(|position| (self.row.generation, position)).or(self.followed);
+                *until = cx.now;
+            }
             (
                 Stage::Fetching(fetching),
                 Input::Log { segment, reply: Reply::Records { from, records, .. }, .. },
@@ -137,6 +157,13 @@ impl Recovery {
                 self.stage = Stage::Rereading(answers, Asking::start(self.round, None, cx).into());
             }
             Stage::Sealing(sealing) => sealing.tick(segment?, self.round, cx),
+            Stage::Consulting(answers, ends, until) if *until <= cx.now => {
+                let (answers, ends) = (std::mem::take(answers), *ends);
+                self.conclude(answers, ends, cx);
+                return self.advance(cx);
+            }
+            Stage::AwaitingUpload(until) if *until <= cx.now => self.seal(false, cx),
+            Stage::Consulting(..) | Stage::AwaitingUpload(_) => {}
             Stage::Fetching(fetching) if fetching.tail.end() == fetching.end => {
                 let tail = std::mem::replace(&mut fetching.tail, Tail::after(fetching.end));
                 return Some(Ok(Recovered { row: self.row.clone(), committed: fetching.committed, tail }));
@@ -185,6 +212,33 @@ impl Recovery {
         if gap && members.any(|(member, answer)| answer.is_none() && !is_retired(member, cx)) {
             return self.seal(true, cx);
         }
+        let is_trusted = answers.iter().flatten().filter(|answer| answer.trusted).count() >= 2;
+        let Some(to) = self.row.page_server.clone().filter(|_| !is_trusted) else {
+            return self.conclude(answers, (committed, end), cx);
+        };
+        let question =
+            ReadFollowed { database: self.row.id, term: self.term, generation: self.row.generation, end };
+        cx.out.push(Output::AskPageServer { ticket: self.round, to, question });
+        self.stage = Stage::Consulting(answers, (committed, end), cx.now + CONSULT_TIME);
+    }
+
+    /// The row's page server has records past `end`, which only it can save.
+    fn is_followed_past(&self, end: Position) -> bool {
+        self.followed
+            .is_some_and(|(generation, position)| generation == self.row.generation && position > end)
+    }
+
+    fn conclude(&mut self, answers: Answers, (committed, end): Ends, cx: &mut Context<'_>) {
+        if self.is_followed_past(end) {
+            if !std::mem::replace(&mut self.has_reported_loss, true) {
+                let members = open(&self.row).members.iter().zip(&answers);
+                let doubted = members.filter(|(_, answer)| !answer.as_ref().is_some_and(|it| it.trusted));
+                let nodes = doubted.map(|(member, _)| member.node.clone()).collect();
+                cx.out.push(Output::Doubt { position: end.next(), nodes });
+            }
+            self.stage = Stage::AwaitingUpload(cx.now + UPLOAD_WAIT);
+            return;
+        }
         if let Some(nodes) = may_have_lost(open(&self.row), &answers, end.next(), cx) {
             cx.out.push(Output::Doubt { position: end.next(), nodes });
         }
@@ -204,6 +258,7 @@ impl Recovery {
         match &self.stage {
             Stage::Raising(asking) | Stage::Rereading(_, asking) => asking.deadline(),
             Stage::Sealing(sealing) => Some(sealing.retry_at),
+            Stage::Consulting(.., until) | Stage::AwaitingUpload(until) => Some(*until),
             Stage::Fetching(fetching) => Some(fetching.give_up_at),
         }
     }
@@ -211,6 +266,13 @@ impl Recovery {
     /// What it waits for, in words for an operator.
     pub fn waiting_for(&self, cx: &Context<'_>) -> String {
         match &self.stage {
+            _ if self.has_reported_loss && self.is_followed_past(self.row.uploaded()) => {
+                "its log nodes have lost commits, and the take-over waits for the page server to upload them"
+                    .to_owned()
+            }
+            Stage::Consulting(..) | Stage::AwaitingUpload(_) => {
+                "the take-over waits for the page server".to_owned()
+            }
             Stage::Raising(_) | Stage::Rereading(..) => "the take-over waits for the catalog".to_owned(),
             Stage::Sealing(sealing) => sealing.obstacle(open(&self.row), cx).unwrap_or_default(),
             Stage::Fetching(_) => "the take-over is fetching the log's last records".to_owned(),

@@ -354,7 +354,7 @@ impl Machine for Writer {
             (_, Input::Row(row)) => self.see(*row, cx),
             (_, Input::Read { answer: Ok(Some(row)), .. }) => self.see(row, cx),
             (_, Input::Read { answer: Ok(None), .. }) => self.end(End::Fenced(None)),
-            (_, Input::Tick | Input::Read { .. }) => {}
+            (_, Input::Tick | Input::Read { .. } | Input::Followed { .. }) => {}
         }
         self.advance(cx);
     }

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
-use tidewell_core::{DatabaseId, Guide, Habit, Timestamp, TreeShape};
+use tidewell_core::{DatabaseId, Guide, Habit, Position, Timestamp, TreeShape};
 use tidewell_layer_reader::{DiskCache, Head, Store, StoreOptions, Tenant};
 use tidewell_log_client::LogClient;
 use tidewell_net::{Replies, Router};
@@ -15,7 +15,7 @@ use tidewell_wire::Call;
 use tidewell_wire::activity::ReadStoreReads;
 use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::fleet::Vitals;
-use tidewell_wire::log::Trim;
+use tidewell_wire::log::{ReadFollowed, Trim};
 use tidewell_wire::page::{Clues, Evict, PageError, Prepare, RoomForWakes, UploadSoon, WakeRoom};
 use tidewell_wire::rebuild::ListRows;
 use tidewell_wire::row::Row;
@@ -100,6 +100,7 @@ impl Server {
             .call(self.handler(lessons::end_wake))
             .call(self.handler(Self::evict))
             .call(self.handler(Self::room))
+            .call(self.handler(Self::followed))
             .call(self.handler(|server, ReadStoreReads { database, span }| async move {
                 server.store.recent_reads(database, span)
             }))
@@ -235,6 +236,18 @@ impl Server {
 
     pub fn store_for(&self, team: Option<&str>) -> Store {
         self.store.for_tenant(Tenant::of(team))
+    }
+
+    async fn followed(self: Arc<Self>, asked: ReadFollowed) -> Option<Position> {
+        let database = self.attached(asked.database)?;
+        // Before the row, since it follows a later term's records only once it has that term's row.
+        let applied = database.progress.borrow().applied;
+        let row = database.row();
+        let followed = (row.generation == asked.generation && row.term <= asked.term).then_some(applied)?;
+        if followed > asked.end {
+            database.demand(|demands| demands.press(Timestamp::now()));
+        }
+        Some(followed)
     }
 
     async fn room(self: Arc<Self>, RoomForWakes(teams): RoomForWakes) -> WakeRoom {

@@ -38,6 +38,8 @@ impl<M: Machine> Cell<M> {
                     io.ask(self.database, Asker::Proposer { tag, ticket }, Question::apply(command));
                 }
                 Output::Doubt { .. } => io.env.mark(Mark::DoubtReported, true),
+                // It saves commits only after two disks have failed, and a take-over must be right without it.
+                Output::AskPageServer { .. } => {}
                 Output::ReadRow { ticket } => {
                     io.ask(self.database, Asker::Reader { tag, ticket }, Question::ReadRow);
                 }

@@ -10,6 +10,7 @@ mod held_up_calls;
 mod lagging_survivor;
 mod links;
 mod long_waits;
+mod lost_copies;
 mod orderly_stops;
 mod rebuilds;
 mod slow_logs;

@@ -12,22 +12,22 @@ use tokio::time::{Instant, timeout};
 
 use crate::{api, play_with, play_without_detours};
 
-const AWAKE: &str = "compute=--idle-timeout-ms=600000";
+pub const AWAKE: &str = "compute=--idle-timeout-ms=600000";
 const LARGE: &str = "INSERT INTO t VALUES (randomblob(3000000))";
-const SMALL: &str = "INSERT INTO t VALUES (0)";
+pub const SMALL: &str = "INSERT INTO t VALUES (0)";
 
-async fn create(lab: &Lab, name: &str) -> Database {
+pub async fn create(lab: &Lab, name: &str) -> Database {
     let database = api(lab, 0).create(name).await;
     database.run("CREATE TABLE t (x)").await;
     database
 }
 
-async fn members(lab: &Lab, name: &str) -> Vec<NodeId> {
+pub async fn members(lab: &Lab, name: &str) -> Vec<NodeId> {
     let names = api(lab, 0).show(name).await["log_nodes"].clone();
     names.as_array().unwrap().iter().map(|name: &Value| lab.named(name.as_str().unwrap()).unwrap()).collect()
 }
 
-async fn stop_uploads(lab: &Lab) {
+pub async fn stop_uploads(lab: &Lab) {
     lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "db/"})).await;
 }
 

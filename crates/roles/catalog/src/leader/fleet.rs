@@ -144,6 +144,7 @@ impl Leader {
             }
             self.judge(desk, elapsed);
             self.spread_news(desk, &mut told);
+            self.repeat_closings(desk);
             self.start_due_work(desk);
         }
     }

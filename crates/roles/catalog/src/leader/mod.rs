@@ -7,6 +7,7 @@
 
 mod bury;
 mod chores;
+mod closings;
 mod evict;
 mod fleet;
 mod health;
@@ -60,6 +61,7 @@ struct Desk {
     fleet: Liveness,
     placer: Placer,
     recent: recent::Recent,
+    closings: closings::Closings,
     running: HashSet<(DatabaseId, Chore)>,
     /// The rows that are short of copies, and the nodes that lost them.
     short: HashMap<DatabaseId, Vec<NodeName>>,
@@ -121,6 +123,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             fleet: Liveness::new(era, read::nodes(table)),
             placer: Placer::new(read::duty_counts(table)),
             recent: recent::Recent::new(tokio::time::Instant::now()),
+            closings: closings::Closings::default(),
             running: HashSet::new(),
             short: HashMap::new(),
             to_scan: BTreeSet::new(),
@@ -265,6 +268,7 @@ impl Watcher for Leader {
             for change in &outcome.rows {
                 self.member.metrics.backup_behind.inc();
                 desk.placer.row_changed(change);
+                desk.closings.note(change);
                 desk.recent.note(change, tokio::time::Instant::now());
                 if let Some(after) = &change.after {
                     self.announce(desk, change.before.as_ref().map(|before| &before.row), &after.row);
