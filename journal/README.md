@@ -118,12 +118,10 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
-- [A compute whose packets are only often late keeps its work (open)](bug-often-late-compute-is-not-drained.md)
+- [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
 - [A node that is killed just after a very late upload leaks an object](bug-late-upload-leaks-an-object.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
 - [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
-- [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
-- [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
 
 ### Fixed
 
@@ -182,6 +180,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A drain called a running `COMMIT` aborted](bug-drain-calls-a-running-commit-aborted.md)
 - [A drain failed long requests](bug-drain-fails-long-requests.md)
 - [A drain never ended while kept streams were busy](bug-drain-never-ends-under-short-requests.md)
+- [A drained node showed no databases before it could be stopped](bug-drained-node-shows-no-databases-too-soon.md)
 - [A database on a draining compute needed the catalog](bug-draining-compute-needs-the-catalog.md)
 - [DROP TABLE misjudged which rows have parents](bug-drop-misjudges-which-rows-have-parents.md)
 - [DROP TABLE missed a child whose name isn't UTF-8](bug-drop-misses-a-child-with-a-latin1-name.md)
@@ -233,15 +232,18 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Large WebSocket batches were refused](bug-large-socket-batches-are-refused.md)
 - [Large values skipped the teams' turns](bug-large-values-skip-the-teams-turns.md)
 - [The last listed member of the catalog never rejoined on an empty folder](bug-last-listed-member-never-rejoins.md)
+- [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
 - [A later rebuild took a head that had been given up](bug-later-rebuild-takes-a-head-that-was-given-up.md)
 - [A leader that was cut from the store kept leading](bug-leader-cut-from-the-store-keeps-leading.md)
 - [LIKE missed rows after another stream's PRAGMA](bug-like-misses-rows-after-another-streams-pragma.md)
 - [The lock holder's batch waited behind its waiters](bug-lock-holders-batch-waits-behind-its-waiters.md)
 - [A take-over never ended if its first record was slow to arrive](bug-log-node-forgets-a-slow-take-over.md)
+- [A lone late read stayed on a slow page server](bug-lone-late-read-stays-on-its-page-server.md)
 - [A lower disk limit stranded a database](bug-lower-log-limit-strands-a-database.md)
 - [A lowered quota didn't hold](bug-lowered-quota-does-not-hold.md)
 - [Many calls in one expression escaped the time limit](bug-many-calls-escape-the-time-limit.md)
 - [A request of many steps filled a node's memory](bug-many-steps-fill-a-nodes-memory.md)
+- [A log node that missed a segment's close stayed healthy](bug-member-that-misses-a-close-stays-healthy.md)
 - [A database that ran computes out of memory was never set aside](bug-memory-killer-blames-nobody.md)
 - [A missing volume stopped uploads when its history expired](bug-missing-history-stops-uploads-when-it-expires.md)
 - [Missing signposts failed every copy](bug-missing-signposts-fail-copies.md)
@@ -366,6 +368,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [SIGTERM of the only compute left writes in doubt](bug-sigterm-of-the-only-compute-leaves-writes-in-doubt.md)
 - [One silent node used up all tries for detours](bug-silent-node-uses-up-the-detours.md)
 - [One member's slow clock spread after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
+- [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
 - [Nothing committed while every sync took 1.5 s](bug-slow-log-disks-never-commit.md)
 - [A restore was refused if its rehearsal took over 25 s](bug-slow-rehearsal-refuses-a-restore.md)
 - [A small request was dated from its last byte](bug-slow-request-reaches-a-new-namesake.md)

@@ -10,4 +10,4 @@ Found by the scene `links::a_slow_compute_is_drained`, once its bound was back a
 
 **Cost.** Two late pings in a row can now do what took three.
 
-**Test.** That scene, with its bound and seeds unchanged. That left 3 of 200 seeds over the bound, since one prompt ping undid two late ones. With [that mended](bug-often-late-compute-is-not-drained.md), further seeds keep within it.
+**Test.** That scene, with its bound and seeds unchanged. That left 3 of 200 seeds over the bound, since one prompt ping undid two late ones. With [that mended](bug-often-late-compute-is-not-drained.md), all of 200 keep within it.
