@@ -140,3 +140,26 @@ async fn the_commits_of_a_head_that_is_passed_over_are_reported() {
         "{report}"
     );
 }
+
+#[tokio::test]
+async fn a_rebuild_takes_the_heads_that_follow_a_damaged_ledger() {
+    let mut cluster = start(&[]).await;
+    let (api, names) = (cluster.api(), ["backed-up", "written-since"]);
+    let write = async |name| {
+        api.database(name).run("INSERT INTO t VALUES (2, randomblob(200000))").await;
+        api.evict(name).await;
+    };
+    for name in names {
+        api.create(name).await.run("CREATE TABLE t AS SELECT 1 AS x, randomblob(200000) AS pad").await;
+        api.evict(name).await;
+        flip(&cluster, &head_of(&api, name).await, 30).await;
+    }
+    write(names[0]).await;
+    let backup = backup(&cluster).await;
+    write(names[1]).await;
+
+    let _members = lose_and_rebuild(&mut cluster, &backup).await;
+    for name in names {
+        holds(&api, name, 2).await;
+    }
+}
