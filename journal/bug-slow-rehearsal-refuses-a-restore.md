@@ -11,3 +11,4 @@ An independent test of storage found it. It came in with [the rehearsal](bug-res
 **Cost.** Such a restore takes as long as its reads.
 
 **Test.** The scene `stalled_storage::a_restore_waits_for_a_rehearsal_that_a_slow_store_draws_out`. Two earlier forms of it passed without the fix, since their rehearsals read little, so it now checks that it waited.
+That check failed once, at 19 s, since a quarter of the rows changed and chance decided which groups were rewritten. Now half do, and all are.

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidewell_core::{HeadRef, Loans, Position, Timestamp};
-use tidewell_layer_format::Retention;
+use tidewell_layer_format::{Point, Retention};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::{Depth, Upload};
 use tidewell_wire::page::{Branch, FindTime, PageError, RehearseRestore, Rehearsed};
@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::damage;
 use crate::database::Database;
-use crate::reads::{PATIENCE, describe, page_error};
+use crate::reads::{PATIENCE, description, page_error};
 use crate::server::Server;
 
 pub async fn find_time(server: Arc<Server>, request: FindTime) -> Result<Option<Position>, PageError> {
@@ -30,7 +30,7 @@ pub async fn branch(server: Arc<Server>, request: Branch) -> Result<(HeadRef, Lo
 
 /// It has a task of its own, so that one which outlasts its call goes on until the caller asks again.
 pub struct Rehearsal {
-    task: AbortOnDropHandle<Result<(), PageError>>,
+    task: AbortOnDropHandle<Result<Point, PageError>>,
     reads: Arc<AtomicU64>,
 }
 
@@ -38,7 +38,6 @@ pub async fn rehearse_restore(
     server: Arc<Server>,
     RehearseRestore { target, pin }: RehearseRestore,
 ) -> Result<Rehearsed, PageError> {
-    let description = describe(server.clone(), target.clone()).await?;
     let database = server.find(target.database).await?;
     let begin = || {
         let reads = Arc::<AtomicU64>::default();
@@ -47,7 +46,7 @@ pub async fn rehearse_restore(
     };
     let mut rehearsal = database.rehearsals.lock().remove(&pin).unwrap_or_else(begin);
     if let Ok(ended) = timeout(PATIENCE, &mut rehearsal.task).await {
-        return ended.unwrap_or(Err(PageError::NotHere)).map(|()| Rehearsed::Whole(description));
+        return ended.unwrap_or(Err(PageError::NotHere)).map(description).map(Rehearsed::Whole);
     }
     let (reads, mut rehearsals) = (rehearsal.reads.load(Relaxed), database.rehearsals.lock());
     rehearsals.retain(|_, other| !other.task.is_finished());
@@ -60,7 +59,7 @@ async fn rehearse(
     database: Arc<Database>,
     position: Position,
     reads: Arc<AtomicU64>,
-) -> Result<(), PageError> {
+) -> Result<Point, PageError> {
     let timeline = database.applied(position).await?;
     let head = timeline.head();
     if head.as_ref().map_or(Position(0), |head| head.reference().position) < position {
@@ -76,8 +75,8 @@ async fn rehearse(
         lesson: None,
         scratch: &server.node.args.data_dir,
     };
-    if let Err(error) = Box::pin(timeline.rehearse_restore(position, upload, reads)).await {
-        return Err(damage::judge(&server, &database, damage::object_of(head), error).await);
+    match Box::pin(timeline.rehearse_restore(position, upload, reads)).await {
+        Ok(point) => Ok(point),
+        Err(error) => Err(damage::judge(&server, &database, damage::object_of(head), error).await),
     }
-    Ok(())
 }

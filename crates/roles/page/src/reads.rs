@@ -60,7 +60,7 @@ pub async fn with_view<T, F: Future<Output = Result<T, Error>>>(
     }
 }
 
-fn description(point: Point) -> Description {
+pub fn description(point: Point) -> Description {
     Description { page_count: point.page_count, timestamp: point.timestamp }
 }
 

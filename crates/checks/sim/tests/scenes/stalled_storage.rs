@@ -107,9 +107,9 @@ async fn slow_to_restore(lab: &Lab, api: &Api) -> (Database, Value) {
     shop.run(&format!("CREATE TABLE t AS {rows} SELECT randomblob(100) AS x, randomblob(850) AS y FROM n"))
         .await;
     api.evict("shop").await;
-    // The target is no checkpoint, and its own reads every group.
+    // The target is no checkpoint, and its own reads every group: with fewer rows changed, chance would decide.
     let target =
-        shop.run("UPDATE t SET y = zeroblob(850) WHERE rowid % 4 = 0; INSERT INTO t VALUES (1, 1)").await - 1;
+        shop.run("UPDATE t SET y = zeroblob(850) WHERE rowid % 2 = 0; INSERT INTO t VALUES (1, 1)").await - 1;
     api.evict("shop").await;
     lab.store_faults(json!({"get_bytes_per_s": 400_000, "error_rate": 0.0})).await;
     (shop, json!({"position": target}))
@@ -130,9 +130,8 @@ fn a_restore_waits_for_a_rehearsal_that_a_slow_store_draws_out() {
 
 #[test]
 fn a_restore_whose_reads_hang_is_refused_though_uploads_go_on() {
-    // The target's records stay cached, so that only the rehearsal's own reads hang.
-    const CACHED: &[&str] = &[ROOMY[0], ROOMY[1], "page=--upload-age-ms=1000", "page=--cache-mb=512"];
-    play_without_detours(CACHED, async |scene| {
+    const PROMPT: &[&str] = &[ROOMY[0], ROOMY[1], "page=--upload-age-ms=1000"];
+    play_without_detours(PROMPT, async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
         let (shop, target) = slow_to_restore(lab, &api).await;
         // A gateway that has a route tries again after most refusals.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use tidewell_core::Position;
-use tidewell_layer_format::{Ledger, Result};
+use tidewell_layer_format::{Ledger, Point, Result};
 use tidewell_layer_reader::{Reader, Snapshot, Span};
 
 use super::{Timeline, Upload};
@@ -48,12 +48,13 @@ impl Timeline {
         target: Position,
         upload: Upload<'_>,
         reads: Arc<AtomicU64>,
-    ) -> Result<()> {
-        let Some(mut head) = self.head() else { return Ok(()) };
+    ) -> Result<Point> {
+        let Some(mut head) = self.head() else { return Ok(Point::default()) };
         head.shelf.store = self.shelf.store.rehearsing(reads);
         let ledger = async { head.shelf.unbind_own(&mut Ledger::clone(&*head.ledger().await?)).await };
         let (view, ()) = tokio::try_join!(head.view(target), ledger)?;
-        self.fold(view.reader.clone(), &Span::Restore(view.point, Arc::new(view)), &upload).await.map(drop)
+        let point = view.point;
+        self.fold(view.reader.clone(), &Span::Restore(point, Arc::new(view)), &upload).await.map(|_| point)
     }
 
     pub(super) async fn add_restores(
