@@ -19,6 +19,7 @@ Positions from the damaged head's checkpoint on can be read, branched and restor
 **Cost.** While it is carried, each upload makes one more read, history can grow to twice its window, or for as long as an older branch lives, and the ledger's list of objects stays in the head. No field changed: a carried
 volume is one that doesn't start its object.
 
-**Tests.** `storage_faults::lost_objects::a_database_whose_ledger_is_damaged_uploads_its_commits_and_keeps_its_history` and `history_whose_ledger_is_damaged_expires`. The layers' random model also damages ledgers
+**Tests.** `storage_faults::lost_objects::a_database_whose_ledger_is_damaged_uploads_its_commits_and_keeps_its_history`, `history_whose_ledger_is_damaged_expires` and
+`catalog_recovery::heads::a_rebuild_takes_the_heads_that_follow_a_damaged_ledger`. The layers' random model also damages ledgers
 and puts them back. It found objects left over in copies. The first guess was miscounted sizes, and the next that the old ledger's garbage was forgotten, and both were mended. What remains is that the objects of a
 ledger that expires unread are left to sweeps, which take those that a copy got from its source only once its own generations have passed the source's.
