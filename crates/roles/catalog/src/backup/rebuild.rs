@@ -226,6 +226,7 @@ impl Rebuild<'_> {
                 holdings,
                 branches: &branches.collect::<Vec<_>>(),
                 is_new,
+                is_unknown: read::entry(table, id).is_none(),
                 uploads: objects.get(&id).map_or(no_uploads, |objects| &objects.manifests),
                 doubt: doubt(table, id, Pin::STRAYS),
                 shuns_history: self.has_gap && !read::borrowed(table, id).is_empty(),

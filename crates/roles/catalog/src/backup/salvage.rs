@@ -56,6 +56,8 @@ pub struct Subject<'a> {
     pub branches: &'a [Position],
     /// The backup lacks it.
     pub is_new: bool,
+    /// No node has its row either, so nothing says that it began empty.
+    pub is_unknown: bool,
     /// The pins of the large transactions that the store has.
     pub uploads: &'a BTreeSet<PinId>,
     /// Where and in which term an earlier rebuild ended it, if that couldn't vouch for it.
@@ -161,10 +163,10 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
         )
     };
     let chosen = heads.iter().filter(|head| holdings.bridges(row, head.end().position, tip)).max_by_key(rank);
-    // A first head may have been refused too, and then the log has everything.
+    // A first head may have been refused too, or have outlived its failed upload, and then the log has everything.
     let from_nothing = row.head.is_none()
         && chosen.is_some_and(|head| !head.is_intact || head.expired != [0])
-        && !subject.is_new
+        && !subject.is_unknown
         && holdings.bridges(row, Position(0), tip);
     let chosen = chosen.filter(|_| !from_nothing);
 
