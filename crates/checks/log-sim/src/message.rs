@@ -1,17 +1,18 @@
 //! Everything that can happen to a node: a message from another, or a timer of its own.
 
 use tidewell_catalog_state::Op;
-use tidewell_core::{DatabaseId, Incarnation, NodeName, Position, SegmentId};
+use tidewell_core::{DatabaseId, Incarnation, NodeName, SegmentId};
 use tidewell_wire::catalog::{Applied, Command};
 use tidewell_wire::fleet::{FleetUpdate, FleetVersion, NodeInfo};
 use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog};
+use tidewell_wire::rebuild::Uploaded;
 use tidewell_wire::row::{Process, Row};
 
 #[derive(Clone, Debug)]
 pub enum Message {
     ToLog(ToLog),
     FromLog(FromLog),
-    Trim(DatabaseId, Position),
+    Trim(DatabaseId, Uploaded),
     Copy(Box<CopySegment>),
     Copied(DatabaseId, SegmentId, Process),
     LinkDown(NodeName),

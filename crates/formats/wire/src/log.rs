@@ -11,6 +11,7 @@ use tidewell_core::{DatabaseId, DiskId, Generation, Handle, Incarnation, Positio
 
 use crate::Notice;
 use crate::catalog::Answer;
+use crate::rebuild::Uploaded;
 use crate::row::{Row, Segment};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,7 +144,7 @@ impl Notice for FromLog {
 /// Uploaded positions that the catalog has recorded. A page server sends them after each head swap, to every
 /// holder of the segments that the row had before it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Trim(pub Vec<(DatabaseId, Position)>);
+pub struct Trim(pub Vec<(DatabaseId, Uploaded)>);
 
 impl Notice for Trim {
     const METHOD: u16 = 0x0201;

@@ -18,6 +18,24 @@ pub fn lineage(term_or_generation: u64) -> u64 {
     term_or_generation / LEAP
 }
 
+/// An uploaded position, with the lineage of the row that shows it. Of two, the greater is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Uploaded {
+    pub lineage: u64,
+    pub position: Position,
+}
+
+impl Uploaded {
+    pub fn of(row: &Row) -> Self {
+        Self { lineage: lineage(row.term.0), position: row.uploaded() }
+    }
+
+    /// How far it covers a segment of this term. It says nothing of a later lineage's records.
+    pub fn covers(self, term: Term) -> Position {
+        if lineage(term.0) <= self.lineage { self.position } else { Position(0) }
+    }
+}
+
 /// Seals every segment on a log node, so that no writer of the lost catalog's commits again, and lists them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SealAll;
@@ -83,7 +101,7 @@ pub struct Written {
     /// Those that hold records, without stamps.
     pub segments: Vec<HeldSegment>,
     /// The latest uploads that it has trimmed for.
-    pub uploads: Vec<(DatabaseId, Position)>,
+    pub uploads: Vec<(DatabaseId, Uploaded)>,
 }
 
 /// Asks a catalog member for the options that name its store.

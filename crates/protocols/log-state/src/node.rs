@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 use tidewell_core::{DatabaseId, DiskId, Handle, Incarnation, Position, SegmentId, Term};
 use tidewell_wire::log::{FromLog, Reply, Request, SealAnswer, ToLog};
-use tidewell_wire::rebuild::HeldSegment;
+use tidewell_wire::rebuild::{HeldSegment, Uploaded};
 
 pub use self::read::{Damage, DiskRead};
 pub use self::reclaim::{Concern, Full};
@@ -156,8 +156,8 @@ impl<P: Clone + PartialEq> LogNode<P> {
     pub fn seal_all(&mut self) -> Vec<HeldSegment> {
         let ids: Vec<_> = self.segments.keys().copied().collect();
         ids.into_iter().for_each(|id| self.stop_appends(id));
-        // A rebuild that loses uploads gives their positions out again, and those commits must not be trimmed.
-        self.databases.values_mut().for_each(|database| database.uploaded = Position(0));
+        // The rebuild may lose those uploads, and then needs whatever the log still has of them.
+        self.databases.values_mut().for_each(|database| database.uploaded = Uploaded::default());
         self.list_segments()
     }
 
@@ -552,7 +552,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
             let known = self.databases.entry(database).or_insert_with(|| Database {
                 segments: Vec::new(),
                 live_bytes: 0,
-                uploaded: Position(0),
+                uploaded: Uploaded::default(),
                 credit: Credit::full(),
                 checked_at: now,
                 polls: 0,

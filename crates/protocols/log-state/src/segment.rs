@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewell_core::{DatabaseId, Handle, Position, SegmentId, Term};
+use tidewell_wire::rebuild::Uploaded;
 
 use crate::admission::Credit;
 use crate::index::Index;
@@ -85,8 +86,8 @@ impl<P> Segment<P> {
 pub(crate) struct Database {
     pub segments: Vec<SegmentId>,
     pub live_bytes: u64,
-    /// The highest uploaded position heard of.
-    pub uploaded: Position,
+    /// The latest upload heard of.
+    pub uploaded: Uploaded,
     pub credit: Credit,
     /// When the catalog was last asked about it, or a page server last sent its news.
     pub checked_at: Duration,

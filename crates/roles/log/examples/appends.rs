@@ -11,6 +11,7 @@ use tidewell_core::{DatabaseId, Handle, Incarnation, Position, SegmentId, Term};
 use tidewell_net::{Identity, Link, Network, Router};
 use tidewell_node::{Credentials, NodeArgs};
 use tidewell_wire::log::{FromLog, Reply, Request, ToLog, Trim};
+use tidewell_wire::rebuild::Uploaded;
 use tidewell_wire::row::Process;
 
 /// As in the `tidewell` binary.
@@ -168,8 +169,9 @@ async fn main() -> anyhow::Result<()> {
     let end = Instant::now() + Duration::from_secs(seconds);
     while Instant::now() < end {
         tokio::time::sleep(TRIM_EVERY).await;
+        let uploaded = |position| Uploaded { lineage: 0, position };
         link.notify(&Trim(
-            writers.lock()[..light + heavy].iter().map(|w| (DatabaseId(w.id), w.synced)).collect(),
+            writers.lock()[..light + heavy].iter().map(|w| (DatabaseId(w.id), uploaded(w.synced))).collect(),
         ));
     }
     let writers = writers.lock();

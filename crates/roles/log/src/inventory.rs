@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewell_core::{Body, DatabaseId, Position, Record};
+use tidewell_core::{Body, DatabaseId, Record};
 use tidewell_net::Router;
-use tidewell_wire::rebuild::{HeldSegment, KeepCreation, ListWritten, Need, SealAll, Sealed, Stamp, Written};
+use tidewell_wire::rebuild::{
+    HeldSegment, KeepCreation, ListWritten, Need, SealAll, Sealed, Stamp, Uploaded, Written,
+};
 
 use crate::copy::Copier;
 use crate::creations::Creations;
@@ -22,7 +24,7 @@ pub struct Inventory {
     copier: Arc<Copier>,
     creations: Arc<Creations>,
     /// A trim leaves no other trace of an upload that the catalog may forget.
-    uploads: Mutex<VecDeque<(DatabaseId, Position)>>,
+    uploads: Mutex<VecDeque<(DatabaseId, Uploaded)>>,
 }
 
 impl Inventory {
@@ -38,7 +40,7 @@ impl Inventory {
             .call(move |ListWritten| std::future::ready(listed.written()))
     }
 
-    pub fn note_uploads(&self, heard: &[(DatabaseId, Position)]) {
+    pub fn note_uploads(&self, heard: &[(DatabaseId, Uploaded)]) {
         let mut uploads = self.uploads.lock();
         uploads.extend(heard);
         let excess = uploads.len().saturating_sub(UPLOADS_KEPT);

@@ -63,10 +63,10 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
                 }
                 requests.apply(|state, now| state.request(now, link, message))
             })
-            .notice(move |Trim(uploaded), _| {
-                inventory.note_uploads(&uploaded);
-                for (database, position) in uploaded {
-                    trims.update(|state, now| state.trim(now, database, position));
+            .notice(move |Trim(uploads), _| {
+                inventory.note_uploads(&uploads);
+                for (database, uploaded) in uploads {
+                    trims.update(|state, now| state.trim(now, database, uploaded));
                 }
             })
             .after_read(move |_| reads.start_batch())

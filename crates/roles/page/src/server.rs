@@ -17,7 +17,7 @@ use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::fleet::Vitals;
 use tidewell_wire::log::{ReadFollowed, Trim};
 use tidewell_wire::page::{Clues, Evict, PageError, Prepare, RoomForWakes, UploadSoon, WakeRoom};
-use tidewell_wire::rebuild::ListRows;
+use tidewell_wire::rebuild::{ListRows, Uploaded};
 use tidewell_wire::row::Row;
 use tokio::sync::Semaphore;
 
@@ -163,7 +163,7 @@ impl Server {
             }
             if row.uploaded() > known.uploaded() {
                 // Here, not after the swap's reply: the row that releases the database may overtake that.
-                let trim = Trim(vec![(row.id, row.uploaded())]);
+                let trim = Trim(vec![(row.id, Uploaded::of(&row))]);
                 for node in schedule::trim_targets(&known) {
                     self.node.link(&node).notify(&trim);
                 }

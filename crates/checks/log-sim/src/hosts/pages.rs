@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use tidewell_core::{DatabaseId, HeadRef, ObjectRef, Position};
 use tidewell_wire::catalog::{Applied, Command, Premises};
+use tidewell_wire::rebuild::Uploaded;
 use tidewell_wire::row::Row;
 use tidewell_writer::Follower;
 
@@ -38,7 +39,7 @@ impl PageHost {
             }
             if row.uploaded() > known.uploaded() && self.readers.contains_key(&row.id) {
                 for node in known.segments.iter().flat_map(|segment| segment.holders()) {
-                    io.send_to(node, Message::Trim(row.id, row.uploaded()));
+                    io.send_to(node, Message::Trim(row.id, Uploaded::of(&row)));
                 }
             }
         }

@@ -11,6 +11,7 @@ mod lagging_survivor;
 mod links;
 mod long_waits;
 mod lost_copies;
+mod lost_uploads;
 mod orderly_stops;
 mod rebuilds;
 mod slow_logs;

@@ -1,6 +1,7 @@
 //! Giving space back: trimming, forgetting, asking the catalog about stale segments, and emptying sparse files.
 //!
 //! Every fact used here stays true once it is true (uploaded, closed, superseded), so a late one does no harm.
+//! A rebuild can take an upload back, so that fact holds only for its own lineage, which the node may hear of at any time.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_core::{DatabaseId, Position, SegmentId};
 use tidewell_wire::log::CopySegment;
-use tidewell_wire::rebuild::LEAP;
+use tidewell_wire::rebuild::{LEAP, Uploaded};
 use tidewell_wire::row::{self, Row};
 
 use super::{Damage, LogNode, Output};
@@ -61,15 +62,15 @@ pub struct Concern {
 
 impl<P: Clone + PartialEq> LogNode<P> {
     /// The catalog has recorded `uploaded` for the database.
-    pub fn trim(&mut self, now: Duration, database: DatabaseId, uploaded: Position) {
+    pub fn trim(&mut self, now: Duration, database: DatabaseId, uploaded: Uploaded) {
         let Some(known) = self.databases.get_mut(&database) else { return };
         if uploaded > known.uploaded {
             (known.uploaded, known.checked_at, known.polls) = (uploaded, now, 0);
         }
         let uploaded = known.uploaded;
         for id in known.segments.clone() {
-            let records = &mut self.segments.get_mut(&id).expect("a listed segment exists").records;
-            let dropped = records.remove(Position(0)..=uploaded);
+            let segment = self.segments.get_mut(&id).expect("a listed segment exists");
+            let dropped = segment.records.remove(Position(0)..=uploaded.covers(segment.term));
             self.release(database, dropped);
             self.forget_if_spent(id);
         }
@@ -121,7 +122,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// catalog's, so their records stay for another rebuild, until an upload passes them or the database is deleted.
     pub fn row_read(&mut self, now: Duration, database: DatabaseId, row: Option<&Row>) -> Concern {
         if let Some(row) = row {
-            self.trim(now, database, row.uploaded());
+            self.trim(now, database, Uploaded::of(row));
         }
         let Some(known) = self.databases.get(&database) else { return Concern::default() };
         let mut concern = Concern::default();
@@ -141,7 +142,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
                     concern.upload |= silent;
                     if self.short.contains(&id) {
                         concern.upload = true;
-                        let uploaded = self.databases[&database].uploaded;
+                        let uploaded = self.databases[&database].uploaded.covers(listed.term);
                         concern.copies.push(CopySegment { database, segment: listed.clone(), uploaded });
                     }
                 }

@@ -40,7 +40,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
     pub(super) fn review_shortage(&mut self, id: SegmentId) -> bool {
         let segment = self.segments.get_mut(&id).expect("a reviewed segment is known");
         let database = self.databases.get_mut(&segment.database).expect("a segment's database is known");
-        let (records, needed) = (&segment.records, database.uploaded.next());
+        let (records, needed) = (&segment.records, database.uploaded.covers(segment.term).next());
         segment.unreadable.retain(|position| *position >= needed && records.extent(*position).is_none());
         segment.due.take_if(|due| records.holds(needed.max(*due.start())..=*due.end()));
         let is_short = !segment.unreadable.is_empty() || segment.due.is_some();

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewell_wire::log::Until;
+use tidewell_wire::rebuild::LEAP;
 use tidewell_wire::row::Row;
 
 use super::*;
@@ -56,8 +57,11 @@ impl Bench {
     }
 
     fn open(&mut self, number: u128, recovering_to: Option<Position>) {
-        let open =
-            Request::Open { database: DatabaseId(number), term: Term(1), first: Position(1), recovering_to };
+        self.open_in(Term(1), number, recovering_to);
+    }
+
+    fn open_in(&mut self, term: Term, number: u128, recovering_to: Option<Position>) {
+        let open = Request::Open { database: DatabaseId(number), term, first: Position(1), recovering_to };
         let [Reply::Opened { handle, allowance_bytes, .. }] = self.send(number, open)[..] else { panic!() };
         self.writers.insert(number, Writer { handle, synced: Position(0), allowance_bytes, busy: false });
     }
@@ -88,7 +92,8 @@ impl Bench {
     }
 
     fn upload(&mut self, number: u128) {
-        self.node.trim(self.now, DatabaseId(number), self.writers[&number].synced);
+        let uploaded = Uploaded { lineage: 0, position: self.writers[&number].synced };
+        self.node.trim(self.now, DatabaseId(number), uploaded);
     }
 }
 
@@ -121,6 +126,20 @@ fn a_take_overs_segment_waits_for_a_record_that_is_slow_to_arrive_but_not_for_ev
     assert!(takes_after(Some(Position(1)), 30));
     assert!(!takes_after(Some(Position(1)), 100));
     assert!(!takes_after(None, 30));
+}
+
+#[test]
+fn a_late_trim_from_before_a_rebuild_spares_the_commits_since() {
+    let mut bench = Bench::new(8 * MIB);
+    bench.open_in(Term(2 * LEAP), 1, None);
+    (0..3).for_each(|_| assert!(bench.force(1, 100)));
+    let mut held_after = |lineage, position| {
+        bench.node.trim(bench.now, DatabaseId(1), Uploaded { lineage, position: Position(position) });
+        bench.node.list_segments().remove(0).held
+    };
+    assert_eq!(held_after(0, 20), [Position(1)..=Position(3)]);
+    assert_eq!(held_after(2, 1), [Position(2)..=Position(3)]);
+    assert_eq!(held_after(0, 30), [Position(2)..=Position(3)]);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use tidewell_catalog_state::backup::Holdings;
 use tidewell_catalog_state::read;
 use tidewell_core::{ClusterId, DatabaseId};
 use tidewell_wire::fleet::{NodeInfo, NodeState, Progress, ReadProgress, Role};
-use tidewell_wire::rebuild::ListWritten;
+use tidewell_wire::rebuild::{ListWritten, Uploaded};
 use tidewell_wire::row::Row;
 use tokio::time::{sleep, timeout};
 
@@ -128,7 +128,8 @@ pub async fn compare_rows(member: &Member, era: u64) -> anyhow::Result<()> {
         row.is_none_or(|row| !row.deleted && lags(&row)).then_some(id)
     };
     let outrun = holdings.iter().find_map(|(id, held)| lags(*id, &|row| held.outrun(row)));
-    let forgotten = || uploads.iter().find_map(|(id, uploaded)| lags(*id, &|row| row.uploaded() < *uploaded));
+    let forgotten =
+        || uploads.iter().find_map(|(id, uploaded)| lags(*id, &|row| Uploaded::of(row) < *uploaded));
     if let Some(database) = outrun.or_else(forgotten) {
         tracing::error!(%database, "the catalog lacks its latest changes, and will be rebuilt: the log is ahead of a row");
         member.behind.record(Some(era)).await?;
