@@ -9,7 +9,7 @@ use tidewell_faults::sleep_ms;
 use tidewell_testkit::{Api, Database, eventually};
 use tokio::time::timeout;
 
-use crate::{api, play_with};
+use crate::{api, play_with, play_without_detours};
 
 const AWAKE: &[&str] = &["compute=--idle-timeout-ms=600000"];
 const INSERT: &str = "INSERT INTO t VALUES (0)";
@@ -116,6 +116,37 @@ fn a_drained_compute_can_be_killed_as_soon_as_it_shows_no_databases() {
             sleep_ms(5).await;
             lab.kill(compute);
         });
+    });
+}
+
+/// The node misses a segment's end, and so holds a record that the writer has committed in the next one.
+#[test]
+fn a_restarted_log_node_is_drained_without_waiting_for_an_upload_to_fall_due() {
+    play_without_detours(&["page=--upload-age-ms=600000"], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let mut shops = Vec::new();
+        for number in 0..8 {
+            shops.push(api.create(&format!("shop-{number}")).await);
+            shops[number].run("CREATE TABLE t (x)").await;
+        }
+        let write = join_all(shops.iter().map(async |shop| {
+            loop {
+                shop.run(INSERT).await;
+                sleep_ms(5).await;
+            }
+        }));
+        let restart_and_drain = async {
+            let node = lab.role("log")[0];
+            drain(lab, node).await;
+            sleep_ms(100).await;
+            lab.restart(node).await;
+            assert!(lab.require_health().await);
+            timeout(Duration::from_secs(15), empty(lab, node)).await.expect("the node is emptied");
+        };
+        tokio::select! {
+            _ = write => {}
+            () = restart_and_drain => {}
+        }
     });
 }
 

@@ -151,7 +151,12 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 // In its own term it may yet be listed: a roll-over or a take-over fills it first.
                 None if row.is_some_and(is_superseded) => self.forget(id),
                 None if silent && segment.records.is_empty() && !expects_record => self.forget(id),
-                None if silent => self.excuse(id),
+                // A restart brings back what lay past a closed segment's end, and only an upload passes that now.
+                None if silent => {
+                    let is_current = row.is_some_and(|row| row.term == segment.term);
+                    concern.upload |= is_current && !segment.records.is_empty();
+                    self.excuse(id);
+                }
                 None => {}
             }
         }
