@@ -12,3 +12,4 @@ A database that the backup had was not harmed, with or without an earlier head.
 **Cost.** None.
 
 **Tests.** The scene `a_first_head_without_its_packs_is_passed_over_though_the_backup_lacks_its_database`, which deletes the packs itself. The two scenes before it passed already.
+At first they wrote enough to set off an upload, so that on some seeds they deleted the packs of a recorded head. They now write less, and check that the log is untrimmed.

@@ -8,6 +8,9 @@ use tidewell_testkit::{Api, eventually};
 
 use crate::{api, keys, play_without_detours};
 
+/// Eight of these are enough for a pack, and too few to be uploaded unasked.
+const ROW_BYTES: u64 = 150_000;
+
 /// A deletion waits for the backup, even one of nothing.
 async fn back_up(api: &Api) {
     assert_eq!(api.call("DELETE", "databases/nothing", Value::Null).await.unwrap_err().status, 404);
@@ -94,7 +97,7 @@ async fn rebuild_beside_a_bare_head(lab: &Lab, has_head: bool, is_backed_up: boo
         api.evict("shop").await;
     }
     for _ in 0..8 {
-        shop.run("INSERT INTO t VALUES (randomblob(300000))").await;
+        shop.run(&format!("INSERT INTO t VALUES (randomblob({ROW_BYTES}))")).await;
     }
     let read = "SELECT count(*), sum(length(hex(x))), max(hex(substr(x, -8))) FROM t";
     let written = shop.rows(read).await;
@@ -110,6 +113,11 @@ async fn rebuild_beside_a_bare_head(lab: &Lab, has_head: bool, is_backed_up: boo
     };
     _ = tokio::join!(api.call("POST", "databases/shop/suspend", json!({})), lose_the_catalog);
     lab.store_faults(json!({"latency_ms": [0, 10], "put_error_rate": 0.0})).await;
+    let mut held_bytes = 0.0;
+    for node in lab.role("log") {
+        held_bytes += lab.metric(node, "tidewell_log_live_bytes").await.unwrap();
+    }
+    assert!(held_bytes > 3.0 * 8.0 * ROW_BYTES as f64, "an upload was recorded: {held_bytes}");
     let mut added = Vec::new();
     for key in keys(lab, &folder).await.into_iter().filter(|key| !before.contains(key)) {
         added.push((lab.bucket().head(&key).await.unwrap().size, key));
