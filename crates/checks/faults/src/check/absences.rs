@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
+use super::REPLICA_LAG;
 use crate::record::{Event, Life, Micros, What};
 
 const NEVER: Micros = Micros::MAX;
@@ -11,8 +12,10 @@ const NEVER: Micros = Micros::MAX;
 struct Absence {
     /// From when the first deletion was sent, until an undeletion was acknowledged.
     possible: Range<Micros>,
-    /// From when a deletion was acknowledged, until the first undeletion was sent.
+    /// From when a deletion was acknowledged or found it gone, until the first undeletion was sent.
     certain: Range<Micros>,
+    /// An acknowledged deletion has waited for the replicas. A repeat that finds the database gone has not.
+    replicas_know: Micros,
 }
 
 pub struct Absences(HashMap<Life, Vec<Absence>>);
@@ -24,17 +27,23 @@ impl Absences {
             let (What::Delete { failure } | What::Undelete { failure }) = &event.what else { continue };
             let acknowledged = if failure.is_none() { event.end } else { NEVER };
             let absences = lives.entry(event.life).or_default();
-            match (&event.what, absences.last_mut().filter(|last| last.possible.end == NEVER)) {
-                (What::Delete { .. }, None) => {
-                    absences.push(Absence { possible: event.start..NEVER, certain: acknowledged..NEVER })
-                }
-                (What::Delete { .. }, Some(last)) => {
-                    last.certain.start = last.certain.start.min(acknowledged)
-                }
-                (_, Some(last)) => {
-                    (last.possible.end, last.certain.end) = (acknowledged, last.certain.end.min(event.start))
-                }
-                (_, None) => {}
+            let is_deletion = matches!(event.what, What::Delete { .. });
+            if is_deletion && absences.last().is_none_or(|last| last.possible.end != NEVER) {
+                absences.push(Absence {
+                    possible: event.start..NEVER,
+                    certain: NEVER..NEVER,
+                    replicas_know: NEVER,
+                });
+            }
+            let Some(last) = absences.last_mut().filter(|last| last.possible.end == NEVER) else { continue };
+            if is_deletion {
+                let is_gone = failure.as_ref().is_none_or(|failure| failure.status == 404);
+                let gone = if is_gone { event.end } else { NEVER };
+                last.certain.start = last.certain.start.min(gone);
+                last.replicas_know =
+                    last.replicas_know.min(acknowledged).min(gone.saturating_add(REPLICA_LAG));
+            } else {
+                (last.possible.end, last.certain.end) = (acknowledged, last.certain.end.min(event.start));
             }
         }
         Self(lives)
@@ -48,10 +57,10 @@ impl Absences {
         self.of(event).iter().any(|it| it.possible.start < event.end && event.start < it.possible.end)
     }
 
-    /// `lag` is how long whoever answered may take to hear of a deletion.
-    pub fn must_meet(&self, event: &Event, lag: Micros) -> bool {
-        let within =
-            |it: &Absence| event.start > it.certain.start.saturating_add(lag) && event.end < it.certain.end;
-        self.of(event).iter().any(within)
+    pub fn must_meet(&self, event: &Event) -> bool {
+        self.of(event).iter().any(|it| {
+            let from = if event.is_from_replica() { it.replicas_know } else { it.certain.start };
+            event.start > from && event.end < it.certain.end
+        })
     }
 }

@@ -128,8 +128,7 @@ pub fn check(events: &[Event], report: &mut Report) {
             }
         };
         *report.counts.entry(format!("{kind}: {outcome}")).or_default() += 1;
-        let lag = if event.is_from_replica() { REPLICA_LAG } else { 0 };
-        if failure.is_none() && absences.must_meet(event, lag) {
+        if failure.is_none() && absences.must_meet(event) {
             report.breach(Promise::Deletion, event, "succeeded after the database was deleted".into());
         }
         check_positions(event, report);

@@ -143,9 +143,21 @@ fn a_replica_starts_fresh_and_lags_only_so_far() {
     History::new().add(1, first(vec![view(2, ONE)])).breaks(Promise::Freshness);
     History::new().see(REPLICA, vec![view(3, TWO)]).much_later().holds();
     History::new().see(REPLICA, vec![view(2, ONE)]).much_later().breaks(Promise::Freshness);
-    let delete = || What::Delete { failure: None };
-    History::new().add(1, delete()).see(REPLICA, vec![view(3, TWO)]).holds();
-    History::new().add(1, delete()).see(REPLICA, vec![view(3, TWO)]).much_later().breaks(Promise::Deletion);
+}
+
+#[test]
+fn a_deletion_holds_on_replicas_when_it_is_acknowledged() {
+    let read_after = |failure| {
+        let mut history = History::new();
+        history.add(1, What::Delete { failure }).see(REPLICA, vec![view(3, TWO)]);
+        history
+    };
+    read_after(None).concurrently().holds();
+    read_after(None).breaks(Promise::Deletion);
+    let gone = || Some(error(404, "NOT_FOUND"));
+    read_after(gone()).holds();
+    read_after(gone()).much_later().breaks(Promise::Deletion);
+    History::new().add(1, What::Delete { failure: gone() }).read(3, TWO).breaks(Promise::Deletion);
 }
 
 #[test]

@@ -72,23 +72,22 @@ impl Session {
         // Each takes effect once, and is a conflict from then on.
         let _ = self.client.call("POST", "teams", json!({"name": team})).await;
         let _ = self.client.call("POST", "databases", json!({"name": team, "team": team})).await;
-        self.outlive(team, &format!("teams/{team}/tokens"), Value::Null, 0).await
+        self.outlive(team, &format!("teams/{team}/tokens"), Value::Null).await.map(drop)
     }
 
     /// The same with the token of a database, which is kept awake.
     pub async fn revoke_for_database(&self, name: &str) -> Option<()> {
         let _ = self.client.call("POST", "databases", json!({"name": name, "idle_timeout_ms": 60_000})).await;
-        self.outlive(
-            name,
-            &format!("databases/{name}/tokens"),
-            json!({"access": "read_write"}),
-            REPLICA_LAG_MS,
-        )
-        .await
+        let path = format!("databases/{name}/tokens");
+        let client = self.outlive(name, &path, json!({"access": "read_write"})).await?;
+        // By then no replica is still on the lease that it had.
+        sleep_ms(REPLICA_LAG_MS).await;
+        self.try_in_vain(&path, [2, 5].map(|number| nth_stream(&client, name, number)).into()).await;
+        Some(())
     }
 
-    /// The token is tried on new streams, and on ones that it opened while it was good.
-    async fn outlive(&self, name: &str, path: &str, body: Value, replica_lag_ms: u64) -> Option<()> {
+    /// The token is tried at once: on new streams, and on ones that it opened while it was good. Gives its client.
+    async fn outlive(&self, name: &str, path: &str, body: Value) -> Option<Client> {
         let issued = self.client.call("POST", path, body).await.ok()?;
         let client = self.client.with_token(issued["token"].as_str()?);
         let open = |number| nth_stream(&client, name, number);
@@ -99,14 +98,17 @@ impl Session {
         streams.first()?;
         self.client.call("DELETE", path, Value::Null).await.ok()?;
         streams.extend((2..8).map(open));
-        let try_again = async |stream: &mut Stream| {
-            sleep_ms(if stream.source == Primary { 0 } else { replica_lag_ms }).await;
+        self.try_in_vain(path, streams).await;
+        Some(client)
+    }
+
+    async fn try_in_vain(&self, path: &str, streams: Vec<Stream>) {
+        let attempt = async |mut stream: Stream| {
             let how = format!("revoked at {path}, on {:?}", stream.source);
-            let (start, failure) = select(stream).await;
+            let (start, failure) = self.try_token(&mut stream, "SELECT 1").await;
             self.record.add(start, 0, What::Trespass { how, failure });
         };
-        join_all(streams.iter_mut().map(try_again)).await;
-        Some(())
+        join_all(streams.into_iter().map(attempt)).await;
     }
 
     /// Uses a token that lasts for a moment, and tries it again after that: on new streams, on old ones, and in an open

@@ -161,8 +161,7 @@ impl Operator {
                     "only refused deletes were sent, and it is gone".into(),
                 );
             }
-            let failure = failure.filter(|_| !gone);
-            unanswered |= self.note_doubt(&database.name, failure.as_ref());
+            unanswered |= self.note_doubt(&database.name, failure.as_ref().filter(|_| !gone));
             let done = !failure.as_ref().is_some_and(passing);
             record.add(start, database.life, What::Delete { failure });
             if done {

@@ -10,8 +10,6 @@ use tidewell_faults::record::Source;
 
 use crate::{Scene, play};
 
-/// The bound that the docs give.
-const LEASE: Duration = Duration::from_secs(10);
 /// Ample for an answer that needs no other node.
 const ANSWER_TIME: Duration = Duration::from_secs(3);
 const REPLICA: Source = Source::Replica { min_position: None };
@@ -41,7 +39,7 @@ async fn revoke(scene: &Scene) {
 }
 
 #[test]
-fn a_replica_stops_answering_when_its_lease_ends() {
+fn a_revocation_waits_until_a_replicas_lease_ends() {
     play(async |scene| {
         let (lab, (near, primary)) = (&scene.lab, set_up(&scene).await);
         let read = [Statement::new("SELECT count(*) FROM t")];
@@ -53,7 +51,6 @@ fn a_replica_stops_answering_when_its_lease_ends() {
         stream(&near, REPLICA).run(&read, true).await.expect("it answers while its lease lasts");
 
         revoke(&scene).await;
-        tokio::time::sleep(LEASE).await;
         assert!(!answers(&mut stream(&near, REPLICA), &read[0].sql).await, "a revoked token still reads");
         scene.heal().await;
         scene.conclude().await;
@@ -94,7 +91,6 @@ fn a_transaction_on_a_replaced_primary_does_not_outlast_its_token() {
         lab.network.cut(&side, &lab.except(&side));
 
         revoke(&scene).await;
-        tokio::time::sleep(LEASE).await;
         assert!(!answers(&mut open, "SELECT * FROM t").await, "a revoked token still reads");
         scene.heal().await;
         scene.conclude().await;
