@@ -5,10 +5,12 @@ import threading
 from connect import connect
 
 transaction = connect("sqlalchemy")
+writes = threading.Event()
 
 
 def write():
     with transaction() as run:
+        writes.set()
         run("INSERT INTO t VALUES (2)")
 
 
@@ -17,6 +19,7 @@ try:
         run("INSERT INTO t VALUES (1)")
         other = threading.Thread(target=write)
         other.start()
+        writes.wait()
         other.join(5)
         run("INSERT INTO t VALUES (3)")
     print("ok")

@@ -394,6 +394,20 @@ pub async fn whole_backup(cluster: &Cluster) -> Vec<Key> {
     keys(&cluster.store().bucket(), BACKUP).await
 }
 
+#[tokio::test]
+async fn the_backup_counts_as_behind_until_the_store_takes_it() {
+    let cluster = start(&["--catalog-nodes", "1"]).await;
+    let shop = cluster.api().create("shop").await;
+    whole_backup(&cluster).await;
+    cluster.store().set_faults(json!({"put_error_rate": 1, "put_error_keys": BACKUP})).await;
+    shop.run("CREATE TABLE t (x)").await;
+    cluster.api().evict("shop").await;
+    let behind = cluster.metric("catalog-1", "tidewell_catalog_backup_behind").await;
+    assert!(behind > Some(0.0), "{behind:?}");
+    cluster.store().set_faults(json!({"put_error_rate": 0})).await;
+    whole_backup(&cluster).await;
+}
+
 /// Loses every member's disk and all later backups.
 pub async fn lose_the_catalog(cluster: &Cluster, backup: &[Key]) {
     let bucket = cluster.store().bucket();

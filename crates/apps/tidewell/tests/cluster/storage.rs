@@ -71,8 +71,9 @@ async fn an_idle_databases_history_expires_and_then_it_costs_nothing() {
     }
 }
 
-/// Changes a new database's window while its last upload is under way. Gives its oldest position just after.
-async fn change_window_during_an_upload(cluster: &Cluster, from_ms: u64, to_ms: u64) -> Value {
+/// Changes a new database's window while its last upload is under way. Gives its oldest position as the call answers it,
+/// and as it is shown just after the change.
+async fn change_window_during_an_upload(cluster: &Cluster, from_ms: u64, to_ms: u64) -> [Value; 2] {
     let (api, store) = (cluster.api(), cluster.store());
     api.post("databases", json!({"name": "shop", "history_ms": from_ms})).await;
     api.database("shop").run("CREATE TABLE t (pad); INSERT INTO t VALUES (randomblob(500000))").await;
@@ -88,8 +89,7 @@ async fn change_window_during_an_upload(cluster: &Cluster, from_ms: u64, to_ms: 
         };
         let (changed, oldest) =
             tokio::join!(api.call("PATCH", "databases/shop", json!({"history_ms": to_ms})), in_force);
-        changed.unwrap();
-        oldest
+        [changed.unwrap()["oldest_position"].take(), oldest]
     };
     tokio::join!(api.suspend("shop"), change).1
 }
@@ -104,7 +104,8 @@ async fn a_window_that_is_shortened_during_an_upload_takes_effect() {
 #[tokio::test]
 async fn a_window_that_is_lengthened_during_an_upload_keeps_what_was_there() {
     let cluster = start(&SHORT_GRACE).await;
-    let oldest = change_window_during_an_upload(&cluster, 0, DAY_MS).await;
+    let [answered, oldest] = change_window_during_an_upload(&cluster, 0, DAY_MS).await;
+    assert_eq!(answered, oldest);
     assert_eq!(cluster.api().show("shop").await["oldest_position"], oldest);
     cluster.api().post("databases/shop/restore", json!({"position": oldest})).await;
 }

@@ -93,11 +93,15 @@ async fn fill_share(api: &Api) -> Vec<TcpStream> {
         held.push(socket);
     }
     // Bytes count only once the gateway has read them, and until then a later request could take their room.
-    let ends: Vec<_> = held.iter().map(|it| format!(":{:04X} ", it.local_addr().unwrap().port())).collect();
+    // Another test's connection may have the same local port, so both ends must match.
+    let ports = |it: &TcpStream| {
+        [it.local_addr(), it.peer_addr()].map(|end| format!(":{:04X} ", end.unwrap().port()))
+    };
+    let connections: Vec<_> = held.iter().map(ports).collect();
+    let is_ours = |line: &str| connections.iter().any(|ends| ends.iter().all(|end| line.contains(end)));
     tidewell_testkit::eventually("the kernel's queues are empty", async || {
         let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
-        let mut ours =
-            sockets.lines().filter(|line| line.contains(" 01 ") && ends.iter().any(|end| line.contains(end)));
+        let mut ours = sockets.lines().filter(|line| line.contains(" 01 ") && is_ours(line));
         ours.all(|line| line.contains(" 01 00000000:00000000 "))
     })
     .await;
