@@ -12,7 +12,7 @@ import time
 
 from lab.clusters import QUICK_STORE, Cluster
 from lab.core import CALM, TABLE
-from lab.outcome import arguments, short, verdict
+from lab.outcome import arguments, broken, short, verdict
 
 options = arguments(["team_token", "control"], ["team_token"])
 lines = []
@@ -28,5 +28,7 @@ for case in options.cases:
             "shop", "INSERT INTO t VALUES (1, 0)", token=team if case == "team_token" else own
         )[0]
         if error:
+            if "UNAVAILABLE" not in error:
+                broken(f"{case}: {short(error)}")
             lines.append(f"{case}: {short(error, 120)}")
 verdict(lines, "; ".join(lines) or "the row was committed")

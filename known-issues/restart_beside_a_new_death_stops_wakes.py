@@ -12,7 +12,7 @@ import time
 
 from lab.clusters import QUICK_STORE, Cluster
 from lab.core import CALM, TABLE, until, values
-from lab.outcome import arguments, short, verdict
+from lab.outcome import arguments, broken, short, verdict
 
 options = arguments(["together", "control"], ["together"])
 lines = []
@@ -32,5 +32,8 @@ for case in options.cases:
                 cluster.start(member)
         said = []
         if not until(lambda: said.append(values(cluster, "shop")) or said[-1] == {1}, 30, 1):
-            lines.append(f"{case}: after 30 s a wake gives {short(said[-1], 260)}")
+            line = f"{case}: after 30 s a wake gives {short(said[-1], 260)}"
+            if not any("UNAVAILABLE" in str(answer) for answer in said):
+                broken(line)
+            lines.append(line)
 verdict(lines, "; ".join(lines) or "the database wakes")

@@ -12,7 +12,7 @@ import time
 
 from lab.clusters import QUICK_STORE, Cluster, now
 from lab.core import CALM, TABLE, row, until, values
-from lab.outcome import arguments, short, verdict
+from lab.outcome import arguments, broken, short, verdict
 
 options = arguments(["member", "control"], ["member"])
 lines = []
@@ -34,5 +34,7 @@ for case in options.cases:
             else f"after {now() - t:.0f} s it gives {short(said[-1], 260)}"
         )
         if not served:
+            if not any(f"waits for {dead}" in str(answer) for answer in said):
+                broken(line)
             lines.append(line)
 verdict(lines, "; ".join(lines) or line)
