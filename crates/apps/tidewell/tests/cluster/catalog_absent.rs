@@ -87,10 +87,8 @@ async fn old_pledges_on_old_disks_lose_no_database() {
         fs::rename(old, folder).unwrap();
         cluster.restart(name).await;
     }
-    // A withdrawal that went through the store has voided them, and then the two wait for the third.
-    if let Ok(Ok(listed)) = timeout(A_WHILE, api.call("GET", "databases", Value::Null)).await {
-        assert_eq!(listed["databases"][0]["name"], "later");
-    }
+    let answer = timeout(A_WHILE, api.call("GET", "databases", Value::Null)).await;
+    assert!(!matches!(answer, Ok(Ok(_))), "went on without a member that may be running: {answer:?}");
     cluster.restart(&absent).await;
     api.wait_until_healthy().await;
     assert_eq!(api.database("later").value("SELECT x FROM t").await, 7);

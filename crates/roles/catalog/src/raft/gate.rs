@@ -168,11 +168,22 @@ impl Gate {
     }
 
     /// Whether a round may set the floor: it is whole, and the members either lack nothing or all know that they do.
-    async fn is_conclusive(&self, Round { all, missing, told, .. }: &Round) -> anyhow::Result<bool> {
+    async fn is_conclusive(
+        &self,
+        Round { all, missing, told, from_disks, .. }: &Round,
+    ) -> anyhow::Result<bool> {
         if !missing.is_empty() {
             return Ok(false);
         }
-        let Some(era) = all.era.filter(|era| told.behind < Some(*era)) else { return Ok(true) };
+        // If the disks are old, so may their pledges be. The silent member may then be running, further along this log,
+        // and a rebuild without it would fork that.
+        let distrust_disks = || self.pledges.lock().settle(&[]);
+        let Some(era) = all.era.filter(|era| told.behind < Some(*era)) else {
+            if !from_disks.is_empty() {
+                distrust_disks();
+            }
+            return Ok(from_disks.is_empty());
+        };
         let weakest = behind::weakest_majority(&all.membership, &all.recalls);
         let held = Progress { era, index: weakest.index };
         let end = all.last_log.map(|last| last.index);
@@ -185,7 +196,8 @@ impl Gate {
         let is_sure = || self.suspected.lock().replace(held) == Some(held);
         match verdict {
             Verdict::Sound => return Ok(true),
-            Verdict::Behind(cause) if is_sure() => {
+            Verdict::Behind(_) if !from_disks.is_empty() && is_sure() => distrust_disks(),
+            Verdict::Behind(cause) if from_disks.is_empty() && is_sure() => {
                 tracing::error!("the catalog may lack its latest changes, and will be rebuilt: {cause}");
                 self.behind.record(Some(era)).await?;
             }
