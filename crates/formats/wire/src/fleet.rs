@@ -229,7 +229,8 @@ pub struct ReadProgress(pub ClusterId);
 /// Asks a catalog member for the time, and shows it the caller's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadClock {
-    pub machine: String,
+    /// Absent for the stand-in store, whose clock counts only as any store's does.
+    pub machine: Option<String>,
     /// The cluster's if the caller is sure of that, or else its machine's.
     pub time: Timestamp,
 }

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use axum::http::Uri;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -81,7 +82,7 @@ impl Clock {
 impl Node {
     pub(crate) fn tell_time(&self, ReadClock { machine, time }: ReadClock) -> ClockReading {
         let (clock, mut bystanders) = (&self.clock, self.clock.bystanders.lock());
-        if machine != self.info.machine {
+        if let Some(machine) = machine.filter(|machine| *machine != self.info.machine) {
             bystanders.machines.insert(machine, clock.lead_of(time));
         }
         let own = Timestamp::on_this_machine();
@@ -89,6 +90,11 @@ impl Node {
     }
 
     async fn read_stores_clock(self: Arc<Self>) {
+        // A store on this machine has this machine's clock.
+        let host_of = |address: &str| Some(address.parse::<Uri>().ok()?.host()?.to_owned());
+        if self.args.store.store_url.first().is_none_or(|url| host_of(url) == host_of(&self.info.address)) {
+            return;
+        }
         let Ok(store) = self.args.store.connect(&self.credentials) else { return };
         while self.clock.sure_time().is_none() {
             if let Some(time) = store.time(STORE_TIME_MAX).await {
@@ -120,7 +126,8 @@ pub async fn keep(network: Network, node: Arc<Node>) {
         let link = network.link(member);
         let sent = clock.uncorrected_ms();
         let time = clock.sure_time().unwrap_or_else(Timestamp::on_this_machine);
-        let asked = ReadClock { machine: node.info.machine.clone(), time };
+        let machine = (node.info.role != Role::Store).then(|| node.info.machine.clone());
+        let asked = ReadClock { machine, time };
         let ClockReading { own, clusters, backing } =
             timeout(READ_TIME_MAX, link.call(&asked)).await.ok()?.ok()?;
         let answered = clock.uncorrected_ms();

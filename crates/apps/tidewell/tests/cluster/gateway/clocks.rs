@@ -28,15 +28,18 @@ fn set_ahead(cluster: &Cluster) {
 
 /// Starts a dead node with a clock that [`set_ahead`] moves by so much.
 async fn start_with_clock(cluster: &Cluster, name: &str, ahead_s: i64) -> Child {
+    let (library, log) = (clock_library(cluster, ahead_s).await, cluster.dir().join("logs/ahead.log"));
+    let mut node = command_of(cluster, name, &[]);
+    node.env("LD_PRELOAD", library).stderr(std::fs::File::create(&log).unwrap()).spawn().unwrap()
+}
+
+async fn clock_library(cluster: &Cluster, ahead_s: i64) -> std::path::PathBuf {
     let (source, library) = (cluster.dir().join("ahead.c"), cluster.dir().join("ahead.so"));
     std::fs::write(&source, AHEAD).unwrap();
     let mut cc = Command::new("cc");
     cc.args([format!("-DAHEAD_S={ahead_s}"), format!("-DFLAG={:?}", cluster.dir().join("is-ahead"))]);
     assert!(cc.args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status().await.unwrap().success());
-    let (words, log) = (cluster.node(name).command, cluster.dir().join("logs/ahead.log"));
-    let mut node = Command::new(&words[0]);
-    node.args(&words[1..]).env("LD_PRELOAD", library).stderr(std::fs::File::create(&log).unwrap());
-    node.kill_on_drop(true).spawn().unwrap()
+    library
 }
 
 #[tokio::test]
@@ -119,23 +122,26 @@ async fn a_node_that_lists_only_the_member_with_the_wrong_clock_keeps_the_cluste
     assert!(!said.contains("clock differs"), "{said}");
 }
 
-/// Restarts every node but `catalog-3`, which is retired, with the clock of `catalog-2` a day slow. Those that aren't
-/// members start on that machine if `share_it`. Checks that a deletion is dated by the right clock.
-async fn restart_with_a_slow_member(share_it: bool) {
-    let mut cluster = start(&[]).await;
+/// Restarts every node but `catalog-3`, which is retired, with the clock of `catalog-2` so many hours ahead. Nodes of the
+/// `roles` start on that machine too. Members name the store by `store_host`. Checks that the right clock dates a deletion.
+async fn restart_with_a_wrong_member(hours: i64, roles: &[&str], store_host: &str) {
+    let cluster = start(&[]).await;
     let api = cluster.api();
     api.create("shop").await;
-    let others = ["log", "page", "compute", "gateway"].map(|role| cluster.names(role)).concat();
-    for name in others.iter().chain(&cluster.names("catalog")) {
-        cluster.kill(name).await;
+    let nodes = cluster.nodes();
+    for node in &nodes {
+        cluster.kill(&node.name).await;
     }
     set_ahead(&cluster);
-    let mut children = vec![start_with_clock(&cluster, "catalog-2", -25 * 3600).await];
-    cluster.restart("catalog-1").await;
-    for name in &others {
-        let machine = if share_it { "machine-catalog-2" } else { name };
-        let mut node = command_of(&cluster, name, &[("--machine", machine)]);
-        node.envs(share_it.then(|| ("LD_PRELOAD", cluster.dir().join("ahead.so"))));
+    let (library, mut children) = (clock_library(&cluster, hours * 3600).await, Vec::new());
+    let store_url = cluster.manifest().store_url.replace("127.0.0.1", store_host);
+    let shares: Vec<_> = roles.iter().flat_map(|role| cluster.names(role)).collect();
+    for name in nodes.iter().map(|node| &node.name).filter(|name| *name != "catalog-3") {
+        let is_wrong = name == "catalog-2" || shares.contains(name);
+        let mut changes = vec![("--machine", if is_wrong { "machine-catalog-2" } else { name })];
+        changes.extend(name.starts_with("catalog").then_some(("--store-url", &*store_url)));
+        let mut node = command_of(&cluster, name, &changes);
+        node.envs(is_wrong.then_some(("LD_PRELOAD", &library)));
         children.push(node.stderr(std::process::Stdio::null()).spawn().unwrap());
     }
     eventually("the gateway listens", async || api.request("GET", "/nothing").send().await.is_ok()).await;
@@ -148,15 +154,30 @@ async fn restart_with_a_slow_member(share_it: bool) {
     api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
     let deleted = api.get("deleted").await;
     let at: jiff::Timestamp = deleted["deleted"][0]["deleted_at"].as_str().unwrap().parse().unwrap();
-    assert!(at > jiff::Timestamp::now() - Duration::from_secs(3600), "{deleted}");
+    assert!(at.duration_since(jiff::Timestamp::now()).as_hours() == 0, "the wrong clock dated it: {deleted}");
 }
+
+const ALL_ROLES: [&str; 5] = ["store", "log", "page", "compute", "gateway"];
 
 #[tokio::test]
 async fn other_machines_outvote_the_slow_clock_of_one_member_of_two() {
-    restart_with_a_slow_member(false).await;
+    restart_with_a_wrong_member(-25, &[], "127.0.0.1").await;
+}
+
+/// By that name, the store passes for another machine's.
+#[tokio::test]
+async fn the_store_outvotes_the_slow_clock_of_one_machine_of_two() {
+    restart_with_a_wrong_member(-25, &ALL_ROLES[1..], "localhost").await;
 }
 
 #[tokio::test]
-async fn the_store_outvotes_the_slow_clock_of_one_machine_of_two() {
-    restart_with_a_slow_member(true).await;
+async fn a_store_on_a_members_machine_does_not_back_its_fast_clock() {
+    restart_with_a_wrong_member(25, &ALL_ROLES, "127.0.0.1").await;
+}
+
+/// An open bug. Nothing shows that the two share a clock.
+#[tokio::test]
+#[should_panic(expected = "the wrong clock dated it")]
+async fn one_wrong_clock_of_two_machines_moves_nothing_though_the_store_shares_it() {
+    restart_with_a_wrong_member(25, &ALL_ROLES, "localhost").await;
 }
