@@ -122,6 +122,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A node that is killed just after a very late upload leaks an object](bug-late-upload-leaks-an-object.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
 - [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
+- [One member's slow clock spread after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
 
 ### Fixed
 
@@ -367,7 +368,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [SIGTERM of a compute left writes in doubt](bug-sigterm-leaves-writes-in-doubt.md)
 - [SIGTERM of the only compute left writes in doubt](bug-sigterm-of-the-only-compute-leaves-writes-in-doubt.md)
 - [One silent node used up all tries for detours](bug-silent-node-uses-up-the-detours.md)
-- [One member's slow clock spread after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
 - [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
 - [Nothing committed while every sync took 1.5 s](bug-slow-log-disks-never-commit.md)
 - [A restore was refused if its rehearsal took over 25 s](bug-slow-rehearsal-refuses-a-restore.md)
