@@ -103,6 +103,9 @@ impl Format for Ledger {
 }
 
 impl Ledger {
+    /// A pin here holds every epoch of a carried ledger. It is for a branch whose own epoch can't be told among them.
+    pub const ALL_CARRIED: Position = Position(u64::MAX);
+
     pub fn memory_bytes(&self) -> usize {
         let chunks: usize = self.past.iter().map(|past| past.epoch.log.len() + 2).sum();
         (chunks + self.objects.len() + self.garbage.len() + self.volumes.len()) * 96
@@ -119,6 +122,7 @@ impl Retention {
 impl Past {
     fn is_pinned(&self, pins: &[Position]) -> bool {
         pins.iter().any(|pin| (self.epoch.start.position..=self.epoch.end().position).contains(pin))
+            || self.number < FIRST_AFTER_CARRIED && pins.contains(&Ledger::ALL_CARRIED)
     }
 }
 
@@ -232,7 +236,7 @@ impl Ledger {
         let later = self.past.iter().find(|past| past.number > volume.numbers.1);
         let end = later.map_or(current, |past| &past.epoch).end().position;
         let is_free = volume.until.1 <= retention.cutoff()
-            && pins.iter().chain(&retention.hold).all(|&held| held > end);
+            && pins.iter().chain(&retention.hold).all(|&held| held > end && held != Self::ALL_CARRIED);
         if is_free {
             self.volumes.remove(0);
         }

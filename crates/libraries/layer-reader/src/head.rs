@@ -237,17 +237,18 @@ impl Head {
         Ok(ledger)
     }
 
-    /// The same, or else all that came after an earlier head's damaged ledger. It says too little for any deletion.
-    pub async fn legible_ledger(&self) -> Result<Ledger> {
+    /// The same, or else all that came after an earlier head's damaged ledger, with that damage. It then says too little
+    /// for any deletion.
+    pub async fn legible_ledger(&self) -> Result<(Ledger, Option<Error>)> {
         let damage = match self.whole_ledger().await {
             Err(error) if error.is_damage() => error,
-            whole => return whole,
+            whole => return Ok((whole?, None)),
         };
         let mut ledger = Ledger::clone(&*self.ledger().await?);
-        ledger.carried().filter(|_| !self.is_stood_in_for(&ledger)).ok_or(damage)?;
+        ledger.carried().filter(|_| !self.is_stood_in_for(&ledger)).ok_or(damage.clone())?;
         ledger.unbind(0, &[Arc::default()]);
         self.shelf.unbind_own(&mut ledger).await?;
-        Ok(ledger)
+        Ok((ledger, Some(damage)))
     }
 
     /// The latest epoch whose start passes a test which earlier starts all pass.

@@ -31,13 +31,15 @@ pub struct Candidate {
     /// Sorts lower the more old history it keeps.
     pub expired: Vec<u64>,
     ledger: Ledger,
+    /// The damage that hides its older history, and so which packs its branches may use.
+    hidden_by: Option<Error>,
 }
 
 /// What a database's objects hold.
 #[derive(Default)]
 pub struct Found {
     pub heads: Vec<Candidate>,
-    /// The objects that are or may be heads, and can't be read.
+    /// The objects that are or may be heads, and can't be read, or whose older history can't.
     pub damage: Vec<(ObjectId, Error)>,
     /// The highest position that any head has, whole or not.
     pub furthest: Position,
@@ -67,12 +69,13 @@ impl Candidate {
         let recorded_id = recorded.and_then(|head| ObjectId::parse(database, &head.object.key));
         let examine = async |reference: &HeadRef| {
             let head = Head::open(store, database, reference).await?;
-            let (_, ledger) = tokio::try_join!(head.view(reference.position), head.legible_ledger())?;
+            let (_, (ledger, hidden_by)) =
+                tokio::try_join!(head.view(reference.position), head.legible_ledger())?;
             let hot_pages = reference.hot_pages().map(ObjectId::from);
             let is_intact =
                 ledger.needed().all(|object| objects.contains(&object) || Some(object) == hot_pages);
             let descends = recorded_id.is_some_and(|id| id == head.root.id || ledger.knows(id));
-            Ok(Self { is_intact, descends, expired: ledger.expired(), head, ledger })
+            Ok(Self { is_intact, descends, expired: ledger.expired(), head, ledger, hidden_by })
         };
         let note = |found: &mut Found, id: ObjectId, outcome: Result<Option<Self>>| {
             match outcome {
@@ -107,6 +110,8 @@ impl Candidate {
             found.furthest = found.furthest.max(position);
             note(&mut found, id, outcome)?;
         }
+        let hidden = found.heads.iter().filter_map(|it| Some((it.head.root.id, it.hidden_by.clone()?)));
+        found.damage.extend(hidden);
         Ok(found)
     }
 
@@ -145,7 +150,8 @@ impl Candidate {
 
     /// A position whose pin keeps these packs, unless some have been given up.
     pub fn position_using(&self, packs: &Packs) -> Option<Position> {
-        self.ledger.first_using(&packs.0, &self.head.root.epoch)
+        let hidden = self.hidden_by.as_ref().map(|_| Ledger::ALL_CARRIED);
+        self.ledger.first_using(&packs.0, &self.head.root.epoch).or(hidden)
     }
 
     fn epochs(&self) -> impl Iterator<Item = &Epoch> {
@@ -235,9 +241,11 @@ pub async fn discover(
         signposts: root.signposts,
         hot_set: None,
     };
-    let ledger = Head::open(store, database, &reference).await?.legible_ledger().await?;
+    let (ledger, hidden_by) = Head::open(store, database, &reference).await?.legible_ledger().await?;
     reference.stored_bytes = ledger.needed_bytes() + length;
-    reference.floor = floor.max(ledger.unbroken_from().unwrap_or(root.epoch.start.position));
+    if hidden_by.is_none() {
+        reference.floor = floor.max(ledger.unbroken_from().unwrap_or(root.epoch.start.position));
+    }
     Ok(Some(reference))
 }
 

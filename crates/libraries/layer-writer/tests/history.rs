@@ -147,3 +147,25 @@ async fn an_old_position_is_loaded_once_though_its_records_outweigh_the_cache() 
     story.store.evict(DATABASE);
     assert!(requests_for(50).await > 0);
 }
+
+#[tokio::test]
+async fn a_large_transaction_becomes_a_record_despite_one_bad_read() {
+    let story = Story::begin(128).await;
+    let (store, pin) = (&story.store, PinId(1));
+    let mut writer = LargeWriter::new(store, DATABASE, pin, PageSize::DEFAULT);
+    for page in 1..=PAGES {
+        writer.push(PageNo(page), image(7)).await.unwrap();
+    }
+    let manifest = writer.finish().await.unwrap();
+    let keys = store.list(&format!("db/{DATABASE}/")).await.unwrap();
+    let pack = keys.iter().find(|key| **key != manifest.key).unwrap();
+    let position = story.commit(Body::Stored { manifest, pin }).await;
+    let sound = store.get(pack).await.unwrap();
+    store.put(pack, vec![0; sound.len()].into()).await.unwrap();
+    assert!(story.timeline.unpack().await.unwrap_err().is_damage());
+
+    store.put(pack, sound).await.unwrap();
+    story.timeline.unpack().await.unwrap();
+    story.upload(Depth::Log).await;
+    story.assert_stored(DATABASE, story.timeline.head().unwrap().reference(), position, 7).await;
+}

@@ -67,16 +67,12 @@ impl State {
 }
 
 impl Timeline {
-    /// No upload or checkpoint may run meanwhile. A transaction whose own objects are damaged is tried only once.
+    /// No upload or checkpoint may run meanwhile.
     pub async fn unpack(&self) -> Result<()> {
         let Some(large) = self.state.lock().next_to_unpack() else { return Ok(()) };
         let (point, before) = (large.point, large.before);
         let _memory = self.shelf.store.reserve_work(3 * large.bytes_max() as u64).await;
-        let record = large.record(&self.shelf).await;
-        if record.as_ref().err().is_none_or(Error::is_damage) {
-            self.state.lock().large_terms.remove(&point.position);
-        }
-        let (record, records) = (record?, Arc::new(Records::new(before)));
+        let (record, records) = (large.record(&self.shelf).await?, Arc::new(Records::new(before)));
         let indexed = records.clone();
         let (encoded, is_shared) = blocking(move || {
             let encoded = record.encode();

@@ -6,7 +6,7 @@ use tidewell_testkit::eventually;
 
 use super::{backup, flip, head_of, id_of, idle_piece, lose_and_rebuild, rebuild, reports};
 use crate::catalog::{keys, lose_the_catalog, upload_a_forgetful_head};
-use crate::rebuilds::{STAY_AWAKE, add, create, holds, restart_all};
+use crate::rebuilds::{STAY_AWAKE, add, create, holds, recovered_name, restart_all};
 use crate::start;
 
 #[tokio::test]
@@ -162,4 +162,38 @@ async fn a_rebuild_takes_the_heads_that_follow_a_damaged_ledger() {
     for name in names {
         holds(&api, name, 2).await;
     }
+}
+
+#[tokio::test]
+async fn a_branch_keeps_the_packs_that_a_damaged_ledger_hid_from_a_rebuild() {
+    const REWRITE: &str = "DELETE FROM t; VACUUM; INSERT INTO t VALUES (2, randomblob(2000000))";
+    let mut cluster = start(&["--node-option", "page=--grace-ms=100"]).await;
+    let api = cluster.api();
+    let write = async |sql| {
+        api.database("parent").run(sql).await;
+        api.evict("parent").await;
+    };
+    api.create("parent").await;
+    write("CREATE TABLE t AS SELECT 1 AS x, randomblob(2000000) AS pad").await;
+    let backup = backup(&cluster).await;
+    write(REWRITE).await;
+    api.post("databases", json!({"name": "branch", "from": {"database": "parent"}})).await;
+    let branch = recovered_name(&api, "branch").await;
+    write(REWRITE).await;
+    write(REWRITE).await;
+    let (damaged, floor) =
+        (head_of(&api, "parent").await, api.show("parent").await["oldest_position"].take());
+    flip(&cluster, &damaged, 30).await;
+    write(REWRITE).await;
+
+    let _members = lose_and_rebuild(&mut cluster, &backup).await;
+    assert_eq!(api.show("parent").await["oldest_position"], floor);
+    flip(&cluster, &damaged, 30).await;
+    api.call("PATCH", "databases/parent", json!({"history_ms": 0})).await.unwrap();
+    for _ in 0..3 {
+        write(REWRITE).await;
+    }
+    let branch =
+        if api.call("GET", "databases/branch", json!(null)).await.is_ok() { "branch" } else { &branch };
+    assert_eq!(api.database(branch).value("SELECT length(hex(pad)) FROM t").await, 4_000_000);
 }
