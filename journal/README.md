@@ -123,6 +123,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
 - [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
 - [One member's slow clock spread after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
+- [A damaged ledger and a branch keep an idle database busy (open)](bug-carried-ledger-keeps-an-idle-database-busy.md)
 
 ### Fixed
 
@@ -246,6 +247,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A request of many steps filled a node's memory](bug-many-steps-fill-a-nodes-memory.md)
 - [A log node that missed a segment's close stayed healthy](bug-member-that-misses-a-close-stays-healthy.md)
 - [A database that ran computes out of memory was never set aside](bug-memory-killer-blames-nobody.md)
+- [After a rebuild, putting a damaged ledger back deleted a branch's packs](bug-mended-ledger-deletes-a-branchs-packs.md)
 - [A missing volume stopped uploads when its history expired](bug-missing-history-stops-uploads-when-it-expires.md)
 - [Missing signposts failed every copy](bug-missing-signposts-fail-copies.md)
 - [A new cluster refused a store with short listing pages](bug-new-cluster-refuses-a-short-listing-page.md)
@@ -257,6 +259,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A node that missed a move uploaded to the old bucket](bug-node-that-misses-a-move-uploads-to-the-old-bucket.md)
 - [A statement under an old baton was told that its committed transaction was aborted](bug-old-baton-is-called-aborted.md)
 - [Old catalog disks trusted a stale backup](bug-old-catalog-disks-trust-a-stale-backup.md)
+- [One bad read kept a large transaction from becoming a record](bug-one-bad-read-ends-an-unpacking.md)
 - [One damaged byte in a member's table lost commits](bug-one-damaged-catalog-byte-loses-commits.md)
 - [One damaged database took all of a page server's memory for records](bug-one-damaged-database-stops-its-neighbours.md)
 - [One stalled log disk had commits refused](bug-one-stalled-log-disk-refuses-commits.md)

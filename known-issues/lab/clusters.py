@@ -73,6 +73,10 @@ def statement(s):
     return {"sql": s} if isinstance(s, str) else {"sql": s[0], "args": [value(v) for v in s[1:]]}
 
 
+def series(n):
+    return f"WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < {n}) "
+
+
 QUICK_STORE = ["--store-latency-ms", "1..3", "--store-error-rate", "0"]
 STORE_KEYS = "dummy", "dummy-secret"
 
@@ -259,6 +263,26 @@ class Cluster:
         self.do("POST", "databases", {"name": db, **settings})
         if sql:
             self.must(db, *sql)
+
+    def evict(self, db, **k):
+        return self.api("POST", f"databases/{db}/suspend", {"evict": True}, **k)[0]
+
+    def unhealthy(self):
+        st, _, b = self.api("GET", "nodes", timeout=25)
+        if st != 200:
+            return [f"listing: {st} {b}"]
+        ok = {n["name"] for n in b["nodes"] if n["healthy"]}
+        return [
+            n for n, v in self.nodes.items() if n not in ok and v["role"] != "store" and n not in self.down
+        ]
+
+    def wait_healthy(self, limit=120):
+        t = now()
+        while True:
+            bad = self.unhealthy()
+            if not bad or now() - t > limit:
+                return bad
+            time.sleep(0.2)
 
     def close(self, keep_logs=None, keep_folder=False):
         for n in self.nodes:
