@@ -9,7 +9,7 @@ use tidewell_faults::sleep_ms;
 use tidewell_testkit::{Api, Database, eventually};
 use tokio::time::timeout;
 
-use crate::{api, play_with, play_without_detours};
+use crate::{api, play_with, stage};
 
 const AWAKE: &[&str] = &["compute=--idle-timeout-ms=600000"];
 const INSERT: &str = "INSERT INTO t VALUES (0)";
@@ -119,35 +119,47 @@ fn a_drained_compute_can_be_killed_as_soon_as_it_shows_no_databases() {
     });
 }
 
-/// The node misses a segment's end, and so holds a record that the writer has committed in the next one.
+/// The restart brings back records that lay past their segments' ends.
 #[test]
 fn a_restarted_log_node_is_drained_without_waiting_for_an_upload_to_fall_due() {
-    play_without_detours(&["page=--upload-age-ms=600000"], async |scene| {
-        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
-        let mut shops = Vec::new();
-        for number in 0..8 {
-            shops.push(api.create(&format!("shop-{number}")).await);
-            shops[number].run("CREATE TABLE t (x)").await;
-        }
-        let write = join_all(shops.iter().map(async |shop| {
-            loop {
-                shop.run(INSERT).await;
-                sleep_ms(5).await;
+    stage(
+        0..4,
+        |_| false,
+        &["page=--upload-age-ms=600000"],
+        async |scene| {
+            let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+            let mut shops = Vec::new();
+            for number in 0..8 {
+                shops.push(api.create(&format!("shop-{number}")).await);
+                shops[number].run("CREATE TABLE t (x)").await;
             }
-        }));
-        let restart_and_drain = async {
-            let node = lab.role("log")[0];
-            drain(lab, node).await;
-            sleep_ms(100).await;
-            lab.restart(node).await;
-            assert!(lab.require_health().await);
-            timeout(Duration::from_secs(15), empty(lab, node)).await.expect("the node is emptied");
-        };
-        tokio::select! {
-            _ = write => {}
-            () = restart_and_drain => {}
-        }
-    });
+            let write = join_all(shops.iter().map(async |shop| {
+                loop {
+                    shop.run(INSERT).await;
+                    sleep_ms(20).await;
+                }
+            }));
+            // So roll-overs take many records with them, and the uploads that they cause lack those.
+            lab.network.slow_links(&lab.role("catalog"), &lab.role("compute"), 30, None);
+            lab.network.slow_links(&lab.role("log"), &lab.role("page"), 50, None);
+            let restart_and_drain = async {
+                for node in lab.role("log") {
+                    timeout(Duration::from_secs(20), empty(lab, node)).await.expect("the node is emptied");
+                    lab.restart(node).await;
+                    // A restart lifts the drain, once the catalog has heard of it.
+                    sleep_ms(1000).await;
+                    timeout(Duration::from_secs(20), empty(lab, node)).await.expect("it is emptied again");
+                    api.call("DELETE", &format!("nodes/{}/drain", lab.nodes[node].name), Value::Null)
+                        .await
+                        .unwrap();
+                }
+            };
+            tokio::select! {
+                _ = write => {}
+                () = restart_and_drain => {}
+            }
+        },
+    );
 }
 
 #[test]

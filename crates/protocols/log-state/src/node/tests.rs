@@ -129,6 +129,19 @@ fn a_take_overs_segment_waits_for_a_record_that_is_slow_to_arrive_but_not_for_ev
 }
 
 #[test]
+fn records_of_a_segment_that_the_row_no_longer_lists_are_kept_and_their_upload_is_asked_for() {
+    let mut bench = Bench::new(8 * MIB);
+    bench.open(1, None);
+    assert!(bench.force(1, 100));
+    let row = Row { term: Term(1), ..Row::new(DatabaseId(1), "shop".into()) };
+    let mut asks_after =
+        |seconds| bench.node.row_read(Duration::from_secs(seconds), DatabaseId(1), Some(&row)).upload;
+    assert!(!asks_after(1), "a roll-over may yet list it");
+    assert!(asks_after(5));
+    assert_eq!(bench.node.list_segments()[0].held, [Position(1)..=Position(1)]);
+}
+
+#[test]
 fn a_late_trim_from_before_a_rebuild_spares_the_commits_since() {
     let mut bench = Bench::new(8 * MIB);
     bench.open_in(Term(2 * LEAP), 1, None);
