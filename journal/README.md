@@ -240,6 +240,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [LIKE missed rows after another stream's PRAGMA](bug-like-misses-rows-after-another-streams-pragma.md)
 - [The lock holder's batch waited behind its waiters](bug-lock-holders-batch-waits-behind-its-waiters.md)
 - [A take-over never ended if its first record was slow to arrive](bug-log-node-forgets-a-slow-take-over.md)
+- [A log node that missed a rebuild trimmed new commits](bug-log-node-trims-commits-after-a-rebuild.md)
 - [A lone late read stayed on a slow page server](bug-lone-late-read-stays-on-its-page-server.md)
 - [A lower disk limit stranded a database](bug-lower-log-limit-strands-a-database.md)
 - [A lowered quota didn't hold](bug-lowered-quota-does-not-hold.md)
@@ -302,6 +303,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild preferred the log to a head, and lost a large commit](bug-rebuild-prefers-the-log-to-a-head-and-loses-a-large-commit.md)
 - [A rebuild renamed a database without saying so](bug-rebuild-renames-a-database-unreported.md)
 - [A rebuild skipped log disks that had changed their name](bug-rebuild-skips-log-disks-that-changed-their-name.md)
+- [A rebuild took a first head whose packs were gone](bug-rebuild-takes-a-head-without-its-packs.md)
 - [A rebuild waited for log nodes that were removed from an idle cluster](bug-rebuild-waits-for-log-nodes-removed-while-idle.md)
 - [A rebuild whose store lacked the last era gave out its terms again](bug-rebuild-without-a-backup-takes-terms-back.md)
 - [`--rebuild-without` stayed in force](bug-rebuild-without-stays-in-force.md)
@@ -331,6 +333,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Two members that restarted together beside a dead one stopped wakes](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
 - [A restarted compute was given a write, and lost it at once](bug-restarted-compute-loses-its-first-write.md)
 - [A gateway that restarted without the catalog reached no database](bug-restarted-gateway-needs-the-catalog.md)
+- [A log node that had just restarted took minutes to drain](bug-restarted-log-node-drains-slowly.md)
 - [A restore to damaged history stopped every later upload](bug-restore-to-damaged-history-stops-uploads.md)
 - [Retiring a log node hid its missing copies](bug-retired-log-node-hides-missing-copies.md)
 - [A retired node that came back was listed as healthy](bug-retired-log-node-is-listed-as-healthy.md)

@@ -7,6 +7,8 @@ An independent test of storage found it. It came in with the change that waits f
 **Cause.** Every byte that left counted as progress, those of each resend too.
 
 **Fix.** A payload's bytes count only beyond the furthest that any attempt at it has come. The count is still the whole process's, so another database's upload can put the refusal off for as long as it gets on.
+That is bounded, since each request has its own patience. In a scene, one hung request beside another database's large commits was sent again after 30 s, and its transaction committed. A second silence fails it.
+Counting for each upload apart would refuse sound ones that share a slow store, while their bytes wait unseen in buffers.
 
 **Cost.** A resend that takes over 20 s to catch up, with nothing else moving, counts as stuck.
 

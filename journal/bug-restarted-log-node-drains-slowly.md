@@ -9,4 +9,5 @@ uploaded meanwhile, the row no longer says where it ended, so the node keeps the
 
 **Cost.** An early upload of those databases.
 
-**Test.** The scene `a_restarted_log_node_is_drained_without_waiting_for_an_upload_to_fall_due`.
+**Tests.** The log node's `records_of_a_segment_that_the_row_no_longer_lists_are_kept_and_their_upload_is_asked_for`, and the scene `a_restarted_log_node_is_drained_without_waiting_for_an_upload_to_fall_due`.
+The fault needs an upload to win a race with the page server's reading, so without the fix the scene fails on one seed of its four. Its first forms restarted the node too soon, and passed.
