@@ -45,11 +45,11 @@ so the load keeps its pace and no schedule changes. Two scenes in `cut_off.rs` l
 
 One case keeps the 10 s. If a deletion's outcome is unknown and its repeat gets 404, no call has returned that waited for the replicas. That is from reading the code, and was not shown on a cluster.
 
-470 new seeds passed, 220 of them with the surge of tokens, and so did three rounds of the short runs on real processes. With the wait taken out of the gateway, both scenes fail. Forty seeds with that surge didn't, so the scenes are what guards it.
+550 new seeds passed, 300 of them with the surge of tokens, and so did three rounds of the short runs on real processes. With the wait taken out of the gateway, both scenes fail. Forty seeds with that surge didn't, so the scenes are what guards it.
 
 ## A second reading of the changed tests
 
-Every change since 73f3dc6 to `crates/checks`, and to an existing test in a `tests` folder, was read by a reviewer that wrote none of them. Unit tests beside the code were not.
+An independent check read the changes to `crates/checks`, and to the tests in `tests` folders that 73f3dc6 already had. It read only the latest changes to newer tests, and no unit tests beside the code.
 
 | change | verdict |
 | --- | --- |
@@ -64,6 +64,8 @@ Every change since 73f3dc6 to `crates/checks`, and to an existing test in a `tes
 | `access`, `activity`, `transactions`, `tenants`, `cli`, the engine's `protocol`, `with_libsql.py` | Each follows a change of behaviour, and expects one exact answer |
 | `revocation`, `large_answers`, `imports` | What each had lost is back, there or in a test beside it |
 | `lost_objects`, the neighbours' memory | Same assertions. Its fault is now refused uploads, since a damaged ledger no longer stops them |
+| `long_waits`, the cold write | Its assertions are stricter, and it passes 24 of 24 seeds. But it now has a cache of 256 MB, where the expected failure had 8, so it shows the fix only with a roomy cache |
+| the slow rehearsal changes half the rows | As strict: the same bound, and more to read |
 | the store's check, without `HeadObject` | Right, as that call is gone. **No test has a store that lacks its replacement,** the length in a `Content-Range` |
 | the log simulator's 900 s and dropped records | Only on the new seeds. The old ones draw and are judged as before |
 | scenes with detours, and the rest | Additions only. Seeds 0 and 1 run as they did |
@@ -75,5 +77,5 @@ Every tooth's text still matches. *The stale catalog survivor* had been edited a
 Each `should_panic` expects the words of one assertion or error. Those on real processes failed as expected in 10 runs of 10, on a loaded machine. The late upload's scene did on 16 seeds of 16.
 The cold transaction's did on all 8 without detours, and on none with them. One failing seed is enough, and two of its four have no detours.
 
-Three scripts took any error for their bug, and now require its own. `restart_beside_a_new_death_stops_wakes` needs no pledge to have been made, which a stall can undo, so it is marked `depends_on_timing`.
+Three scripts took any error for their bug, and now require its own. `restart_beside_a_new_death_stops_wakes` needs no pledge to have been made, which a stall can undo, so it is marked `depends_on_timing`. So is the script that counts an idle database's uploads in 15 s.
 `two_old_log_disks_lose_commits` showed its fault in 30 runs of 30.
