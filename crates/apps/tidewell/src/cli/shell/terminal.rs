@@ -14,6 +14,9 @@ use tokio_util::sync::CancellationToken;
 /// A long paste reaches a terminal in pieces, with less than this between them.
 const PASTE_GAP: Duration = Duration::from_millis(100);
 
+/// On these the editor leaves all editing to the terminal.
+const SELF_EDITING: [&str; 3] = ["dumb", "cons25", "emacs"];
+
 pub struct Terminal {
     /// Its feature `buffer-redux` keeps the lines that were read together with the one that it gives.
     editor: DefaultEditor,
@@ -30,9 +33,12 @@ impl Terminal {
         editor.bind_sequence(KeyEvent::from('\t'), Cmd::Insert(1, "\t".into()));
         // While a statement runs, the terminal's own line editing would cut a long line short.
         let found = tcgetattr(std::io::stdin())?;
-        let mut unedited = found.clone();
-        unedited.local_modes.remove(LocalModes::ICANON);
-        tcsetattr(std::io::stdin(), OptionalActions::Now, &unedited)?;
+        let kind = std::env::var("TERM").unwrap_or_default().to_lowercase();
+        if !SELF_EDITING.contains(&&*kind) {
+            let mut unedited = found.clone();
+            unedited.local_modes.remove(LocalModes::ICANON);
+            tcsetattr(std::io::stdin(), OptionalActions::Now, &unedited)?;
+        }
         Ok(Self { editor, history, found })
     }
 

@@ -121,6 +121,14 @@ async fn a_long_line_that_is_typed_ahead_is_kept_whole() {
 }
 
 #[tokio::test]
+async fn a_dumb_terminal_keeps_its_own_backspace() {
+    let (cluster, shop, _) = harbour().await;
+    let terminal = Terminal::of_kind(&cluster, "dumb").await;
+    terminal.enter("CREATE TABLE note AS SELECT 'abx\x7f' AS x;").await;
+    assert_eq!(shop.value("SELECT x FROM note").await, "ab");
+}
+
+#[tokio::test]
 async fn nothing_runs_after_quit() {
     let (_cluster, shop, mut terminal) = harbour().await;
     terminal.press("\x1b[200~BEGIN;\rDELETE FROM trip;\r.quit\rCOMMIT;\r\x1b[201~\r");

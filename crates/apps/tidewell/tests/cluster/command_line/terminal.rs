@@ -21,11 +21,15 @@ pub struct Terminal {
 
 impl Terminal {
     pub async fn open(cluster: &Cluster) -> Self {
+        Self::of_kind(cluster, "xterm").await
+    }
+
+    pub async fn of_kind(cluster: &Cluster, kind: &str) -> Self {
         let (api, pty) = (cluster.api(), nix::pty::openpty(None, None).unwrap());
         let wire = Wire::to(&api.url).await;
         let end = || pty.slave.try_clone().unwrap();
         let mut command = cluster.command(&["sql", "shop", "--url", &wire.url]);
-        command.env("TIDEWELL_TOKEN", &api.token).env("HOME", cluster.dir()).env("TERM", "xterm");
+        command.env("TIDEWELL_TOKEN", &api.token).env("HOME", cluster.dir()).env("TERM", kind);
         let shell = command.stdin(end()).stdout(end()).stderr(end()).spawn().unwrap();
         let (keyboard, screen) = (File::from(pty.master), Arc::new(Mutex::new(Vec::new())));
         let (mut output, shown) = (keyboard.try_clone().unwrap(), screen.clone());
