@@ -124,6 +124,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
 - [One member's slow clock spread after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
 - [A damaged ledger and a branch keep an idle database busy (open)](bug-carried-ledger-keeps-an-idle-database-busy.md)
+- [A batch that optimizes can conflict (open)](bug-batch-that-optimizes-conflicts.md)
 
 ### Fixed
 
