@@ -33,5 +33,5 @@ The hard part is withdrawal, since a pledge that outlives its truth lets an old 
 
 ## What still needs an operator
 
-If the member dies just as another restarts, or all die together and one stays away, no pledge exists. `retire` now reaches members that have no leader. They count the silent one as a lost disk, which is
+If the member dies just as another restarts, or all restart and one stays away, no pledge exists. `retire` now reaches members that have no leader. They count the silent one as a lost disk, which is
 the case that the [witnesses](catalog-behind.md) already judge, and leap 4,096 terms in case it is alive after all.

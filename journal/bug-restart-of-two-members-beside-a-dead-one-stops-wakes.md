@@ -1,20 +1,17 @@
-# Two members that restarted together beside a dead one stopped wakes
+# Two members that restart together beside a dead one stop wakes (open)
 
-It was found by comparing the promises with the code. They excepted only a member that dies in the same few seconds as the others restart.
+It was found by comparing the promises with the code. They except only a member that dies in the same few seconds as the others restart.
 
-**It showed** as wakes that waited for an operator, however long ago the third member had died.
+**It shows** as wakes that wait for an operator, however long ago the third member died.
 
-**Cause.** [Pledges](absent-members.md) were held only in memory, since a holder's old disk could bring back one that had been withdrawn.
+**Cause.** [Pledges](absent-members.md) are held only in memory, since a holder's old disk could bring back one that had been withdrawn.
 
-**Fix.** Holders keep them on disk too. A withdrawn pledge does harm only if its maker's disk is old as well, so one from a disk counts only if every other member that answers has found it on its own.
-Then it is true, or else most disks have gone back, which the backup and the log nodes judge as ever. If they find the disks old, the pledges are dropped and the members wait for the third. Terms leap, as when a member is given up. A member drops what it found as soon as its Raft starts,
-unless that is what let it through, so an old disk's pledge can't lie in wait for a later fault.
+**What was tried.** Holders kept them on disk too, and one from a disk counted only if every other member that answered had found its own. Then either it was true or most disks had gone back, which the backup and the log nodes were to judge.
+An independent test put two disks back while the third member was only paused, and the rebuild that followed forked Raft's log. A second version dropped the pledges whenever the witnesses found the disks old.
 
-A new process withdraws its predecessor's pledge, which would leave the other member at its gate with nothing to go by. So the first through pledges anew, with all that its round showed.
+**Why it was undone.** The witnesses hear of an entry up to a second late. If both disks go back to just before the third member's return, they can hold pledges that have been withdrawn, and lack entries that the third has helped to commit,
+while no witness knows better. The two then go on without it, and the log forks. This was found by reading. The fault is far rarer than the wait, but it loses what was acknowledged, and the wait loses nothing.
 
-**A first version** let old disks go on to a rebuild. An independent test showed that this forks the log under a third member that is only paused.
-By reading, that can still happen if both disks go back to just before the third's return, and no witness has heard of any entry since, which takes under a second.
+**Not tried.** Every withdrawal could raise the pledge's epoch in the store, which no member's old disk can undo. A member could then not rejoin while the store is down.
 
-**Cost.** A synced write whenever a pledge is taken or withdrawn.
-
-**Tests.** `catalog_absent::the_others_restart_together_while_one_is_dead` and `old_pledges_on_old_disks_lose_no_database`.
+**Tests.** `catalog_absent::the_others_restart_together_while_one_is_dead` is expected to fail. `old_pledges_on_old_disks_lose_no_database` guards against the first version's fault.

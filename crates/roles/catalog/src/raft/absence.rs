@@ -76,15 +76,6 @@ pub(super) async fn withdraw(gate: &Gate, held: &Holdings, id: u64, holders: &[S
     }
 }
 
-/// Pledges anew, before Raft starts, for the sake of other members that are still at their gates. `held` must cover all
-/// that this member's earlier processes promised the absent.
-pub(super) async fn pledge_at_start(gate: &Gate, by: u64, absent: BTreeSet<u64>, held: Holdings) {
-    let epoch = insist("read a pledge's epoch", || epoch(gate, &held, by)).await;
-    let mut pledges = gate.pledges.lock();
-    pledges.shun(&absent);
-    pledges.make(Pledge { by, absent, epoch, held });
-}
-
 /// Ends only if Raft stops.
 pub async fn watch(gate: &Gate, me: u64) -> anyhow::Result<()> {
     let (mut heard, mut seats) = (BTreeMap::<u64, Instant>::new(), BTreeMap::new());
@@ -148,7 +139,6 @@ async fn collect_pledge(gate: &Gate, id: u64, seat: &Seat) -> Option<u64> {
         .filter(|it| it.seat.name == seat.name)?;
     if let Some(pledge) = reply.pledge {
         gate.pledges.lock().hold(ticket, pledge);
-        gate.save_pledges().await.inspect_err(|error| tracing::warn!(%error)).ok();
     }
     Some(id)
 }

@@ -27,7 +27,6 @@ use super::behind::{self, Behind, Memory, Recall, Verdict};
 use super::holdings::Holdings;
 use super::members::{self, Directory, Join};
 use super::peers::{Ask, Peers, Reply, Told};
-use super::pledge_file::PledgeFile;
 use super::pledges::Pledges;
 use super::round::Round;
 use super::stall::Stall;
@@ -41,7 +40,7 @@ const PAUSE: Duration = Duration::from_millis(25);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 /// Long enough for a leader to miss a member, and to introduce itself.
 const INTRODUCTION_TIME: Duration = Duration::from_secs(4);
-/// Far more terms than a member that is given up for lost, or whose pledges may be old, can have been through unheard.
+/// Far more terms than a member that is given up for lost can have been through unheard.
 const TERM_LEAP: u64 = 1 << 12;
 
 pub struct Gate {
@@ -54,7 +53,6 @@ pub struct Gate {
     /// The log nodes that the operator has said to go on without.
     pub(super) given_up: Vec<NodeName>,
     pub(super) pledges: Arc<Mutex<Pledges>>,
-    pledge_file: PledgeFile,
     pub(super) stall: Stall,
     /// Has no guard, since it serves to check the store.
     pub store: Client,
@@ -82,7 +80,6 @@ impl Gate {
             membership: Membership::clone(members.effective()),
             ..Holdings::default()
         };
-        let (pledge_file, pledges) = PledgeFile::load(&node.args.data_dir)?;
         Ok(Arc::new(Self {
             behind: Behind::load(&node.args.data_dir)?,
             store: node.args.store.connect(&node.credentials)?,
@@ -90,8 +87,7 @@ impl Gate {
             given_up,
             store_patience: Mutex::new(2 * ANSWER_TIME),
             suspected: Mutex::default(),
-            pledges: Arc::new(pledges.into()),
-            pledge_file,
+            pledges: Arc::default(),
             stall: Stall::default(),
             node,
             log,
@@ -101,10 +97,6 @@ impl Gate {
             raft: OnceLock::new(),
             floor: Mutex::new(Some(None)),
         }))
-    }
-
-    pub(super) async fn save_pledges(&self) -> anyhow::Result<()> {
-        self.pledge_file.save(&self.pledges).await.context("can't record the pledges that this member holds")
     }
 
     pub fn is_open(&self) -> bool {
@@ -168,22 +160,11 @@ impl Gate {
     }
 
     /// Whether a round may set the floor: it is whole, and the members either lack nothing or all know that they do.
-    async fn is_conclusive(
-        &self,
-        Round { all, missing, told, from_disks, .. }: &Round,
-    ) -> anyhow::Result<bool> {
+    async fn is_conclusive(&self, Round { all, missing, told, .. }: &Round) -> anyhow::Result<bool> {
         if !missing.is_empty() {
             return Ok(false);
         }
-        // If the disks are old, so may their pledges be. The silent member may then be running, further along this log,
-        // and a rebuild without it would fork that.
-        let distrust_disks = || self.pledges.lock().settle(&[]);
-        let Some(era) = all.era.filter(|era| told.behind < Some(*era)) else {
-            if !from_disks.is_empty() {
-                distrust_disks();
-            }
-            return Ok(from_disks.is_empty());
-        };
+        let Some(era) = all.era.filter(|era| told.behind < Some(*era)) else { return Ok(true) };
         let weakest = behind::weakest_majority(&all.membership, &all.recalls);
         let held = Progress { era, index: weakest.index };
         let end = all.last_log.map(|last| last.index);
@@ -196,8 +177,7 @@ impl Gate {
         let is_sure = || self.suspected.lock().replace(held) == Some(held);
         match verdict {
             Verdict::Sound => return Ok(true),
-            Verdict::Behind(_) if !from_disks.is_empty() && is_sure() => distrust_disks(),
-            Verdict::Behind(cause) if from_disks.is_empty() && is_sure() => {
+            Verdict::Behind(cause) if is_sure() => {
                 tracing::error!("the catalog may lack its latest changes, and will be rebuilt: {cause}");
                 self.behind.record(Some(era)).await?;
             }
@@ -264,16 +244,13 @@ impl Gate {
     pub async fn start_raft(&self, may_found: impl Future<Output = u64>) -> anyhow::Result<Raft> {
         let (id, round) = self.enter().await?;
         self.stall.note_witnesses(Vec::new());
-        self.pledges.lock().settle(&round.from_disks);
-        self.save_pledges().await?;
         if id == 1 && round.all.last_log.is_none() {
             let seat = |address| round.answered.get(address).cloned().unwrap_or_else(|| self.seat());
             let seats = self.node.args.catalog.iter().map(seat);
             history::begin(&mut self.log.clone(), may_found.await, seats).await?;
         } else if let Some(highest) = round.all.vote {
-            let may_be_unheard = round.has_given_up || !round.from_disks.is_empty();
             let vote =
-                if may_be_unheard { Vote::new(highest.leader_id.term + TERM_LEAP, id) } else { highest };
+                if round.has_given_up { Vote::new(highest.leader_id.term + TERM_LEAP, id) } else { highest };
             if Some(vote) > self.on_disk.vote {
                 self.log.clone().save_vote(&vote).await?;
             }
@@ -289,10 +266,6 @@ impl Gate {
                 &others.map(|(_, seat)| seat.clone()).collect::<Vec<_>>(),
             )
             .await;
-            let restarted = round.all.recalls.values().filter(|it| it.memory == Memory::Unproven).count();
-            if restarted > 1 && !round.spoken_for.is_empty() {
-                absence::pledge_at_start(self, id, round.spoken_for.clone(), round.all.clone()).await;
-            }
         }
         self.directory.learn(&self.seat());
         *self.floor.lock() = Some(round.floor());

@@ -9,7 +9,6 @@ pub mod history;
 mod holdings;
 pub mod members;
 pub mod peers;
-mod pledge_file;
 mod pledges;
 mod round;
 mod stall;

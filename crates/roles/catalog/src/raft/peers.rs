@@ -60,8 +60,6 @@ pub struct Reply {
     pub pledge: Option<Pledge>,
     /// The pledges that it holds for others.
     pub held: Vec<Pledge>,
-    /// Those that it has found on its disk.
-    pub found: Vec<Pledge>,
 }
 
 /// Withdraws the pledge of the member with this id. Answered with the holder's name.
@@ -134,18 +132,10 @@ pub fn routes(router: Router, gate: &Arc<Gate>) -> Router {
             let mut pledges = gate.pledges.lock();
             let pledge =
                 members::find(&holdings.membership, &from.name).and_then(|(id, _)| pledges.give_to(id));
-            Some(Reply {
-                nonce,
-                seat: gate.seat(),
-                holdings,
-                pledge,
-                held: pledges.held(),
-                found: pledges.found(),
-            })
+            Some(Reply { nonce, seat: gate.seat(), holdings, pledge, held: pledges.held() })
         }))
         .call(with(gate, |gate, Forget(maker)| async move {
             gate.pledges.lock().forget(maker);
-            gate.save_pledges().await.inspect_err(|error| tracing::warn!(%error)).ok()?;
             Some(gate.seat().name)
         }))
         .call(with(gate, stall::answer))

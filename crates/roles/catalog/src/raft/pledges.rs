@@ -5,12 +5,8 @@
 //! log at that moment. That *pledge* covers all that the two have ever promised each other, and the restart gate takes it
 //! in place of the silent one's answer.
 //!
-//! Before the two talk again, the pledge is withdrawn: every holder forgets it or, if one doesn't answer, its maker's
-//! *epoch* in the store is raised. [`super::absence`] does the I/O.
-//!
-//! A holder also keeps its pledges on disk. One that it *finds* there may have been withdrawn, since the disk may be old.
-//! That does harm only if the maker's disk is old too. So it counts only if every other member that answers has found it:
-//! then either it is true, or most disks have gone back, which is for the [witnesses](super::witnesses) to judge.
+//! Pledges are held in memory only, since a disk may be old. Before the two talk again, the pledge is withdrawn: every
+//! holder forgets it or, if one doesn't answer, its maker's *epoch* in the store is raised. [`super::absence`] does the I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,10 +30,6 @@ impl Pledge {
     pub fn parts(&self, one: u64, other: u64) -> bool {
         (self.by == one && self.absent.contains(&other)) || (self.by == other && self.absent.contains(&one))
     }
-
-    pub fn is_like(&self, other: &Self) -> bool {
-        (self.by, &self.absent, self.epoch) == (other.by, &other.absent, other.epoch)
-    }
 }
 
 /// One member's own pledge, and those that it holds for others.
@@ -49,8 +41,6 @@ pub struct Pledges {
     holders: BTreeSet<u64>,
     /// By maker.
     held: BTreeMap<u64, Pledge>,
-    /// Those from the disk, until Raft starts.
-    found: Vec<Pledge>,
     withdrawals: u64,
 }
 
@@ -59,20 +49,6 @@ pub struct Pledges {
 pub struct Ticket(u64);
 
 impl Pledges {
-    pub fn found_on_disk(found: Vec<Pledge>) -> Self {
-        Self { found, ..Self::default() }
-    }
-
-    pub fn found(&self) -> Vec<Pledge> {
-        self.found.clone()
-    }
-
-    /// Holds those from the disk that the gate has `accepted`, for makers that are still at theirs, and drops the rest.
-    pub fn settle(&mut self, accepted: &[Pledge]) {
-        let kept = self.found.drain(..).filter(|found| accepted.iter().any(|it| it.is_like(found)));
-        self.held.extend(kept.map(|pledge| (pledge.by, pledge)));
-    }
-
     pub fn shunned(&self) -> &BTreeSet<u64> {
         &self.shunned
     }
@@ -125,7 +101,6 @@ impl Pledges {
     pub fn forget(&mut self, maker: u64) {
         self.withdrawals += 1;
         self.held.remove(&maker);
-        self.found.retain(|pledge| pledge.by != maker);
     }
 
     pub fn holds_one_by(&self, maker: u64) -> bool {
@@ -179,19 +154,5 @@ mod tests {
         assert!(maker.give_to(2).is_none() && maker.shunned().contains(&3));
         maker.end_withdrawal();
         assert!(maker.shunned().is_empty());
-    }
-
-    #[test]
-    fn a_pledge_from_the_disk_is_held_only_if_the_gate_accepted_it_and_it_is_not_withdrawn() {
-        let pledge = pledged().give_to(2).unwrap();
-        let holds = |accepted: &[Pledge], withdrawn_by| {
-            let mut holder = Pledges::found_on_disk(vec![pledge.clone()]);
-            holder.forget(withdrawn_by);
-            holder.settle(accepted);
-            assert!(holder.found().is_empty());
-            holder.holds_one_by(1)
-        };
-        let accepted = std::slice::from_ref(&pledge);
-        assert_eq!([holds(accepted, 3), holds(accepted, 1), holds(&[], 3)], [true, false, false]);
     }
 }

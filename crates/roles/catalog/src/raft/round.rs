@@ -26,14 +26,6 @@ pub(super) struct Round {
     pub told: Told,
     /// Whether a voter counts as lost on the operator's word.
     pub has_given_up: bool,
-    /// The silent voters that pledges speak for.
-    pub spoken_for: BTreeSet<u64>,
-    /// Those of the pledges that were only on disks.
-    pub from_disks: Vec<Pledge>,
-    /// The pledges that members hold in memory.
-    pledges: Vec<Pledge>,
-    /// Those that each has found on its disk, by its name.
-    found: BTreeMap<String, Vec<Pledge>>,
 }
 
 impl Round {
@@ -43,9 +35,7 @@ impl Round {
         let listed: Vec<_> = gate.node.args.catalog.iter().filter(|at| **at != me.address).cloned().collect();
         let told = Told { behind: gate.behind.era(), restarted_at: gate.behind.restarted_at() };
         let mut round = Self { told, ..Self::default() };
-        round.pledges = gate.pledges.lock().held();
-        round.found.insert(me.name.clone(), gate.pledges.lock().found());
-        let (mut asked, mut excused) = (BTreeSet::new(), BTreeSet::new());
+        let (mut asked, mut excused, mut pledges) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         loop {
             round.all = round.others.clone().merge(own.clone());
             let is_silent = |(id, voter): &(u64, &Seat)| {
@@ -81,10 +71,9 @@ impl Round {
                         .zip(reply.holdings.cluster)
                         .is_none_or(|(one, other)| one == other)
                     {
-                        round.found.insert(reply.seat.name.clone(), reply.found);
                         round.answered.insert(address, reply.seat);
                         round.add(reply.holdings);
-                        round.pledges.extend(reply.held.into_iter().chain(reply.pledge));
+                        pledges.extend(reply.held);
                     }
                 }
                 continue;
@@ -92,7 +81,7 @@ impl Round {
             let has_majority = 2 * (silent.len() + excused.len()) < round.all.voters().count();
             let before = excused.len();
             for (id, voter) in silent.iter().filter(|_| has_majority) {
-                if round.excuse(gate, *id, voter).await {
+                if round.excuse(gate, *id, voter, &pledges).await {
                     excused.insert(*id);
                 }
             }
@@ -116,16 +105,14 @@ impl Round {
     }
 
     /// Accounts for a silent voter, if pledges or the operator speak for it.
-    async fn excuse(&mut self, gate: &Gate, id: u64, voter: &Seat) -> bool {
-        let memory = match self.pledges_for(gate, id).await {
+    async fn excuse(&mut self, gate: &Gate, id: u64, voter: &Seat, pledges: &[Pledge]) -> bool {
+        let memory = match self.pledges_for(gate, id, pledges).await {
             _ if gate.stall.is_given_up(&voter.name) => Memory::Lost,
             None => return false,
-            Some((in_memory, from_disks)) => {
-                for pledge in in_memory.iter().chain(&from_disks) {
-                    self.add(Holdings { recalls: BTreeMap::new(), ..pledge.held.clone() });
-                }
-                self.from_disks.extend(from_disks);
-                self.spoken_for.insert(id);
+            Some(pledges) => {
+                let spoken =
+                    pledges.into_iter().map(|it| Holdings { recalls: BTreeMap::new(), ..it.held.clone() });
+                spoken.for_each(|held| self.add(held));
                 Memory::Whole
             }
         };
@@ -134,34 +121,27 @@ impl Round {
         true
     }
 
-    /// For each restarted member, a pledge in force that parts it from `silent`: those in memory, and those from disks.
-    async fn pledges_for(&self, gate: &Gate, silent: u64) -> Option<(Vec<Pledge>, Vec<Pledge>)> {
+    /// For each restarted member, a pledge in force that parts it from `silent`.
+    async fn pledges_for<'a>(
+        &self,
+        gate: &Gate,
+        silent: u64,
+        pledges: &'a [Pledge],
+    ) -> Option<Vec<&'a Pledge>> {
         let has_restarted =
             |seat: &Seat| self.all.recalls.get(&seat.name).is_some_and(|it| it.memory < Memory::Whole);
-        let (mut in_memory, mut from_disks) = (Vec::new(), Vec::new());
+        let mut found = Vec::new();
         'members: for (id, _) in self.all.voters().filter(|(id, seat)| *id != silent && has_restarted(seat)) {
-            let speaks = |it: &&Pledge| it.parts(id, silent) && it.held.history() == self.all.history();
-            for pledge in self.pledges.iter().filter(speaks) {
+            for pledge in
+                pledges.iter().filter(|it| it.parts(id, silent) && it.held.history() == self.all.history())
+            {
                 if absence::is_in_force(gate, pledge).await {
-                    in_memory.push(pledge.clone());
+                    found.push(pledge);
                     continue 'members;
                 }
             }
-            let copies = self.found_by_all(id).filter(|copies| copies.iter().all(|it| speaks(&it)))?;
-            if !absence::is_in_force(gate, copies.first()?).await {
-                return None;
-            }
-            from_disks.extend(copies);
+            return None;
         }
-        (!in_memory.is_empty() || !from_disks.is_empty()).then_some((in_memory, from_disks))
-    }
-
-    /// The copies of a member's pledge, if each other voter that answered has found the same on its disk.
-    fn found_by_all(&self, maker: u64) -> Option<Vec<Pledge>> {
-        let others = self.all.voters().filter(|(id, _)| *id != maker);
-        let disks = others.filter_map(|(_, seat)| self.found.get(&seat.name));
-        let copies: Vec<_> =
-            disks.map(|found| found.iter().find(|it| it.by == maker).cloned()).collect::<Option<_>>()?;
-        copies.iter().all(|copy| copy.is_like(&copies[0])).then_some(copies)
+        Some(found).filter(|found| !found.is_empty())
     }
 }
