@@ -241,15 +241,8 @@ pub struct ClockReading {
     pub own: Timestamp,
     /// The cluster's time, if the member is sure of it.
     pub clusters: Option<Timestamp>,
-    pub backing: Backing,
-}
-
-/// The other clocks that agree with a member's own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Backing {
-    pub machines: u32,
-    /// It counts for less, since it may share a member's machine.
-    pub store: bool,
+    /// How many other machines' clocks agree with the member's own.
+    pub backing: u32,
 }
 
 /// Asks a catalog member why the catalog can't go on by itself. The answer tells an operator what to do.

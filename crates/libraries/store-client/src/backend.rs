@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -114,8 +114,6 @@ pub(crate) trait Backend: Send + Sync {
     /// Returns as soon as the answer begins.
     async fn get(&self, key: &str, range: Option<Range<u64>>, patience: Duration) -> Attempt<Box<dyn Body>>;
     async fn length(&self, key: &str, patience: Duration) -> Attempt<u64>;
-    /// The store's clock, from the head of any answer.
-    async fn time(&self, patience: Duration) -> Option<SystemTime>;
     async fn put(&self, key: &str, payload: &Payload, patience: Duration) -> Attempt<()>;
     async fn create_multipart(&self, key: &str, patience: Duration) -> Attempt<String>;
     async fn put_part(

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
@@ -11,7 +11,6 @@ use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use object_store::multipart::MultipartStore;
 use parking_lot::Mutex;
-use tidewell_core::Timestamp;
 use tokio::time::Instant;
 
 use crate::backend::{Attempt, Backend, Cursor, Fault, Payload};
@@ -144,12 +143,6 @@ impl Client {
     pub async fn probe(&self, key: &str, patience: Duration) -> bool {
         let attempt = tokio::time::timeout(patience, self.backend.length(key, patience)).await;
         attempt.is_ok_and(|outcome| outcome.err().is_none_or(|fault| fault.is_in_reach()))
-    }
-
-    /// The store's clock, in whole seconds, if one request is answered in time.
-    pub async fn time(&self, patience: Duration) -> Option<Timestamp> {
-        let time = tokio::time::timeout(patience, self.backend.time(patience)).await.ok()??;
-        Some(Timestamp(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64))
     }
 
     /// Writes the pieces, end to end, as one object. [`Error::Missing`] means that there is no such bucket.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -50,10 +50,6 @@ impl<S: ObjectStore + MultipartStore> Backend for Memory<S> {
 
     async fn length(&self, key: &str, _: Duration) -> Attempt<u64> {
         Ok(self.0.head(&key.into()).await?.size)
-    }
-
-    async fn time(&self, _: Duration) -> Option<SystemTime> {
-        None
     }
 
     async fn put(&self, key: &str, payload: &Payload, _: Duration) -> Attempt<()> {

@@ -148,6 +148,12 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
     if let Command::Retire { node, disk } = &command {
         remove_member(&leader, node, *disk).await?;
     }
+    // Its time in the trash could be up as soon as the slower clock is put right.
+    if matches!(command, Command::Trash { .. }) && leader.member.node.is_time_disputed().await {
+        let reason =
+            "the clocks of the catalog's members disagree, so a deletion can't be dated. Put them right";
+        return Err(CatalogError::Unavailable(reason.into()));
+    }
     let deleting = matches!(command, Command::Delete { .. } | Command::Erase { .. });
     let crashed = matches!(command, Command::Crashed { .. });
     let proposer = &leader.member.proposer;

@@ -13,7 +13,6 @@ use tokio::net::TcpStream;
 
 const HEAD_BYTES_MAX: usize = 32 << 10;
 const WHOLE_BODY_BYTES_MAX: u64 = 2 << 20;
-pub const DATE: &str = "%a, %d %b %Y %H:%M:%S GMT";
 
 pub struct Request {
     pub method: String,
@@ -151,8 +150,7 @@ impl Connection {
 
     /// Sends a head that announces `length` bytes, and the first of them. Each line of `headers` ends in CRLF.
     pub async fn respond(&mut self, status: u16, headers: &str, length: u64, first: &[u8]) -> io::Result<()> {
-        let date = jiff::Timestamp::now().strftime(DATE);
-        let head = format!("HTTP/1.1 {status} \r\ndate: {date}\r\ncontent-length: {length}\r\n{headers}\r\n");
+        let head = format!("HTTP/1.1 {status} \r\ncontent-length: {length}\r\n{headers}\r\n");
         self.stream.write_all_buf(&mut Buf::chain(head.as_bytes(), first)).await
     }
 

@@ -1,7 +1,5 @@
 //! What one round of readings of the members' clocks proves.
 
-use tidewell_wire::fleet::Backing;
-
 use super::bystanders::AGREEMENT_MS;
 
 /// How far a member's clock is ahead of this machine's, as closely as the round trips have shown it.
@@ -42,10 +40,15 @@ pub(super) fn median(leads: &[Option<Lead>]) -> Option<Lead> {
 }
 
 /// The member's clock that has more backing than any which disagrees with it.
-pub(super) fn best_backed(members: &[(Lead, Backing)]) -> Option<(Lead, Backing)> {
+pub(super) fn best_backed(members: &[(Lead, u32)]) -> Option<Lead> {
     let &(best, most) = members.iter().max_by_key(|(_, backing)| *backing)?;
-    let yields = |&(lead, backing): &(Lead, Backing)| backing < most || lead.agrees_with(best);
-    (most > Backing::default() && members.iter().all(yields)).then_some((best, most))
+    let yields = |&(lead, backing): &(Lead, u32)| backing < most || lead.agrees_with(best);
+    (most > 0 && members.iter().all(yields)).then_some(best)
+}
+
+/// Whether two of the clocks surely differ. A slow round trip leaves the median open too, but doesn't show this.
+pub(super) fn disagree(leads: &[Option<Lead>]) -> bool {
+    leads.iter().flatten().any(|one| leads.iter().flatten().any(|other| !one.agrees_with(*other)))
 }
 
 /// Where a node starts while nothing says which clock is right. The slowest can't make what is stored expire early.
@@ -88,16 +91,16 @@ mod tests {
     }
 
     #[test]
-    fn other_machines_decide_between_two_clocks_and_the_store_only_where_they_dont() {
-        let decide = |right: (u32, bool), slow: (u32, bool)| {
-            let members = [(0, right), (-80_000, slow)]
-                .map(|(ms, (machines, store))| (around(ms), Backing { machines, store }));
-            best_backed(&members).map(|(lead, _)| lead.nearest(0))
+    fn other_machines_decide_between_two_clocks() {
+        let decide = |right, slow| {
+            best_backed(&[(around(0), right), (around(-80_000), slow)]).map(|lead| lead.nearest(0))
         };
-        assert_eq!(decide((1, false), (0, false)), Some(0));
-        assert_eq!(decide((0, true), (0, false)), Some(0));
-        assert_eq!(decide((1, false), (0, true)), Some(0));
-        assert_eq!(decide((0, false), (0, false)), None);
-        assert_eq!(decide((1, false), (1, false)), None);
+        assert_eq!([decide(1, 0), decide(0, 0), decide(1, 1)], [Some(0), None, None]);
+    }
+
+    #[test]
+    fn a_slow_round_trip_is_no_disagreement() {
+        assert!(!disagree(&[Some(around(0)), Some(Lead { least_ms: -5000, most_ms: 5000 }), None]));
+        assert!(disagree(&[Some(around(0)), Some(around(-80_000)), None]));
     }
 }

@@ -6,7 +6,8 @@
 //! Between readings the time runs on by the machine's steady clock. Until the first, a node stamps and expires nothing.
 //!
 //! Where too few members answer to fix the median, a node that is *sure* of the time keeps it. One that isn't, as after
-//! a restart of everything, goes by the member whose clock the [`bystanders`] agree with.
+//! a restart of everything, goes by the member whose clock the [`bystanders`] agree with. If they don't decide, the
+//! time is *disputed*. The slowest clock then holds, so that nothing stored expires early, and no deletion is dated by it.
 
 mod bystanders;
 mod median;
@@ -15,7 +16,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use axum::http::Uri;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -26,12 +26,11 @@ use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::bystanders::Bystanders;
-use self::median::{Lead, best_backed, cautious_start, median};
+use self::median::{Lead, best_backed, cautious_start, disagree, median};
 use crate::Node;
 
 const HEARTBEATS_A_READING: u32 = 4;
 const READ_TIME_MAX: Duration = Duration::from_secs(1);
-const STORE_TIME_MAX: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 const WARN_AT_MS: u64 = 1000;
 /// A catalog that serves has a majority. If that isn't read within this long, its members aren't those that are known.
@@ -43,6 +42,8 @@ pub(crate) struct Clock {
     is_set: SetOnce<()>,
     /// More than one clock has spoken for the time, or the catalog has only one.
     is_sure: AtomicBool,
+    /// By the last reading of a majority.
+    is_disputed: AtomicBool,
     bystanders: Mutex<Bystanders>,
 }
 
@@ -52,6 +53,7 @@ impl Clock {
             booted_at_us: Timestamp::booted_at_us(),
             is_set: SetOnce::new(),
             is_sure: false.into(),
+            is_disputed: false.into(),
             bystanders: Mutex::default(),
         };
         clock.correct_by(0);
@@ -89,19 +91,10 @@ impl Node {
         ClockReading { own, clusters: clock.sure_time(), backing: bystanders.backing(clock.lead_of(own)) }
     }
 
-    async fn read_stores_clock(self: Arc<Self>) {
-        // A store on this machine has this machine's clock.
-        let host_of = |address: &str| Some(address.parse::<Uri>().ok()?.host()?.to_owned());
-        if self.args.store.store_url.first().is_none_or(|url| host_of(url) == host_of(&self.info.address)) {
-            return;
-        }
-        let Ok(store) = self.args.store.connect(&self.credentials) else { return };
-        while self.clock.sure_time().is_none() {
-            if let Some(time) = store.time(STORE_TIME_MAX).await {
-                self.clock.bystanders.lock().store = Some(self.clock.lead_of(time));
-            }
-            sleep(STORE_TIME_MAX).await;
-        }
+    /// Whether the members' clocks disagree with nothing to say which is right, so that the time may be far behind.
+    pub async fn is_time_disputed(&self) -> bool {
+        self.until_clock_is_set().await;
+        self.clock.is_disputed.load(Relaxed) && self.clock.sure_time().is_none()
     }
 
     /// Waits until [`Timestamp::now`] is the cluster's time. Only for a node that can reach the catalog.
@@ -144,7 +137,7 @@ pub async fn keep(network: Network, node: Arc<Node>) {
     };
     let (mut correction_ms, mut warned_of_ms, mut pause, mut unserved_at) =
         (0, 0, RETRY_AFTER, Instant::now());
-    let (is_member, mut has_asked_store) = (node.info.role == Role::Catalog, false);
+    let is_member = node.info.role == Role::Catalog;
     loop {
         let (members, knows_fleet) = (members(&node), !node.fleet().nodes.is_empty());
         let mut answers: FuturesUnordered<_> = members.iter().map(read).collect();
@@ -168,12 +161,13 @@ pub async fn keep(network: Network, node: Arc<Node>) {
         if let Some(median) = median(&leads).filter(|_| knows_fleet || !was_sure) {
             let is_in_doubt = median.is_open() && !was_sure;
             let best = best_backed(&backed).filter(|_| is_in_doubt);
-            correction_ms = set(median.nearest(best.map_or(from_ms, |(lead, _)| lead.nearest(from_ms))));
-            let is_proved = !is_in_doubt || best.is_some_and(|(_, backing)| backing.machines > 0);
+            let is_proved = !is_in_doubt || best.is_some();
+            // A dispute begins before the time is set by it, and ends after.
+            let is_disputed = !is_proved && disagree(&leads);
+            clock.is_disputed.fetch_or(is_disputed, Relaxed);
+            correction_ms = set(median.nearest(best.map_or(from_ms, |lead| lead.nearest(from_ms))));
+            clock.is_disputed.store(is_disputed, Relaxed);
             clock.is_sure.fetch_or(knows_fleet && is_proved, Relaxed);
-            if is_member && !is_proved && !std::mem::replace(&mut has_asked_store, true) {
-                tokio::spawn(node.clone().read_stores_clock());
-            }
         } else if is_overdue {
             correction_ms = set(from_ms);
         }

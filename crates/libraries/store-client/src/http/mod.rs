@@ -43,7 +43,6 @@ type Outgoing = http_body_util::Either<
 pub(crate) struct Answer {
     pub status: u16,
     pub etag: Option<String>,
-    pub date: Option<std::time::SystemTime>,
     pub content_length: Option<usize>,
     /// Where the bytes of a `Content-Range` start.
     pub range_start: Option<u64>,
@@ -118,7 +117,6 @@ pub(crate) async fn send(
     Ok(Answer {
         status: head.status.as_u16(),
         etag: header("etag").map(String::from),
-        date: header("date").and_then(|date| httpdate::parse_http_date(date).ok()),
         content_length: header("content-length").filter(|_| !is_chunked).and_then(|it| it.parse().ok()),
         range_start: header("content-range")
             .and_then(|range| range.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()),

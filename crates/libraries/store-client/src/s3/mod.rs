@@ -12,7 +12,7 @@ mod xml;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use data_encoding::{BASE64, HEXLOWER};
@@ -36,7 +36,6 @@ const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b
 const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
 const COPY_SOURCE: &str = "x-amz-copy-source";
 const DATABASES: &str = "db/";
-const NO_OBJECT: &str = "catalog/clock";
 const USER_AGENT: &str = concat!("tidewell/", env!("CARGO_PKG_VERSION"));
 /// Hashing more would hold up other tasks.
 const HASH_IN_PLACE_BYTES_MAX: u64 = 128 << 10;
@@ -280,14 +279,6 @@ impl Backend for S3 {
         let length = answer.range_of.ok_or_else(|| lacks("the object's length"));
         Box::new(answer).discard().await;
         length
-    }
-
-    /// Not through `send`, since the refusal of a request that a wrong clock has signed tells the time as well.
-    async fn time(&self, patience: Duration) -> Option<SystemTime> {
-        let (endpoint, request) =
-            (&self.endpoints[0], Request { method: "GET", key: NO_OBJECT, ..Request::default() });
-        let signed = self.signed(endpoint, &request).await.ok()?;
-        http::send(&endpoint.pool, signed, None, patience).await.ok()?.date
     }
 
     async fn put(&self, key: &str, payload: &Payload, patience: Duration) -> Attempt<()> {

@@ -188,7 +188,7 @@ impl<'a> Call<'a> {
 
     async fn get(&mut self, key: &str) -> Result<()> {
         let (object, content) = self.store.objects.get(key)?.ok_or(NO_SUCH_KEY)?;
-        let modified = Timestamp::from_millisecond(object.modified_ms)?.strftime(crate::http::DATE);
+        let modified = Timestamp::from_millisecond(object.modified_ms)?.strftime("%a, %d %b %Y %H:%M:%S GMT");
         let mut headers = format!("etag: \"{:x}\"\r\nlast-modified: {modified}\r\n", object.blob);
         let (status, Range { start, end }) = match self.request.header("range") {
             None => (200, 0..object.size),

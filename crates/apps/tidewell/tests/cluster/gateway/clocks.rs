@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidewell_testkit::{Cluster, eventually};
+use tidewell_testkit::{Api, Cluster, eventually};
 use tokio::process::{Child, Command};
 
 use super::history::between_commits;
@@ -123,24 +123,22 @@ async fn a_node_that_lists_only_the_member_with_the_wrong_clock_keeps_the_cluste
 }
 
 /// Restarts every node but `catalog-3`, which is retired, with the clock of `catalog-2` so many hours ahead. Nodes of the
-/// `roles` start on that machine too. Members name the store by `store_host`. Checks that the right clock dates a deletion.
-async fn restart_with_a_wrong_member(hours: i64, roles: &[&str], store_host: &str) {
-    let cluster = start(&[]).await;
+/// `roles` start on that machine too. The store goes by a name that doesn't show where it is.
+async fn restart_with_a_wrong_member(cluster: &Cluster, hours: i64, roles: &[&str]) -> Vec<Child> {
     let api = cluster.api();
-    api.create("shop").await;
     let nodes = cluster.nodes();
     for node in &nodes {
         cluster.kill(&node.name).await;
     }
-    set_ahead(&cluster);
-    let (library, mut children) = (clock_library(&cluster, hours * 3600).await, Vec::new());
-    let store_url = cluster.manifest().store_url.replace("127.0.0.1", store_host);
+    set_ahead(cluster);
+    let (library, mut children) = (clock_library(cluster, hours * 3600).await, Vec::new());
+    let store_url = cluster.manifest().store_url.replace("127.0.0.1", "localhost");
     let shares: Vec<_> = roles.iter().flat_map(|role| cluster.names(role)).collect();
     for name in nodes.iter().map(|node| &node.name).filter(|name| *name != "catalog-3") {
         let is_wrong = name == "catalog-2" || shares.contains(name);
         let mut changes = vec![("--machine", if is_wrong { "machine-catalog-2" } else { name })];
         changes.extend(name.starts_with("catalog").then_some(("--store-url", &*store_url)));
-        let mut node = command_of(&cluster, name, &changes);
+        let mut node = command_of(cluster, name, &changes);
         node.envs(is_wrong.then_some(("LD_PRELOAD", &library)));
         children.push(node.stderr(std::process::Stdio::null()).spawn().unwrap());
     }
@@ -150,9 +148,13 @@ async fn restart_with_a_wrong_member(hours: i64, roles: &[&str], store_host: &st
     };
     eventually("the members wait for the third", waits).await;
     succeeds(&mut cluster.command(&["nodes", "retire", "catalog-3", "--force"])).await;
+    children
+}
 
-    api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
-    let deleted = api.get("deleted").await;
+async fn deletes_by_the_right_clock(api: &Api) {
+    let is_deleted = async || api.call("DELETE", "databases/shop", Value::Null).await.is_ok();
+    eventually("the deletion is taken", is_deleted).await;
+    let deleted = api.get("deleted?name=shop").await;
     let at: jiff::Timestamp = deleted["deleted"][0]["deleted_at"].as_str().unwrap().parse().unwrap();
     assert!(at.duration_since(jiff::Timestamp::now()).as_hours() == 0, "the wrong clock dated it: {deleted}");
 }
@@ -161,23 +163,36 @@ const ALL_ROLES: [&str; 5] = ["store", "log", "page", "compute", "gateway"];
 
 #[tokio::test]
 async fn other_machines_outvote_the_slow_clock_of_one_member_of_two() {
-    restart_with_a_wrong_member(-25, &[], "127.0.0.1").await;
+    let cluster = start(&[]).await;
+    cluster.api().create("shop").await;
+    let _nodes = restart_with_a_wrong_member(&cluster, -25, &[]).await;
+    deletes_by_the_right_clock(&cluster.api()).await;
 }
 
-/// By that name, the store passes for another machine's.
-#[tokio::test]
-async fn the_store_outvotes_the_slow_clock_of_one_machine_of_two() {
-    restart_with_a_wrong_member(-25, &ALL_ROLES[1..], "localhost").await;
+async fn two_machines_erase_nothing_early(hours: i64) {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await;
+    api.create("old").await;
+    api.call("DELETE", "databases/old", Value::Null).await.unwrap();
+    let _nodes = restart_with_a_wrong_member(&cluster, hours, &ALL_ROLES).await;
+    let is_refused = async || {
+        let answer = api.call("DELETE", "databases/shop", Value::Null).await;
+        answer.expect_err("a disputed clock dated a deletion").message.contains("clocks")
+    };
+    eventually("the deletion is refused for the clocks", is_refused).await;
+
+    std::fs::remove_file(cluster.dir().join("is-ahead")).unwrap();
+    deletes_by_the_right_clock(&api).await;
+    assert_eq!(api.get("deleted?name=old").await["deleted"][0]["name"], "old");
 }
 
 #[tokio::test]
-async fn a_store_on_a_members_machine_does_not_back_its_fast_clock() {
-    restart_with_a_wrong_member(25, &ALL_ROLES, "127.0.0.1").await;
+async fn the_fast_clock_of_one_machine_of_two_erases_nothing_though_the_store_shares_it() {
+    two_machines_erase_nothing_early(25).await;
 }
 
-/// An open bug. Nothing shows that the two share a clock.
 #[tokio::test]
-#[should_panic(expected = "the wrong clock dated it")]
-async fn one_wrong_clock_of_two_machines_moves_nothing_though_the_store_shares_it() {
-    restart_with_a_wrong_member(25, &ALL_ROLES, "localhost").await;
+async fn the_slow_clock_of_one_machine_of_two_dates_no_deletion() {
+    two_machines_erase_nothing_early(-25).await;
 }
