@@ -34,6 +34,17 @@ pub const READ_LEASE: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadOusted(pub DatabaseId);
 
+/// As [`ReadOusted`], for the databases that have lately lost this name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadUnnamed(pub String);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unnamed {
+    /// As they are now. A new leader lacks those from before its time, but suspects every compute.
+    pub rows: Vec<Row>,
+    pub ousted: Vec<(NodeName, Duration)>,
+}
+
 /// Asks a compute for the row of a database that it serves under this name, and for when that got it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FindAwake {
@@ -46,4 +57,5 @@ crate::calls! {
     0x01e0: Resolve => Answer<Option<(Row, Naming)>>;
     0x01e1: ListOwned => Answer<Vec<DatabaseId>>;
     0x01e2: ReadOusted => Answer<Vec<(NodeName, Duration)>>;
+    0x01e3: ReadUnnamed => Answer<Unnamed>;
 }

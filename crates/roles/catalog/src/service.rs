@@ -18,7 +18,7 @@ use tidewell_wire::catalog::{
 use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, Role, Suspect};
 use tidewell_wire::log::PollRows;
-use tidewell_wire::names::{ListOwned, ReadOusted, Resolve};
+use tidewell_wire::names::{ListOwned, ReadOusted, ReadUnnamed, Resolve};
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra};
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
@@ -103,7 +103,10 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             leader.member.barrier.pass().await.map(|_| leader.resolve(&name))
         })
         .call(|leader, ReadOusted(id)| async move {
-            leader.member.barrier.pass().await.map(|_| leader.ousted(id))
+            leader.member.barrier.pass().await.map(|_| leader.ousted(&[id]))
+        })
+        .call(|leader, ReadUnnamed(name)| async move {
+            leader.member.barrier.pass().await.map(|_| leader.unnamed(&name))
         })
         .call(poll_rows)
         .call(|leader, ListNodes| async move { Ok(leader.list_nodes().await) })

@@ -30,7 +30,7 @@ use tidewell_catalog_state::{Entry, Op, Outcome, read};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::{Answer, CatalogError, Change, Command, Placement};
 use tidewell_wire::fleet::Role;
-use tidewell_wire::names::Naming;
+use tidewell_wire::names::{Naming, Unnamed};
 use tidewell_wire::row::Row;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
@@ -252,9 +252,18 @@ impl Leader {
         desk.recent.naming(id, at, Timestamp::now(), tokio::time::Instant::now())
     }
 
-    pub fn ousted(&self, id: DatabaseId) -> Vec<(NodeName, Duration)> {
+    pub fn unnamed(&self, name: &str) -> Unnamed {
+        let ids = self.desk.lock().recent.unnamed(name);
+        let rows = self
+            .member
+            .state
+            .read(|table| ids.iter().filter_map(|id| read::row_or_tombstone(table, *id)).collect());
+        Unnamed { rows, ousted: self.ousted(&ids) }
+    }
+
+    pub fn ousted(&self, ids: &[DatabaseId]) -> Vec<(NodeName, Duration)> {
         let computes = self.nodes(Role::Compute).into_iter().filter(|node| !node.is_removed());
-        self.desk.lock().recent.ousted(id, computes.map(|node| node.info.name), tokio::time::Instant::now())
+        self.desk.lock().recent.ousted(ids, computes.map(|node| node.info.name), tokio::time::Instant::now())
     }
 }
 

@@ -1,4 +1,4 @@
-//! What has lately happened to rows, timed by a clock that nobody sets: which got a name, and which lost a compute.
+//! What has lately happened to rows, timed by a clock that nobody sets: which got or lost a name, and which lost a compute.
 //!
 //! A leader knows only of its own time in office, and says so.
 
@@ -24,13 +24,15 @@ pub struct Recent {
     namings: VecDeque<(Instant, DatabaseId)>,
     /// The computes that have left each row, and when each last could have known itself to serve it.
     departed: HashMap<DatabaseId, Vec<(NodeName, Instant)>>,
+    /// The names that have been lost, oldest first.
+    unnamed: VecDeque<(Instant, String, DatabaseId)>,
     swept: Instant,
 }
 
 impl Recent {
     pub fn new(now: Instant) -> Self {
-        let (named, namings, departed) = Default::default();
-        Self { began: now, named_since: now, named, namings, departed, swept: now }
+        let (named, namings, departed, unnamed) = Default::default();
+        Self { began: now, named_since: now, named, namings, departed, unnamed, swept: now }
     }
 
     pub fn note(&mut self, RowChange { before, after }: &RowChange, now: Instant) {
@@ -38,6 +40,10 @@ impl Recent {
         let id = after.row.id;
         if after.name().is_some() && after.name() != before.as_ref().and_then(|before| before.name()) {
             self.note_naming(id, now);
+        }
+        if let Some(lost) = before.as_ref().and_then(|it| it.name()).filter(|it| after.name() != Some(it)) {
+            self.unnamed.drain(..self.unnamed.partition_point(|(at, ..)| now - *at > 2 * READ_LEASE));
+            self.unnamed.push_back((now, lost.to_owned(), id));
         }
         let Some(before) = before.as_ref().map(|before| &before.row) else { return };
         if before.owner == after.row.owner && before.replicas == after.row.replicas {
@@ -88,14 +94,19 @@ impl Recent {
         }
     }
 
-    /// The computes that may still answer reads of a database, and for how long. A new leader suspects all of them.
+    /// The databases that have lately lost this name.
+    pub fn unnamed(&self, name: &str) -> Vec<DatabaseId> {
+        self.unnamed.iter().filter(|(_, lost, _)| lost == name).map(|(.., id)| *id).collect()
+    }
+
+    /// The computes that may still answer reads of these databases, and for how long. A new leader suspects all of them.
     pub fn ousted(
         &self,
-        id: DatabaseId,
+        ids: &[DatabaseId],
         computes: impl Iterator<Item = NodeName>,
         now: Instant,
     ) -> Vec<(NodeName, Duration)> {
-        let known = self.departed.get(&id).into_iter().flatten().cloned();
+        let known = ids.iter().filter_map(|id| self.departed.get(id)).flatten().cloned();
         let suspects = known.chain(computes.map(|node| (node, self.began)));
         suspects.filter_map(|(node, at)| Some((node, READ_LEASE.checked_sub(now - at)?))).collect()
     }

@@ -6,6 +6,7 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_wire::catalog::Command;
+use tidewell_wire::names::{ReadUnnamed, Unnamed};
 use tidewell_wire::row::Row;
 use tidewell_wire::trash::{ListTrash, ReadTrashed, Trashed};
 use utoipa::{IntoParams, ToSchema};
@@ -42,7 +43,7 @@ pub async fn delete(
 ) -> Result<StatusCode> {
     let deletion = async {
         let row = match gateway.lookup(&grant, &name, meant).await {
-            // A client that repeats an unanswered deletion takes this for its success, so it must be as durable.
+            // A client that repeats an unanswered deletion takes this for its success, so it must promise as much.
             Err(absent) if absent.status == StatusCode::NOT_FOUND => return Ok(Err(absent)),
             row => row?,
         };
@@ -53,7 +54,11 @@ pub async fn delete(
         }
         Ok(Ok(()))
     };
-    gateway.durably(deletion).await??;
+    if let Err(absent) = gateway.durably(deletion).await? {
+        let Unnamed { rows, ousted } = gateway.node.catalog.call(&ReadUnnamed(name)).await?;
+        gateway.tell_or_outwait(rows, ousted).await;
+        return Err(absent);
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -156,12 +156,20 @@ impl Gateway {
     /// Returns once every replica, and every compute that has lost the database unawares, has heard of this row or has
     /// run out of its lease. Its primary, if it has one, must have heard already.
     pub(super) async fn tell_readers(&self, row: Row) -> Result<()> {
+        let ousted = self.node.catalog.call(&ReadOusted(row.id)).await?;
+        self.tell_or_outwait(vec![row], ousted).await;
+        Ok(())
+    }
+
+    /// Returns once each replica of the rows, and each of the `ousted`, has heard of them or has no lease left.
+    pub(super) async fn tell_or_outwait(&self, rows: Vec<Row>, ousted: Vec<(NodeName, Duration)>) {
         let mut leases = HashMap::new();
-        let replicas = row.replicas.iter().map(|replica| (replica.process.node.clone(), READ_LEASE));
-        for (node, left) in self.node.catalog.call(&ReadOusted(row.id)).await?.into_iter().chain(replicas) {
+        let replicas =
+            rows.iter().flat_map(|row| &row.replicas).map(|it| (it.process.node.clone(), READ_LEASE));
+        for (node, left) in ousted.into_iter().chain(replicas) {
             leases.entry(node).and_modify(|known| *known = left.max(*known)).or_insert(left);
         }
-        let news = &RowsChanged(vec![row]);
+        let news = &RowsChanged(rows);
         let tell = async |node: NodeName, left: Duration| {
             // The margin is for clocks that run at different rates.
             let backoff = Backoff::new(left + READ_LEASE / 50);
@@ -170,7 +178,6 @@ impl Gateway {
             timeout_at(backoff.deadline, told).await.ok();
         };
         join_all(leases.into_iter().map(|(node, left)| tell(node, left))).await;
-        Ok(())
     }
 
     /// The catalog tells the computes too, but later. This makes a change hold there before its call returns.

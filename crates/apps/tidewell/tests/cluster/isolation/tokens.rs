@@ -101,6 +101,25 @@ async fn a_revocation_or_deletion_outwaits_a_replica_that_it_cannot_tell() {
     join_all(["/tokens", "", "?erase=true"].map(outwaits)).await;
 }
 
+/// A client that repeats an unanswered deletion takes 404 for its success.
+#[tokio::test]
+async fn a_repeated_deletion_outwaits_a_replica_that_it_cannot_tell() {
+    let cluster = start(&["--computes", "2"]).await;
+    let (api, (name, replica)) = (cluster.api(), with_distant_replica(&cluster).await);
+    let (path, served) = (format!("databases/{name}?erase=true"), Instant::now());
+    cluster.pause(&replica);
+    let repeat = async {
+        let is_gone = async || {
+            api.call("GET", &format!("databases/{name}"), Value::Null).await.is_err_and(|it| it.status == 404)
+        };
+        eventually("its name is free", is_gone).await;
+        assert_eq!(api.call("DELETE", &path, Value::Null).await.unwrap_err().status, 404);
+        assert!(served.elapsed() > Duration::from_secs(10), "it returned after {:?}", served.elapsed());
+    };
+    tokio::join!(api.call("DELETE", &path, Value::Null), repeat).0.unwrap();
+    cluster.resume(&replica);
+}
+
 #[tokio::test]
 async fn a_revocation_outwaits_a_primary_that_was_replaced_unawares() {
     let cluster = start(&["--computes", "2"]).await;
