@@ -113,6 +113,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
+- [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
@@ -122,7 +123,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A node that is killed just after a very late upload leaks an object](bug-late-upload-leaks-an-object.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
 - [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
-- [One member's slow clock spread after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
 - [A damaged ledger and a branch keep an idle database busy (open)](bug-carried-ledger-keeps-an-idle-database-busy.md)
 - [A batch that optimizes can conflict (open)](bug-batch-that-optimizes-conflicts.md)
 
@@ -319,6 +319,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A repeated request ran again behind its ROLLBACK](bug-repeated-baton-runs-again-after-a-rollback.md)
 - [A repeated COMMIT was called aborted](bug-repeated-commit-is-called-aborted.md)
 - [A repeated `COMMIT` was refused, though it had committed](bug-repeated-commit-is-refused-though-it-committed.md)
+- [A repeated deletion returned while a replica could still answer](bug-repeated-deletion-returns-before-a-lease-ends.md)
 - [A replaced compute began a stale transaction](bug-replaced-compute-begins-a-stale-transaction.md)
 - [A replaced compute served a concurrent transaction's first read](bug-replaced-compute-serves-a-concurrent-first-read.md)
 - [A view of constants outlived its replacement](bug-replaced-view-gives-its-old-rows.md)
@@ -331,7 +332,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A resent `Create` made a gateway delete a database's objects](bug-resent-create-wipes-a-deleted-database.md)
 - [Reserved rowids moved the counters beside a full-text index](bug-reserved-rowids-move-the-counters.md)
 - [Restarting a drained compute left writes in doubt](bug-restart-of-a-drained-compute-leaves-writes-in-doubt.md)
-- [Two members that restarted together beside a dead one stopped wakes](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
 - [A restarted compute was given a write, and lost it at once](bug-restarted-compute-loses-its-first-write.md)
 - [A gateway that restarted without the catalog reached no database](bug-restarted-gateway-needs-the-catalog.md)
 - [A log node that had just restarted took minutes to drain](bug-restarted-log-node-drains-slowly.md)
@@ -377,6 +377,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [SIGTERM of the only compute left writes in doubt](bug-sigterm-of-the-only-compute-leaves-writes-in-doubt.md)
 - [One silent node used up all tries for detours](bug-silent-node-uses-up-the-detours.md)
 - [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
+- [One member's slow clock spread after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
 - [Nothing committed while every sync took 1.5 s](bug-slow-log-disks-never-commit.md)
 - [A restore was refused if its rehearsal took over 25 s](bug-slow-rehearsal-refuses-a-restore.md)
 - [A small request was dated from its last byte](bug-slow-request-reaches-a-new-namesake.md)
