@@ -1,18 +1,25 @@
 # What the fixes cost
 
-Each bug's file says what its own fix costs. Most of those costs were read from the code, and not measured. This is their sum on the commit path.
+Each bug's file says what its own fix costs. Most of those costs were read from the code, and not measured. This is their sum on the main paths.
 
-73f3dc6 and 33f5194 ran in turn, three times each, on an idle 32-core AMD EPYC machine. The figures are medians, with their ranges.
+73f3dc6 and 1805833 ran in turn, three times each, on an idle 32-core AMD EPYC machine. The figures are medians, with their ranges.
 
 ```sh
-tidewell-load --tidewell target/release/tidewell versus --only tidewell --seconds 2 --cases update1,update256
+load="tidewell-load --tidewell target/release/tidewell"
+$load --dir A storm --streamed --sizes-mb 32 --population 1500 --wakes 600 --seconds 6 --writers 50
+$load --dir B sessions --sizes-mb 32 --databases 30 --cases returning --days 1 --scan-share 0
+$load versus --only tidewell --seconds 2 --cases update1,update256
 ```
 
-| | 73f3dc6 | 33f5194 |
+| | 73f3dc6 | 1805833 |
 | --- | --- | --- |
-| one client's commit, p50 in ms | 0.55 (0.51 to 0.58) | 0.53 (0.51 to 0.68) |
-| 256 clients, commits a second | 31,900 (28,300 to 32,200) | 29,900 (27,400 to 33,100) |
+| a cold wake by key, p50 in ms | 301 (292 to 302) | 289 (283 to 292) |
+| the same, p99 | 507 (456 to 515) | 506 (480 to 528) |
+| a returning user's first page, p50 in ms | 276 (240 to 286) | 274 (253 to 282) |
+| one client's commit, p50 in ms | 0.52 (0.48 to 0.57) | 0.58 (0.51 to 0.58) |
+| 256 clients, commits a second | 37,500 (37,500 to 37,800) | 28,800 (28,000 to 32,000) |
 
-The ranges overlap, so a loss of a tenth is neither shown nor excluded.
+Wakes and first pages cost what they did, on databases of 32 MiB. Larger ones weren't compared.
 
-A cold wake and a first page have not been compared. The same runs tried both: the storm was given too few databases to start, and the line for the first page wasn't kept.
+**One busy database commits about a quarter less.** Which fixes cost that is unknown, and nothing was tuned. An earlier comparison, of 33f5194 on
+another machine of that kind, gave 31,900 (28,300 to 32,200) against 29,900 (27,400 to 33,100), so the base itself varies by a sixth between machines.
