@@ -10,11 +10,9 @@ HTTP proxies close connections freely, so this applies only if the headers are a
 Small cursors counted too at first. But the client sometimes closes its connection when it drops one, which aborted 11 of 600 sound
 transactions, so only pipelines do.
 
-**Behind an HTTP proxy the bug stays, and so it does just after a cursor.** The real client was recorded behind a proxy that lost its `ROLLBACK`,
-and then running a program that debits twice. The same eight requests arrived, but for their batons' random bytes. The client changes nothing after a network error,
-neither its baton nor its URL, so nothing that a server gives it can come back different.
+**Behind an HTTP proxy the bug stays, and so it does just after a cursor.** The server gets byte for byte what a program that debits twice would send.
 
-**Cost.** HAProxy, which changes no header, [has to be found out](bug-python-transaction-is-aborted-behind-haproxy.md).
+**Cost.** A proxy that changes no header, and closes an idle connection in mid-transaction, aborts that transaction.
 
 **Test.** `failed_requests::lost::the_rust_clients_transaction_ends_with_its_own_connection_and_not_with_a_proxys`, and the real clients in
 `clients::failures`.

@@ -137,8 +137,9 @@ impl Permit {
         self.suspect_since.get_or_init(Instant::now);
     }
 
+    /// A commit clears it, since no later refusal could keep a transaction whole.
     pub fn is_suspect(&self) -> bool {
-        self.suspect_since.get().is_some()
+        self.suspect_since.get().is_some() && !self.has_allowed_commit.load(Relaxed)
     }
 
     /// The one check that the gateway can't have made before it sent the request.

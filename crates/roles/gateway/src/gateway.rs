@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quick_cache::sync::Cache;
 use tidewell_node::Node;
 use tidewell_wire::baton::BatonKey;
 use tidewell_wire::fleet::Vitals;
@@ -23,8 +22,6 @@ pub struct Gateway {
     pub options: Options,
     pub authority: Authority,
     pub batons: BatonKey,
-    /// The latest transactions whose cursors came straight from the Rust client, by their streams.
-    pub direct_streams: Cache<u64, ()>,
     pub bodies: Bodies,
     pub routes: Arc<Routes>,
     pub peers: Arc<Peers>,
@@ -46,7 +43,6 @@ impl Gateway {
         Ok(Arc::new(Self {
             authority: Authority::new(&node.credentials, node.catalog.clone()),
             batons: BatonKey::new(node.credentials.secret.as_bytes()),
-            direct_streams: Cache::new(4096),
             bodies: Bodies::new(Duration::from_millis(options.client_stall_ms)),
             routes: Routes::new(node.clone(), &options, metrics.clone()),
             peers: Peers::new(node.clone(), metrics.clone()),

@@ -10,10 +10,12 @@ pub enum Sent<'a> {
 }
 
 impl Sent<'_> {
-    /// That client asks after everything but `close` whether a transaction is open.
+    /// That client asks after everything but `close` whether a transaction is open, and again after an error.
     pub fn may_be_serverless(self) -> bool {
         match self {
-            Self::Pipeline(requests) => matches!(requests, [_, StreamRequest::GetAutocommit]),
+            Self::Pipeline(requests) => {
+                matches!(requests, [_, StreamRequest::GetAutocommit] | [StreamRequest::GetAutocommit])
+            }
             Self::Cursor(batch) => {
                 matches!(&batch.steps[..], [_, probe] if probe.condition == Some(Condition::IsAutocommit))
             }

@@ -28,7 +28,7 @@ use super::{IDLE_TIME_MAX, Place};
 use crate::body::SMALL_BYTES;
 use crate::gateway::Gateway;
 use crate::routing::Meant;
-use crate::sql::{self, Caller, Probe};
+use crate::sql::{self, Caller};
 
 const READ_BYTES: usize = 16 << 10;
 /// For the rest of a request, since many clients write the head and the body apart.
@@ -70,7 +70,9 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
             let mut request = loop {
                 if !is_known && let Some(caller) = plain::caller(&this.received) {
                     is_known = true;
-                    this.meet(&caller).await;
+                    place
+                        .is_from_fetch
+                        .store(matches!(caller, Caller::Other { is_direct: true, .. }), Relaxed);
                 }
                 match plain::sort(&this.received, gateway.options.domain.as_deref()) {
                     Sorted::Plain(request) => break request,
@@ -92,15 +94,6 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
         }
         this.socket.shutdown().await.ok();
         None
-    }
-
-    /// A client that has gone is noticed later, since its request may still end its transaction.
-    async fn meet(&mut self, caller: &Caller) {
-        self.place.is_from_fetch.store(matches!(caller, Caller::Other { is_direct: true, .. }), Relaxed);
-        if caller.is_watched(self.gateway) {
-            *self.place.probe.lock() = Probe::Sent;
-            self.send(&mut Probe::BYTES.to_vec()).await;
-        }
     }
 
     /// Reads through the stack, which is warm, and keeps only what arrived.

@@ -22,7 +22,6 @@ use tokio::time::timeout;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::metrics::Counted;
-use crate::sql::Probe;
 
 /// How long a new connection has to show a token before it may be cut off.
 const GRACE: Duration = Duration::from_secs(1);
@@ -58,7 +57,6 @@ pub struct Place {
     task: AtomicWaker,
     /// An answer has begun that only the connection's end delimits, so an early end must look like a failure.
     pub must_reset: AtomicBool,
-    pub probe: Mutex<Probe>,
     /// Its first request was as `fetch` writes one. hyper loses the case of headers, which shows that.
     pub is_from_fetch: AtomicBool,
     at_end: Mutex<Option<Box<dyn FnOnce() + Send>>>,
@@ -90,7 +88,6 @@ impl Places {
             is_cut_off: false.into(),
             task: AtomicWaker::new(),
             must_reset: false.into(),
-            probe: Mutex::default(),
             is_from_fetch: false.into(),
             at_end: Mutex::default(),
             _held: (permit, Counted::by(&self.open)),

@@ -6,8 +6,7 @@
 //!
 //! The Rust and Python clients keep their baton instead, so if their `ROLLBACK` is lost too, their next try joins the
 //! first. They never close a connection after a pipeline, so the loss of one that comes straight from them ends the
-//! transaction. A proxy's connections come and go, and say nothing. Most proxies show in the headers, and a [`Probe`]
-//! finds HAProxy, which changes none.
+//! transaction. A proxy's connections come and go, and say nothing.
 
 use std::fmt;
 use std::net::IpAddr;
@@ -16,7 +15,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_core::Timestamp;
 use tidewell_hrana::{Standing, to_json};
-use tidewell_wire::baton::Baton;
 use tidewell_wire::compute::Endpoint;
 
 use super::address::Address;
@@ -71,32 +69,6 @@ impl fmt::Display for Mark {
     }
 }
 
-/// Finds out whether a connection that looks like the Rust client's own really is.
-///
-/// Its first answer follows an interim one that says `Connection: close`. The client skips that, headers and all, and
-/// an HTTP proxy obeys it. So only the client's own connection brings a second request.
-#[derive(Debug, Default)]
-pub enum Probe {
-    /// If the Rust client's requests come later, they share the connection with others, so it is a proxy's.
-    #[default]
-    NotSent,
-    Sent,
-    Answered,
-}
-
-impl Probe {
-    pub const BYTES: &[u8] = b"HTTP/1.1 100 Continue\r\nConnection: close\r\n\r\n";
-
-    /// Call it once for each answer.
-    fn has_passed(&mut self) -> bool {
-        let has_passed = matches!(self, Self::Answered);
-        if matches!(self, Self::Sent) {
-            *self = Self::Answered;
-        }
-        has_passed
-    }
-}
-
 /// What a request's headers say about its client.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub enum Caller {
@@ -126,11 +98,6 @@ impl Caller {
         Self::Other { host, is_direct: first == "host" && connection == Some(b"keep-alive") }
     }
 
-    /// Whether the end of its connection may say that a request was lost.
-    pub fn is_watched(&self, gateway: &Gateway) -> bool {
-        *self == Self::KeepsBaton { is_direct: true } && gateway.options.public_url.is_none()
-    }
-
     /// The gateway's URL as the client knows it. A wrong one would send its token elsewhere, so `Host` is used only if
     /// nothing can have changed it, its port or its scheme. A client that `has_mark` got its URL from here.
     pub fn root(&self, gateway: &Gateway, has_mark: bool) -> Option<String> {
@@ -148,12 +115,20 @@ impl Caller {
 }
 
 /// Gives the client a new `base_url`, if its mark is to change.
-pub fn direct(gateway: &Gateway, address: &Address, (root, name): (&str, &str), answer: &mut Answer) {
+pub fn direct(
+    gateway: &Gateway,
+    address: &Address,
+    (root, name): (&str, &str),
+    endpoint: Endpoint,
+    answer: &mut Answer,
+) {
     let start = answer.start().unwrap_or_default();
     let standing = leading_baton(gateway, &start).map(|baton| baton.standing).unwrap_or_default();
+    // A batch's errors follow its rows, and the URL goes out before both.
+    let may_hide_refusal = endpoint == Endpoint::Pipeline && answer.has_later_parts();
     let mark = match (standing, address.mark) {
         (Standing::Orphaned, Some(Mark::Orphaned(first, _))) => Some(Mark::Orphaned(first, Timestamp::now())),
-        (Standing::Orphaned, _) if find(&start, REFUSAL).is_some() => {
+        (Standing::Orphaned, _) if may_hide_refusal || find(&start, REFUSAL).is_some() => {
             Some(Mark::Orphaned(Timestamp::now(), Timestamp::now()))
         }
         // It has only read since, and so has been told nothing.
@@ -177,14 +152,9 @@ fn find(bytes: &[u8], part: &[u8]) -> Option<usize> {
 
 /// Has the answer's transaction rolled back if the connection ends before it brings another request.
 pub fn watch(gateway: &Arc<Gateway>, place: &Place, to: Destination, endpoint: Endpoint, answer: &Answer) {
-    let baton = answer.start().and_then(|start| leading_baton(gateway, &start)).filter(Baton::in_transaction);
-    let has_passed = place.probe.lock().has_passed();
-    let baton = baton.filter(|baton| has_passed || gateway.direct_streams.contains_key(&baton.stream));
-    // The client may close its connection when it drops a cursor, however small. Its next one needs no second request.
-    if let Some(baton) = baton.as_ref().filter(|_| endpoint == Endpoint::Cursor) {
-        gateway.direct_streams.insert(baton.stream, ());
-    }
-    let baton = baton.filter(|_| endpoint == Endpoint::Pipeline);
+    // The client may close its connection when it drops a cursor, however small.
+    let start = answer.start().filter(|_| endpoint == Endpoint::Pipeline);
+    let baton = start.and_then(|start| leading_baton(gateway, &start));
     place.at_end(baton.and_then(|baton| gateway.closer(to, baton)));
 }
 

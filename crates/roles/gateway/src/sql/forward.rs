@@ -209,6 +209,10 @@ impl Answer {
         self.first = Some(start);
     }
 
+    pub fn has_later_parts(&self) -> bool {
+        self.rest.is_some()
+    }
+
     pub fn is_done(&self) -> bool {
         self.first.is_none() && self.rest.is_none()
     }

@@ -174,8 +174,10 @@ pub async fn relay(
         Err(failure) => stranded::answer(gateway, Some(to), (endpoint, manner), &body, failure)?,
     };
     if let Some(root) = root {
-        caller::direct(gateway, address, (&root, to.name), &mut answer);
-    } else if address.caller.is_watched(gateway) {
+        caller::direct(gateway, address, (&root, to.name), endpoint, &mut answer);
+    } else if address.caller == (Caller::KeepsBaton { is_direct: true })
+        && gateway.options.public_url.is_none()
+    {
         caller::watch(gateway, place, to, endpoint, &answer);
     }
     Ok(answer)

@@ -15,7 +15,7 @@ mod stranded;
 mod translate;
 
 pub use address::Address;
-pub use caller::{Caller, Probe};
+pub use caller::Caller;
 pub use forward::trivial_query;
 pub use http::{MIN_POSITION, POSITION, admit, answer, identified, pass_through, relay};
 pub use slow::TRACES_AT_ONCE;

@@ -7,53 +7,23 @@ use super::*;
 
 const RUST: &str = "x-libsql-client-version: libsql-remote-0.10.0\r\n";
 
-fn request(client: &Client, headers: &str, endpoint: &str, sql: &str) -> String {
-    let (key, work) =
-        if endpoint == "cursor" { ("batch", steps(&[sql])) } else { ("requests", json!([execute(sql)])) };
-    let body = json!({"baton": client.baton, key: work}).to_string();
-    let head = format!("Authorization: Bearer {}\r\nContent-Length: {}", client.api.token, body.len());
-    format!("POST /db/shop/v3/{endpoint} HTTP/1.1\r\n{headers}{head}\r\n\r\n{body}")
-}
-
-async fn connect(client: &Client) -> TcpStream {
-    TcpStream::connect(&client.api.url["http://".len()..]).await.unwrap()
-}
-
 /// Sends a pipeline on a connection of its own, without its last `missing` bytes.
 pub(super) async fn post(client: &Client, headers: &str, sql: &str, missing: usize) -> TcpStream {
-    let (request, mut socket) = (request(client, headers, "pipeline", sql), connect(client).await);
+    let body = json!({"baton": client.baton, "requests": [execute(sql)]}).to_string();
+    let head = format!("Authorization: Bearer {}\r\nContent-Length: {}", client.api.token, body.len());
+    let request = format!("POST /db/shop/v3/pipeline HTTP/1.1\r\n{headers}{head}\r\n\r\n{body}");
+    let mut socket = TcpStream::connect(&client.api.url["http://".len()..]).await.unwrap();
     socket.write_all(&request.as_bytes()[..request.len() - missing]).await.unwrap();
     socket
 }
 
-/// The first value in the next answer's body, which must be whole.
-async fn read_answer(socket: &mut TcpStream) -> Value {
-    let mut head = String::new();
-    while !(head.ends_with("\r\n\r\n") && head.contains(" 200 OK")) {
-        head.push(socket.read_u8().await.unwrap().into());
-    }
-    let length = head.lines().find_map(|line| line.strip_prefix("Content-Length: ")).unwrap();
-    let mut body = vec![0; length.parse().unwrap()];
-    socket.read_exact(&mut body).await.unwrap();
-    serde_json::Deserializer::from_slice(&body).into_iter().next().unwrap().unwrap()
-}
-
 /// The connection ends once the answer has been read.
 async fn answer_to(client: &Client, headers: &str, sql: &str) -> Value {
-    read_answer(&mut post(client, headers, sql, 0).await).await
-}
-
-/// Sends a write to each endpoint on one connection, which then ends.
-async fn visit(client: &mut Client, headers: &str, endpoints: &[&str]) {
-    let mut socket = connect(client).await;
-    for endpoint in endpoints {
-        socket.write_all(request(client, headers, endpoint, CREDIT).as_bytes()).await.unwrap();
-        let mut answer = read_answer(&mut socket).await;
-        assert!(*endpoint == "cursor" || codes(&answer["results"]) == [OK], "{headers}: {answer}");
-        client.baton = answer["baton"].take();
+    let (mut socket, mut answer) = (post(client, headers, sql, 0).await, Vec::new());
+    while !answer.ends_with(b"]}") {
+        answer.push(socket.read_u8().await.unwrap());
     }
-    drop(socket);
-    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    serde_json::from_str(str::from_utf8(&answer).unwrap().split_once("\r\n\r\n").unwrap().1).unwrap()
 }
 
 #[tokio::test]
@@ -74,20 +44,50 @@ async fn a_client_that_hangs_up_in_a_request_or_its_answer_loses_its_transaction
 async fn the_rust_clients_transaction_ends_with_its_own_connection_and_not_with_a_proxys() {
     let (cluster, _) = shop(&[]).await;
     let mut client = Client::begun(&cluster.api(), "v3").await;
-    // HAProxy changes no header, and closes the connection after the first answer.
-    visit(&mut client, RUST, &["pipeline"]).await;
-    for proxy in ["Host: upstream\r\n", "X-Forwarded-For: 127.0.0.2\r\n", ""] {
-        visit(&mut client, &format!("{proxy}{RUST}"), &["pipeline"; 2]).await;
+    let proxies = ["Host: upstream\r\n", "X-Forwarded-For: 127.0.0.2\r\n"];
+    for proxy in proxies.into_iter().chain([""]) {
+        let mut answer = answer_to(&client, &format!("{proxy}{RUST}"), CREDIT).await;
+        assert_eq!(codes(&answer["results"]), [OK]);
+        client.baton = answer["baton"].take();
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     }
     until_the_lock_is_free(&cluster.api()).await;
     assert_eq!(client.run(&["COMMIT"]).await, [ABORTED]);
+}
 
-    // The client itself may close its connection after a cursor.
-    let mut client = Client::begun(&cluster.api(), "v3").await;
-    visit(&mut client, RUST, &["pipeline", "cursor"]).await;
-    visit(&mut client, RUST, &["pipeline"]).await;
+#[tokio::test]
+async fn the_rust_clients_transaction_is_watched_from_its_first_request() {
+    let (cluster, _) = shop(&[]).await;
+    let mut client = Client::new(&cluster.api(), "v3");
+    client.baton = answer_to(&client, RUST, "BEGIN IMMEDIATE").await["baton"].take();
     until_the_lock_is_free(&cluster.api()).await;
     assert_eq!(client.run(&["COMMIT"]).await, [ABORTED]);
+}
+
+/// nginx would take one for the final answer.
+#[tokio::test]
+async fn no_interim_answer_is_sent_unasked() {
+    let (cluster, _) = shop(&[]).await;
+    let headers = format!("X-Request-Id: 1\r\nHost: upstream\r\n{RUST}");
+    let (mut socket, mut status) =
+        (post(&Client::new(&cluster.api(), "v3"), &headers, "SELECT 1", 0).await, [0; 12]);
+    socket.read_exact(&mut status).await.unwrap();
+    assert_eq!(str::from_utf8(&status), Ok("HTTP/1.1 200"));
+}
+
+#[tokio::test]
+async fn a_refusal_that_follows_many_rows_starts_the_marks_time() {
+    let (cluster, _) = shop(&["--node-option", "gateway=--public-url=http://127.0.0.1:1"]).await;
+    let request = cluster.api().request("POST", "/db/shop/in-transaction/v3/pipeline");
+    let request =
+        request.json(&json!({"requests": [execute("SELECT hex(zeroblob(2000000))"), execute(CREDIT)]}));
+    let answer: Value = Api::send(request).await.unwrap().json().await.unwrap();
+    assert_eq!(codes(&answer["results"]), [OK, UNKNOWN]);
+    assert!(
+        answer["base_url"].as_str().is_some_and(|url| url.contains("/orphaned-")),
+        "{}",
+        answer["base_url"]
+    );
 }
 
 #[tokio::test]

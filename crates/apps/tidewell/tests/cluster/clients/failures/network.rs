@@ -19,8 +19,6 @@ pub struct Network {
     pub delayed: Notify,
     /// Has it replace its connections to the gateway and keep its clients', as an HTTP proxy does with idle ones.
     pub purge: Notify,
-    /// It also replaces one whose last answer said `Connection: close`, as an HTTP proxy does.
-    pub reads_answers: AtomicBool,
     /// Whole lines, which it adds to each request.
     headers: &'static str,
 }
@@ -43,7 +41,7 @@ impl Network {
                 tokio::spawn(async move {
                     loop {
                         tokio::select! {
-                            is_replaced = network.carry(&mut client, &gateway) => if !is_replaced { break },
+                            () = network.carry(&mut client, &gateway) => break,
                             () = network.purge.notified() => {}
                         }
                     }
@@ -53,9 +51,8 @@ impl Network {
         (network, near)
     }
 
-    /// Gives whether the client's connection is kept.
-    async fn carry(&self, client: &mut TcpStream, gateway: &str) -> bool {
-        let Ok(mut gateway) = TcpStream::connect(gateway).await else { return false };
+    async fn carry(&self, client: &mut TcpStream, gateway: &str) {
+        let Ok(mut gateway) = TcpStream::connect(gateway).await else { return };
         [&*client, &gateway].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
         let ((mut from_client, mut to_client), (mut from_gateway, mut to_gateway)) =
             (client.split(), gateway.split());
@@ -67,22 +64,9 @@ impl Network {
                 && to_gateway.write_all(&self.pass(&bytes[..count]).await).await.is_ok()
             {}
         };
-        let answers = async {
-            let (mut bytes, mut answer) = (vec![0; 64 << 10], String::new());
-            while let Ok(count @ 1..) = from_gateway.read(&mut bytes).await {
-                if self.reads_answers.load(Relaxed) {
-                    answer += &String::from_utf8_lossy(&bytes[..count]);
-                }
-                let is_last = answer.contains("Connection: close") && answer.ends_with("]}");
-                if to_client.write_all(&bytes[..count]).await.is_err() || is_last {
-                    return is_last;
-                }
-            }
-            false
-        };
         tokio::select! {
-            () = requests => false,
-            is_replaced = answers => is_replaced,
+            () = requests => {}
+            _ = tokio::io::copy(&mut from_gateway, &mut to_client) => {}
         }
     }
 
