@@ -67,6 +67,9 @@ struct Rebuild<'a> {
     findings: Vec<String>,
 }
 
+/// Databases, and the packs of each that its branches are known to use.
+type Lent<'a> = BTreeMap<DatabaseId, Vec<&'a Packs>>;
+
 /// All that was seen outside the backup.
 struct Evidence {
     census: Census,
@@ -188,16 +191,37 @@ impl Rebuild<'_> {
         deleted
     }
 
-    /// Looks into each database of which the store or the log may have more, or less, than its row says.
+    /// Only a branch's head says which packs it uses, so its ancestors are looked into again once that is known.
     async fn salvage_all(
         &self,
         census: &Census,
         objects: &BTreeMap<DatabaseId, Objects>,
         backed_up: &BTreeSet<DatabaseId>,
     ) -> BTreeMap<DatabaseId, Salvage> {
+        let all = ids(&self.table).into_iter().chain(objects.keys().chain(census.holdings.keys()).copied());
+        let all: Lent = all.map(|id| (id, Vec::new())).collect();
+        let mut salvaged = self.salvage_each(&all, census, objects, backed_up).await;
+        let mut ancestors = Lent::new();
+        for (ancestor, packs) in salvaged.values().flat_map(|branch| &branch.borrowed) {
+            if salvaged.contains_key(ancestor) {
+                ancestors.entry(*ancestor).or_default().push(packs);
+            }
+        }
+        let again = self.salvage_each(&ancestors, census, objects, backed_up).await;
+        salvaged.extend(again);
+        salvaged
+    }
+
+    /// Looks into each of these of which the store or the log may have more, or less, than its row says.
+    async fn salvage_each(
+        &self,
+        databases: &Lent<'_>,
+        census: &Census,
+        objects: &BTreeMap<DatabaseId, Objects>,
+        backed_up: &BTreeSet<DatabaseId>,
+    ) -> BTreeMap<DatabaseId, Salvage> {
         let (table, nothing, no_uploads) = (&self.table, &Holdings::default(), &BTreeSet::new());
-        let all: BTreeSet<_> =
-            ids(table).iter().chain(objects.keys()).chain(census.holdings.keys()).copied().collect();
+        let all: Vec<_> = databases.keys().copied().collect();
         let look = |id: DatabaseId| async move {
             let holdings = census.holdings.get(&id).unwrap_or(nothing);
             let row = match read::entry(table, id) {
@@ -225,6 +249,7 @@ impl Rebuild<'_> {
                 row: &row,
                 holdings,
                 branches: &branches.collect::<Vec<_>>(),
+                lent: &databases[&id],
                 is_new,
                 is_unknown: read::entry(table, id).is_none(),
                 uploads: objects.get(&id).map_or(no_uploads, |objects| &objects.manifests),

@@ -3,6 +3,7 @@
 //! Any whole head holds only commits, but the lost catalog may have refused it, for giving up history that a restore, a
 //! branch or a longer window had come to need. Nothing was trimmed for such a head, so the log still leads past it from
 //! the one before. Of the heads from which no commit is lost, the one that keeps the most is therefore right either way.
+//! But a branch is only made from a recorded head, so no choice goes back behind the packs that a branch uses.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,6 +55,8 @@ pub struct Subject<'a> {
     pub holdings: &'a Holdings,
     /// The positions of its branches.
     pub branches: &'a [Position],
+    /// Its packs that are used by each branch whose pin the backup may lack.
+    pub lent: &'a [&'a Packs],
     /// The backup lacks it.
     pub is_new: bool,
     /// No node has its row either, so nothing says that it began empty.
@@ -73,6 +76,11 @@ impl Subject<'_> {
         let recorded = self.row.head.as_ref().and_then(|head| written_by(&head.object.key));
         let recorded = recorded.filter(|_| self.doubt.is_none());
         recorded.map_or(Generation(0), |(_, generation)| generation.min(self.row.generation))
+    }
+
+    /// How many of those branches would keep their packs with this head.
+    fn branches_kept_by(&self, head: &Candidate) -> usize {
+        self.lent.iter().filter(|packs| head.position_using(packs).is_some()).count()
     }
 
     /// The latest lineage that the head's last commit can be of.
@@ -157,6 +165,7 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
         (
             head.is_intact,
             head.descends && recorded_is_there,
+            subject.branches_kept_by(head),
             shunned,
             Reverse(head.expired.clone()),
             age(head),
@@ -166,6 +175,7 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
     // A first head may have been refused too, or have outlived its failed upload, and then the log has everything.
     let from_nothing = row.head.is_none()
         && chosen.is_some_and(|head| !head.is_intact || head.expired != [0])
+        && chosen.is_some_and(|head| subject.branches_kept_by(head) == 0)
         && !subject.is_unknown
         && holdings.bridges(row, Position(0), tip);
     let chosen = chosen.filter(|_| !from_nothing);
