@@ -1,6 +1,6 @@
 # Two log disks that go back lose commits with no report
 
-Open after a power cut, and fixed where the page server runs on. Found by an independent test of the log and the catalog.
+Open after a power cut or if the page server is silent, and fixed where it answers. Found by an independent test of the log and the catalog.
 
 **How it shows.** One member is down while ten rows commit. All machines lose power, and the other two members' disks are put back to before those rows. The database starts without them, and nothing says so.
 
@@ -9,6 +9,9 @@ Open after a power cut, and fixed where the page server runs on. Found by an ind
 **Fixed: where the page server has the commits.** If only the log nodes and the compute restarted, the page server still had the rows in memory. The take-over didn't ask, and served the old state. The page server then uploaded
 its later head, and the database was left giving 503. Now a take-over with fewer than two trusted answers asks the page server how far it has followed. If that is past the log's end, it raises `CommitsMayBeLost`, and waits for the upload,
 which saves those commits. It costs such a take-over one call, or a second if the page server is silent. The scene `lost_copies::commits_that_two_old_disks_have_lost_are_reported_and_saved_by_their_page_server` shows it.
+
+**Open: a page server that is paused or out of reach.** A later independent test paused it during the take-over, which went on after its second, and the commits were lost with no report.
+No fix was tried. To wait for it would stop every such take-over whose page server is dead.
 
 If the writer runs on instead, it closes the segment at the true end. When that was tried with the page servers restarted, the next take-over gave 503 and not an old state.
 

@@ -12,9 +12,12 @@ import subprocess
 import tempfile
 import threading
 import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 now = time.monotonic
 _local = threading.local()
+_open = urllib.request.build_opener(urllib.request.ProxyHandler({})).open
 
 
 def call(url, token, method, path, body=None, headers=None, timeout=70):
@@ -71,6 +74,11 @@ def statement(s):
         return {"type": "integer" if isinstance(v, int) else "text", "value": str(v)}
 
     return {"sql": s} if isinstance(s, str) else {"sql": s[0], "args": [value(v) for v in s[1:]]}
+
+
+def pmap(f, xs):
+    with ThreadPoolExecutor(32) as p:
+        return list(p.map(f, xs))
 
 
 def series(n):
@@ -210,6 +218,15 @@ class Cluster:
         self.wipe(n)
         os.rename(f"{self.root}/old-{n}", self.nodes[n]["data_dir"])
 
+    def faults(self, **f):
+        try:
+            _open(
+                urllib.request.Request(self.store + "/_faults", json.dumps(f).encode(), method="PUT"),
+                timeout=5,
+            ).read()
+        except OSError as e:
+            print("store faults not set:", e)
+
     def api(self, method, path, body=None, timeout=70, token=None):
         for g, n in zip(self.gateways, self.role("gateway")):
             if n in self.paused:
@@ -266,6 +283,14 @@ class Cluster:
 
     def evict(self, db, **k):
         return self.api("POST", f"databases/{db}/suspend", {"evict": True}, **k)[0]
+
+    def metric(self, n, name):
+        try:
+            for each in _open(self.nodes[n]["metrics_url"], timeout=1).read().decode().splitlines():
+                if each.startswith(name + " "):
+                    return float(each.split()[1])
+        except (OSError, http.client.HTTPException):
+            pass
 
     def unhealthy(self):
         st, _, b = self.api("GET", "nodes", timeout=25)
