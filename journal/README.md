@@ -124,6 +124,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
 - [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
 - [A damaged ledger and a branch keep an idle database busy (open)](bug-carried-ledger-keeps-an-idle-database-busy.md)
+- [On a slow store, lone wakes leave sound page servers (open)](bug-slow-store-moves-lone-reads.md)
 - [A batch that optimizes can conflict (open)](bug-batch-that-optimizes-conflicts.md)
 
 ### Fixed
@@ -294,6 +295,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild dropped the commits of a copy](bug-rebuild-drops-the-commits-of-a-copy.md)
 - [A rebuild erased an undeleted database](bug-rebuild-erases-an-undeleted-database.md)
 - [A rebuild from an earlier catalog's backup took terms back](bug-rebuild-from-an-earlier-backup-takes-terms-back.md)
+- [A rebuild that took a parent from the log deleted its branch's packs](bug-rebuild-from-the-log-deletes-a-branchs-packs.md)
 - [A rebuild went back to an old head](bug-rebuild-goes-back-to-an-old-head.md)
 - [A rebuild hung on one damaged object](bug-rebuild-hangs-on-a-damaged-object.md)
 - [A rebuild didn't report a damaged last record](bug-rebuild-ignores-damaged-log-frames.md)
