@@ -107,6 +107,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 
 - [The serverless client committed half after a network error](bug-serverless-commits-half-after-a-network-error.md)
 - [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
+- [The serverless client committed its second orphan](bug-serverless-commits-its-second-orphan.md)
 - [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
@@ -117,6 +118,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
+- [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
@@ -228,6 +230,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Knex failed for ever after one HTTP error](bug-knex-fails-for-ever-after-an-http-error.md)
 - [Knex lost acknowledged writes after a failed COMMIT](bug-knex-loses-writes-after-a-failed-commit.md)
 - [Knex's socket died while idle behind nginx](bug-knex-socket-dies-while-idle-behind-nginx.md)
+- [A large batch was refused for ever after a time-out](bug-large-batch-is-refused-for-ever-after-a-time-out.md)
 - [A commit that waited was dated before its wait](bug-large-commit-is-dated-early.md)
 - [A large commit was sent many times](bug-large-commit-is-sent-many-times.md)
 - [A large commit needed the catalog](bug-large-commit-needs-the-catalog.md)
@@ -244,6 +247,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A take-over never ended if its first record was slow to arrive](bug-log-node-forgets-a-slow-take-over.md)
 - [A log node that missed a rebuild trimmed new commits](bug-log-node-trims-commits-after-a-rebuild.md)
 - [A lone late read stayed on a slow page server](bug-lone-late-read-stays-on-its-page-server.md)
+- [A lost reader failed another's old connection](bug-lost-reader-fails-anothers-old-connection.md)
 - [A lower disk limit stranded a database](bug-lower-log-limit-strands-a-database.md)
 - [A lowered quota didn't hold](bug-lowered-quota-does-not-hold.md)
 - [Many calls in one expression escaped the time limit](bug-many-calls-escape-the-time-limit.md)
@@ -274,6 +278,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A flipped bit in a spool was stored](bug-page-server-scratch-damage-is-stored.md)
 - [A paused compute served lost commits after a rebuild](bug-paused-compute-serves-lost-commits-after-a-rebuild.md)
 - [A piped import left the newest commits behind](bug-piped-import-leaves-its-wal-behind.md)
+- [A probe hung Python behind nginx](bug-probe-hangs-python-behind-nginx.md)
 - [A protobuf blob was called malformed](bug-protobuf-blob-is-called-malformed.md)
 - [A proxy's page was taken for a damaged object](bug-proxy-page-is-called-damage.md)
 - [Python's second commit() succeeded with nothing stored](bug-python-commit-again-reports-success-for-nothing.md)
@@ -281,7 +286,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Python's `connection.executescript` hid that its savepoint was refused](bug-python-connection-script-loses-its-savepoint.md)
 - [Python's script was refused after part of it had committed](bug-python-script-is-refused-after-part-committed.md)
 - [Python's script lost its savepoint](bug-python-script-loses-its-savepoint.md)
-- [Python's transaction was aborted behind HAProxy](bug-python-transaction-is-aborted-behind-haproxy.md)
+- [Python's script was unwatched on a new connection](bug-python-script-is-unwatched-on-a-new-connection.md)
 - [Python's next write committed alone after a rollback in a cursor](bug-python-write-commits-alone-after-a-rollback-in-a-cursor.md)
 - [Python's write deadlocked with its own cursor](bug-python-write-deadlocks-with-its-own-cursor.md)
 - [A quota call aborted a transaction](bug-quota-call-aborts-a-transaction.md)
