@@ -370,6 +370,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The serverless client was sent to a wrong URL](bug-serverless-is-sent-to-a-wrong-url.md)
 - [The serverless client got no mark after a large request](bug-serverless-is-unmarked-after-a-large-request.md)
 - [The shell dropped lines that were typed ahead](bug-shell-drops-lines-typed-ahead.md)
+- [The fault run's checker missed a namesake's cancel](bug-checker-blames-a-namesakes-cancel.md)
 - [On a dumb terminal the shell stored Backspace in the data](bug-shell-loses-the-terminals-keys.md)
 - [The shell dropped tabs, and the ends of long lines, from what was pasted](bug-shell-drops-tabs-from-a-paste.md)
 - [The shell failed after its idle connection closed](bug-shell-fails-after-its-idle-connection-closes.md)

@@ -21,12 +21,21 @@ pub fn check(events: &[Event], report: &mut Report) {
     let absences = Absences::gather(events);
     let mut lives: HashMap<Life, Vec<&Event>> = HashMap::new();
     let mut creations: Creations = HashMap::new();
+    let mut names: HashMap<Life, &str> = HashMap::new();
     for event in events {
-        if let What::Create { from, .. } = &event.what {
+        if let What::Create { name, from, .. } = &event.what {
+            names.insert(event.life, name);
             creations.insert(event.life, (from.map(|(source, _)| source), event.end));
         }
         lives.entry(event.life).or_default().push(event);
     }
+    // A request for a deleted database runs on whichever has its name now.
+    let is_explained = |event: &Event, failure: &Failure| {
+        let name = names.get(&event.life).filter(|_| absences.may_meet(event));
+        let namesakes = names.iter().filter(|(_, other)| Some(*other) == name).map(|(life, _)| life);
+        let mut causes = [&event.life].into_iter().chain(namesakes).flat_map(|life| &lives[life]);
+        causes.any(|cause| explains(cause, event, failure))
+    };
     let of_compute = |event: &&Event| matches!(&event.what, What::FullDisk { role } if role == "compute");
     let full_disks: Vec<&Event> = events.iter().filter(of_compute).collect();
     for event in events {
@@ -117,9 +126,7 @@ pub fn check(events: &[Event], report: &mut Report) {
             Some(failure) if is_turned_away(event, failure) => "turned away",
             Some(failure) if is_expired_token(event, failure) => "expired",
             Some(failure) if met_full_disk(event, failure, &full_disks) => "SQLITE_FULL, on a full disk",
-            Some(failure) if lives[&event.life].iter().any(|cause| explains(cause, event, failure)) => {
-                &failure.code
-            }
+            Some(failure) if is_explained(event, failure) => &failure.code,
             Some(failure) => {
                 if let Err(why) = documented(event, failure) {
                     report.breach(Promise::Errors, event, format!("{why}: {failure:?}"));

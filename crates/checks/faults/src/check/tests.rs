@@ -423,6 +423,23 @@ fn a_statement_is_interrupted_only_by_a_cancel_or_by_a_suspend_once_it_has_run_l
 }
 
 #[test]
+fn a_cancel_interrupts_a_request_for_a_deleted_namesake_and_for_no_other_database() {
+    let interrupted = |name: &str, is_deleted| {
+        let mut history = History::new();
+        if is_deleted {
+            history.add(1, What::Delete { failure: None });
+        }
+        history.add(2, What::Create { name: name.into(), from: None, seen: view(1, &[]) });
+        history.add(2, What::Call { call: What::CANCEL.into(), failure: None });
+        history.fail(12, 200, "SQLITE_INTERRUPT").concurrently();
+        history
+    };
+    interrupted("a", true).holds();
+    interrupted("b", true).breaks(Promise::Errors);
+    interrupted("a", false).breaks(Promise::Errors);
+}
+
+#[test]
 fn a_database_is_damaged_only_while_an_object_of_its_own_is() {
     History::new().add(1, What::DamagedObject).fail(12, 500, "DAMAGED").concurrently().holds();
     History::new().add(1, What::DamagedObject).fail(12, 500, "DAMAGED").much_later().breaks(Promise::Errors);
