@@ -407,3 +407,12 @@ A deletion waits for the catalog's backup, so none ended. A script that does the
 The plan, the limits and the seed are as they were.
 
 With that, and the [wider window](read-scheduler.md#the-window-switched-the-hedges-off) of 3c7c305, seed 4234026092 held on one core with power loss (18,413 writes answered `ok`), and so did the ordinary run of seed 1536901001 (166,841). Each ran once.
+
+## After the fixes, on 163b985
+
+| run, by someone who didn't write the code | result |
+| --- | --- |
+| 1,200 s, seed 214775659, with power loss, torn writes and a rebuild: 66 episodes and 402,840 acknowledged writes | **Failed** `Errors` once, through [a gap in the checker](bug-checker-blames-a-namesakes-cancel.md). Its record passes the mended one |
+| four records of clients, with 43,986 commits under 134 faults, judged by a separate checker | Every promise that it checks held. It leaves out speed, wrong clocks and the published clients |
+
+The log simulator's seeds 0 to 99,999 passed on the same commit.
