@@ -128,6 +128,9 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A damaged ledger and a branch keep an idle database busy (open)](bug-carried-ledger-keeps-an-idle-database-busy.md)
 - [On a slow store, lone wakes leave sound page servers (open)](bug-slow-store-moves-lone-reads.md)
 - [A batch that optimizes can conflict (open)](bug-batch-that-optimizes-conflicts.md)
+- [A rebuild sweeps packs that no chosen head has (open)](bug-rebuild-sweeps-packs-that-no-chosen-head-has.md)
+- [A rebuild keeps a head without its pack (open)](bug-rebuild-keeps-a-head-without-its-pack.md)
+- [The serverless client's savepoint commits alone (open)](bug-serverless-savepoint-commits-alone.md)
 
 ### Fixed
 

@@ -415,4 +415,4 @@ With that, and the [wider window](read-scheduler.md#the-window-switched-the-hedg
 | 1,200 s, seed 214775659, with power loss, torn writes and a rebuild: 66 episodes and 402,840 acknowledged writes | **Failed** `Errors` once, through [a gap in the checker](bug-checker-blames-a-namesakes-cancel.md). Its record passes the mended one |
 | four records of clients, with 43,986 commits under 134 faults, judged by a separate checker | Every promise that it checks held. It leaves out speed, wrong clocks and the published clients |
 
-The log simulator's seeds 0 to 99,999 passed on the same commit.
+The log simulator's seeds 0 to 99,999 passed on the same commit, and so did the whole simulator's 3,000,000 to 3,009,999.

@@ -19,6 +19,9 @@ def stored(data):
     return data, time.time(), f'"{hashlib.md5(data).hexdigest()}"'
 
 
+SLOW_DOWN = (503, error("SlowDown"))
+
+
 class Mock:
     def __init__(self, objects=None):
         self.objects = {} if objects is None else objects

@@ -19,6 +19,10 @@ def on(s3, *more):
     return ["--store-url", s3.url, *SMALL, *more]
 
 
+def objects(s3, id):
+    return {k: len(v[0]) for k, v in list(s3.objects.items()) if k.startswith(f"db/{id}/")}
+
+
 def flip(s3, key, offset):
     """One bit of a stored object."""
     data = bytearray(s3.objects[key][0])

@@ -98,3 +98,16 @@ async fn a_new_streams_write_fails_after_such_a_clients_compute_has_died() {
     assert_eq!(stored(&shop).await, "");
     assert_ne!(exec(&mut Client::new(&cluster.api(), "v3"), CREDIT).await, OK, "it has committed alone");
 }
+
+/// An open bug: a stream that isn't in autocommit is never suspected.
+#[tokio::test]
+#[should_panic(expected = "it has committed alone")]
+async fn a_new_streams_savepoint_fails_after_such_a_client_hangs_up() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let (lost, mut orphan) = (begun(&api).await, Client::new(&api, "v3"));
+    exec(&mut orphan, "SAVEPOINT nested").await;
+    write_through_a_hang_up(&api, &lost, &mut orphan).await;
+    exec(&mut orphan, "RELEASE nested").await;
+    assert_eq!(stored(&shop).await, "", "it has committed alone");
+}
