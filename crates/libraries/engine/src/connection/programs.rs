@@ -9,6 +9,7 @@ use tidewell_hrana::{Error, Stmt};
 use super::Connection;
 use crate::ffi::{SqliteError, Statement};
 use crate::prefetch::{Lookups, Routes};
+use crate::sql::optimizers::{self, Reach};
 use crate::sql::{self, Kind, Write, pragmas};
 
 const CACHED_STATEMENTS_MAX: usize = 32;
@@ -22,6 +23,8 @@ pub(super) struct Programs {
     defer_keys: bool,
     /// A rollback would take the schema back.
     schema_is_uncommitted: bool,
+    /// Absent until it is asked for.
+    optimizers: Option<Reach>,
 }
 
 pub(crate) struct Prepared {
@@ -57,7 +60,31 @@ impl Prepared {
 impl Connection {
     pub(super) fn forget_programs(&mut self) {
         self.programs.cached.clear();
+        self.programs.optimizers = None;
         self.plans.clear();
+    }
+
+    /// How a statement that names none of the [`optimizers`] could use one. It may read the schema's table.
+    pub fn optimizers(&mut self) -> Result<Reach, Error> {
+        if let Some(known) = self.programs.optimizers {
+            return Ok(known);
+        }
+        let mut definitions = "SELECT type, sql FROM main.sqlite_schema WHERE rootpage = 0".to_owned();
+        if self.hooks().policy.touched_temp.get() {
+            definitions += " UNION ALL SELECT type, sql FROM temp.sqlite_schema WHERE rootpage = 0";
+        }
+        let (mut is_named, mut has_content) = (false, false);
+        self.for_each_row(&definitions, &[], |row| {
+            let sql = row[1].as_text().unwrap_or_default();
+            is_named |= optimizers::are_named_in(sql);
+            has_content |= row[0] == "table".into() && sql.to_ascii_lowercase().contains("content");
+            Ok(())
+        })?;
+        Ok(*self.programs.optimizers.insert(match (is_named, has_content) {
+            (false, _) => Reach::None,
+            (true, false) => Reach::Shown,
+            (true, true) => Reach::Hidden,
+        }))
     }
 
     /// SQLite does so when a change to it is rolled back.

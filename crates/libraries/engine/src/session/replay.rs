@@ -323,7 +323,7 @@ impl Stream {
 }
 
 /// Such a query, like the `SELECT 1` that probes a stream, learns nothing from the schema.
-fn names_no_table(sql: &str) -> bool {
+pub(super) fn names_no_table(sql: &str) -> bool {
     let mut words = tokens(sql);
     words.accept("SELECT") && !words.any(|word| word.is_any(&["FROM", "IN"]))
 }

@@ -7,6 +7,7 @@ mod arguments;
 mod ddl;
 mod insert;
 mod kind;
+pub mod optimizers;
 mod policy;
 pub mod pragmas;
 pub mod text;

@@ -6,6 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ffi::c_int;
 
+use super::optimizers;
 use super::pragmas::{self, Effect};
 use crate::ffi::sys;
 
@@ -51,6 +52,8 @@ pub struct Policy {
     pub matches_patterns: Cell<bool>,
     /// Whether it may check the database's integrity, through a view or a trigger too.
     pub checks_integrity: Cell<bool>,
+    /// Whether it may use one of the [`optimizers`], in the same ways.
+    pub optimizes: Cell<bool>,
     /// The settings that may have changed.
     pub touched_settings: RefCell<BTreeSet<&'static str>>,
     /// One of them may have changed since the connection last looked.
@@ -87,6 +90,14 @@ impl Policy {
             && INTEGRITY_CHECKS.iter().any(|check| name.eq_ignore_ascii_case(check))
         {
             self.checks_integrity.set(true);
+        }
+        let is = |given: Option<&[u8]>, name: &str| {
+            given.is_some_and(|it| it.eq_ignore_ascii_case(name.as_bytes()))
+        };
+        if action == sys::SQLITE_FUNCTION && is(second, optimizers::FUNCTION)
+            || action == sys::SQLITE_READ && is(first, optimizers::TABLE)
+        {
+            self.optimizes.set(true);
         }
         match action {
             _ if mode == Mode::Trusted => {}

@@ -223,14 +223,15 @@ async fn conflicts(before: &str, batch: Batch) -> bool {
     let warm = TestDb::new(
         "CREATE TABLE seen (x); CREATE VIRTUAL TABLE words USING fts5 (v); CREATE TABLE docs (v);
         CREATE TRIGGER indexes AFTER INSERT ON docs BEGIN INSERT INTO words VALUES (new.v); END;
-        CREATE VIRTUAL TABLE old USING fts4 (v); INSERT INTO old VALUES ('a'); INSERT INTO old VALUES ('b')",
+        CREATE VIRTUAL TABLE old USING fts4 (v); INSERT INTO old VALUES ('a'); INSERT INTO old VALUES ('b');
+        CREATE INDEX by_value ON docs (v)",
     )
     .await;
     // Its connections have yet to use a virtual table.
     let db = TestDb::on(warm.storage.clone(), |_| {});
     let (mut stream, mut writer) = (db.stream(), db.stream());
-    writer.script("BEGIN; INSERT INTO seen VALUES (1)").await;
     stream.script(before).await;
+    writer.script("BEGIN; INSERT INTO seen VALUES (1)").await;
     let commit = async {
         tokio::time::sleep(Duration::from_millis(100)).await;
         writer.ok("COMMIT").await
@@ -274,6 +275,55 @@ async fn a_batch_never_conflicts_over_a_virtual_table_or_a_temporary_object() {
         }
     }
     assert!(failed.is_empty(), "{failed:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_never_conflicts_over_a_query_that_writes() {
+    const VIEW: &str = "CREATE VIEW tidy AS SELECT 1 AS rowid, optimize(old) AS v FROM old LIMIT 1";
+    const STATS: &str = "CREATE VIEW stats AS SELECT * FROM pragma_optimize(0x10002)";
+    const MINE: &str = "CREATE TEMP TABLE mine (x)";
+    const TEMP_VIEW: &str = "CREATE TEMP VIEW tidy AS SELECT optimize(old) FROM old LIMIT 1";
+    let cases: [(&str, &[&str]); 12] = [
+        ("", &["SELECT * FROM pragma_optimize(0x10002)"]),
+        ("", &["SELECT count(*) FROM main.'PRAGMA_optimize'(0x10002)"]),
+        ("", &["SELECT [Optimize] /* ! */ (old) FROM old LIMIT 1"]),
+        (MINE, &["INSERT INTO mine SELECT count(*) FROM pragma_optimize(0x10002)"]),
+        ("", &[TEMP_VIEW, "SELECT * FROM tidy"]),
+        (TEMP_VIEW, &["SELECT * FROM tidy"]),
+        (&format!("BEGIN; SELECT 1 FROM seen; SELECT 2 FROM seen; END; {VIEW}"), &["SELECT * FROM tidy"]),
+        (&format!("{STATS}; {MINE}"), &["SELECT * FROM seen", "INSERT INTO mine SELECT count(*) FROM stats"]),
+        (VIEW, &["CREATE TEMP VIEW mine AS SELECT * FROM tidy", "SELECT * FROM mine"]),
+        (&format!("{VIEW}; CREATE VIRTUAL TABLE far USING fts4 (v, content=tidy)"), &["SELECT v FROM far"]),
+        (STATS, &["SELECT 1 WHERE 1 IN stats"]),
+        (
+            "CREATE TEMP TABLE mine (x);
+            CREATE TEMP TRIGGER g AFTER INSERT ON mine BEGIN SELECT * FROM pragma_optimize(0x10002); END",
+            &["INSERT INTO mine VALUES (1)"],
+        ),
+    ];
+    let mut failed = Vec::new();
+    for (before, writes) in cases {
+        for begin in ["BEGIN", "BEGIN CONCURRENT"] {
+            let steps = [&[begin, "SELECT count(*) FROM seen"], writes, &["COMMIT"]].concat();
+            if conflicts(before, batch(&steps)).await {
+                failed.push(format!("{before}: {steps:?}"));
+            }
+        }
+    }
+    assert!(failed.is_empty(), "{failed:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_view_that_writes_makes_only_its_own_readers_wait_for_the_lock() {
+    let db = TestDb::new(
+        "CREATE TABLE seen (optimize); CREATE VIEW plain AS SELECT optimize FROM seen;
+        CREATE VIRTUAL TABLE old USING fts4 (v); CREATE VIEW tidy AS SELECT optimize(old) FROM old",
+    )
+    .await;
+    let (mut stream, mut writer) = (db.stream(), db.stream());
+    writer.ok("BEGIN IMMEDIATE").await;
+    let script = "BEGIN; SELECT * FROM seen; SELECT optimize FROM plain; SELECT * FROM old; COMMIT";
+    timeout(Duration::from_secs(1), stream.script(script)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -13,20 +13,26 @@ use super::Access;
 use super::replay::Setback;
 use super::request::Request;
 use super::savepoints::Savepoints;
-use crate::connection::Connection;
 use crate::ffi::fiber;
 use crate::prefetch::{Place, Text};
 use crate::sql::{self, Kind, tokens};
 
 /// Reads through a request once, ahead of its run.
 pub(super) struct Foresight<'a> {
-    /// What is left to read, last first. Of the next text, `read_bytes` have been read, and `place` is past those.
     texts: Vec<Text<'a>>,
-    read_bytes: usize,
+    read: Progress,
     /// Where reading has stopped.
     next: Option<(Place, Event)>,
     /// Each statement after this one runs only if the one before it has succeeded.
     chain_start: Place,
+}
+
+/// How many texts have been read, and how much of the next.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    texts: usize,
+    statements: usize,
+    bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -75,14 +81,20 @@ impl Request<'_> {
     fn will_write(&mut self, is_query_only: bool) -> Result<bool, Error> {
         let now = self.stream.lookout.progress();
         let foresight = self.foresight.get_or_insert_with(|| {
-            let mut texts = self.work.texts(&self.stream.state.stored_sql);
-            texts.reverse();
+            let texts = self.work.texts(&self.stream.state.stored_sql);
             let is_chained = |text: &&Text<'_>| text.condition.is_some_and(|it| needs_last(it, text.place));
-            let chain_start = texts.iter().find(|text| !is_chained(text)).map_or(now, |text| text.place);
-            Foresight { texts, read_bytes: 0, next: None, chain_start }
+            let chain_start = texts.iter().rfind(|text| !is_chained(text)).map_or(now, |text| text.place);
+            Foresight { texts, read: Progress::default(), next: None, chain_start }
         });
         if foresight.next.is_none_or(|(place, event)| place < now || place == now && event == Event::Write) {
-            foresight.next = foresight.read_on(self.stream.held(), now, is_query_only)?;
+            let (start, mut judge) = (foresight.read, Judge::new(self.stream.held()));
+            foresight.next = foresight.read_on(&mut judge, now, is_query_only)?;
+            if !matches!(foresight.next, Some((_, Event::Write)))
+                && let Some(mut judge) = judge.second()?
+            {
+                foresight.read = start;
+                foresight.next = foresight.read_on(&mut judge, now, is_query_only)?;
+            }
         }
         Ok(matches!(foresight.next, Some((_, Event::Write))))
     }
@@ -92,23 +104,21 @@ impl Foresight<'_> {
     /// Finds the transaction's first write after `now`, whatever its condition, or else where it is sure to be over.
     fn read_on(
         &mut self,
-        connection: &mut Connection,
+        judge: &mut Judge<'_>,
         now: Place,
         mut is_query_only: bool,
     ) -> Result<Option<(Place, Event)>, Error> {
-        let mut savepoints = connection.hooks().drops.borrow().savepoints.clone();
-        let mut judge = Judge::new(connection);
+        let mut savepoints = judge.connection.hooks().drops.borrow().savepoints.clone();
         let mut last_was_end = false;
-        while let Some(text) = self.texts.last_mut() {
+        while let Some(text) = self.texts.get(self.read.texts) {
             fiber::share_thread()?;
-            let (place, condition) = (text.place, text.condition);
-            text.place.1 += 1;
-            let Some(sql) = sql::statements(&text.sql()[self.read_bytes..]).next() else {
-                self.texts.pop();
-                self.read_bytes = 0;
+            let (place, condition) = ((text.place.0, text.place.1 + self.read.statements), text.condition);
+            let Some(sql) = sql::statements(&text.sql()[self.read.bytes..]).next() else {
+                self.read = Progress { texts: self.read.texts + 1, ..Progress::default() };
                 continue;
             };
-            self.read_bytes = sql.as_ptr().addr() + sql.len() - text.sql().as_ptr().addr();
+            self.read.statements += 1;
+            self.read.bytes = sql.as_ptr().addr() + sql.len() - text.sql().as_ptr().addr();
             if place < now {
                 continue;
             }

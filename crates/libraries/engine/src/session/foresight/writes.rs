@@ -2,17 +2,27 @@
 //!
 //! Temporary objects need no lock, and nor does a statement that finds nothing to do. SQLite's own program tells, for as
 //! long as the schema will be as it is now. After a change to a temporary object there are only names to go by.
+//!
+//! No program shows the writes of the [`optimizers`]. Few schemas lead to one, and only in those is SQLite asked about
+//! each query, in a second reading.
 
 use tidewell_hrana::{Error, Value};
 
 use crate::connection::Connection;
 use crate::ffi::Statement;
-use crate::session::replay::is_circumstantial;
+use crate::session::replay::{is_circumstantial, names_no_table};
+use crate::sql::optimizers::{self, Reach};
 use crate::sql::{Kind, TableName, Token, Tokens, tokens};
 
 /// Is shown a transaction's statements in order, up to its first write.
 pub(super) struct Judge<'a> {
-    connection: &'a mut Connection,
+    pub connection: &'a mut Connection,
+    /// Absent in the first reading, which goes by each statement's own text.
+    optimizers: Option<Reach>,
+    /// That has passed a statement which could use a view or a trigger.
+    has_doubt: bool,
+    /// The lock is held, or is about to be taken anyway.
+    is_locking: bool,
     /// One of them may have created, altered or dropped a temporary object.
     has_new_temps: bool,
     /// Or created a trigger, which can write anywhere.
@@ -21,11 +31,26 @@ pub(super) struct Judge<'a> {
 
 impl<'a> Judge<'a> {
     pub fn new(connection: &'a mut Connection) -> Self {
-        Self { connection, has_new_temps: false, has_new_trigger: false }
+        let is_locking = connection.file().holds_write_lock();
+        Self {
+            connection,
+            optimizers: None,
+            has_doubt: false,
+            is_locking,
+            has_new_temps: false,
+            has_new_trigger: false,
+        }
+    }
+
+    /// One that must be shown the same statements again, if this one may have missed a write.
+    pub fn second(mut self) -> Result<Option<Self>, Error> {
+        let reach = if self.has_doubt { self.look(Connection::optimizers)? } else { Reach::None };
+        Ok((reach != Reach::None).then(|| Self { optimizers: Some(reach), ..Self::new(self.connection) }))
     }
 
     /// Takes in a statement that may run before the next.
     pub fn pass(&mut self, kind: Kind, sql: &str) {
+        self.is_locking |= kind.needs_lock() && !self.has_temps() || optimizers::are_named_in(sql);
         if kind == Kind::Other && (self.has_temps() || Subject::of(kind, sql).is_some_and(|it| it.in_temp)) {
             self.has_new_temps = true;
             self.has_new_trigger |= tokens(sql).take(3).any(|word| word.is("TRIGGER"));
@@ -37,9 +62,32 @@ impl<'a> Judge<'a> {
     }
 
     pub fn may_write(&mut self, kind: Kind, sql: &str) -> Result<bool, Error> {
+        Ok(self.may_write_openly(kind, sql)? || self.may_optimize(kind, sql)?)
+    }
+
+    fn may_optimize(&mut self, kind: Kind, sql: &str) -> Result<bool, Error> {
+        if !matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete | Kind::Other)
+            || names_no_table(sql)
+        {
+            return Ok(false);
+        }
+        if self.is_locking || optimizers::are_named_in(sql) {
+            return Ok(true);
+        }
+        self.has_doubt = true;
+        match self.optimizers {
+            None => Ok(false),
+            Some(Reach::Shown) if !self.has_new_temps => match self.look(|it| optimizes(it, sql)) {
+                Err(error) if !is_circumstantial(&error) => Ok(false),
+                found => found,
+            },
+            Some(_) => Ok(true),
+        }
+    }
+
+    fn may_write_openly(&mut self, kind: Kind, sql: &str) -> Result<bool, Error> {
         let is_known = |verb: Token| verb.is_any(&["CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX"]);
         let may_do_nothing = match kind {
-            Kind::Query => return Ok(optimizes(sql)),
             Kind::Insert | Kind::UpdateOrDelete => false,
             Kind::Other if tokens(sql).next().is_some_and(is_known) => {
                 tokens(sql).take(4).any(|word| word.is("IF"))
@@ -68,7 +116,7 @@ impl<'a> Judge<'a> {
     }
 
     /// Asks about the schema. The transaction keeps the snapshot, since the answer is good for no other.
-    fn look(&mut self, ask: impl FnOnce(&Connection) -> Result<bool, Error>) -> Result<bool, Error> {
+    fn look<T>(&mut self, ask: impl FnOnce(&mut Connection) -> Result<T, Error>) -> Result<T, Error> {
         self.connection.begin_statement()?;
         let found = ask(self.connection);
         self.connection.file().bind();
@@ -92,15 +140,10 @@ fn begins_to_write(connection: &Connection, sql: &str) -> Result<bool, Error> {
     found.map_err(|error| connection.explain(error))
 }
 
-/// FTS4's `optimize()` is the one function that writes.
-fn optimizes(query: &str) -> bool {
-    let mut words = tokens(query);
-    while words.any(|word| word.is("optimize")) {
-        if words.accept("(") {
-            return true;
-        }
-    }
-    false
+fn optimizes(connection: &Connection, sql: &str) -> Result<bool, Error> {
+    let optimizes = &connection.hooks().policy.optimizes;
+    optimizes.set(false);
+    connection.examine(sql).map(|_| optimizes.get())
 }
 
 /// What a statement changes. For an index or a trigger that doesn't say that it is temporary, that is its table.
