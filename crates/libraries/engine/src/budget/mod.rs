@@ -50,6 +50,8 @@ pub(crate) struct Budget {
     pub cpu_ns: AtomicU64,
     memory_bytes: AtomicI64,
     spill_bytes: AtomicU64,
+    /// How often a temporary file has been refused room.
+    pub scratch_refusals: AtomicU64,
     database_bytes: AtomicU64,
 }
 
@@ -73,6 +75,7 @@ impl Budget {
             cpu_ns: 0.into(),
             memory_bytes: 0.into(),
             spill_bytes: 0.into(),
+            scratch_refusals: 0.into(),
             database_bytes: 0.into(),
         }
     }

@@ -10,6 +10,7 @@ mod settings;
 use std::cell::{Cell, RefMut};
 use std::mem;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 pub(crate) use programs::Prepared;
 use programs::Programs;
@@ -47,6 +48,8 @@ pub(crate) struct Connection {
     source: Option<Source>,
     /// What SQLite holds for it, which moves with it from one budget to another.
     sqlite_bytes: Cell<i64>,
+    /// The budget's count when the running statement began.
+    scratch_refusals: u64,
 }
 
 impl Connection {
@@ -66,6 +69,7 @@ impl Connection {
             follows_large_commit: false,
             source: None,
             sqlite_bytes: Cell::new(0),
+            scratch_refusals: 0,
         };
         connection.hooks().start_clock();
         connection.hooks().policy.mode.set(Mode::Trusted);
@@ -128,6 +132,7 @@ impl Connection {
     pub fn begin_statement(&mut self) -> Result<(), Error> {
         self.hooks().start_clock();
         self.hooks().policy.denial.set(None);
+        self.scratch_refusals = self.budget.scratch_refusals.load(Relaxed);
         self.release_leftover_lock()?;
         let schema_changed = self.file().begin_statement()?;
         if schema_changed {
@@ -198,7 +203,10 @@ impl Connection {
         }
         let more = match error.extended_code {
             sys::SQLITE_NOMEM => ": the statement passed this database's limit on memory or nesting",
-            sys::SQLITE_FULL => ": the statement passed this database's limit on temporary space",
+            // SQLite has the same code for a table that has no rowid left.
+            sys::SQLITE_FULL if self.scratch_refusals != self.budget.scratch_refusals.load(Relaxed) => {
+                ": the statement passed this database's limit on temporary space"
+            }
             _ => "",
         };
         SqliteError { message: error.message + more, ..error }.into()

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::spill::{SpillFile, is_damage};
 use super::{File, Outcome};
@@ -30,8 +31,12 @@ fn swap_warm(capacity: usize, mut buffer: Vec<u8>) -> Vec<u8> {
     slot.and_then(|slot| WARM.try_with(|warm| warm[slot].replace(buffer)).ok()).unwrap_or_default()
 }
 
-fn write_failure(error: std::io::Error) -> std::ffi::c_int {
-    if is_damage(&error) { sys::SQLITE_IOERR_WRITE } else { sys::SQLITE_FULL }
+fn write_failure(budget: &Budget, error: std::io::Error) -> std::ffi::c_int {
+    if is_damage(&error) {
+        return sys::SQLITE_IOERR_WRITE;
+    }
+    budget.scratch_refusals.fetch_add(1, Relaxed);
+    sys::SQLITE_FULL
 }
 
 pub(crate) struct ScratchFile {
@@ -57,8 +62,9 @@ impl ScratchFile {
             };
             if length > self.reservation.budget.config.spill_from_bytes || !self.reservation.resize(capacity)
             {
-                let mut disk = SpillFile::new(&self.reservation.budget).map_err(|_| sys::SQLITE_FULL)?;
-                disk.write(0, &self.memory, self.length).map_err(|_| sys::SQLITE_FULL)?;
+                let budget = &self.reservation.budget;
+                let mut disk = SpillFile::new(budget).map_err(|error| write_failure(budget, error))?;
+                disk.write(0, &self.memory, self.length).map_err(|error| write_failure(budget, error))?;
                 (self.disk, self.memory) = (Some(disk), Vec::new());
                 self.reservation.resize(0);
                 return Ok(());
@@ -77,7 +83,8 @@ impl ScratchFile {
     fn flush(&mut self) -> Outcome {
         if let Some(disk) = self.disk.as_mut().filter(|_| !self.memory.is_empty()) {
             let start = self.length - self.memory.len() as u64;
-            disk.write(start, &self.memory, self.length).map_err(write_failure)?;
+            disk.write(start, &self.memory, self.length)
+                .map_err(|error| write_failure(&self.reservation.budget, error))?;
             self.memory.clear();
         }
         Ok(())
@@ -120,7 +127,8 @@ impl File for ScratchFile {
         }
         match &mut self.disk {
             Some(disk) if !appends || bytes.len() > TAIL_BYTES => {
-                disk.write(offset, bytes, end).map_err(write_failure)?;
+                disk.write(offset, bytes, end)
+                    .map_err(|error| write_failure(&self.reservation.budget, error))?;
             }
             Some(_) => self.memory.extend_from_slice(bytes),
             None if appends => self.memory.extend_from_slice(bytes),

@@ -93,6 +93,21 @@ async fn each_limit_gives_its_own_error() {
 }
 
 #[tokio::test]
+async fn only_a_lack_of_temporary_space_is_blamed_on_it() {
+    let schema =
+        "CREATE TABLE t (id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO t VALUES (9223372036854775807)";
+    let db = TestDb::with(schema, |config| config.spill_bytes_max = 1 << 20).await;
+    let mut stream = db.stream();
+    let sort = format!("{} SELECT randomblob(1000) FROM n ORDER BY 1", numbers(ENDLESS));
+    let mut message = async |sql: &str| {
+        let script = StreamRequest::Sequence { sql: Some(sql.into()), sql_id: None };
+        stream.request(script).await.unwrap_err().message
+    };
+    assert!(message(&sort).await.contains("limit on temporary space"));
+    assert_eq!(message("INSERT INTO t DEFAULT VALUES").await, "database or disk is full");
+}
+
+#[tokio::test]
 async fn messages_and_names_count_towards_an_answers_size() {
     let db = TestDb::with("CREATE TABLE t (v)", |config| config.response_bytes_max = 1 << 20).await;
     let long = "a".repeat(4000);
