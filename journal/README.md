@@ -127,7 +127,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
 - [A damaged ledger and a branch keep an idle database busy (open)](bug-carried-ledger-keeps-an-idle-database-busy.md)
 - [On a slow store, lone wakes leave sound page servers (open)](bug-slow-store-moves-lone-reads.md)
-- [A batch that optimizes can conflict (open)](bug-batch-that-optimizes-conflicts.md)
 - [A rebuild sweeps packs that no chosen head has (open)](bug-rebuild-sweeps-packs-that-no-chosen-head-has.md)
 - [A rebuild keeps a head without its pack (open)](bug-rebuild-keeps-a-head-without-its-pack.md)
 - [The serverless client's savepoint commits alone (open)](bug-serverless-savepoint-commits-alone.md)
@@ -144,6 +143,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A batch that committed and waited again held up the next writer](bug-batch-after-a-commit-holds-up-the-next-writer.md)
 - [A batch committed half after its BEGIN had failed](bug-batch-commits-half-after-its-begin-times-out.md)
 - [A deferred batch could still conflict](bug-batch-that-names-a-virtual-table-conflicts.md)
+- [A batch that optimized could conflict](bug-batch-that-optimizes-conflicts.md)
 - [A batch with a stored COMMIT conflicted](bug-batch-with-a-stored-commit-conflicts.md)
 - [A branch whose gateway died held all of its parent](bug-branch-of-a-dead-gateway-holds-all-of-its-parent.md)
 - [Branches made at once passed a page server's budget](bug-branches-pass-the-page-servers-budget.md)
@@ -242,6 +242,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Large WebSocket batches were refused](bug-large-socket-batches-are-refused.md)
 - [Large values skipped the teams' turns](bug-large-values-skip-the-teams-turns.md)
 - [The last listed member of the catalog never rejoined on an empty folder](bug-last-listed-member-never-rejoins.md)
+- [A table with no rowid left was blamed on temporary space](bug-last-rowid-is-blamed-on-temporary-space.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
 - [A later rebuild took a head that had been given up](bug-later-rebuild-takes-a-head-that-was-given-up.md)
 - [A leader that was cut from the store kept leading](bug-leader-cut-from-the-store-keeps-leading.md)
