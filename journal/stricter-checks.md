@@ -43,7 +43,7 @@ The audit log and the cluster's identity still have only their own tests.
 A revocation or deletion now [waits for replicas](bug-revocation-returns-before-a-lease-ends.md), but the checks still gave them 10 s. Now a revoked token is tried on replicas at once, and again 10 s later,
 so the load keeps its pace and no schedule changes. Two scenes in `cut_off.rs` lost their pause of 10 s.
 
-One case keeps the 10 s. If a deletion's outcome is unknown and its repeat gets 404, no call has returned that waited for the replicas. That is from reading the code, and was not shown on a cluster.
+A deletion whose outcome is unknown, and whose repeat gets 404, kept the 10 s until [that repeat waited too](bug-repeated-deletion-returns-before-a-lease-ends.md). Now it has none either.
 
 550 new seeds passed, 300 of them with the surge of tokens, and so did three rounds of the short runs on real processes. With the wait taken out of the gateway, both scenes fail. Forty seeds with that surge didn't, so the scenes are what guards it.
 

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use super::REPLICA_LAG;
 use crate::record::{Event, Life, Micros, What};
 
 const NEVER: Micros = Micros::MAX;
@@ -14,8 +13,6 @@ struct Absence {
     possible: Range<Micros>,
     /// From when a deletion was acknowledged or found it gone, until the first undeletion was sent.
     certain: Range<Micros>,
-    /// An acknowledged deletion has waited for the replicas. A repeat that finds the database gone has not.
-    replicas_know: Micros,
 }
 
 pub struct Absences(HashMap<Life, Vec<Absence>>);
@@ -29,19 +26,13 @@ impl Absences {
             let absences = lives.entry(event.life).or_default();
             let is_deletion = matches!(event.what, What::Delete { .. });
             if is_deletion && absences.last().is_none_or(|last| last.possible.end != NEVER) {
-                absences.push(Absence {
-                    possible: event.start..NEVER,
-                    certain: NEVER..NEVER,
-                    replicas_know: NEVER,
-                });
+                absences.push(Absence { possible: event.start..NEVER, certain: NEVER..NEVER });
             }
             let Some(last) = absences.last_mut().filter(|last| last.possible.end == NEVER) else { continue };
             if is_deletion {
                 let is_gone = failure.as_ref().is_none_or(|failure| failure.status == 404);
                 let gone = if is_gone { event.end } else { NEVER };
                 last.certain.start = last.certain.start.min(gone);
-                last.replicas_know =
-                    last.replicas_know.min(acknowledged).min(gone.saturating_add(REPLICA_LAG));
             } else {
                 (last.possible.end, last.certain.end) = (acknowledged, last.certain.end.min(event.start));
             }
@@ -58,9 +49,6 @@ impl Absences {
     }
 
     pub fn must_meet(&self, event: &Event) -> bool {
-        self.of(event).iter().any(|it| {
-            let from = if event.is_from_replica() { it.replicas_know } else { it.certain.start };
-            event.start > from && event.end < it.certain.end
-        })
+        self.of(event).iter().any(|it| event.start > it.certain.start && event.end < it.certain.end)
     }
 }

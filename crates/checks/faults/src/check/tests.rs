@@ -155,8 +155,8 @@ fn a_deletion_holds_on_replicas_when_it_is_acknowledged() {
     read_after(None).concurrently().holds();
     read_after(None).breaks(Promise::Deletion);
     let gone = || Some(error(404, "NOT_FOUND"));
-    read_after(gone()).holds();
-    read_after(gone()).much_later().breaks(Promise::Deletion);
+    read_after(gone()).concurrently().holds();
+    read_after(gone()).breaks(Promise::Deletion);
     History::new().add(1, What::Delete { failure: gone() }).read(3, TWO).breaks(Promise::Deletion);
 }
 

@@ -1,14 +1,15 @@
-//! A compute that only one gateway can reach, while its database's tokens are revoked.
+//! A compute that only one gateway can reach, while its database is deleted or its tokens are revoked.
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use serde_json::{Value, json};
 use tidewell_faults::client::{Client, Statement, Stream, Transport};
 use tidewell_faults::lab::NodeId;
 use tidewell_faults::patiently;
 use tidewell_faults::record::Source;
 
-use crate::{Scene, play};
+use crate::{Scene, play, play_without_detours};
 
 /// Ample for an answer that needs no other node.
 const ANSWER_TIME: Duration = Duration::from_secs(3);
@@ -94,5 +95,74 @@ fn a_transaction_on_a_replaced_primary_does_not_outlast_its_token() {
         assert!(!answers(&mut open, "SELECT * FROM t").await, "a revoked token still reads");
         scene.heal().await;
         scene.conclude().await;
+    });
+}
+
+/// A replica and the near gateway, cut off together while the far gateway deletes their database.
+struct Unaware {
+    side: Vec<NodeId>,
+    near: Client,
+    id: String,
+}
+
+impl Unaware {
+    async fn new(scene: &Scene) -> Self {
+        let (lab, far, (near, primary)) = (&scene.lab, &scene.far.client, set_up(scene).await);
+        let id = far.call("GET", "databases/shop", Value::Null).await.unwrap()["id"].as_str().unwrap().into();
+        stream(&near, REPLICA).run(&[Statement::new("SELECT * FROM t")], true).await.unwrap();
+        let mut side = lab.role("compute");
+        side.retain(|compute| *compute != primary);
+        side.push(scene.near_gateway());
+        lab.network.cut(&side, &lab.except(&side));
+        start_deleting(far, "databases/shop");
+        finds_nothing(far, "GET", "databases/shop").await;
+        Self { side, near, id }
+    }
+
+    /// The far gateway dies with its calls. When it is back it reaches the replica, as nobody else does.
+    async fn hears_of_a_repeat(self, scene: &Scene, path: &str) {
+        let (lab, mut far) = (&scene.lab, scene.lab.role("gateway"));
+        far.retain(|gateway| *gateway != scene.near_gateway());
+        far.iter().for_each(|gateway| lab.kill(*gateway));
+        lab.network.join(&self.side, &far);
+        join_all(far.iter().map(|gateway| lab.start_node(*gateway))).await;
+        let read = async || answers(&mut stream(&self.near, REPLICA), "SELECT * FROM t").await;
+        assert!(read().await, "it answers while its lease lasts");
+        finds_nothing(&scene.far.client, "DELETE", path).await;
+        assert!(!read().await, "a deleted database still answers");
+    }
+}
+
+fn start_deleting(client: &Client, path: &str) {
+    let (client, path) = (client.clone(), path.to_owned());
+    tokio::spawn(async move { client.call("DELETE", &path, Value::Null).await });
+}
+
+async fn finds_nothing(client: &Client, method: &str, path: &str) {
+    let call = || async { client.call(method, path, Value::Null).await.err().filter(|it| it.status == 404) };
+    patiently(call).await.expect("it is gone");
+}
+
+#[test]
+fn a_deletion_that_is_repeated_under_a_new_leader_outwaits_a_replica() {
+    play_without_detours(&[], async |scene| {
+        let (lab, replica) = (&scene.lab, Unaware::new(&scene).await);
+        lab.restart(lab.leader_among(&lab.role("catalog")).await.unwrap()).await;
+        replica.hears_of_a_repeat(&scene, "databases/shop").await;
+    });
+}
+
+#[test]
+fn an_erasure_that_is_repeated_outwaits_a_replica() {
+    play_without_detours(&[], async |scene| {
+        let (far, replica) = (&scene.far.client, Unaware::new(&scene).await);
+        let path = format!("deleted/{}", replica.id);
+        start_deleting(far, &path);
+        let is_erased = || async {
+            let listed = far.call("GET", "deleted", Value::Null).await.ok()?;
+            (listed["deleted"] == json!([])).then_some(())
+        };
+        patiently(is_erased).await.expect("it is erased");
+        replica.hears_of_a_repeat(&scene, &path).await;
     });
 }

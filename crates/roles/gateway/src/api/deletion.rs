@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_wire::catalog::Command;
-use tidewell_wire::names::{ReadUnnamed, Unnamed};
+use tidewell_wire::names::{ReadOusted, ReadUnnamed, Unnamed};
 use tidewell_wire::row::Row;
 use tidewell_wire::trash::{ListTrash, ReadTrashed, Trashed};
 use utoipa::{IntoParams, ToSchema};
@@ -227,6 +227,13 @@ pub async fn erase(
             Err(failure) => Err(failure),
         }
     };
-    gateway.durably(erasure).await??;
+    if let Err(absent) = gateway.durably(erasure).await? {
+        // As for a repeated deletion. The caller may have no right to this id, so only what the catalog holds is told.
+        if let Ok(id) = id.trim().parse() {
+            let rows = gateway.node.catalog.row(id).await?.into_iter().collect();
+            gateway.tell_or_outwait(rows, gateway.node.catalog.call(&ReadOusted(id)).await?).await;
+        }
+        return Err(absent);
+    }
     Ok(StatusCode::NO_CONTENT)
 }
