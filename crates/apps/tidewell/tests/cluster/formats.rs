@@ -4,7 +4,7 @@
 //! says what plain SQLite made of the same statements. Its credentials open nothing else. Never replace one: when a
 //! format gets a new version, add the next with the command in `docs/formats.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
@@ -18,6 +18,8 @@ use tidewell_testkit::{Api, Cluster, eventually};
 use tokio::net::TcpSocket;
 use tokio::process::Command;
 
+use crate::catalog::BACKUP;
+use crate::catalog_recovery::{fail_writes, flip};
 use crate::{TIDEWELL, plain_rows, sqlite_file, start, succeeds};
 
 /// A small log has small files.
@@ -36,6 +38,12 @@ struct Expected {
     history: Vec<(String, u64, Value)>,
     /// A database, and a token that must still open it.
     tokens: Vec<(String, String)>,
+    /// Those of the databases that must first be undeleted.
+    #[serde(default)]
+    deleted: Vec<String>,
+    /// A database, one of its settings, and that setting's value.
+    #[serde(default)]
+    settings: Vec<(String, String, Value)>,
 }
 
 #[tokio::test]
@@ -89,11 +97,20 @@ fn take_port(port: u16) -> TcpSocket {
     socket
 }
 
-async fn check_databases(cluster: &Cluster, Expected { query, databases, history, tokens }: &Expected) {
-    let api = cluster.api();
+async fn check_databases(cluster: &Cluster, expected: &Expected) {
+    let (api, Expected { query, databases, history, tokens, deleted, settings }) = (cluster.api(), expected);
+    for name in deleted {
+        let found = api.get(&format!("deleted?name={name}")).await;
+        api.post(&format!("deleted/{}/undelete", found["deleted"][0]["id"].as_str().unwrap()), json!({}))
+            .await;
+    }
+    for (name, setting, value) in settings {
+        assert_eq!(&api.show(name).await[setting], value, "{name}");
+    }
     let listed = api.get("databases").await;
     let listed: Vec<_> = listed["databases"].as_array().unwrap().iter().map(|row| &row["name"]).collect();
-    assert_eq!(json!(listed), json!(databases.keys().collect::<Vec<_>>()));
+    let names: BTreeSet<_> = databases.keys().chain(settings.iter().map(|(name, ..)| name)).collect();
+    assert_eq!(json!(listed), json!(names));
     for (name, token) in tokens {
         assert_eq!(api.with_token(token).database(name).rows(query).await, databases[name], "{name}");
     }
@@ -144,6 +161,15 @@ impl Author {
         self.api.post("databases", fields).await;
     }
 
+    async fn import(&mut self, name: &str, sql: &str) {
+        self.api.import(name, sqlite_file(sql)).await.unwrap();
+        self.api
+            .call("PATCH", &format!("databases/{name}"), json!({"history_ms": TEN_YEARS_MS}))
+            .await
+            .unwrap();
+        self.note(name, sql);
+    }
+
     async fn branch(&mut self, parent: &str, name: &str) {
         self.create(name, json!({"from": {"database": parent}})).await;
         self.note(name, &self.scripts[parent].clone());
@@ -166,6 +192,11 @@ fn change(round: u32, one_in: u32) -> String {
     )
 }
 
+/// Enough for a checkpoint, since it doesn't compress.
+fn with_noise(round: u32) -> String {
+    format!("{}; CREATE TABLE noise_{round} AS SELECT randomblob(300000)", change(round, 2))
+}
+
 async fn store(archive: &Path) {
     let mut cluster = start(&FLAGS).await;
     let api = cluster.api();
@@ -173,9 +204,7 @@ async fn store(archive: &Path) {
     let mut author = Author { api: api.clone(), scripts: BTreeMap::new(), expected };
 
     // Idle, with imported layers and signposts, checkpoints above them, and history.
-    api.import("imported", sqlite_file(&table(4500))).await.unwrap();
-    api.call("PATCH", "databases/imported", json!({"history_ms": TEN_YEARS_MS})).await.unwrap();
-    author.note("imported", &table(4500));
+    author.import("imported", &table(4500)).await;
     for (round, one_in) in [(1, 10), (2, 15), (3, 1000)] {
         author.run("imported", &change(round, one_in)).await;
         api.suspend("imported").await;
@@ -187,7 +216,7 @@ async fn store(archive: &Path) {
     author.branch("deleted", "branch").await;
     author.run("branch", &change(5, 500)).await;
     api.suspend("branch").await;
-    api.delete("deleted").await;
+    api.erase("deleted").await;
     author.expected.databases.remove("deleted");
     author.expected.history.retain(|(name, ..)| name != "deleted");
 
@@ -199,6 +228,28 @@ async fn store(archive: &Path) {
         api.post("databases/aged/restore", json!({"position": position})).await;
     }
     api.suspend("aged").await;
+
+    // Its last head carries the ledger of the one before, which was damaged at the time.
+    author.import("carried", &table(1000)).await;
+    author.run("carried", &change(9, 1000)).await;
+    author.run("carried", &with_noise(10)).await;
+    api.evict("carried").await;
+    let head = api.show("carried").await["head"]["object"]["key"].as_str().unwrap().into();
+    flip(&cluster, &head, 30).await;
+    author.run("carried", &with_noise(11)).await;
+    api.evict("carried").await;
+    let restore = api.call("POST", "databases/carried/restore", json!({"position": 1})).await;
+    assert_eq!(restore.unwrap_err().code, "DAMAGED");
+    flip(&cluster, &head, 30).await;
+
+    author.create("trashed", json!({"concurrent_transactions": true})).await;
+    author.run("trashed", &table(20)).await;
+    api.call("DELETE", "databases/trashed", Value::Null).await.unwrap();
+    author.expected.deleted.push("trashed".into());
+    api.call("PATCH", "databases/imported", json!({"delete_protection": true})).await.unwrap();
+    author.expected.settings = [("trashed", "concurrent_transactions"), ("imported", "delete_protection")]
+        .map(|(name, setting)| (name.into(), setting.into(), json!(true)))
+        .into();
 
     let team = api.post("teams", json!({"name": "red", "quota": {"databases": 100}})).await;
     author.create("logged", json!({"team": "red"})).await;
@@ -230,6 +281,10 @@ async fn store(archive: &Path) {
     let leader = cluster.catalog_leader().await;
     let backed_up = async || cluster.metric(&leader, "tidewell_catalog_backup_behind").await == Some(0.0);
     eventually("the catalog's backup is whole", backed_up).await;
+    // Outside the catalog, only log nodes know this one's name.
+    fail_writes(&cluster, Some(BACKUP)).await;
+    api.post("databases", json!({"name": "unsaved", "idle_timeout_ms": 7000})).await;
+    author.expected.settings.push(("unsaved".into(), "idle_timeout_ms".into(), json!(7000)));
     cluster.crash().await;
 
     fs::write(cluster.dir().join("expected.json"), serde_json::to_vec_pretty(&author.expected).unwrap())

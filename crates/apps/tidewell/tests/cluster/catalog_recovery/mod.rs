@@ -31,7 +31,7 @@ async fn backup(cluster: &Cluster) -> Vec<Key> {
 }
 
 /// Has the store fail every write under this prefix, or none.
-async fn fail_writes(cluster: &Cluster, prefix: Option<&str>) {
+pub async fn fail_writes(cluster: &Cluster, prefix: Option<&str>) {
     let faults = match prefix {
         Some(prefix) => json!({"put_error_rate": 1.0, "put_error_keys": prefix}),
         None => json!({"put_error_rate": 0.0}),
@@ -40,7 +40,7 @@ async fn fail_writes(cluster: &Cluster, prefix: Option<&str>) {
 }
 
 /// Flips a bit that far from the object's end. A second call mends it.
-async fn flip(cluster: &Cluster, key: &Key, from_end: usize) {
+pub async fn flip(cluster: &Cluster, key: &Key, from_end: usize) {
     let bucket = cluster.store().bucket();
     let mut bytes = bucket.get(key).await.unwrap().bytes().await.unwrap().to_vec();
     let at = bytes.len() - from_end;
