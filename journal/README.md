@@ -125,10 +125,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A node that is killed just after a very late upload leaks an object](bug-late-upload-leaks-an-object.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
 - [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
-- [A damaged ledger and a branch keep an idle database busy (open)](bug-carried-ledger-keeps-an-idle-database-busy.md)
 - [On a slow store, lone wakes leave sound page servers (open)](bug-slow-store-moves-lone-reads.md)
-- [A rebuild sweeps packs that no chosen head has (open)](bug-rebuild-sweeps-packs-that-no-chosen-head-has.md)
-- [A rebuild keeps a head without its pack (open)](bug-rebuild-keeps-a-head-without-its-pack.md)
 - [The serverless client's savepoint commits alone (open)](bug-serverless-savepoint-commits-alone.md)
 
 ### Fixed
@@ -147,6 +144,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A batch with a stored COMMIT conflicted](bug-batch-with-a-stored-commit-conflicts.md)
 - [A branch whose gateway died held all of its parent](bug-branch-of-a-dead-gateway-holds-all-of-its-parent.md)
 - [Branches made at once passed a page server's budget](bug-branches-pass-the-page-servers-budget.md)
+- [A damaged ledger and a branch kept an idle database busy](bug-carried-ledger-keeps-an-idle-database-busy.md)
 - [changes() was wrong inside triggers](bug-changes-is-wrong-inside-triggers.md)
 - [changes() was zero after a wait for the lock](bug-changes-is-zero-after-a-wait-for-the-lock.md)
 - [changes() was zero on a database that had just woken](bug-changes-is-zero-on-a-cold-database.md)
@@ -309,12 +307,14 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild hung on one damaged object](bug-rebuild-hangs-on-a-damaged-object.md)
 - [A rebuild didn't report a damaged last record](bug-rebuild-ignores-damaged-log-frames.md)
 - [An old orphan stopped a rebuild](bug-rebuild-is-stopped-by-an-old-orphan.md)
+- [A rebuild kept a head without its pack](bug-rebuild-keeps-a-head-without-its-pack.md)
 - [A rebuild lost a database that had just been created](bug-rebuild-loses-a-new-database.md)
 - [A rebuild lost acknowledged teams and settings](bug-rebuild-loses-teams-and-settings.md)
 - [A rebuild passed over a damaged head silently](bug-rebuild-passes-over-a-damaged-head-silently.md)
 - [A rebuild preferred the log to a head, and lost a large commit](bug-rebuild-prefers-the-log-to-a-head-and-loses-a-large-commit.md)
 - [A rebuild renamed a database without saying so](bug-rebuild-renames-a-database-unreported.md)
 - [A rebuild skipped log disks that had changed their name](bug-rebuild-skips-log-disks-that-changed-their-name.md)
+- [A rebuild swept packs that no chosen head had](bug-rebuild-sweeps-packs-that-no-chosen-head-has.md)
 - [A rebuild took a first head whose packs were gone](bug-rebuild-takes-a-head-without-its-packs.md)
 - [A rebuild waited for log nodes that were removed from an idle cluster](bug-rebuild-waits-for-log-nodes-removed-while-idle.md)
 - [A rebuild whose store lacked the last era gave out its terms again](bug-rebuild-without-a-backup-takes-terms-back.md)

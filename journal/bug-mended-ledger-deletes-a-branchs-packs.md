@@ -6,8 +6,8 @@ An independent test of [the fix for damaged ledgers](bug-damaged-ledger-stops-it
 
 **Cause.** The rebuild took the legible part of the ledger for the whole. It raised the floor to the damage, and pinned that floor for a branch whose packs it couldn't find.
 
-**Fix.** Such a head keeps the floor that it is given, and the rebuild reports the damage. A branch that can't be placed gets a pin at the highest position that there is, which holds every epoch from before the damage.
+**Fix.** Such a head keeps the floor that it is given, and the rebuild reports the damage. A branch that can't be placed gets a pin at the highest position that there is, which [holds every object from before the rebuild](bug-rebuild-sweeps-packs-that-no-chosen-head-has.md).
 
-**Cost.** All that history stays for as long as the branch uses its parent.
+**Cost.** Those objects stay for as long as the branch uses its parent.
 
 **Test.** `catalog_recovery::heads::a_branch_keeps_the_packs_that_a_damaged_ledger_hid_from_a_rebuild`.

@@ -8,12 +8,9 @@ An independent test of the latest fixes found it.
 The parent was replayed into new objects, and swept the old ones as strays. That was old for a parent whose row in the backup has no head, and [an earlier fix](bug-rebuild-takes-a-head-without-its-packs.md) extended it to one that only log nodes knew.
 An older head with more history, not yet deleted, could be preferred in the same way.
 
-**Fix.** Once the branches' heads have said which packs they use, their ancestors' heads are chosen again. A head that keeps those packs comes before one with more history, and is never passed over for the log alone.
-A head that carries a damaged ledger counts as keeping them.
+**First fix.** Heads that kept a branch's packs were preferred, and never passed over for the log. That [kept a head whose pack was lost](bug-rebuild-keeps-a-head-without-its-pack.md), and did nothing where no readable head had the packs.
 
-**Cost.** A rebuild reads those ancestors' heads twice.
+**Fix.** The packs are [held whichever head is chosen](bug-rebuild-sweeps-packs-that-no-chosen-head-has.md).
 
-**Left.** By the code, if no readable head of the ancestor has the packs, the branch is reported, but what is left of them can still be swept.
-
-**Tests.** `catalog_recovery::branches`. Their first version passed without the fix: it wrote more, and in two wakes.
-That of a row without a head passed without the fix in its one run too. The other three failed, as did the tester's script for that case, which now passes.
+**Tests.** `catalog_recovery::branches`. Their first version passed without a fix: it wrote more, and in two wakes.
+That of a row without a head then still passed, so it now waits until the parent's earlier heads have been deleted, and until the parent has swept. It fails without a fix, as the other three did.

@@ -284,12 +284,6 @@ class Cluster:
     def evict(self, db, **k):
         return self.api("POST", f"databases/{db}/suspend", {"evict": True}, **k)[0]
 
-    def point(self, names, url):
-        """Gives these nodes another --store-url, from their next start."""
-        for n in names:
-            c = self.nodes[n]["command"]
-            c[c.index("--store-url") + 1] = url
-
     def metric(self, n, name):
         try:
             for each in _open(self.nodes[n]["metrics_url"], timeout=1).read().decode().splitlines():

@@ -103,9 +103,6 @@ impl Format for Ledger {
 }
 
 impl Ledger {
-    /// A pin here holds every epoch of a carried ledger. It is for a branch whose own epoch can't be told among them.
-    pub const ALL_CARRIED: Position = Position(u64::MAX);
-
     pub fn memory_bytes(&self) -> usize {
         let chunks: usize = self.past.iter().map(|past| past.epoch.log.len() + 2).sum();
         (chunks + self.objects.len() + self.garbage.len() + self.volumes.len()) * 96
@@ -122,7 +119,6 @@ impl Retention {
 impl Past {
     fn is_pinned(&self, pins: &[Position]) -> bool {
         pins.iter().any(|pin| (self.epoch.start.position..=self.epoch.end().position).contains(pin))
-            || self.number < FIRST_AFTER_CARRIED && pins.contains(&Ledger::ALL_CARRIED)
     }
 }
 
@@ -229,14 +225,21 @@ impl Ledger {
         self.past.sort_by_key(|past| past.number);
     }
 
-    /// Drops the oldest volume unread, if all of it has expired and nothing can hold any of it. Its objects become strays.
-    pub fn drop_oldest_volume(&mut self, current: &Epoch, retention: &Retention) -> bool {
-        let (Some(volume), Some(pins)) = (self.volumes.first(), &retention.pins) else { return false };
+    /// Whether holding one of these positions may hold any of the oldest volume.
+    pub fn holds_oldest_volume(&self, current: &Epoch, positions: &[Position]) -> bool {
+        let Some(volume) = self.volumes.first() else { return false };
         // Epochs overlap, but none of its own ends after a later one does. An earlier one may use its objects.
         let later = self.past.iter().find(|past| past.number > volume.numbers.1);
         let end = later.map_or(current, |past| &past.epoch).end().position;
+        positions.iter().any(|&held| held <= end)
+    }
+
+    /// Drops the oldest volume unread, if all of it has expired and nothing can hold any of it. Its objects become strays.
+    pub fn drop_oldest_volume(&mut self, current: &Epoch, retention: &Retention) -> bool {
+        let (Some(volume), Some(pins)) = (self.volumes.first(), &retention.pins) else { return false };
         let is_free = volume.until.1 <= retention.cutoff()
-            && pins.iter().chain(&retention.hold).all(|&held| held > end && held != Self::ALL_CARRIED);
+            && !self.holds_oldest_volume(current, pins)
+            && !self.holds_oldest_volume(current, retention.hold.as_slice());
         if is_free {
             self.volumes.remove(0);
         }
@@ -301,12 +304,12 @@ impl Ledger {
         pinned.iter().map(|past| past.number).chain([self.epochs_closed - unbroken.len() as u64]).collect()
     }
 
-    /// The start of the first epoch that keeps all these objects, if any does.
-    pub fn first_using(&self, objects: &BTreeSet<ObjectId>, current: &Epoch) -> Option<Position> {
+    /// The first epoch that can use all these objects, if it owns them all.
+    pub fn first_using<'a>(&'a self, objects: &BTreeSet<ObjectId>, current: &'a Epoch) -> Option<&'a Epoch> {
         let first_use = |id| Some(self.objects.get(id)?.epochs.map_or(u64::MAX, |(first, _)| first));
         let number = objects.iter().try_fold(0, |number, id| Some(first_use(id)?.max(number)))?;
         let past = self.past.iter().find(|past| past.number >= number);
-        Some(past.map_or(current, |past| &past.epoch).start.position)
+        Some(past.map_or(current, |past| &past.epoch))
     }
 
     pub fn needed_bytes(&self) -> u64 {
@@ -403,11 +406,17 @@ impl Ledger {
         times.clone().min().zip(times.max())
     }
 
-    /// When an idle database next needs a visit, if garbage has been deleted up to `deleted_through`.
-    pub fn due(&self, deleted_through: Timestamp, retention: &Retention) -> Option<Timestamp> {
+    /// When an idle database next needs a visit, given its [expiries](Self::expiries), if garbage has been deleted up to
+    /// `deleted_through`.
+    pub fn due(
+        &self,
+        expiries: Option<(Timestamp, Timestamp)>,
+        deleted_through: Timestamp,
+        retention: &Retention,
+    ) -> Option<Timestamp> {
         let from_now = |ms: u64| Timestamp(retention.now.0.saturating_add(ms));
         // History expires in at most about four visits, however many epochs it has.
-        let expiry = self.expiries(retention).map(|(first, last)| {
+        let expiry = expiries.map(|(first, last)| {
             first.max(last.min(from_now(retention.history_ms / 4))).max(from_now(retention.grace_ms))
         });
         let waiting = self.garbage.iter().filter(|garbage| garbage.after > deleted_through);

@@ -214,6 +214,9 @@ impl Pin {
     pub const ALL_HISTORY: PinId = PinId(0);
     /// The id of a pin that keeps the objects which no head lists, since a later rebuild may find commits in them.
     pub const STRAYS: PinId = PinId(1);
+    /// The position of a branch whose packs a rebuild found in no snapshot of the ancestor's head. It holds no history,
+    /// but every object from before the latest rebuild, whatever the ancestor's heads say of it.
+    pub const UNPLACED: Position = Position(u64::MAX);
 
     /// The position that it keeps readable.
     pub fn held(&self) -> Option<Position> {

@@ -7,7 +7,8 @@ use tidewell_core::{
     DatabaseId, Format, FormatError, Generation, HeadRef, ObjectRef, Position, Record, Term, checksum,
 };
 use tidewell_layer_format::{
-    Chunk, Epoch, Error, Extent, Ledger, ObjectId, ObjectName, Point, Result, Root, in_object, prefix, word,
+    Chunk, Epoch, Error, Extent, Ledger, Manifest, ObjectId, ObjectName, Point, Result, Root, in_object,
+    prefix, word,
 };
 use tidewell_layer_reader::{Head, Store};
 
@@ -31,7 +32,7 @@ pub struct Candidate {
     /// Sorts lower the more old history it keeps.
     pub expired: Vec<u64>,
     ledger: Ledger,
-    /// The damage that hides its older history, and so which packs its branches may use.
+    /// The damage that hides its older history.
     hidden_by: Option<Error>,
 }
 
@@ -148,10 +149,12 @@ impl Candidate {
         self.head.root.id == other.head.root.id || self.ledger.knows(other.head.root.id)
     }
 
-    /// A position whose pin keeps these packs, unless some have been given up.
-    pub fn position_using(&self, packs: &Packs) -> Option<Position> {
-        let hidden = self.hidden_by.as_ref().map(|_| Ledger::ALL_CARRIED);
-        self.ledger.first_using(&packs.0, &self.head.root.epoch).or(hidden)
+    /// A position whose snapshot has all these packs, so that a pin there keeps them.
+    pub async fn position_using(&self, packs: &Packs) -> Result<Option<Position>> {
+        let Some(epoch) = self.ledger.first_using(&packs.0, &self.head.root.epoch) else { return Ok(None) };
+        let reader = self.unless_lost(self.head.shelf.lazy_reader(epoch.snapshot).await)?;
+        let used = reader.iter().flat_map(|reader| reader.snapshot.own_packs()).map(|pack| pack.id).collect();
+        Ok(packs.0.is_subset(&used).then_some(epoch.start.position))
     }
 
     fn epochs(&self) -> impl Iterator<Item = &Epoch> {
@@ -178,16 +181,38 @@ impl Candidate {
 
     /// The packs of its ancestors that it uses, if it is a branch. A snapshot that can't be read uses none.
     pub async fn borrowed(&self) -> Result<BTreeMap<DatabaseId, Packs>> {
-        let mut borrowed = BTreeMap::<_, Packs>::new();
+        let mut borrowed = BTreeMap::new();
         for extent in self.epochs().map(|epoch| epoch.snapshot).collect::<Vec<_>>() {
             let reader = self.unless_lost(self.head.shelf.reader(extent).await)?;
-            for pack in reader.iter().flat_map(|reader| &reader.snapshot.outline.packs) {
-                if let Some(owner) = pack.owner {
-                    borrowed.entry(owner).or_default().0.insert(pack.id);
-                }
-            }
+            reader.inspect(|reader| add_borrowed(&mut borrowed, &reader.snapshot));
         }
         Ok(borrowed)
+    }
+}
+
+/// The same for the present snapshot of a head that is no candidate. It may well be served, or be mended.
+pub async fn borrowed_by(
+    store: &Store,
+    database: DatabaseId,
+    head: &HeadRef,
+) -> Result<BTreeMap<DatabaseId, Packs>> {
+    let read = || async {
+        let head = Head::open(store, database, head).await?;
+        head.shelf.lazy_reader(head.root.epoch.snapshot).await
+    };
+    let mut borrowed = BTreeMap::new();
+    match reread(read).await {
+        Err(error) if error.is_damage() => {}
+        reader => add_borrowed(&mut borrowed, &reader?.snapshot),
+    }
+    Ok(borrowed)
+}
+
+fn add_borrowed(borrowed: &mut BTreeMap<DatabaseId, Packs>, snapshot: &Manifest) {
+    for pack in &snapshot.outline.packs {
+        if let Some(owner) = pack.owner {
+            borrowed.entry(owner).or_default().0.insert(pack.id);
+        }
     }
 }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{
     Format, Generation, HeadRef, HotSet, ObjectRef, Position, Signposts, Timestamp, checksum,
@@ -12,6 +11,7 @@ use tidewell_core::{
 use tidewell_layer_format::{Epoch, Extent, Ledger, Manifest, ObjectId, Point, Result, Retention, Root};
 use tidewell_layer_reader::{CacheKey, Head, Key, Reader, Shelf, Snapshot, StoredChunk};
 
+use crate::expiry::Expiring;
 use crate::lesson::{Lesson, relearn};
 use crate::merge::BLOCKS_AT_REST;
 
@@ -179,37 +179,19 @@ impl Draft {
             .await
     }
 
-    /// Takes back the volumes that have begun to expire. Gives false if one is damaged and must stay, so that nothing
-    /// can expire yet. It lists only history, and mustn't stop the upload of the present.
-    async fn unbind_expiring(&mut self, retention: &Retention) -> Result<bool> {
-        let volumes = self.ledger.volumes().iter().take_while(|it| it.start.timestamp <= retention.cutoff());
-        let contents = join_all(volumes.map(|&volume| self.shelf.volume(volume))).await;
-        if contents.is_empty() {
-            return Ok(true);
-        }
-        let mut ledger = self.ledger.clone();
-        for volume in contents {
-            match volume {
-                Ok(volume) => ledger.unbind(0, &[volume]),
-                Err(error) if error.is_damage() => {
-                    tracing::warn!(database = %self.shelf.database, %error, "part of its history can't be read");
-                    if !ledger.drop_oldest_volume(&self.epoch, retention) {
-                        return Ok(false);
-                    }
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        if self.ledger.carried().is_some() {
-            ledger.defer_garbage(Timestamp(retention.now.0 + retention.grace_ms));
-        }
-        self.ledger = ledger;
-        Ok(true)
-    }
-
     pub async fn finish(mut self, retention: &Retention) -> Result<Head> {
         let Shelf { store, database, page_size } = self.shelf.clone();
-        let floor = match self.unbind_expiring(retention).await? {
+        let expiring = Expiring::of(&self.shelf, &self.ledger, &self.epoch, retention).await?;
+        let postponed = expiring.postponed(retention);
+        let may_expire = match expiring {
+            Expiring::Nothing => true,
+            Expiring::Unbound(ledger) => {
+                self.ledger = ledger;
+                true
+            }
+            Expiring::Delayed | Expiring::Pinned => false,
+        };
+        let floor = match may_expire {
             true => self.ledger.expire(&self.epoch, self.floor, self.closed_an_epoch, retention),
             false => self.floor,
         };
@@ -246,7 +228,7 @@ impl Draft {
 
         let Point { position, page_count, .. } = self.epoch.end();
         let stored_bytes = self.ledger.needed_bytes() + object.length + u64::from(ledger_length);
-        let due = self.ledger.due(Timestamp(0), retention);
+        let due = self.ledger.due(postponed.or(self.ledger.expiries(retention)), Timestamp(0), retention);
         let (signposts, hot_set) = (self.signposts, self.hot_set.map(Box::new));
         let reference =
             HeadRef { object, position, floor, page_count, stored_bytes, due, signposts, hot_set };

@@ -6,6 +6,7 @@ mod audit;
 mod checkpoint;
 mod discover;
 mod draft;
+mod expiry;
 mod fork;
 mod large;
 #[cfg(test)]
@@ -26,7 +27,7 @@ mod timeline;
 mod wake_set;
 
 pub use audit::Audit;
-pub use discover::{Candidate, Packs, discover, is_undercut};
+pub use discover::{Candidate, Packs, borrowed_by, discover, is_undercut};
 pub use fork::{Import, branch, copy_to};
 pub use large::LargeWriter;
 pub use lesson::Lesson;

@@ -1,5 +1,7 @@
 //! Finds what no ledger lists: the uploads of zombies, of failed attempts and of finished large transactions.
 
+use std::ops::Range;
+
 use futures::future::OptionFuture;
 use tidewell_core::{DatabaseId, Generation, Lent, PinId};
 use tidewell_layer_format::{Ledger, ObjectId, Result, prefix, upload_pin};
@@ -42,12 +44,17 @@ impl Listing {
         self.keys.iter().filter_map(|key| upload_pin(self.database, key))
     }
 
-    /// Deletes the strays, and gives how many there were.
+    /// Deletes the strays of these generations, and gives how many there were.
     ///
-    /// `head` must have been the recorded head at some moment of `generation`: no head that an earlier generation
+    /// `head` must have been the recorded head at some moment of a later generation: no head that an earlier one
     /// wrote can be recorded after that, and later heads use only what this one lists or what they add. `pins` must
     /// have been read after the listing, so that they cover every upload in it that can still commit.
-    pub async fn sweep(self, head: Option<&Head>, generation: Generation, pins: &[PinId]) -> Result<usize> {
+    pub async fn sweep(
+        self,
+        head: Option<&Head>,
+        generations: Range<Generation>,
+        pins: &[PinId],
+    ) -> Result<usize> {
         let ledger = match OptionFuture::from(head.map(Head::whole_ledger)).await.transpose() {
             // Any object may be one that the damaged part lists.
             Err(error) if error.is_damage() => None,
@@ -59,7 +66,7 @@ impl Listing {
         };
         let id = |key: &str| ObjectId::parse(self.database, marked(key).map_or(key, |(object, _)| object));
         let stray = |key: &String| match (id(key), upload_pin(self.database, key)) {
-            (Some(id), _) => id.generation < generation && unknown(id),
+            (Some(id), _) => generations.contains(&id.generation) && unknown(id),
             (None, pin) => pin.is_some_and(|pin| !pins.contains(&pin)),
         };
         let strays: Vec<_> = self.keys.into_iter().filter(stray).collect();

@@ -30,6 +30,7 @@ use tidewell_layer_reader::{CacheKey, Head, Reader, Shelf, Snapshot, Span, Store
 use self::strays::Strays;
 use crate::checkpoint::{Changes, Checkpoint};
 use crate::draft::{Draft, INLINE_LOG_BYTES};
+use crate::expiry::Expiring;
 use crate::lesson::Lesson;
 use crate::merge::{BLOCKS_ACTIVE, BLOCKS_AT_REST};
 
@@ -534,15 +535,17 @@ impl Timeline {
         (state.head.replace(head), unuploaded_bytes - state.unuploaded_bytes)
     }
 
-    /// Deletes the recorded head's garbage whose grace has ended, and gives how many objects that was.
-    pub async fn delete_garbage(&self, now: Timestamp) -> Result<usize> {
+    /// Deletes the recorded head's garbage whose grace has ended, and gives how many objects that was. That of generations
+    /// before `from` is left to later sweeps.
+    pub async fn delete_garbage(&self, now: Timestamp, from: Generation) -> Result<usize> {
         let Some(head) = self.head() else { return Ok(0) };
         let since = self.state.lock().deleted_through;
         let ledger = head.ledger().await?;
         if head.is_stood_in_for(&ledger) {
             return Ok(0);
         }
-        let ripe = ledger.deletable(since, now);
+        let mut ripe = ledger.deletable(since, now);
+        ripe.retain(|id| id.generation >= from);
         self.shelf
             .store
             .background()
@@ -556,8 +559,14 @@ impl Timeline {
     pub async fn retimed(&self, retention: &Retention) -> Result<Option<Head>> {
         let Some(mut head) = self.head() else { return Ok(None) };
         let ledger = head.ledger().await?;
-        head.reference.due = ledger.due(self.state.lock().deleted_through, retention);
-        Ok(ledger.expiries(retention).is_none_or(|(first, _)| first > retention.now).then_some(head))
+        let has_expired = |expiries: Option<_>| expiries.is_some_and(|(first, _)| first <= retention.now);
+        let mut expiries = ledger.expiries(retention);
+        if has_expired(expiries) {
+            let expiring = Expiring::of(&head.shelf, &ledger, &head.root.epoch, retention).await?;
+            expiries = expiring.postponed(retention).or(expiries);
+        }
+        head.reference.due = ledger.due(expiries, self.state.lock().deleted_through, retention);
+        Ok((!has_expired(expiries)).then_some(head))
     }
 }
 

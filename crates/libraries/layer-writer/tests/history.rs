@@ -76,7 +76,7 @@ impl Story {
     async fn pass(&mut self, ms: u64) {
         self.now.0 += ms;
         self.upload(Depth::Log).await;
-        assert!(self.timeline.delete_garbage(self.now).await.unwrap() > 0);
+        assert!(self.timeline.delete_garbage(self.now, Generation(0)).await.unwrap() > 0);
     }
 
     async fn assert_stored(&self, database: DatabaseId, head: &HeadRef, position: Position, fill: u8) {

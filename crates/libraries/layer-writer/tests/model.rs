@@ -287,10 +287,13 @@ impl World {
 
     async fn collect(&mut self, at: usize) {
         let database = &self.databases[at];
-        database.timeline.delete_garbage(self.now).await.unwrap();
+        database.timeline.delete_garbage(self.now, Generation(0)).await.unwrap();
         let pins: Vec<_> = database.uploads.iter().map(|upload| upload.0).collect();
         let listing = Listing::take(&self.store, database.id).await.unwrap();
-        listing.sweep(database.timeline.head().as_ref(), database.generation, &pins).await.unwrap();
+        listing
+            .sweep(database.timeline.head().as_ref(), Generation(0)..database.generation, &pins)
+            .await
+            .unwrap();
     }
 
     /// A position that the catalog would let anyone pin.

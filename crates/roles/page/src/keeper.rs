@@ -209,7 +209,7 @@ impl<'a> Keeper<'a> {
         let (retention, premises) = self.retention(&pins);
         let upload = self.plan(depth, &retention, lesson);
         // The recorded head's garbage goes meanwhile. If that fails, it stays listed.
-        let (head, _) = tokio::join!(timeline.upload(upload), self.delete_garbage());
+        let (head, _) = tokio::join!(timeline.upload(upload), self.delete_garbage(&pins));
         drop(turn);
         let mut head = head?;
 
@@ -267,8 +267,9 @@ impl<'a> Keeper<'a> {
         bail!("the catalog recorded another head")
     }
 
-    async fn delete_garbage(&self) -> anyhow::Result<()> {
-        let count = self.timeline.delete_garbage(Timestamp::now()).await?;
+    async fn delete_garbage(&self, pins: &[Pin]) -> anyhow::Result<()> {
+        let from = schedule::first_deletable(pins, self.generation);
+        let count = self.timeline.delete_garbage(Timestamp::now(), from).await?;
         self.station.report(Event::Deleted(count));
         Ok(())
     }
@@ -328,12 +329,14 @@ impl<'a> Keeper<'a> {
             }
         }
         let turn = station.turn().await;
-        let (listing, deleted) =
-            tokio::join!(Listing::take(station.terms().store, row.id), self.delete_garbage());
+        let (listing, deleted) = tokio::join!(Listing::take(station.terms().store, row.id), async {
+            self.delete_garbage(&self.pins().await?).await
+        });
         let (listing, (), pins) = (listing?, deleted?, self.pins().await?);
         let pin_ids = [schedule::pin_ids(&pins), station.live_uploads(listing.uploads()).await?].concat();
         let before = if pin_ids.contains(&Pin::STRAYS) { Generation(0) } else { row.generation };
-        let strays = listing.sweep(timeline.head().as_ref(), before, &pin_ids).await?;
+        let generations = schedule::first_deletable(&pins, self.generation)..before;
+        let strays = listing.sweep(timeline.head().as_ref(), generations, &pin_ids).await?;
         station.report(Event::Deleted(strays));
         station.amend(|demands| demands.sweep_at = None);
         drop(turn);

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use tidewell_core::{Generation, HeadRef, NodeName, ObjectRef, PinId, Position, Timestamp};
 use tidewell_layer_writer::{Backlog, CHUNKS_MAX, Depth};
 use tidewell_wire::catalog::{Command, Premises};
+use tidewell_wire::rebuild::{LEAP, lineage};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 
 /// A checkpoint costs by the old pages that it touches, however little each has changed. So a database's records get one
@@ -188,6 +189,12 @@ pub fn covers_an_upload(pins: &[Pin], head: Position) -> bool {
 /// Whether a large transaction at this position may be in the log, or may yet get there, with no head that holds it.
 pub fn may_need_upload(row: &Row, position: Position) -> bool {
     row.uploaded() < position && (row.open_segment().is_some() || position <= row.position)
+}
+
+/// The first generation whose objects the page server of this one may delete.
+pub fn first_deletable(pins: &[Pin], own: Generation) -> Generation {
+    let keeps_earlier = pins.iter().any(|pin| pin.held() == Some(Pin::UNPLACED));
+    Generation(if keeps_earlier { lineage(own.0) * LEAP } else { 0 })
 }
 
 pub fn pin_ids(pins: &[Pin]) -> Vec<PinId> {

@@ -111,7 +111,7 @@ impl Shop {
         self.upload(depth).await;
         // The second head lets go of the epoch that the first one closed.
         self.upload(if depth == Depth::Settle { depth } else { Depth::Log }).await;
-        self.timeline.as_ref().unwrap().delete_garbage(Timestamp::now()).await.unwrap();
+        self.timeline.as_ref().unwrap().delete_garbage(Timestamp::now(), Generation(0)).await.unwrap();
     }
 
     pub async fn apply(&mut self) {

@@ -13,6 +13,7 @@ use tidewell_catalog_state::backup::{
 };
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
 use tidewell_core::{DatabaseId, Generation, Timestamp};
+use tidewell_layer_format::Error;
 use tidewell_layer_writer::{Candidate, Packs};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeState, Role};
@@ -66,9 +67,6 @@ struct Rebuild<'a> {
     has_gap: bool,
     findings: Vec<String>,
 }
-
-/// Databases, and the packs of each that its branches are known to use.
-type Lent<'a> = BTreeMap<DatabaseId, Vec<&'a Packs>>;
 
 /// All that was seen outside the backup.
 struct Evidence {
@@ -191,37 +189,16 @@ impl Rebuild<'_> {
         deleted
     }
 
-    /// Only a branch's head says which packs it uses, so its ancestors are looked into again once that is known.
+    /// Looks into each database of which the store or the log may have more, or less, than its row says.
     async fn salvage_all(
         &self,
         census: &Census,
         objects: &BTreeMap<DatabaseId, Objects>,
         backed_up: &BTreeSet<DatabaseId>,
     ) -> BTreeMap<DatabaseId, Salvage> {
-        let all = ids(&self.table).into_iter().chain(objects.keys().chain(census.holdings.keys()).copied());
-        let all: Lent = all.map(|id| (id, Vec::new())).collect();
-        let mut salvaged = self.salvage_each(&all, census, objects, backed_up).await;
-        let mut ancestors = Lent::new();
-        for (ancestor, packs) in salvaged.values().flat_map(|branch| &branch.borrowed) {
-            if salvaged.contains_key(ancestor) {
-                ancestors.entry(*ancestor).or_default().push(packs);
-            }
-        }
-        let again = self.salvage_each(&ancestors, census, objects, backed_up).await;
-        salvaged.extend(again);
-        salvaged
-    }
-
-    /// Looks into each of these of which the store or the log may have more, or less, than its row says.
-    async fn salvage_each(
-        &self,
-        databases: &Lent<'_>,
-        census: &Census,
-        objects: &BTreeMap<DatabaseId, Objects>,
-        backed_up: &BTreeSet<DatabaseId>,
-    ) -> BTreeMap<DatabaseId, Salvage> {
         let (table, nothing, no_uploads) = (&self.table, &Holdings::default(), &BTreeSet::new());
-        let all: Vec<_> = databases.keys().copied().collect();
+        let all: BTreeSet<_> =
+            ids(table).iter().chain(objects.keys()).chain(census.holdings.keys()).copied().collect();
         let look = |id: DatabaseId| async move {
             let holdings = census.holdings.get(&id).unwrap_or(nothing);
             let row = match read::entry(table, id) {
@@ -248,8 +225,7 @@ impl Rebuild<'_> {
             let subject = Subject {
                 row: &row,
                 holdings,
-                branches: &branches.collect::<Vec<_>>(),
-                lent: &databases[&id],
+                branches: &branches.filter(|position| *position != Pin::UNPLACED).collect::<Vec<_>>(),
                 is_new,
                 is_unknown: read::entry(table, id).is_none(),
                 uploads: objects.get(&id).map_or(no_uploads, |objects| &objects.manifests),
@@ -312,25 +288,27 @@ impl Rebuild<'_> {
         self.findings.extend(seen.salvaged.get(&id).into_iter().flat_map(|it| report::losses(&row.name, it)));
     }
 
-    /// Pins the ancestor even if it has given up some of the packs, since it may have the rest.
+    /// Holds the packs whichever head the ancestor has been given, and even if some are gone.
     async fn pin_packs(&mut self, child: DatabaseId, ancestor: DatabaseId, packs: &Packs) {
         let (store, what) = (&self.member.store, "read a branch's ancestor");
-        let row = read::row(&self.table, ancestor);
-        let position = match &row {
-            None => None,
-            // It may have been trimmed of its head. Any pin keeps all that is left.
-            Some(row) if row.deleted => {
-                insist(what, || packs.are_in(store, ancestor)).await.then(|| row.floor())
-            }
-            Some(Row { head, .. }) => {
-                let find = || Candidate::find(store, ancestor, head.as_ref(), Generation(u64::MAX));
-                insist(what, find).await.heads.first().and_then(|head| head.position_using(packs))
-            }
-        };
-        if let Some(row) = row {
-            pin_ancestor(&mut self.table, self.now, child, ancestor, position.unwrap_or(row.floor()));
+        let mut has_all = false;
+        if let Some(row) = read::row(&self.table, ancestor) {
+            // A deleted one may have been trimmed of its head.
+            let head = row.head.as_ref().filter(|_| !row.deleted);
+            let place = || async {
+                let found = Candidate::find(store, ancestor, head, Generation(u64::MAX)).await?;
+                let (position, is_intact) = match found.heads.first() {
+                    Some(head) => (head.position_using(packs).await?, head.is_intact),
+                    None => (None, false),
+                };
+                let has_all = position.is_some() && is_intact || packs.are_in(store, ancestor).await?;
+                Ok::<_, Error>((position.unwrap_or(Pin::UNPLACED), has_all))
+            };
+            let position;
+            (position, has_all) = insist(what, place).await;
+            pin_ancestor(&mut self.table, self.now, child, ancestor, position);
         }
-        if position.is_none() {
+        if !has_all {
             self.findings.push(format!(
                 "Database {} may lack pages: it is a branch, and its ancestor has given them up.",
                 self.name_of(child)

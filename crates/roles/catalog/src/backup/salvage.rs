@@ -3,7 +3,6 @@
 //! Any whole head holds only commits, but the lost catalog may have refused it, for giving up history that a restore, a
 //! branch or a longer window had come to need. Nothing was trimmed for such a head, so the log still leads past it from
 //! the one before. Of the heads from which no commit is lost, the one that keeps the most is therefore right either way.
-//! But a branch is only made from a recorded head, so no choice goes back behind the packs that a branch uses.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +11,7 @@ use tidewell_catalog_state::backup::{Chain, Holdings, Tip};
 use tidewell_core::{DatabaseId, Generation, HeadRef, NodeName, PageSize, PinId, Position, Term};
 use tidewell_layer_format::{Point, Result, written_by};
 use tidewell_layer_reader::Store;
-use tidewell_layer_writer::{Candidate, Packs, is_undercut};
+use tidewell_layer_writer::{Candidate, Packs, borrowed_by, is_undercut};
 use tidewell_wire::rebuild::{Need, lineage};
 use tidewell_wire::row::{self, Row};
 
@@ -55,8 +54,6 @@ pub struct Subject<'a> {
     pub holdings: &'a Holdings,
     /// The positions of its branches.
     pub branches: &'a [Position],
-    /// Its packs that are used by each branch whose pin the backup may lack.
-    pub lent: &'a [&'a Packs],
     /// The backup lacks it.
     pub is_new: bool,
     /// No node has its row either, so nothing says that it began empty.
@@ -78,9 +75,9 @@ impl Subject<'_> {
         recorded.map_or(Generation(0), |(_, generation)| generation.min(self.row.generation))
     }
 
-    /// How many of those branches would keep their packs with this head.
-    fn branches_kept_by(&self, head: &Candidate) -> usize {
-        self.lent.iter().filter(|packs| head.position_using(packs).is_some()).count()
+    /// Whether the backup may lack its pins on its ancestors.
+    fn may_lack_pins(&self) -> bool {
+        self.is_new || self.shuns_history
     }
 
     /// The latest lineage that the head's last commit can be of.
@@ -142,7 +139,12 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
             let Point { position, timestamp, .. } = last.end();
             Tip { position, timestamp, term, lineage: subject.lineage_of(last), is_doubted }
         }
-        None if row.head.is_some() => return Ok(salvage),
+        None if row.head.is_some() => {
+            if let Some(head) = row.head.as_ref().filter(|_| subject.may_lack_pins()) {
+                salvage.borrowed = borrowed_by(store, row.id, head).await?;
+            }
+            return Ok(salvage);
+        }
         None => Tip { term: Some(Term(0)), is_doubted, ..Tip::default() },
     };
     let mut holdings = subject.holdings.clone();
@@ -165,7 +167,6 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
         (
             head.is_intact,
             head.descends && recorded_is_there,
-            subject.branches_kept_by(head),
             shunned,
             Reverse(head.expired.clone()),
             age(head),
@@ -175,7 +176,6 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
     // A first head may have been refused too, or have outlived its failed upload, and then the log has everything.
     let from_nothing = row.head.is_none()
         && chosen.is_some_and(|head| !head.is_intact || head.expired != [0])
-        && chosen.is_some_and(|head| subject.branches_kept_by(head) == 0)
         && !subject.is_unknown
         && holdings.bridges(row, Position(0), tip);
     let chosen = chosen.filter(|_| !from_nothing);
@@ -194,7 +194,7 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
         heads.iter().any(|other| other.is_intact && chosen.is_none_or(|head| !head.follows(other)));
     if let Some(chosen) = chosen {
         salvage.head = Some((chosen.head.reference().clone(), chosen.head.page_size()));
-        if subject.is_new || subject.shuns_history {
+        if subject.may_lack_pins() {
             salvage.borrowed = chosen.borrowed().await?;
         }
     }

@@ -3,6 +3,7 @@
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde_json::{Value, json};
+use tidewell_core::Timestamp;
 use tidewell_testkit::{Cluster, Database, eventually};
 
 use super::{fill, id_of, objects, random_file, stored_bytes};
@@ -246,6 +247,26 @@ async fn a_database_whose_ledger_is_damaged_uploads_its_commits_and_keeps_its_hi
     restore(old).await.unwrap();
     api.evict("shop").await;
     assert_eq!(shop.value("SELECT count(hex(x)) FROM t").await, 301);
+}
+
+#[tokio::test]
+async fn damaged_history_that_a_branch_holds_lets_its_database_rest_until_the_branch_goes() {
+    let cluster = start(&["--node-option", "page=--grace-ms=300"]).await;
+    let api = cluster.api();
+    let ((shop, ..), id) = (with_a_damaged_ledger(&cluster).await, id_of(&cluster, "shop").await);
+    api.post("databases", json!({"name": "branch", "from": {"database": "shop"}})).await;
+    shop.run("DELETE FROM t; VACUUM; INSERT INTO t VALUES (randomblob(200000))").await;
+    api.evict("shop").await;
+    api.call("PATCH", "databases/shop", json!({"history_ms": 0})).await.unwrap();
+    let in_an_hour = Timestamp::now().0 + 3_600_000;
+    eventually("no visit is due soon", async || {
+        api.show("shop").await["head"]["due"].as_u64() > Some(in_an_hour)
+    })
+    .await;
+    assert_eq!(api.database("branch").value("SELECT count(hex(x)) FROM t").await, 400);
+
+    api.erase("branch").await;
+    eventually("the history has gone", async || stored_bytes(&cluster, &id).await < 500_000).await;
 }
 
 #[tokio::test]
