@@ -1,5 +1,7 @@
 //! What a node finds wrong with its own links, and what the catalog's leader makes of that.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tidewell_core::NodeName;
 
@@ -70,9 +72,9 @@ impl Measure {
     }
 }
 
-/// Asks a page server whether the store answers it.
+/// Asks a page server whether the store answers it within this time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ProbeStore;
+pub struct ProbeStore(pub Duration);
 
 /// Has any node send these bytes back.
 #[derive(Clone, Debug, Serialize, Deserialize)]

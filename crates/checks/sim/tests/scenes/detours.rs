@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use serde_json::json;
 use tidewell_faults::lab::{self, Lab, NodeId};
 use tidewell_faults::sleep_ms;
 use tidewell_sim::{defaults, start_lab};
@@ -178,12 +179,16 @@ fn late_reads_leave_a_page_server_whose_way_to_the_store_is_slow() {
         })
         .await;
         assert!(wait < Duration::from_millis(1500), "a request waited {wait:?}");
-        let mut left = 0.0;
-        for compute in lab.role("compute") {
-            left += lab.metric(compute, "tidewell_compute_page_servers_left_total").await.unwrap();
-        }
-        assert!(left > 0.0);
+        assert!(page_servers_left(lab).await > 0.0);
     })
+}
+
+async fn page_servers_left(lab: &Lab) -> f64 {
+    let mut left = 0.0;
+    for compute in lab.role("compute") {
+        left += lab.metric(compute, "tidewell_compute_page_servers_left_total").await.unwrap();
+    }
+    left
 }
 
 #[test]
@@ -214,6 +219,41 @@ fn a_lone_late_read_leaves_its_page_server() {
             wait = wait.max(began.elapsed());
         }
         assert!(wait < Duration::from_millis(1500), "a request waited {wait:?}");
+    })
+}
+
+/// The writers' pages are in their page servers' memory, and don't fit in their computes'.
+#[test]
+fn no_wake_leaves_its_page_server_on_a_slow_store_while_others_answer_from_their_caches() {
+    play_with(&["compute=--cache-mb=1"], async |lab, api| {
+        for name in names("writer", WRITERS) {
+            api.database(&name).run("INSERT INTO t VALUES (zeroblob(1200000))").await;
+        }
+        let sleepers: Vec<_> = names("sleeper", SLEEPERS).collect();
+        for name in &sleepers {
+            api.evict(name).await;
+        }
+        let read = async |name: &str| api.database(name).run("SELECT length(n || '') FROM t").await;
+        let browse = async {
+            loop {
+                join_all(names("writer", WRITERS).map(async |name| read(&name).await)).await;
+                sleep_ms(3 * STEP_MS).await;
+            }
+        };
+        let wake = async {
+            sleep_ms(1000).await;
+            lab.store_faults(json!({"latency_ms": [900, 1000], "error_rate": 0.0})).await;
+            for together in [&sleepers[..1], &sleepers[1..2], &sleepers[2..3], &sleepers[3..]] {
+                join_all(together.iter().map(|name| read(name))).await;
+                // Long enough for the computes to forget the slow answers.
+                sleep_ms(4000).await;
+            }
+        };
+        tokio::select! {
+            () = browse => {}
+            () = wake => {}
+        }
+        assert_eq!(page_servers_left(lab).await, 0.0);
     })
 }
 

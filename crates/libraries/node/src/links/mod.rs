@@ -55,9 +55,9 @@ impl Links {
         Self { bad, stall, networks, store, gauge: metrics.register("bad_link", help, Family::default()) }
     }
 
-    async fn store_answers(&self) -> bool {
+    async fn store_answers(&self, patience: Duration) -> bool {
         let Some(store) = self.store.get() else { return false };
-        store.probe(&probe_key(0), STORE_PROBE_TIME).await
+        store.probe(&probe_key(0), patience).await
     }
 }
 
@@ -74,9 +74,9 @@ impl Node {
 
     pub(crate) fn link_routes(self: &Arc<Self>, router: Router) -> Router {
         let node = self.clone();
-        router.call(|Echo(bytes)| async { bytes }).call(move |ProbeStore| {
+        router.call(|Echo(bytes)| async { bytes }).call(move |ProbeStore(patience)| {
             let node = node.clone();
-            async move { node.links.store_answers().await }
+            async move { node.links.store_answers(patience).await }
         })
     }
 
@@ -243,7 +243,11 @@ impl Watcher {
         let node = self.node.clone();
         let outcome = match action {
             Action::Ping(Far::Store, way) => async move {
-                let pong = if node.links.store_answers().await { Pong::Answered(None) } else { Pong::Failed };
+                let pong = if node.links.store_answers(STORE_PROBE_TIME).await {
+                    Pong::Answered(None)
+                } else {
+                    Pong::Failed
+                };
                 Outcome::Pinged(Far::Store, way, pong)
             }
             .boxed(),
@@ -278,7 +282,7 @@ impl Watcher {
                 let other = self.some_of(Role::Page).choose(&mut rand::rng()).copied();
                 let address = other.map(|name| &self.fleet.nodes[name].info.address);
                 let link = address.map_or_else(|| self.aside.unreachable(), |it| self.aside.link(it));
-                let answer = timeout(WITNESS_TIME, link.call(&ProbeStore));
+                let answer = timeout(WITNESS_TIME, link.call(&ProbeStore(STORE_PROBE_TIME)));
                 let testimony =
                     |answer| if answer == Ok(Ok(true)) { Testimony::Answers } else { Testimony::Nothing };
                 answer.map(move |answer| Outcome::Witnessed(Far::Store, testimony(answer))).boxed()

@@ -2,11 +2,13 @@
 //!
 //! A read is late only by comparison, so nothing is when every server is slow, as in an overload or an outage of the store.
 //! An overload is seldom even, though, and a move fetches the same bytes again. So a server that still gets pages from
-//! the store doesn't lag, and moves have a budget.
+//! the store doesn't lag, and moves have a budget. Quick answers may have come from a cache, and say nothing of the store,
+//! so another server is then asked to time a request to it, as a *witness*.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use rand::seq::IteratorRandom;
 use tidewell_core::{DatabaseId, NodeName};
 
 const LATE_MIN: Duration = Duration::from_millis(300);
@@ -47,6 +49,16 @@ struct Server {
     period_began: Instant,
     cold_answer_at: Instant,
     lags_until: Instant,
+    awaits_witness: bool,
+    /// When the last witness that the store answered was asked, and how long that took.
+    testimony: Option<(Instant, Duration)>,
+}
+
+#[derive(PartialEq)]
+enum Finding {
+    Sound,
+    NeedsWitness,
+    Lags,
 }
 
 impl Server {
@@ -75,6 +87,8 @@ impl Lateness {
             period_began: now,
             cold_answer_at: now,
             lags_until: now,
+            awaits_witness: false,
+            testimony: None,
         };
         let read = (now, database, self.reads);
         self.servers.entry(server.clone()).or_insert_with(new).waiting.insert(read);
@@ -109,9 +123,36 @@ impl Lateness {
         others.get(others.len() / 2).map(|typical| LATE_MIN.max(typical.mul_f64(MARGIN)))
     }
 
+    /// Another server that should now time the store, before this one can be said to lag. [`Self::testify`] must follow.
+    pub fn call_witness(&mut self, name: &NodeName, now: Instant) -> Option<NodeName> {
+        if self.judge(name, now) != Finding::NeedsWitness || self.servers[name].awaits_witness {
+            return None;
+        }
+        let answers = |(other, server): (&NodeName, &mut Server)| {
+            (other != name && server.slowest(1, now).is_some()).then(|| other.clone())
+        };
+        let witness = self.servers.iter_mut().filter_map(answers).choose(&mut rand::rng())?;
+        self.servers.get_mut(name)?.awaits_witness = true;
+        Some(witness)
+    }
+
+    pub fn testify(&mut self, name: &NodeName, asked: Instant, is_answered: bool, now: Instant) {
+        let server = self.servers.get_mut(name).expect("a witness was called");
+        (server.awaits_witness, server.testimony) = (false, is_answered.then_some((asked, now - asked)));
+    }
+
     fn lags(&mut self, name: &NodeName, now: Instant) -> bool {
-        let [together_after, alone_after] = [READS_MIN, 1].map(|reads| self.late_after(name, reads, now));
+        let finding = self.judge(name, now);
         let Some(server) = self.servers.get_mut(name) else { return false };
+        if finding == Finding::Lags {
+            server.lags_until = now + LAGS_FOR;
+        }
+        now < server.lags_until
+    }
+
+    fn judge(&mut self, name: &NodeName, now: Instant) -> Finding {
+        let [together_after, alone_after] = [READS_MIN, 1].map(|reads| self.late_after(name, reads, now));
+        let Some(server) = self.servers.get(name) else { return Finding::Sound };
         let stalled = now - server.cold_answer_at;
         let are_several_late = |after| {
             let mut late = BTreeSet::new();
@@ -119,12 +160,19 @@ impl Lateness {
             reads.any(|(_, database, _)| late.insert(database) && late.len() >= LATE_DATABASES)
         };
         let waited = server.waiting.first().map(|(since, ..)| stalled.min(now - *since));
-        if stalled > STALLED_AFTER && together_after.is_some_and(are_several_late)
-            || alone_after.is_some_and(|after| waited > Some(LONE_MARGIN * after))
-        {
-            server.lags_until = now + LAGS_FOR;
+        let together = stalled > STALLED_AFTER && together_after.is_some_and(are_several_late);
+        if together && together_after > Some(LATE_MIN) {
+            return Finding::Lags;
         }
-        now < server.lags_until
+        if !together && alone_after.is_none_or(|after| waited <= Some(LONE_MARGIN * after)) {
+            return Finding::Sound;
+        }
+        match server.testimony.filter(|&(asked, _)| Some(now - asked) <= waited) {
+            None => Finding::NeedsWitness,
+            // A sound read may take two rounds.
+            Some((_, took)) if waited > Some(LONE_MARGIN * took.mul_f64(MARGIN)) => Finding::Lags,
+            Some(_) => Finding::Sound,
+        }
     }
 }
 
@@ -181,9 +229,28 @@ mod tests {
                 let read = lateness.begin(&sound, DatabaseId(9), now);
                 lateness.end(&sound, read, true, now);
             }
+            lateness.testify(&stuck, now, true, now);
             (0..1000).filter(|_| lateness.grant_move(&stuck, now)).count()
         };
         assert_eq!([10, 10, 1000].map(&mut moves_after), [24, 0, 5]);
+    }
+
+    #[test]
+    fn beside_quick_answers_a_read_is_late_only_by_a_witness_that_was_asked_while_it_waited() {
+        let (mut lateness, origin) = (Lateness::default(), Instant::now());
+        let ([cold, warm], at) = (["a", "b"].map(NodeName::from), |ms| origin + Duration::from_millis(ms));
+        let (first, cached) =
+            (lateness.begin(&cold, DatabaseId(1), at(0)), lateness.begin(&warm, DatabaseId(2), at(0)));
+        lateness.end(&warm, cached, true, at(1));
+        assert!(!lateness.lags(&cold, at(700)));
+        assert_eq!([700, 800].map(|ms| lateness.call_witness(&cold, at(ms))), [Some(warm.clone()), None]);
+        lateness.testify(&cold, at(700), true, at(1250));
+        assert_eq!([1260, 1270].map(|ms| lateness.judge(&cold, at(ms)) == Finding::Lags), [false, true]);
+
+        lateness.end(&cold, first, true, at(1300));
+        lateness.begin(&cold, DatabaseId(1), at(1300));
+        assert!(!lateness.lags(&cold, at(3000)));
+        assert_eq!(lateness.call_witness(&cold, at(3000)), Some(warm));
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //! lags asks the catalog for another.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -10,9 +11,10 @@ use tidewell_net::{CallError, Link};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::LeavePageServer;
 use tidewell_wire::compute::ComputeError;
+use tidewell_wire::links::ProbeStore;
 use tidewell_wire::page::{Describe, Description, PageError};
 use tidewell_wire::row::Row;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::lateness::Read;
 use crate::claim::Claim;
@@ -25,6 +27,8 @@ const REASON_TIME: Duration = Duration::from_secs(1);
 /// Longer than the store should take. The call stays open meanwhile.
 const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// How long the store has to answer a witness.
+const WITNESS_TIME: Duration = Duration::from_secs(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
 pub async fn ask<T, C>(claim: &Claim, request: &C) -> Result<T, PageError>
@@ -116,6 +120,9 @@ async fn worry(claim: &Claim, server: &NodeName, position: Option<Position>) -> 
         let is_dead = node.view().fleet.nodes.get(server).is_some_and(|server| !server.alive);
         // Another server would first have to read whatever hasn't been uploaded, which may be why this one is late.
         let is_cheap = position.is_some_and(|position| position <= row.uploaded());
+        if is_cheap && !claim.has_left_page_server.load(Relaxed) {
+            hear_witness(&claim.context, server);
+        }
         let should_leave =
             || is_dead || is_cheap && lateness.lock().grant_move(server, Instant::now().into_std());
         if !claim.has_left_page_server.load(Relaxed)
@@ -129,6 +136,17 @@ async fn worry(claim: &Claim, server: &NodeName, position: Option<Position>) -> 
             suspect_at = Instant::now() + SUSPECT_AFTER;
         }
     }
+}
+
+/// Has another server time the store, if the case against this one needs that. Returns at once.
+fn hear_witness(context: &Arc<Context>, server: &NodeName) {
+    let asked = Instant::now().into_std();
+    let Some(witness) = context.lateness.lock().call_witness(server, asked) else { return };
+    let (context, server, link) = (context.clone(), server.clone(), context.page_link(&witness));
+    tokio::spawn(async move {
+        let is_answered = timeout(WITNESS_TIME, link.call(&ProbeStore(WITNESS_TIME))).await == Ok(Ok(true));
+        context.lateness.lock().testify(&server, asked, is_answered, Instant::now().into_std());
+    });
 }
 
 async fn leave(claim: &Claim, row: &Row) {
