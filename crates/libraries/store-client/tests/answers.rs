@@ -186,3 +186,19 @@ async fn bytes_that_are_sent_again_are_no_progress() {
     assert!(asked.lock().len() > 1);
     assert_eq!(client.counters().progress(), 300_000);
 }
+
+/// HTTP allows `*` in place of the length.
+#[tokio::test]
+async fn a_range_without_the_objects_length_gives_its_bytes_and_proves_no_upload() {
+    let lengthless = || (206, "content-range: bytes 0-0/*\r\n\r\nx".to_owned());
+    let client = store([lengthless()]).await.0;
+    assert_eq!(client.get_range("a", 0..1, Urgency::Background).await.unwrap().bytes, "x");
+    assert_eq!(client.head("a").await, Err(Error::Unavailable));
+
+    let client = store([tagged(200, "encrypted", ""), lengthless()]).await.0;
+    assert_eq!(client.put("a", vec!["x".into()]).await, Err(Error::Unavailable));
+    let done = (200, "<CompleteMultipartUploadResult/>".to_owned());
+    let client = store([tagged(200, "part", ""), done, lengthless()]).await.0;
+    let part = client.put_part("a", "upload", 0, vec!["x".into()]).await.unwrap();
+    assert_eq!(client.complete_multipart("a", "upload", vec![part]).await, Err(Error::Unavailable));
+}

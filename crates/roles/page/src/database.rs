@@ -114,6 +114,7 @@ impl Database {
         };
         if self.row().deleted {
             Box::pin(crate::loans::trim(&station)).await;
+            server.absentees.note(self.id, &server.node.fleet());
             return Box::pin(keeper::purge(&station)).await;
         }
         loop {

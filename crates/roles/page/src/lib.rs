@@ -4,6 +4,7 @@
 //! tasks: one ingests records, and a keeper uploads, compacts and deletes as [`schedule`] says. Once the catalog
 //! releases the database, only cache entries remain.
 
+mod absentees;
 mod damage;
 mod database;
 mod footprint;
@@ -58,6 +59,11 @@ impl Options {
     fn budget_bytes(&self) -> u64 {
         (self.cache_mb + self.ingest_mb) << 20
     }
+
+    /// Half an hour by default. S3 refuses a request 15 minutes after it was signed.
+    fn last_look_ms(&self) -> u64 {
+        self.grace_ms.saturating_mul(60)
+    }
 }
 
 /// `shape` describes the pages of databases that start empty. A stored database carries its own.
@@ -69,6 +75,7 @@ pub async fn run(args: NodeArgs, options: Options, shape: TreeShape, guide: Guid
     let reporter = server.clone();
     node.report(move || reporter.vitals());
     tokio::select! {
+        never = server.absentees.watch(&node, server.options.last_look_ms()) => never,
         never = memory::reclaim(&server) => never,
         never = server.turns.watch(&server.store, &node.info.name, &server.metrics.upload_failures) => never,
     }

@@ -21,6 +21,7 @@ use tidewell_wire::rebuild::{ListRows, Uploaded};
 use tidewell_wire::row::Row;
 use tokio::sync::Semaphore;
 
+use crate::absentees::Absentees;
 use crate::database::Database;
 use crate::lessons::{self, Lessons};
 use crate::memory::Memory;
@@ -43,6 +44,7 @@ pub struct Server {
     pub memory: Memory,
     pub metrics: Metrics,
     pub turns: Turns,
+    pub absentees: Absentees,
     pub unawaited_loads: Semaphore,
     databases: RwLock<HashMap<DatabaseId, Arc<Database>>>,
     /// The row versions that lately took databases away, so that an older row that arrives late brings none back.
@@ -75,6 +77,7 @@ impl Server {
             memory: Memory::new(ingest_bytes as usize),
             metrics: Metrics::new(&node.metrics),
             turns: Turns::new(),
+            absentees: Absentees::default(),
             unawaited_loads: Semaphore::new(UNAWAITED_LOADS_AT_ONCE),
             databases: RwLock::default(),
             released: Cache::new(RELEASES_REMEMBERED),

@@ -22,8 +22,6 @@ use crate::survey::{self, Surveying};
 
 /// A transaction may sit idle for a minute, and its snapshot must last.
 const AWAKE_HISTORY_MS: u64 = 75_000;
-/// Half an hour by default. S3 refuses a request 15 minutes after it was signed.
-const LAST_LOOK_GRACES: u64 = 60;
 
 pub struct Station {
     pub server: Arc<Server>,
@@ -79,7 +77,7 @@ impl Station {
             grace_ms: options.grace_ms,
             upload_age_ms: options.upload_age_ms,
             awake_history_ms: AWAKE_HISTORY_MS,
-            last_look_ms: options.grace_ms.saturating_mul(LAST_LOOK_GRACES),
+            last_look_ms: options.last_look_ms(),
         }
     }
 

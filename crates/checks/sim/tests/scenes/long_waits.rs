@@ -75,25 +75,45 @@ async fn lose_a_restores_pin(scene: Scene, log_node_is_down: bool) {
     eventually("history expires", async || api.show("shop").await["oldest_position"] == target + 2).await;
 }
 
+const SHORT_GRACE: &[&str] = &["page=--grace-ms=100"];
+
 #[test]
 fn a_page_server_that_was_frozen_past_the_last_listing_leaks_nothing() {
-    play_with(&["page=--grace-ms=100"], |scene| upload_after_the_last_listing(scene, "page_server", true));
+    play_with(SHORT_GRACE, |scene| upload_after_the_last_listing(scene, "page_server", Fate::LivesOn));
 }
 
 #[test]
 fn a_compute_that_was_frozen_past_the_last_listing_leaks_nothing() {
-    play_with(&["page=--grace-ms=100"], |scene| upload_after_the_last_listing(scene, "compute", true));
+    play_with(SHORT_GRACE, |scene| upload_after_the_last_listing(scene, "compute", Fate::LivesOn));
+}
+
+#[test]
+fn a_page_server_that_is_killed_just_after_such_an_upload_leaks_nothing() {
+    play_with(SHORT_GRACE, |scene| upload_after_the_last_listing(scene, "page_server", Fate::Restarts));
+}
+
+#[test]
+fn a_compute_that_dies_for_good_just_after_such_an_upload_leaks_nothing_once_it_is_retired() {
+    play_with(SHORT_GRACE, |scene| upload_after_the_last_listing(scene, "compute", Fate::IsRetired));
 }
 
 /// An open bug. No living process knows of the object, and an idle cluster lists nothing.
 #[test]
 #[should_panic(expected = "gave up waiting until the late upload is deleted")]
-fn a_page_server_that_is_killed_just_after_such_an_upload_leaks_nothing() {
-    play_with(&["page=--grace-ms=100"], |scene| upload_after_the_last_listing(scene, "page_server", false));
+fn such_an_upload_leaks_nothing_though_every_page_server_restarts() {
+    play_with(SHORT_GRACE, |scene| upload_after_the_last_listing(scene, "page_server", Fate::AllRestart));
+}
+
+/// What becomes of the frozen node, once its upload has landed.
+enum Fate {
+    LivesOn,
+    Restarts,
+    IsRetired,
+    AllRestart,
 }
 
 /// The test sends the upload itself, as if the node had been frozen just before sending it.
-async fn upload_after_the_last_listing(scene: Scene, field: &str, survives: bool) {
+async fn upload_after_the_last_listing(scene: Scene, field: &str, fate: Fate) {
     let (lab, api) = (&scene.lab, api(&scene.lab, 0));
     let shop = api.create("shop").await;
     shop.run("CREATE TABLE t (pad)").await;
@@ -114,10 +134,19 @@ async fn upload_after_the_last_listing(scene: Scene, field: &str, survives: bool
     // Until the last listing, which is over in about 11 s.
     sleep_ms(14_000).await;
     lab.bucket().put(&late, "late".into()).await.unwrap();
-    if survives {
-        lab.resume(frozen)
-    } else {
-        lab.restart(frozen).await
+    // The others forget that it was silent, so that only a node that lives on can ask for a listing.
+    if matches!(fate, Fate::LivesOn | Fate::AllRestart) {
+        for other in lab.role("page").into_iter().filter(|it| *it != frozen) {
+            lab.restart(other).await;
+        }
+    }
+    match fate {
+        Fate::LivesOn => lab.resume(frozen),
+        Fate::Restarts | Fate::AllRestart => lab.restart(frozen).await,
+        Fate::IsRetired => {
+            lab.kill(frozen);
+            api.post(&format!("nodes/{}/retire", lab.nodes[frozen].name), json!({})).await;
+        }
     }
     eventually("the late upload is deleted", async || keys(lab, "db").await.is_empty()).await;
 }
