@@ -1,16 +1,22 @@
-# A node that is killed just after a very late upload leaks an object
+# A node that was killed just after a very late upload leaked an object
 
-This is open. The review of [leaks](checkpoints-and-history.md#leaks) found it.
+The review of [leaks](checkpoints-and-history.md#leaks) found it.
 
-A node is frozen for longer than an erased database's tombstone lasts, half an hour by default. It then sends its upload, and is killed before it looks at the row. No living process knows of the object.
+**It showed** when a node was frozen for longer than an erased database's tombstone lasts, half an hour by default. It then sent its upload, and was killed before it looked at the row.
 
-Each way to close it costs more than the few objects that were in flight. A note on disk before each upload takes a sync, and goes with the disk. Listing `db/` takes a request for each thousand objects, and has no moment to start from if the node never returns.
+**Cause.** Only the uploader asked for another listing, so no living process knew of the object.
 
-Three more were weighed, and not built:
+**Fix.** A page server that lists an erased database while a gateway, compute or page server is silent remembers that. When such a node returns or is retired, the database is listed once more, half an hour later.
+This can't delete a live object: the catalog makes the new tombstone only for an id that it has itself recorded as erased.
 
-- A note with no sync survives a kill, but puts the page server's disk on the path of every wake or upload, which a hung disk must not stop.
-- Keeping tombstones while any node that uploads is dead lets one machine that was never retired hold them all, each listed every half hour.
-- A node could sign no upload after a long freeze until it has read its rows again, and S3 refuses what was signed before. That would close it. But it must tell a freeze from a step of its clock, and a mistake would stop
-  large commits while the catalog is away, which is worse than the leak.
+**Cost.** One more listing for each database that was erased while a node was away, and 16 bytes of memory until then, for at most 100,000 of them.
 
-**Test.** The scene `a_page_server_that_is_killed_just_after_such_an_upload_leaks_nothing` is expected to fail.
+**Still open** if that page server also restarts before the node is back, since it keeps nothing durable. The scene below shows the fix failing there. What leaks is the requests that were in flight. These ways to close it were weighed, and not built:
+
+- A note on the uploader's disk puts that disk on the path of every upload, which a hung disk must not stop, and it goes with the disk.
+- Keeping tombstones in the catalog while any node is silent lets one machine that was never retired hold them all.
+- Listing `db/` at each start takes a request for each thousand objects.
+- A node could sign no upload after a long freeze until it has read its rows again. But it must tell a freeze from a step of its clock, and a mistake would stop large commits while the catalog is away.
+
+**Tests.** The scenes `a_page_server_that_is_killed_just_after_such_an_upload_leaks_nothing`, which failed before, and `a_compute_that_dies_for_good_just_after_such_an_upload_leaks_nothing_once_it_is_retired`.
+`such_an_upload_leaks_nothing_though_every_page_server_restarts` is expected to fail.

@@ -71,7 +71,7 @@ The model test passed with that rule removed, and with epochs cut at the checkpo
 
 One is left: a node that is frozen past the last listing, sends its upload, and is killed before it looks at the row. Nobody alive then knows of the object.
 A note on its own disk before each upload would cost a sync, and goes with the disk. Listing `db/` whenever a silent node comes back misses one that never does. Keeping tombstones until every such node
-is back lets one dead machine hold them all. What leaks is the requests that were in flight, so it stays.
+is back lets one dead machine hold them all. What leaks is the requests that were in flight. [A later fix](bug-late-upload-leaks-an-object.md) closed most of it.
 
 ## Ageing
 
