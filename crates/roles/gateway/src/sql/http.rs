@@ -169,6 +169,10 @@ pub async fn relay(
         Ok(to) => to,
         Err(failure) => return stranded::answer(gateway, None, (endpoint, manner), &body, failure),
     };
+    // From here on, the connection's end says something only about this request.
+    if reading.is_ok() {
+        place.at_end(None);
+    }
     let mut answer = match reading {
         Ok(min_position) => gateway.forward(Query { id, to, endpoint, manner, body, min_position }).await?,
         Err(failure) => stranded::answer(gateway, Some(to), (endpoint, manner), &body, failure)?,

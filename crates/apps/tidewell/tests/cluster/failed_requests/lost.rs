@@ -9,17 +9,25 @@ const RUST: &str = "x-libsql-client-version: libsql-remote-0.10.0\r\n";
 
 /// Sends a pipeline on a connection of its own, without its last `missing` bytes.
 pub(super) async fn post(client: &Client, headers: &str, sql: &str, missing: usize) -> TcpStream {
+    let mut socket = TcpStream::connect(&client.api.url["http://".len()..]).await.unwrap();
+    post_on(&mut socket, client, headers, sql, missing).await;
+    socket
+}
+
+async fn post_on(socket: &mut TcpStream, client: &Client, headers: &str, sql: &str, missing: usize) {
     let body = json!({"baton": client.baton, "requests": [execute(sql)]}).to_string();
     let head = format!("Authorization: Bearer {}\r\nContent-Length: {}", client.api.token, body.len());
     let request = format!("POST /db/shop/v3/pipeline HTTP/1.1\r\n{headers}{head}\r\n\r\n{body}");
-    let mut socket = TcpStream::connect(&client.api.url["http://".len()..]).await.unwrap();
     socket.write_all(&request.as_bytes()[..request.len() - missing]).await.unwrap();
-    socket
 }
 
 /// The connection ends once the answer has been read.
 async fn answer_to(client: &Client, headers: &str, sql: &str) -> Value {
-    let (mut socket, mut answer) = (post(client, headers, sql, 0).await, Vec::new());
+    read_answer(&mut post(client, headers, sql, 0).await).await
+}
+
+async fn read_answer(socket: &mut TcpStream) -> Value {
+    let mut answer = Vec::new();
     while !answer.ends_with(b"]}") {
         answer.push(socket.read_u8().await.unwrap());
     }
@@ -62,6 +70,22 @@ async fn the_rust_clients_transaction_is_watched_from_its_first_request() {
     client.baton = answer_to(&client, RUST, "BEGIN IMMEDIATE").await["baton"].take();
     until_the_lock_is_free(&cluster.api()).await;
     assert_eq!(client.run(&["COMMIT"]).await, [ABORTED]);
+}
+
+/// Tasks that share that client share its connections, and it closes one when a task gives up on its request.
+#[tokio::test]
+async fn the_rust_clients_transaction_outlives_a_connection_that_another_request_has_taken() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let mut client = Client::begun(&api, "v3").await;
+    let mut socket = post(&client, RUST, CREDIT, 0).await;
+    client.baton = read_answer(&mut socket).await["baton"].take();
+    post_on(&mut socket, &Client::new(&api, "v3"), RUST, ENDLESS, 0).await;
+    eventually("the other request runs", async || running(&api).await.len() == 2).await;
+    drop(socket);
+    eventually("it is stopped", async || running(&api).await.len() < 2).await;
+    assert_eq!(client.run(&["COMMIT"]).await, [OK]);
+    assert_eq!(stored(&shop).await, "debit,credit");
 }
 
 /// nginx would take one for the final answer.
