@@ -15,7 +15,7 @@ client, and a proxy needs `--public-url`.
 the commits of new streams of that client's kind, unless they begin a transaction. It judges at the commit, so a write that has waited for the lost
 transaction's lock is caught, even if no server saw the lost request.
 
-**What is left, without that URL.** [A compute's failure](bug-serverless-commits-its-second-orphan.md). Also a transaction that holds no write lock, whose request is lost before any gateway sees it, and statements that come over 5 s
+**What is left, without that URL.** A transaction that holds no write lock, whose request is lost before any gateway sees it, and statements that come over 5 s
 after the loss. Recorded side by side, the first sends the same bytes as a correct program that writes on a new connection while its transaction reads.
 Holding that write until the transaction ends would deadlock that program. The client keeps nothing else through an error: no cookie, and no redirect.
 

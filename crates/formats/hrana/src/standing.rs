@@ -24,7 +24,6 @@ pub enum Standing {
     /// Autocommit, after a transaction has failed to begin. The writes that were sent for it fail.
     Forfeited,
     /// The same, for a client that has lost its baton in a transaction. Its `COMMIT` may have happened.
-    /// Without a mark in the URL it is only a suspicion, which the compute acts on.
     Orphaned,
     /// Forfeited, by SQLite's own rollback. Until a write is refused, later requests find what they would in SQLite.
     Vanished,
@@ -84,6 +83,8 @@ pub struct Manner {
     pub is_marked: bool,
     /// It may be one that forgets its baton, and the gateway knows no URL to mark for it.
     pub is_unmarkable: bool,
+    /// A gateway sends this for such a client, which has hung up in a transaction.
+    pub has_hung_up: bool,
 }
 
 impl Standing {

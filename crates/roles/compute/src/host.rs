@@ -253,6 +253,9 @@ impl Host {
                 return;
             }
         };
+        if !key.replica && placement.row.open_segment().is_some() {
+            database.streams.note_take_over();
+        }
         database.note_naming(&placement);
         drop(placement);
         {

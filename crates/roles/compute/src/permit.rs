@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use crate::database::{Database, Side};
 use crate::failure;
 use crate::lease::LEASE;
+use crate::requests::Suspicion;
 use crate::streams::Lineage;
 
 pub const TOKEN_ENDED: &str = "its token expired or was revoked";
@@ -38,16 +39,15 @@ pub struct Permit {
     vouched: Mutex<Instant>,
     has_allowed_commit: AtomicBool,
     lineage: OnceLock<Lineage>,
-    /// When the request arrived, if it may be the rest of a transaction whose client has forgotten its baton.
-    suspect_since: OnceLock<Instant>,
+    suspicion: OnceLock<Suspicion>,
 }
 
 /// The last check before a record of the running request goes to the log.
 pub async fn allow_commit() -> Result<(), ComputeError> {
     let permit = RUNNING.with(Arc::clone);
     permit.check().await?;
-    if let Some(arrived) = permit.suspect_since.get() {
-        permit.database.streams.refuse_orphan(*arrived)?;
+    if let Some(suspicion) = permit.suspicion.get() {
+        permit.database.streams.refuse_orphan(suspicion.since())?;
     }
     // Noted now, since the request may be cut off at any moment after its record is queued.
     if let Some(lineage) = permit.lineage.get() {
@@ -120,7 +120,7 @@ impl Permit {
             vouched: Mutex::new(Instant::now()),
             has_allowed_commit: false.into(),
             lineage: OnceLock::new(),
-            suspect_since: OnceLock::new(),
+            suspicion: OnceLock::new(),
         })
     }
 
@@ -133,13 +133,13 @@ impl Permit {
         self.lineage.get_or_init(|| lineage);
     }
 
-    pub fn suspect(&self) {
-        self.suspect_since.get_or_init(Instant::now);
+    pub fn suspect(&self, suspicion: Suspicion) {
+        self.suspicion.get_or_init(|| suspicion);
     }
 
     /// A commit clears it, since no later refusal could keep a transaction whole.
-    pub fn is_suspect(&self) -> bool {
-        self.suspect_since.get().is_some() && !self.has_allowed_commit.load(Relaxed)
+    pub fn suspicion(&self) -> Option<Suspicion> {
+        self.suspicion.get().copied().filter(|_| !self.has_allowed_commit.load(Relaxed))
     }
 
     /// The one check that the gateway can't have made before it sent the request.

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use super::DURABLE_WAIT_MAX;
 use super::resume::{Resumed, resume};
 use super::sent::Sent;
+use super::suspicion::Suspicion;
 use crate::database::{Side, Visit};
 use crate::failure;
 use crate::host::Host;
@@ -90,11 +91,11 @@ impl Exchange {
         }
 
         let is_forgetful = sql.manner.is_unmarkable && !sql.read_only && sent.may_be_serverless();
-        if is_forgetful
-            && baton.as_ref().is_none_or(|baton| baton.standing == Standing::Orphaned)
-            && !sent.begins()
-        {
-            permit.suspect();
+        if is_forgetful && let Some(suspicion) = Suspicion::of(baton.as_ref(), sent) {
+            permit.suspect(suspicion);
+        }
+        if let Some(baton) = baton.as_ref().filter(|_| sql.manner.has_hung_up && !sql.read_only) {
+            visit.streams.note_hang_up(baton.stream);
         }
         let resumed = resume(&visit, sql, baton.as_ref(), &gateway).await;
         if let Some(baton) = baton.as_ref().filter(|_| is_forgetful) {
@@ -291,10 +292,8 @@ impl Exchange {
     pub fn baton(&self, state: &SessionState, held: bool, standing: Standing, position: Position) -> String {
         let context = self.visit.context();
         // Its transaction may be found lost only later, so the suspicion is handed on.
-        let is_suspect = standing == Standing::Autocommit
-            && self.permit.is_suspect()
-            && self.visit.streams.may_have_orphans();
-        let standing = if is_suspect { Standing::Orphaned } else { standing };
+        let stands = |it: &Suspicion| self.visit.streams.may_be_orphan(self.ticket.stream, it.since());
+        let suspicion = self.permit.suspicion().filter(stands);
         context.batons.seal(&Baton {
             database: self.visit.claim().database(),
             stream: self.ticket.stream,
@@ -304,7 +303,7 @@ impl Exchange {
             standing,
             temporary: state.has_temp_objects(),
             writable: self.writable,
-            session: tidewell_core::format::append_postcard(state, Vec::new()).into(),
+            session: Suspicion::append(suspicion, state).into(),
         })
     }
 

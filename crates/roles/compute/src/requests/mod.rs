@@ -14,6 +14,7 @@ mod pipeline;
 mod resume;
 mod sent;
 mod stragglers;
+mod suspicion;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +35,7 @@ pub use self::bulk::{Bulk, step_aside};
 pub use self::parts::Parts;
 use self::parts::Reply;
 pub use self::stragglers::Stragglers;
+pub use self::suspicion::Suspicion;
 use crate::database::Database;
 use crate::failure;
 use crate::host::Host;

@@ -14,7 +14,11 @@ impl Sent<'_> {
     pub fn may_be_serverless(self) -> bool {
         match self {
             Self::Pipeline(requests) => {
-                matches!(requests, [_, StreamRequest::GetAutocommit] | [StreamRequest::GetAutocommit])
+                use StreamRequest::{Batch, Describe, GetAutocommit, Sequence};
+                matches!(
+                    requests,
+                    [Batch { .. } | Sequence { .. } | Describe { .. }, GetAutocommit] | [GetAutocommit]
+                )
             }
             Self::Cursor(batch) => {
                 matches!(&batch.steps[..], [_, probe] if probe.condition == Some(Condition::IsAutocommit))

@@ -3,14 +3,15 @@
 //! After a network error `@tursodatabase/serverless` forgets its baton, and its next statement looks like a new client's.
 //! A gateway that knows its own URL marks that client. Otherwise all that shows is that such a client's transaction has
 //! ended without it, and for a moment no new stream of that kind commits outside a transaction of its own. A write that
-//! has waited for the lost transaction's lock is caught too, since it is judged when it commits.
+//! has waited for the lost transaction's lock is caught too, since it is judged when it commits. Nothing tells a compute
+//! which transactions the one that it replaces had, so a take-over counts as such a loss.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tidewell_core::Timestamp;
 use tidewell_hrana::code;
 use tidewell_wire::compute::ComputeError;
-use tokio::time::Instant;
 
 use super::{Held, Streams};
 use crate::failure;
@@ -18,21 +19,32 @@ use crate::failure;
 const REFUSAL_TIME: Duration = Duration::from_secs(5);
 const REMEMBERED: usize = 64;
 
-/// The latest such streams whose clients haven't come back with their batons, and when each was lost.
+/// The latest such streams whose clients haven't come back with their batons, and when each was lost. A take-over
+/// names none.
 #[derive(Default)]
-pub struct Losses(VecDeque<(u64, Instant)>);
+pub struct Losses(VecDeque<(Option<u64>, Timestamp)>);
 
 impl Losses {
     /// Call it before the transaction's lock is freed.
     pub(super) fn note(&mut self, stream: u64, held: &Held) {
         if held.could_leave_orphans() {
-            self.0.truncate(REMEMBERED - 1);
-            self.0.push_front((stream, Instant::now()));
+            self.push(Some(stream));
         }
     }
 
-    fn reach(&self, time: Instant) -> bool {
-        self.0.front().is_some_and(|(_, lost)| time < *lost + REFUSAL_TIME)
+    fn push(&mut self, stream: Option<u64>) {
+        self.0.truncate(REMEMBERED - 1);
+        self.0.push_front((stream, Timestamp::now()));
+    }
+
+    /// How long the refusals go on after `time`.
+    fn time_left(&self, time: Timestamp) -> Duration {
+        let end = self.0.front().map_or(0, |(_, lost)| lost.0 + REFUSAL_TIME.as_millis() as u64);
+        Duration::from_millis(end.saturating_sub(time.0))
+    }
+
+    fn reach(&self, time: Timestamp) -> bool {
+        !self.time_left(time).is_zero()
     }
 }
 
@@ -52,24 +64,42 @@ impl Held {
 impl Streams {
     /// The stream's client still has its baton.
     pub fn note_return(&self, stream: u64) {
-        self.table.lock().losses.0.retain(|(lost, _)| *lost != stream);
+        self.table.lock().losses.0.retain(|(lost, _)| *lost != Some(stream));
     }
 
-    /// Whether such a transaction has just been lost, or could be found to be.
-    pub fn may_have_orphans(&self) -> bool {
+    pub fn note_take_over(&self) {
+        self.table.lock().losses.push(None);
+    }
+
+    /// Such a client has hung up in its transaction, which may have ended on another compute, or before a suspend.
+    pub fn note_hang_up(&self, stream: u64) {
+        let mut table = self.table.lock();
+        if table.held.get(&stream).is_none_or(|held| held.is_forgetful) {
+            table.losses.push(Some(stream));
+        }
+    }
+
+    /// A suspend before then would forget the losses.
+    pub fn refusal_time_left(&self) -> Duration {
+        self.table.lock().losses.time_left(Timestamp::now())
+    }
+
+    /// Whether another stream's transaction was lost soon enough before `arrived`, or could yet be found to be.
+    pub fn may_be_orphan(&self, stream: u64, arrived: Timestamp) -> bool {
         let table = self.table.lock();
-        table.losses.reach(Instant::now()) || table.held.values().any(Held::could_leave_orphans)
+        table.losses.reach(arrived)
+            || table.held.iter().any(|(other, held)| *other != stream && held.could_leave_orphans())
     }
 
     /// Judges the commit of a request that might be an orphan's.
-    pub fn refuse_orphan(&self, arrived: Instant) -> Result<(), ComputeError> {
+    pub fn refuse_orphan(&self, arrived: Timestamp) -> Result<(), ComputeError> {
         let table = self.table.lock();
         let is_cut_off = |held: &Held| held.could_leave_orphans() && held.is_cut_off();
         if !table.losses.reach(arrived) && !table.held.values().any(is_cut_off) {
             return Ok(());
         }
         let why = format_args!(
-            "this write was rolled back, since it may be the rest of a transaction that has just lost its connection. \
+            "this write was rolled back, since it may be the rest of a transaction that has just lost its connection or its compute. \
             If it isn't, send it again in {} s. Gateways that have --public-url can tell",
             REFUSAL_TIME.as_secs()
         );

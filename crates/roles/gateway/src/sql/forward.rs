@@ -63,7 +63,7 @@ impl Gateway {
         let errand = Forwarding { gateway: self, query: &query, baton: OnceLock::new() };
         // The client has gone, and can't know whether this ran. Its next request may be the start of another try.
         let unheard = scopeguard::guard((), |()| {
-            errand.baton().inspect(|baton| self.give_up(query.to, baton));
+            errand.baton().inspect(|baton| self.report_hang_up(&query, baton));
             self.note_if_slow((query.id, started), query.to, Err("abandoned"));
         });
         let outcome = self.deliver(query.to, &errand).await;
@@ -85,13 +85,23 @@ impl Gateway {
     /// Has the baton's transaction rolled back, if it has a live one, without waiting.
     pub fn give_up(self: &Arc<Self>, to: Destination, baton: &Baton) {
         if self.is_live(baton) {
-            self.close_later(to, baton.clone().abandoned())();
+            self.close_later(to, baton.clone().abandoned(), Manner::default())();
+        }
+    }
+
+    /// The same. If the client may have forgotten its baton, the compute must hear of it even if the transaction is gone.
+    fn report_hang_up(self: &Arc<Self>, query: &Query, baton: &Baton) {
+        if query.manner.is_unmarkable && baton.in_transaction() && baton.writable && !query.to.replica {
+            let manner = Manner { has_hung_up: true, ..Manner::default() };
+            self.close_later(query.to, baton.clone().abandoned(), manner)();
+        } else {
+            self.give_up(query.to, baton);
         }
     }
 
     /// Something that does the same when it is called, unless the baton has been used by then.
     pub fn closer(self: &Arc<Self>, to: Destination, baton: Baton) -> Option<Box<dyn FnOnce() + Send>> {
-        self.is_live(&baton).then(|| Box::new(self.close_later(to, baton)) as _)
+        self.is_live(&baton).then(|| Box::new(self.close_later(to, baton, Manner::default())) as _)
     }
 
     fn is_live(&self, baton: &Baton) -> bool {
@@ -99,13 +109,18 @@ impl Gateway {
     }
 
     /// This is an ordinary request, so it needs the same authority as the client's own `close`.
-    fn close_later(self: &Arc<Self>, to: Destination, baton: Baton) -> impl FnOnce() + Send + use<> {
+    fn close_later(
+        self: &Arc<Self>,
+        to: Destination,
+        baton: Baton,
+        manner: Manner,
+    ) -> impl FnOnce() + Send + use<> {
         let (gateway, grant, name) = (self.clone(), to.grant.clone(), to.name.to_owned());
         let (meant, replica) = (to.meant, to.replica);
         move || {
             tokio::spawn(timeout(GIVE_UP_TIME_MAX, async move {
                 let to = Destination { grant: &grant, name: &name, meant, replica };
-                let ((id, manner), body) = (Default::default(), gateway.closing(&baton));
+                let (id, body) = (Default::default(), gateway.closing(&baton));
                 let query = &Query { id, to, endpoint: Endpoint::Pipeline, manner, body, min_position: None };
                 gateway
                     .deliver(to, &Forwarding { gateway: &gateway, query, baton: OnceLock::new() })

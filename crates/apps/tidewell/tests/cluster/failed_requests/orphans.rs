@@ -1,5 +1,7 @@
 //! A client that forgets its baton, behind a proxy whose URL the gateway doesn't know.
 
+use std::time::{Duration, Instant};
+
 use super::*;
 
 /// As `@tursodatabase/serverless` sends it.
@@ -87,27 +89,89 @@ async fn a_transaction_that_its_own_client_ends_holds_no_new_stream_back() {
     assert_eq!(stored(&shop).await, "debit,credit,credit,credit");
 }
 
-/// An open bug: only the compute that held the transaction knows of it.
+/// Nothing shows that a transaction was open, not even a gateway.
 #[tokio::test]
-#[should_panic(expected = "it has committed alone")]
 async fn a_new_streams_write_fails_after_such_a_clients_compute_has_died() {
     let (mut cluster, shop) = shop(&[]).await;
-    let _lost = begun(&cluster.api()).await;
+    let api = cluster.api();
+    let _lost = begun(&api).await;
     cluster.restart("compute-1").await;
-    cluster.api().wait_until_healthy().await;
-    assert_eq!(stored(&shop).await, "");
-    assert_ne!(exec(&mut Client::new(&cluster.api(), "v3"), CREDIT).await, OK, "it has committed alone");
+    eventually("it is taken over", async || shop.script("SELECT 1").await.is_ok()).await;
+    let mut orphan = Client::new(&api, "v3");
+    assert_eq!(exec(&mut orphan, CREDIT).await, ABORTED);
+    assert_eq!(Client::new(&api, "v3").run(&["INSERT INTO t VALUES ('other')"]).await, [OK]);
+    eventually("the refusals end", async || exec(&mut orphan, CREDIT).await == OK).await;
+    assert_eq!(stored(&shop).await, "other,credit");
 }
 
-/// An open bug: a stream that isn't in autocommit is never suspected.
 #[tokio::test]
-#[should_panic(expected = "it has committed alone")]
 async fn a_new_streams_savepoint_fails_after_such_a_client_hangs_up() {
     let (cluster, shop) = shop(&[]).await;
     let api = cluster.api();
     let (lost, mut orphan) = (begun(&api).await, Client::new(&api, "v3"));
-    exec(&mut orphan, "SAVEPOINT nested").await;
+    assert_eq!(exec(&mut orphan, "SAVEPOINT nested").await, OK);
     write_through_a_hang_up(&api, &lost, &mut orphan).await;
-    exec(&mut orphan, "RELEASE nested").await;
-    assert_eq!(stored(&shop).await, "", "it has committed alone");
+    // It is judged by when it began, however long it takes.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert_eq!(exec(&mut orphan, "RELEASE nested").await, ABORTED);
+    assert_eq!(stored(&shop).await, "");
+
+    for sql in ["ROLLBACK", "SAVEPOINT own", CREDIT, "RELEASE own"] {
+        assert_eq!(exec(&mut orphan, sql).await, OK, "{sql}");
+    }
+    assert_eq!(stored(&shop).await, "credit");
+}
+
+#[tokio::test]
+async fn a_savepoint_that_commits_nothing_does_not_end_the_refusals() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let (lost, mut orphan) = (begun(&api).await, Client::new(&api, "v3"));
+    for sql in ["SAVEPOINT a", "BEGIN", "RELEASE a", "SAVEPOINT", "SAVEPOINT b", "ROLLBACK"] {
+        exec(&mut orphan, sql).await;
+    }
+    assert_eq!(write_through_a_hang_up(&api, &lost, &mut orphan).await, ABORTED);
+    assert_eq!(stored(&shop).await, "");
+}
+
+#[tokio::test]
+async fn a_savepoint_that_began_before_the_lost_transaction_commits() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let mut writer = Client::new(&api, "v3");
+    assert_eq!(exec(&mut writer, "SAVEPOINT own").await, OK);
+    assert_eq!(write_through_a_hang_up(&api, &begun(&api).await, &mut writer).await, OK);
+    assert_eq!(exec(&mut writer, "RELEASE own").await, OK);
+    assert_eq!(stored(&shop).await, "credit");
+}
+
+/// The client's time-out comes while the gateway holds its request.
+#[tokio::test]
+async fn a_new_streams_write_fails_if_such_a_client_hangs_up_after_a_suspend() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let lost = begun(&api).await;
+    api.suspend("shop").await;
+    eventually("the compute hears of it", async || {
+        cluster.pause("compute-1");
+        let request = lost.request("pipeline", "requests", &json!([execute(CREDIT)]));
+        request.timeout(Duration::from_millis(300)).send().await.unwrap_err();
+        cluster.resume("compute-1");
+        exec(&mut Client::new(&api, "v3"), "INSERT INTO parent VALUES (NULL)").await == ABORTED
+    })
+    .await;
+    assert_eq!(stored(&shop).await, "");
+}
+
+#[tokio::test]
+async fn a_short_idle_timeout_does_not_end_the_refusals() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let (lost, mut orphan) = (begun(&api).await, Client::new(&api, "v3"));
+    api.call("PATCH", "databases/shop", json!({"idle_timeout_ms": 50})).await.unwrap();
+    let before = Instant::now();
+    assert_eq!(write_through_a_hang_up(&api, &lost, &mut orphan).await, ABORTED);
+    eventually("it sleeps", async || api.show("shop").await["state"] == "idle").await;
+    assert!(before.elapsed() > Duration::from_millis(4_900), "{:?}", before.elapsed());
+    assert_eq!(stored(&shop).await, "");
 }
