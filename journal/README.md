@@ -122,10 +122,9 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
-- [A node that is killed just after a very late upload leaks an object](bug-late-upload-leaks-an-object.md)
+- [A node that was killed just after a very late upload leaked an object](bug-late-upload-leaks-an-object.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
 - [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
-- [On a slow store, lone wakes leave sound page servers (open)](bug-slow-store-moves-lone-reads.md)
 - [The serverless client's savepoint commits alone (open)](bug-serverless-savepoint-commits-alone.md)
 
 ### Fixed
@@ -395,6 +394,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A small request was dated from its last byte](bug-slow-request-reaches-a-new-namesake.md)
 - [Slow schemas stalled other teams' transfers](bug-slow-schemas-stall-others-transfers.md)
 - [Behind a slow store, changes of settings kept getting `OUTCOME_UNKNOWN`](bug-slow-store-fails-changes-of-settings.md)
+- [On a slow store, wakes left sound page servers](bug-slow-store-moves-lone-reads.md)
 - [A slow store never got a large checkpoint](bug-slow-store-never-gets-a-checkpoint.md)
 - [A slow store had large commits refused](bug-slow-store-refuses-large-commits.md)
 - [A slow store stopped pledges](bug-slow-store-stops-catalog-pledges.md)

@@ -12,12 +12,9 @@ import subprocess
 import tempfile
 import threading
 import time
-import urllib.request
-from concurrent.futures import ThreadPoolExecutor
 
 now = time.monotonic
 _local = threading.local()
-_open = urllib.request.build_opener(urllib.request.ProxyHandler({})).open
 
 
 def call(url, token, method, path, body=None, headers=None, timeout=70):
@@ -74,15 +71,6 @@ def statement(s):
         return {"type": "integer" if isinstance(v, int) else "text", "value": str(v)}
 
     return {"sql": s} if isinstance(s, str) else {"sql": s[0], "args": [value(v) for v in s[1:]]}
-
-
-def pmap(f, xs):
-    with ThreadPoolExecutor(32) as p:
-        return list(p.map(f, xs))
-
-
-def series(n):
-    return f"WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < {n}) "
 
 
 QUICK_STORE = ["--store-latency-ms", "1..3", "--store-error-rate", "0"]
@@ -218,15 +206,6 @@ class Cluster:
         self.wipe(n)
         os.rename(f"{self.root}/old-{n}", self.nodes[n]["data_dir"])
 
-    def faults(self, **f):
-        try:
-            _open(
-                urllib.request.Request(self.store + "/_faults", json.dumps(f).encode(), method="PUT"),
-                timeout=5,
-            ).read()
-        except OSError as e:
-            print("store faults not set:", e)
-
     def api(self, method, path, body=None, timeout=70, token=None):
         for g, n in zip(self.gateways, self.role("gateway")):
             if n in self.paused:
@@ -280,34 +259,6 @@ class Cluster:
         self.do("POST", "databases", {"name": db, **settings})
         if sql:
             self.must(db, *sql)
-
-    def evict(self, db, **k):
-        return self.api("POST", f"databases/{db}/suspend", {"evict": True}, **k)[0]
-
-    def metric(self, n, name):
-        try:
-            for each in _open(self.nodes[n]["metrics_url"], timeout=1).read().decode().splitlines():
-                if each.startswith(name + " "):
-                    return float(each.split()[1])
-        except (OSError, http.client.HTTPException):
-            pass
-
-    def unhealthy(self):
-        st, _, b = self.api("GET", "nodes", timeout=25)
-        if st != 200:
-            return [f"listing: {st} {b}"]
-        ok = {n["name"] for n in b["nodes"] if n["healthy"]}
-        return [
-            n for n, v in self.nodes.items() if n not in ok and v["role"] != "store" and n not in self.down
-        ]
-
-    def wait_healthy(self, limit=120):
-        t = now()
-        while True:
-            bad = self.unhealthy()
-            if not bad or now() - t > limit:
-                return bad
-            time.sleep(0.2)
 
     def close(self, keep_logs=None, keep_folder=False):
         for n in self.nodes:
