@@ -61,6 +61,18 @@ impl Frame {
         Ok(Self { record: bytes.slice(span), ..frame })
     }
 
+    /// What a bad frame's header says, and its record's length, if the header is sound or only one bit is wrong.
+    fn name(bytes: &[u8], salt: u64) -> Option<(Self, usize)> {
+        let header: [u8; HEADER_BYTES] = *bytes.first_chunk()?;
+        let flipped = (0..8 * HEADER_BYTES).map(|bit| {
+            let mut header = header;
+            header[bit / 8] ^= 1 << (bit % 8);
+            header
+        });
+        let sound = [header].into_iter().chain(flipped).find_map(|it| Self::decode_header(&it, salt).ok());
+        sound.map(|(frame, length, _)| (frame, length))
+    }
+
     /// Gives the frame without its record, and the record's length and checksum.
     fn decode_header(bytes: &[u8], salt: u64) -> Result<(Self, usize, u32), FormatError> {
         let header = bytes.get(..HEADER_BYTES).ok_or(FormatError::Length(NAME))?;
@@ -90,9 +102,9 @@ pub struct Scan {
     pub frames: Vec<(u32, Frame)>,
     /// Stretches that should have been frames and were not: damage, or a write that a crash tore.
     pub skipped: u64,
-    /// The frames among those whose headers are sound, without their records.
+    /// The frames among those whose headers are sound but for a bit, without their records.
     pub unreadable: Vec<Frame>,
-    /// Some of those stretches have no sound header.
+    /// Some of those stretches have no such header.
     pub has_nameless_damage: bool,
 }
 
@@ -126,12 +138,12 @@ pub fn scan(file: &Bytes, salt: u64) -> Result<Scan, FormatError> {
             }
             Err(error @ FormatError::Version(..)) => return Err(error),
             Err(_) => {
-                match Frame::decode_header(&file[offset..], salt) {
-                    Ok((frame, length, _)) => {
+                match Frame::name(&file[offset..], salt) {
+                    Some((frame, length)) => {
                         expected = offset + HEADER_BYTES + length;
                         scan.unreadable.push(frame);
                     }
-                    Err(_) => scan.has_nameless_damage = true,
+                    None => scan.has_nameless_damage = true,
                 }
                 from = offset + 1;
             }
@@ -225,6 +237,21 @@ mod tests {
 
         let recycled = [first, encode(&frame(2, vec![8]), SALT + 1)].concat();
         assert_eq!(scan(&recycled.into(), SALT).unwrap().unreadable, []);
+    }
+
+    #[test]
+    fn a_last_frame_with_any_one_bit_wrong_is_named() {
+        let sound = [encode(&frame(1, vec![8]), SALT), vec![0; 100]].concat();
+        for bit in 0..8 * (HEADER_BYTES + 1) {
+            let mut file = sound.clone();
+            file[bit / 8] ^= 1 << (bit % 8);
+            let found = scan(&file.into(), SALT).unwrap();
+            assert_eq!(
+                (found.unreadable, found.has_nameless_damage),
+                (vec![frame(1, Vec::new())], false),
+                "{bit}"
+            );
+        }
     }
 
     #[test]

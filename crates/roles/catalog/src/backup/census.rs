@@ -140,10 +140,10 @@ impl Census {
         };
         census.findings.extend(silent.iter().map(|node| format!("Log node {} didn't answer.", node.name)));
         // Most power cuts leave such frames, and they can have lost a commit only beside another fault.
-        for node in census.damaged.iter().filter(|_| lacks_a_disk) {
+        for node in census.damaged.iter().filter(|_| lacks_a_disk || census.damaged.len() >= 2) {
             census.findings.push(format!(
-                "Log node {node} has damaged or torn frames that name no database, and another log disk is unread or \
-                 replaced, so commits may be lost unseen."
+                "Log node {node} has damaged or torn frames that name no database, and another log disk has too, \
+                 or is unread or replaced, so commits may be lost unseen."
             ));
         }
         if census.is_partial {
