@@ -1,27 +1,24 @@
 # Two log disks that go back lose commits with no report
 
-Open after a power cut or if the page server is silent, and fixed where it answers. Found by an independent test of the log and the catalog.
+Fixed wherever another disk or process has a record of the commits. Found by an independent test of the log and the catalog.
 
-**How it shows.** One member is down while ten rows commit. All machines lose power, and the other two members' disks are put back to before those rows. The database starts without them, and nothing says so.
+**How it showed.** One member is down while ten rows commit. All machines lose power, and the other two members' disks are put back to before those rows. The database started without them, and nothing said so.
 
-**Cause.** A commit is recorded on two log disks and nowhere else, until it is uploaded.
+**Cause.** A commit was recorded on two log disks and nowhere else, until it was uploaded. A third member that has it has always saved it, since a take-over that can't trust two answers waits for all three.
 
-**Fixed: where the page server has the commits.** If only the log nodes and the compute restarted, the page server still had the rows in memory. The take-over didn't ask, and served the old state. The page server then uploaded
+**First fix: ask the page server.** If only the log nodes and the compute restarted, the page server still had the rows in memory. The take-over didn't ask, and served the old state. The page server then uploaded
 its later head, and the database was left giving 503. Now a take-over with fewer than two trusted answers asks the page server how far it has followed. If that is past the log's end, it raises `CommitsMayBeLost`, and waits for the upload,
-which saves those commits. It costs such a take-over one call, or a second if the page server is silent. The scene `lost_copies::commits_that_two_old_disks_have_lost_are_reported_and_saved_by_their_page_server` shows it.
+which saves those commits. It costs such a take-over one call, or a second if the page server is silent.
 
-**Open: a page server that is paused or out of reach.** A later independent test paused it during the take-over, which went on after its second, and the commits were lost with no report.
-No fix was tried. To wait for it would stop every such take-over whose page server is dead.
+**Second fix: receipts.** That left a power cut, and a page server that a later independent test paused. We first argued that nothing could be done, since every disk then holds what it would if the rows had never been sent.
+That was true only because nothing else wrote them down. Now, while a member misses commits, their compute keeps the commit point on its own disk. A take-over tells every compute where it has ended the segment, and one with
+a later receipt reports the loss, even if it starts hours later. The rows are gone either way, so it reports and doesn't refuse.
 
-If the writer runs on instead, it closes the segment at the true end. When that was tried with the page servers restarted, the next take-over gave 503 and not an old state.
+A longer wait for a silent page server would save little: the catalog soon replaces it, and it can then upload nothing.
 
-**Why no fix was found for a power cut.** Compare a second history, in which the ten rows were never sent. Every disk in the cluster then holds the same bytes as in the first, so no rule can tell the two apart.
+**Cost.** Nothing while all three members keep up. Otherwise a compute writes and syncs one file up to 20 times a second, about 40 bytes for each such database, and asks the catalog about them once a minute. No commit or take-over waits for that.
 
-- A page server or replica that has read the rows is a third witness, but only in memory, and the power cut takes that.
-- A log node's `heard` file says how far the catalog had come. It shows an old disk only if the catalog changed in between, and commits don't touch the catalog.
-- The third member was down, and the row has no position past the upload's. The owner's report of usage counts commits, but only once a minute.
-- A zeroed last frame beside a lost disk is the same case: the disk is as it was before that write.
-- Each log node could have the catalog record a counter from its disk every few seconds. That would show a disk that has gone back further than that, though not this case, and wasn't built.
-- A witness that is written before each acknowledgement is a third synchronous copy. That gives up committing with one node down, which the brief requires.
+**Tests.** The scenes `lost_copies::commits_that_two_old_disks_*`, with `one_old_disk_in_a_power_cut_loses_nothing_and_reports_nothing` beside them. The log simulator requires that no receipt is ever past a take-over's end, which would be a false report.
 
-The promise stays at one bad disk at a time. [Damage beside a lost disk](bug-take-over-drops-a-damaged-commit-silently.md) does leave a trace, and is reported.
+**What can't be fixed.** If the compute's disk is lost too, and the page server has restarted, every disk and process that knew of the commits has forgotten them. The cluster then holds the same bytes as if they had never been sent, and no rule can tell the two apart.
+A further witness would only raise the number of disks that this takes. `known-issues/two_old_log_disks_lose_commits.py` shows it.

@@ -1,7 +1,7 @@
-"""If two of a commit's three log disks go back to older states, the commit is lost with no error and no report.
+"""If two of a commit's three log disks go back, and its compute loses its disk too, the commit is lost with no report.
 
 A database commits 10 rows while the third log node of its segment is down, so that the other two have them.
-Every node is killed, as by a power cut, and started again.
+Every node is killed, as by a power cut, and started again. The computes' disks are emptied first, and with them their receipts.
 
   rollback  both disks first go back to before the 10 rows
   control   only one does
@@ -28,6 +28,8 @@ for case in options.cases:
         cluster.kill(*cluster.nodes)
         for node in old:
             cluster.put_back(node)
+        for node in cluster.role("compute"):
+            cluster.wipe(node)
         cluster.start(*cluster.nodes)
         until(lambda: isinstance(values(cluster, "shop"), set), 120)
         seen = values(cluster, "shop")

@@ -26,6 +26,8 @@ marks! {
     SealAnswerWithGap,
  /// A take-over could not tell a torn record from one that two disks had lost.
  DoubtReported,
+    /// A writer kept a receipt for a commit that a member missed.
+    Receipt,
     /// A command was refused because an earlier copy of it had taken effect.
     RepeatedSwitch,
     /// A writer appended or read after a later term had begun to serve.

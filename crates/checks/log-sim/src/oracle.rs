@@ -4,9 +4,10 @@
 //! by a follower.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use tidewell_core::{DatabaseId, Generation, Position, Record, Term};
+use tidewell_core::{DatabaseId, Generation, Position, Record, SegmentId, Term};
 
 use crate::env::NodeId;
 
@@ -52,6 +53,8 @@ pub struct Oracle {
     made: Vec<Made>,
     serials: HashMap<Bytes, Serial>,
     pub histories: BTreeMap<DatabaseId, History>,
+    /// From each segment's latest receipt to the lowest end that a take-over has told of.
+    bounds: BTreeMap<SegmentId, RangeInclusive<Position>>,
 }
 
 impl Oracle {
@@ -107,6 +110,13 @@ impl Oracle {
         for (term, (_, found)) in &history.served {
             check_order(made.term, *span, *term, *found);
         }
+    }
+
+    /// A receipt or a take-over says that the segment's last commit lies here. If they disagree, a loss is reported.
+    pub fn bound(&mut self, segment: SegmentId, range: RangeInclusive<Position>) {
+        let known = self.bounds.entry(segment).or_insert(range.clone());
+        *known = *known.start().max(range.start())..=*known.end().min(range.end());
+        assert!(!known.is_empty(), "a receipt is past a take-over's end: {known:?} of {segment}");
     }
 
     /// The database has gone idle, with everything up to `position` in the store.

@@ -7,7 +7,9 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, DiskId, Generation, Handle, Incarnation, Position, SegmentId, Term};
+use tidewell_core::{
+    DatabaseId, DiskId, Generation, Handle, Incarnation, NodeName, Position, SegmentId, Term,
+};
 
 use crate::Notice;
 use crate::catalog::Answer;
@@ -175,7 +177,21 @@ pub struct ReadFollowed {
     pub end: Position,
 }
 
+/// A take-over has found a segment to end at `end`, though it can't trust the disks of these nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UntrustedEnd {
+    pub database: DatabaseId,
+    pub segment: SegmentId,
+    pub end: Position,
+    pub nodes: Vec<NodeName>,
+}
+
+/// Has a compute report those of the segments in which it knows of a later commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckReceipts(pub Vec<UntrustedEnd>);
+
 crate::calls! {
+    0x0204: CheckReceipts => ();
     0x0203: ReadFollowed => Option<Position>;
     0x0120: PollRows => Answer<Vec<Option<Row>>>;
     0x0202: CopySegment => Result<(), String>;

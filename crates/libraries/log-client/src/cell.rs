@@ -133,11 +133,9 @@ impl<M: Watched> Cell<M> {
                 }
             }
             Output::Propose { ticket, command } => self.shared.propose(Proposal { tag, ticket, command }),
-            Output::Doubt { position, nodes } => {
-                self.shared.doubts.inc();
-                let nodes = nodes.iter().map(|node| node.as_str()).collect::<Vec<_>>().join(", ");
-                tracing::error!(%database, %position, nodes, "commits from here on may be lost: two of their disks failed");
-            }
+            Output::Doubt { position, nodes } => self.shared.report_loss(database, position, None, &nodes),
+            Output::Receipt { segment, commit } => self.shared.receipts.keep(database, segment, commit),
+            Output::UntrustedEnd(end) => self.shared.receipts.tell_of(end),
             Output::AskPageServer { ticket, to, question } => {
                 let (shared, reply) = (self.shared.clone(), self.shared.node.link(&to).call(&question));
                 tokio::spawn(async move {

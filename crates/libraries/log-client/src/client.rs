@@ -6,18 +6,19 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use tidewell_core::{NodeName, Position};
+use tidewell_core::{DatabaseId, NodeName, Position};
 use tidewell_net::{Link, Router};
 use tidewell_node::Node;
 use tidewell_node::metrics::Counter;
 use tidewell_wire::fleet::Role;
-use tidewell_wire::log::FromLog;
+use tidewell_wire::log::{CheckReceipts, FromLog};
 use tidewell_wire::row::Row;
 use tidewell_writer::{Input, Start};
 use tokio::sync::Notify;
 
 use crate::cell::{Cell, Stepped};
 use crate::proposals::{COMMANDS_A_CALL_MAX, Proposal};
+use crate::receipts::Receipts;
 use crate::timers::Timers;
 use crate::{Batcher, Follower, Writer};
 
@@ -41,7 +42,8 @@ pub struct Shared {
     cells: Vec<Part>,
     pub machines: AtomicU64,
     pub timers: Timers,
-    pub doubts: Counter,
+    doubts: Counter,
+    pub receipts: Receipts,
     pub proposals: Batcher<Proposal>,
     down: Mutex<BTreeSet<NodeName>>,
     went_down: Notify,
@@ -57,20 +59,29 @@ impl LogClient {
             "compute_doubtful_take_overs",
             "Take-overs that may have lost a commit to two bad disks",
         );
-        let shared = Arc::new(Shared { node, cells, machines, timers, doubts, proposals, down, went_down });
+        let receipts = Receipts::load(&node.args.data_dir);
+        let shared =
+            Arc::new(Shared { node, cells, machines, timers, doubts, receipts, proposals, down, went_down });
         shared.node.network.executor().spawn_patient(shared.clone().send_proposals());
         tokio::spawn(shared.clone().tick());
         tokio::spawn(shared.clone().sweep());
+        tokio::spawn(shared.clone().save_receipts());
+        tokio::spawn(shared.clone().prune_receipts());
+        tokio::spawn(shared.clone().tell_of_untrusted_ends());
         Self(shared)
     }
 
     pub fn routes(&self, router: Router) -> Router {
-        let (replies, closes) = (self.0.clone(), self.0.clone());
+        let (replies, checks, closes) = (self.0.clone(), self.0.clone(), self.0.clone());
         router
             .notice(move |FromLog { tag, segment, reply }, link| {
                 if let Some(peer) = link.peer() {
                     replies.step(tag, Input::Log { from: peer.node.clone(), segment, reply });
                 }
+            })
+            .call(move |CheckReceipts(ends)| {
+                checks.check_receipts(&ends);
+                std::future::ready(())
             })
             .on_close(move |link| closes.closed(link))
     }
@@ -103,6 +114,20 @@ impl Shared {
         if let Some(cell) = cell {
             cell.step(input);
         }
+    }
+
+    /// `committed` is how far the lost commits are known to reach.
+    pub fn report_loss(
+        &self,
+        database: DatabaseId,
+        position: Position,
+        committed: Option<Position>,
+        nodes: &[NodeName],
+    ) {
+        self.doubts.inc();
+        let nodes = nodes.iter().map(|node| node.as_str()).collect::<Vec<_>>().join(", ");
+        let committed = committed.map(|position| position.0);
+        tracing::error!(%database, %position, committed, nodes, "commits from here on may be lost: two of their disks failed");
     }
 
     pub fn link_down(&self, node: NodeName) {

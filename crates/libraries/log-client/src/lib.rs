@@ -8,6 +8,7 @@ mod cell;
 mod client;
 mod follower;
 mod proposals;
+mod receipts;
 mod timers;
 mod writer;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewell_core::{NodeName, Position, SegmentId};
 use tidewell_wire::catalog::{Answer, Applied, Command};
 use tidewell_wire::fleet::Fleet;
-use tidewell_wire::log::{ReadFollowed, Reply, Request};
+use tidewell_wire::log::{ReadFollowed, Reply, Request, UntrustedEnd};
 use tidewell_wire::row::Row;
 
 pub trait Machine {
@@ -70,6 +70,13 @@ pub enum Output {
         position: Position,
         nodes: Vec<NodeName>,
     },
+    /// The segment has commits up to here that one of its members misses. Keep that on the writer's own disk.
+    Receipt {
+        segment: SegmentId,
+        commit: Position,
+    },
+    /// Have it compared with every compute's receipts.
+    UntrustedEnd(UntrustedEnd),
 }
 
 pub struct Context<'a> {

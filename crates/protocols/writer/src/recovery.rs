@@ -2,14 +2,15 @@
 //! records that may or may not have committed. The writer then commits them all, in a segment of its own.
 //!
 //! Restarted log nodes can't tell whether their disks have gone back, so the page server is then asked too. If it has
-//! followed the log past that end, the take-over waits for its upload and decides again.
+//! followed the log past that end, the take-over waits for its upload and decides again. Otherwise it goes on, and
+//! has the computes compare that end with their receipts.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::{Generation, NodeName, Position, Term};
 use tidewell_wire::catalog::Command;
-use tidewell_wire::log::{ReadFollowed, Reply, Request, SealAnswer, Until};
+use tidewell_wire::log::{ReadFollowed, Reply, Request, SealAnswer, Until, UntrustedEnd};
 use tidewell_wire::row::{Member, Owner, Row, Segment};
 
 use crate::machine::{Asking, Context, Input, Output, backoff};
@@ -212,7 +213,7 @@ impl Recovery {
         if gap && members.any(|(member, answer)| answer.is_none() && !is_retired(member, cx)) {
             return self.seal(true, cx);
         }
-        let is_trusted = answers.iter().flatten().filter(|answer| answer.trusted).count() >= 2;
+        let is_trusted = untrusted(open(&self.row), &answers).len() < 2;
         let Some(to) = self.row.page_server.clone().filter(|_| !is_trusted) else {
             return self.conclude(answers, (committed, end), cx);
         };
@@ -231,9 +232,7 @@ impl Recovery {
     fn conclude(&mut self, answers: Answers, (committed, end): Ends, cx: &mut Context<'_>) {
         if self.is_followed_past(end) {
             if !std::mem::replace(&mut self.has_reported_loss, true) {
-                let members = open(&self.row).members.iter().zip(&answers);
-                let doubted = members.filter(|(_, answer)| !answer.as_ref().is_some_and(|it| it.trusted));
-                let nodes = doubted.map(|(member, _)| member.node.clone()).collect();
+                let nodes = untrusted(open(&self.row), &answers);
                 cx.out.push(Output::Doubt { position: end.next(), nodes });
             }
             self.stage = Stage::AwaitingUpload(cx.now + UPLOAD_WAIT);
@@ -241,6 +240,11 @@ impl Recovery {
         }
         if let Some(nodes) = may_have_lost(open(&self.row), &answers, end.next(), cx) {
             cx.out.push(Output::Doubt { position: end.next(), nodes });
+        }
+        let nodes = untrusted(open(&self.row), &answers);
+        if nodes.len() >= 2 {
+            let (database, segment) = (self.row.id, open(&self.row).id);
+            cx.out.push(Output::UntrustedEnd(UntrustedEnd { database, segment, end, nodes }));
         }
         let tail = Tail::after(committed);
         self.stage = Stage::Fetching(Fetching {
@@ -286,6 +290,12 @@ fn open(row: &Row) -> &Segment {
 
 fn index_of(row: &Row, node: &NodeName) -> Option<usize> {
     open(row).members.iter().position(|member| member.node == *node)
+}
+
+fn untrusted(segment: &Segment, answers: &Answers) -> Vec<NodeName> {
+    let members = segment.members.iter().zip(answers);
+    let doubted = members.filter(|(_, answer)| !answer.as_ref().is_some_and(|it| it.trusted));
+    doubted.map(|(member, _)| member.node.clone()).collect()
 }
 
 fn is_retired(member: &Member, cx: &Context<'_>) -> bool {

@@ -7,7 +7,7 @@ use tidewell_core::{NodeName, Position};
 use tidewell_wire::log::{Reply, Request};
 use tidewell_wire::row::{Member, Segment};
 
-use crate::machine::{Context, backoff, earliest};
+use crate::machine::{Context, Output, backoff, earliest};
 use crate::patience::{Patience, SILENT_AFTER};
 use crate::tail::Tail;
 
@@ -52,6 +52,8 @@ pub struct Replication {
     pub record_bytes_max: u64,
     members: [Progress; 3],
     unannounced_since: Option<Duration>,
+    /// The commit point of the last [`Output::Receipt`].
+    receipted: Position,
 }
 
 #[derive(Default)]
@@ -67,6 +69,8 @@ struct Progress {
     allowance_bytes: u64,
     /// It rejected the handle, or fell too far behind. It gets nothing more, and its past answers still count.
     lost: bool,
+    /// Its link has broken, and it has synced nothing since.
+    cut_off: bool,
     /// Records wait until then, after it refused one or its link broke.
     paused_until: Option<Duration>,
     /// Set while it owes an answer.
@@ -100,7 +104,7 @@ impl Replication {
             time_max: SILENT_AFTER,
             ..Progress::default()
         });
-        Self { segment, record_bytes_max, members, unannounced_since: None }
+        Self { segment, record_bytes_max, members, unannounced_since: None, receipted: start }
     }
 
     pub fn synced(&self) -> Position {
@@ -141,6 +145,7 @@ impl Replication {
                     member.answered();
                     member.sync_time = now - member.syncing_since.take().unwrap_or(now);
                     member.refusing_since = None;
+                    member.cut_off = false;
                 }
                 if allowance_bytes > member.allowance_bytes {
                     member.paused_until = None;
@@ -182,6 +187,7 @@ impl Replication {
         member.sent = member.synced;
         member.nonce_sent = member.nonce_confirmed;
         member.announced = Position(0);
+        member.cut_off = true;
         member.paused_until.get_or_insert(now + backoff(PAUSE, member.resends, RESEND_AFTER));
     }
 
@@ -238,6 +244,10 @@ impl Replication {
                 self.unannounced_since.get_or_insert(now);
             }
             member.note_debts(goal, now);
+        }
+        if commit > self.receipted && self.members.iter().any(|member| member.misses(commit, cx)) {
+            self.receipted = commit;
+            cx.out.push(Output::Receipt { segment: self.segment.id, commit });
         }
     }
 
@@ -344,6 +354,12 @@ impl Progress {
         if self.synced < goal.commit {
             self.behind.get_or_insert((goal.commit, now));
         }
+    }
+
+    /// Whether it lacks a commit, and is more than a moment behind the other two.
+    fn misses(&self, commit: Position, cx: &Context<'_>) -> bool {
+        let is_late = cx.is_due(self.behind.map(|(_, since)| since + QUIET_AFTER));
+        self.synced < commit && (self.lost || self.cut_off || is_late)
     }
 
     fn is_silent(&self, cx: &Context<'_>) -> bool {

@@ -40,6 +40,11 @@ impl<M: Machine> Cell<M> {
                 Output::Doubt { .. } => io.env.mark(Mark::DoubtReported, true),
                 // It saves commits only after two disks have failed, and a take-over must be right without it.
                 Output::AskPageServer { .. } => {}
+                Output::Receipt { segment, commit } => {
+                    io.env.mark(Mark::Receipt, true);
+                    io.env.oracle.bound(segment, commit..=Position(u64::MAX));
+                }
+                Output::UntrustedEnd(it) => io.env.oracle.bound(it.segment, Position(0)..=it.end),
                 Output::ReadRow { ticket } => {
                     io.ask(self.database, Asker::Reader { tag, ticket }, Question::ReadRow);
                 }

@@ -1,8 +1,10 @@
 //! A log node that lacks what it is counted for: the list of nodes shows it, and a take-over looks for it elsewhere.
 
-use serde_json::json;
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
-use tidewell_testkit::eventually;
+use tidewell_testkit::{Database, eventually};
 
 use crate::slow_logs::{AWAKE, SMALL, create, members, stop_uploads};
 use crate::{api, play_with, play_without_detours};
@@ -26,27 +28,44 @@ fn a_member_that_misses_a_commit_and_the_close_of_its_segment_is_not_healthy_wit
     });
 }
 
+/// Commits ten rows that only two log nodes get, after saving their disks. Gives those two.
+async fn commit_to_two(lab: &Lab, shop: &Database, stop: fn(&Lab, NodeId)) -> Vec<NodeId> {
+    let two = members(lab, "shop").await[..2].to_vec();
+    stop_uploads(lab).await;
+    for node in &two {
+        lab.save_disk(*node).await;
+    }
+    // With no spare, the writer keeps its segment.
+    lab.role("log").into_iter().filter(|node| !two.contains(node)).for_each(|node| stop(lab, node));
+    for _ in 0..10 {
+        shop.run(SMALL).await;
+    }
+    two
+}
+
+async fn start(lab: &Lab, nodes: &[NodeId]) {
+    join_all(nodes.iter().map(|node| lab.start_node(*node))).await;
+}
+
+async fn reports(lab: &Lab) -> f64 {
+    let count = |compute| lab.metric(compute, "tidewell_compute_doubtful_take_overs_total");
+    join_all(lab.role("compute").into_iter().map(count)).await.into_iter().flatten().sum()
+}
+
+async fn rows(shop: &Database) -> Value {
+    eventually("it serves", async || shop.execute("SELECT 1", &[]).await.is_ok()).await;
+    shop.value("SELECT count(*) FROM t").await
+}
+
 #[test]
 fn commits_that_two_old_disks_have_lost_are_reported_and_saved_by_their_page_server() {
     play_with(&[AWAKE], async |scene| {
         let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
-        let (computes, members) = (lab.role("compute"), members(lab, "shop").await);
-        stop_uploads(lab).await;
-        for node in &members[..2] {
-            lab.save_disk(*node).await;
-        }
-        // With no spare, the writer keeps its segment.
-        lab.role("log")
-            .into_iter()
-            .filter(|node| !members[..2].contains(node))
-            .for_each(|node| lab.kill(node));
-        for _ in 0..10 {
-            shop.run(SMALL).await;
-        }
+        let (computes, two) = (lab.role("compute"), commit_to_two(lab, &shop, Lab::kill).await);
         sleep_ms(5000).await;
-        [&computes, &members[..2]].concat().into_iter().for_each(|node| lab.kill(node));
-        members[..2].iter().for_each(|node| lab.put_back_disk(*node));
-        for node in [lab.role("log"), computes.clone()].concat() {
+        computes.iter().for_each(|node| lab.wipe(*node));
+        two.iter().for_each(|node| lab.put_back_disk(*node));
+        for node in [lab.role("log"), computes].concat() {
             lab.start_node(node).await;
         }
 
@@ -58,10 +77,62 @@ fn commits_that_two_old_disks_have_lost_are_reported_and_saved_by_their_page_ser
         shop.run(SMALL).await;
         api(lab, 0).evict("shop").await;
         assert_eq!(shop.value("SELECT count(*) FROM t").await, 11);
-        let mut reports = 0.0;
-        for compute in computes {
-            reports += lab.metric(compute, "tidewell_compute_doubtful_take_overs_total").await.unwrap();
-        }
-        assert!(reports > 0.0);
+        assert!(reports(lab).await > 0.0);
+    });
+}
+
+/// Cuts the power soon after those commits, and puts `old` of their disks back. Their compute is the last to return.
+/// Gives the rows that are left, and the reports of a loss.
+async fn cut_power(lab: &Lab, stop: fn(&Lab, NodeId), old: usize) -> (Value, f64) {
+    let shop = create(lab, "shop").await;
+    let writer = lab.named(&api(lab, 0).compute_of("shop").await).unwrap();
+    let two = commit_to_two(lab, &shop, stop).await;
+    sleep_ms(500).await;
+    let nodes = ["log", "page", "compute"].map(|role| lab.role(role)).concat();
+    lab.cut_power(&nodes);
+    two[..old].iter().for_each(|node| lab.put_back_disk(*node));
+    start(lab, &nodes.into_iter().filter(|node| *node != writer).collect::<Vec<_>>()).await;
+    let rows = rows(&shop).await;
+    sleep_ms(100_000).await;
+    lab.start_node(writer).await;
+    sleep_ms(5000).await;
+    (rows, reports(lab).await)
+}
+
+#[test]
+fn commits_that_two_old_disks_lose_in_a_power_cut_are_reported() {
+    play_with(&[AWAKE], async |scene| assert_eq!(cut_power(&scene.lab, Lab::kill, 2).await, (json!(0), 1.0)));
+}
+
+#[test]
+fn commits_that_two_old_disks_lose_beside_a_silent_third_are_reported() {
+    play_with(&[AWAKE], async |scene| {
+        assert_eq!(cut_power(&scene.lab, Lab::pause, 2).await, (json!(0), 1.0))
+    });
+}
+
+#[test]
+fn one_old_disk_in_a_power_cut_loses_nothing_and_reports_nothing() {
+    play_with(&[AWAKE], async |scene| {
+        assert_eq!(cut_power(&scene.lab, Lab::kill, 1).await, (json!(10), 0.0));
+    });
+}
+
+#[test]
+fn a_receipt_lasts_as_long_as_its_segment_is_open() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        let writer = lab.named(&api(lab, 0).compute_of("shop").await).unwrap();
+        let node = &lab.nodes[writer].name;
+        let folder = lab.dir.join(format!("{node}.volume/{node}"));
+        let length = |name| Some(folder.join(name).metadata().ok()?.len());
+        // One receipt takes more than this, and an empty list less.
+        let is_kept = || ["receipts.0", "receipts.1"].into_iter().filter_map(length).min().unwrap() > 32;
+        let two = commit_to_two(lab, &shop, Lab::kill).await;
+        sleep_ms(130_000).await;
+        assert!(is_kept());
+        start(lab, &lab.role("log").into_iter().filter(|node| !two.contains(node)).collect::<Vec<_>>()).await;
+        sleep_ms(130_000).await;
+        assert!(!is_kept());
     });
 }

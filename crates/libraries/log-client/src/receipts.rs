@@ -1,0 +1,175 @@
+//! A third record of commits that only two log nodes have, on their writer's own disk.
+//!
+//! If both of those disks go back, nothing in the log shows that the commits were made. So while a member misses commits,
+//! their compute keeps a receipt: the segment and its commit point. A take-over that can't trust the log's disks tells
+//! every compute where it has ended the segment, and one with a later receipt reports the loss.
+//!
+//! No commit and no take-over waits for any of this.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewell_core::{DatabaseId, Format, NodeName, Position, SegmentId};
+use tidewell_node::read_label;
+use tidewell_wire::fleet::Role;
+use tidewell_wire::log::{CheckReceipts, PollRows, UntrustedEnd};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::Batcher;
+use crate::client::Shared;
+
+const SAVE_PAUSE: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Long enough for take-overs to reach a compute that has just started, before it drops what they ask about.
+const PRUNE_EVERY: Duration = Duration::from_secs(60);
+/// How long a compute that is down may take to hear of a take-over.
+const TELL_TIME_MAX: Duration = Duration::from_secs(24 * 60 * 60);
+const SEGMENTS_A_CALL_MAX: usize = 256;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Stored {
+    /// Two files are written in turn, so that a power cut leaves one whole.
+    serial: u64,
+    commits: BTreeMap<SegmentId, (DatabaseId, Position)>,
+}
+
+impl Format for Stored {
+    const NAME: &'static str = "list of receipts";
+    const MAGIC: [u8; 4] = *b"TWrp";
+    const VERSION: u16 = 1;
+}
+
+fn path_of(folder: &Path, serial: u64) -> PathBuf {
+    folder.join(format!("receipts.{}", serial % 2))
+}
+
+impl Stored {
+    fn load(folder: &Path) -> Self {
+        let read = |serial| read_label::<Self>(&path_of(folder, serial)).ok().flatten();
+        [0, 1].into_iter().filter_map(read).max_by_key(|stored| stored.serial).unwrap_or_default()
+    }
+
+    fn save(&self, folder: &Path) -> io::Result<()> {
+        let mut file = File::create(path_of(folder, self.serial))?;
+        file.write_all(&self.encode())?;
+        file.sync_data()?;
+        File::open(folder)?.sync_all()
+    }
+}
+
+pub struct Receipts {
+    stored: Mutex<Stored>,
+    changed: Notify,
+    added: Notify,
+    to_tell: Batcher<UntrustedEnd>,
+}
+
+impl Receipts {
+    pub fn load(folder: &Path) -> Self {
+        let (stored, to_tell) = (Stored::load(folder).into(), Batcher::new(SEGMENTS_A_CALL_MAX));
+        Self { stored, changed: Notify::new(), added: Notify::new(), to_tell }
+    }
+
+    pub fn keep(&self, database: DatabaseId, segment: SegmentId, commit: Position) {
+        self.stored.lock().commits.insert(segment, (database, commit));
+        self.changed.notify_one();
+        self.added.notify_one();
+    }
+
+    pub fn tell_of(&self, end: UntrustedEnd) {
+        self.to_tell.push(end, Duration::ZERO);
+    }
+
+    fn take(&self, segment: SegmentId) -> Option<Position> {
+        let (_, commit) = self.stored.lock().commits.remove(&segment)?;
+        self.changed.notify_one();
+        Some(commit)
+    }
+
+    fn has_past(&self, segment: SegmentId, end: Position) -> bool {
+        self.stored.lock().commits.get(&segment).is_some_and(|(_, commit)| *commit > end)
+    }
+}
+
+impl Shared {
+    pub fn check_receipts(&self, ends: &[UntrustedEnd]) {
+        for UntrustedEnd { database, segment, end, nodes } in ends {
+            if self.receipts.has_past(*segment, *end)
+                && let Some(committed) = self.receipts.take(*segment)
+            {
+                self.report_loss(*database, end.next(), Some(committed), nodes);
+            }
+        }
+    }
+
+    pub async fn save_receipts(self: Arc<Self>) {
+        loop {
+            self.receipts.changed.notified().await;
+            let (mut next, folder) = (self.receipts.stored.lock().clone(), self.node.args.data_dir.clone());
+            next.serial += 1;
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || next.save(&folder)).await {
+                tracing::warn!(%error, "can't save the receipts of commits that have only two copies");
+                self.receipts.changed.notify_one();
+                sleep(RETRY_PAUSE).await;
+            } else {
+                self.receipts.stored.lock().serial += 1;
+                sleep(SAVE_PAUSE).await;
+            }
+        }
+    }
+
+    /// Drops the receipts of segments that are no longer open, since the row then has their ends.
+    pub async fn prune_receipts(self: Arc<Self>) {
+        loop {
+            if self.receipts.stored.lock().commits.is_empty() {
+                self.receipts.added.notified().await;
+            }
+            sleep(PRUNE_EVERY).await;
+            let kept: Vec<_> = self.receipts.stored.lock().commits.clone().into_iter().collect();
+            for chunk in kept.chunks(SEGMENTS_A_CALL_MAX) {
+                let poll = PollRows(chunk.iter().map(|(_, (database, _))| *database).collect());
+                let Ok(rows) = self.node.catalog.call(&poll).await else { break };
+                for ((segment, _), row) in chunk.iter().zip(rows) {
+                    if row.as_ref().and_then(|row| row.open_segment()).is_none_or(|open| open.id != *segment)
+                    {
+                        self.receipts.take(*segment);
+                    }
+                }
+            }
+        }
+    }
+
+    /// The row no longer says which compute wrote the segment, so all are told.
+    pub async fn tell_of_untrusted_ends(self: Arc<Self>) {
+        loop {
+            let ends = Arc::new(CheckReceipts(self.receipts.to_tell.next().await));
+            self.check_receipts(&ends.0);
+            for other in self.node.fleet().nodes.values().map(|node| &node.info) {
+                if other.role == Role::Compute && other.name != self.node.info.name {
+                    tokio::spawn(timeout(TELL_TIME_MAX, self.clone().tell(other.name.clone(), ends.clone())));
+                }
+            }
+            sleep(SAVE_PAUSE).await;
+        }
+    }
+
+    async fn tell(self: Arc<Self>, compute: NodeName, ends: Arc<CheckReceipts>) {
+        let mut fleet = self.node.watch_fleet();
+        loop {
+            let state = fleet.borrow_and_update().nodes.get(&compute).map(|it| (it.alive, it.is_removed()));
+            match state {
+                None | Some((_, true)) => return,
+                Some((false, _)) => fleet.changed().await.expect("the node keeps its fleet"),
+                Some(_) if self.node.link(&compute).call(&*ends).await.is_ok() => return,
+                Some(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+}
