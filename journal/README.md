@@ -421,6 +421,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The take-over of a large commit never ended](bug-take-over-of-a-large-commit-never-ends.md)
 - [Too many streams closed their whole socket](bug-too-many-streams-close-a-socket.md)
 - [Translated requests filled the gateway](bug-translated-requests-fill-the-gateway.md)
+- [Two damaged frame headers lost a commit with no report](bug-two-damaged-headers-lose-a-commit-unreported.md)
 - [Two full log disks stopped their databases](bug-two-full-log-disks-stop-their-databases.md)
 - [Unchanged pages raised the position](bug-unchanged-pages-raise-the-position.md)
 - [An unclosed comment swallowed the rest of a script](bug-unclosed-comment-swallows-a-script.md)
