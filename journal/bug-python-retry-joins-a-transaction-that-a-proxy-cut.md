@@ -10,7 +10,7 @@ HTTP proxies close connections freely, so this applies only if the headers are a
 Small cursors counted too at first. But the client sometimes closes its connection when it drops one, which aborted 11 of 600 sound
 transactions, so only pipelines do.
 
-**Behind an HTTP proxy the bug stays, and so it does just after a cursor.** The server gets byte for byte what a program that debits twice would send.
+**Behind an HTTP proxy the bug stays, and so it does just after a cursor.** The server gets [byte for byte](twin-programs.md#pythons-lost-rollback-and-haproxy) what a program that debits twice would send.
 
 **Cost.** A proxy that changes no header, and closes an idle connection in mid-transaction, aborts that transaction.
 

@@ -5,7 +5,7 @@ for seconds is aborted when HAProxy closes its idle connection.
 
 **Cause.** HAProxy changes no header by default, so its connection is taken for the client's own.
 
-**Fix, in part.** `--public-url` turns that rule off, and so does `option forwardfor`. Such a proxy can't be told from none. The rule stays, since
+**Fix, in part.** `--public-url` turns that rule off, and so does `option forwardfor`. Such a proxy's purge [looks just like a cut](twin-programs.md#pythons-lost-rollback-and-haproxy), so no rule that only listens keeps both programs right. The rule stays, since
 this abort loses nothing, and the bug that it prevents commits half a transaction.
 
 **A failed attempt.** The real client ran against a stand-in server, directly and through HAProxy 2.6. Its requests are the same bytes both ways.
@@ -16,6 +16,9 @@ this abort loses nothing, and the bug that it prevents commits half a transactio
 - `Connection: close` in an interim answer is obeyed by HAProxy, and skipped by the client. So the gateway sent one first, and watched a connection only from its
   second request. That cured this bug, but [hung Python behind nginx](bug-probe-hangs-python-behind-nginx.md) and
   [let half a transaction commit](bug-python-script-is-unwatched-on-a-new-connection.md), so it was undone.
+
+**Left untried.** Probing each peer's address once with an answer in HTTP/1.0, and remembering that it is a proxy. It would rest on one version's order of headers,
+and one address can be both a proxy and a client.
 
 **Test.** In `clients::failures::proxies`, `pythons_transaction_outlives_a_proxys_idle_connection` is expected to fail, and its twin with `--public-url`
 passes.

@@ -7,8 +7,9 @@ statement again after 1, 2 and 4 s. Each committed that write alone.
 
 **Fix.** It starts at the first refusal, so a program is always told to send `ROLLBACK` before anything can commit.
 
-**What is left.** One that ignores those errors for 5 s. It sends just what a correct program does whose `ROLLBACK` was lost too, and which tries a write of its
+**What is left.** One that ignores those errors for 5 s. It sends [just what a correct program does](twin-programs.md#serverless-after-five-seconds) whose `ROLLBACK` was lost too, and which tries a write of its
 own again. Refusing for ever was tried first, and that program never wrote again. The manual now says so.
+Refusing for ever only where the transaction was its stream's first would spare most such programs, but not that twin, and wasn't tried.
 
 **Cost.** That correct program's first write fails however late it comes.
 

@@ -16,7 +16,7 @@ the commits of new streams of that client's kind, unless they begin a transactio
 transaction's lock is caught, even if no server saw the lost request.
 
 **What is left, without that URL.** A transaction that holds no write lock, whose request is lost before any gateway sees it, and statements that come over 5 s
-after the loss. Recorded side by side, the first sends the same bytes as a correct program that writes on a new connection while its transaction reads.
+after the loss. [Recorded side by side](twin-programs.md#serverless-with-no-lock-and-no-url), the first sends the same bytes as a correct program that writes on a new connection while its transaction reads.
 Holding that write until the transaction ends would deadlock that program. The client keeps nothing else through an error: no cookie, and no redirect.
 
 **Cost.** One more check of the baton in the gateway, for version 3 in JSON. Without the URL, innocent new connections' writes fail in those 5 s too.

@@ -13,7 +13,7 @@ to 2 s for that `close`, and fails if it comes. A `BEGIN` doesn't wait.
 **Cost.** A connection whose first statement was `BEGIN`, and that goes on after rolling back, waits those 2 s once. A `close` that is lost, or later than
 that, lets the straggler through.
 
-**Open for the deprecated `transaction()`.** It shares its stream, and closes nothing. Recorded side by side, it sends the same bytes as a correct program
+**Open for the deprecated `transaction()`.** It shares its stream, and closes nothing. [Recorded side by side](twin-programs.md#serverless-in-its-deprecated-transaction), it sends the same bytes as a correct program
 that catches the error, reads, rolls back and then writes.
 
 **Test.** In `clients::failures::habits`, `serverless_commits_no_task_of_a_transaction_that_has_failed` and

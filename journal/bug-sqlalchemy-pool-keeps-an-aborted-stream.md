@@ -6,8 +6,8 @@ No data is harmed, and `engine.begin()` and a `Session` are not affected.
 **Cause.** SQLAlchemy takes a failed commit for the transaction's end, so it sends no `ROLLBACK` and skips the pool's reset. The stream stays aborted,
 which is what keeps the driver from [committing half a transaction](bug-python-commits-half-after-a-failed-commit.md).
 
-**Why no server can mend it.** SQLAlchemy's pool was recorded, and then a program on the same driver that mends its deferred key after the failed commit.
-Both sent the same five requests, headers included. Nor can an error make the pool drop the connection: the driver raises only `ValueError`, which
+**Why no server can mend it.** SQLAlchemy's pool was [recorded](twin-programs.md#sqlalchemys-pool), and then a program on the same driver that mends its deferred key after the failed commit.
+Both sent the same requests, headers included. Nor can an error make the pool drop the connection: the driver raises only `ValueError`, which
 SQLAlchemy never takes for a disconnection. That leaves three answers to both.
 
 - In autocommit, that user's writes would commit one by one, since the driver believes that it has sent `BEGIN`.

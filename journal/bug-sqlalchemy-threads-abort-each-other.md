@@ -15,7 +15,10 @@ needs both to run without the lock. So the real SQLAlchemy ran 150 transactions 
 | threads | updates, and reads the row | (stalls) | 98 |
 | processes | updates, and reads the row | 0 | 91 |
 
-That cures some programs with threads, and breaks correct ones with processes, whose requests are the same. Letting only the waiter go on moves the stall
+That cures some programs with threads, and breaks correct ones with processes, whose requests are [the same](twin-programs.md#pythons-threads). Letting only the waiter go on moves the stall
 to its `COMMIT`, which can't be answered before the holder has ended or been rolled back.
+
+**Left untried.** After the 10 s, the holder could be rolled back and later replayed, instead of aborted. That would fail no correct program, and would save the transactions whose
+answers stay the same. The stall would remain, and every transaction that holds the lock would have to keep its statements.
 
 **Test.** `clients::overlapping::pythons_threads_take_turns_at_the_write_lock`, which is expected to fail.

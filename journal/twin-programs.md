@@ -1,0 +1,99 @@
+# Programs that no server can tell apart
+
+Some clients split a transaction by themselves. For each such bug, this page gives a program that shows it and a correct twin. The two need different answers to
+the same request.
+
+Each pair ran with the real client against a real cluster, through a relay that recorded what it passed on and lost the requests marked *lost*. The listed requests
+were the same byte for byte, headers included, but for the database's name, its token, the batons, their length, and the times in a mark. `debit` and `credit` are `UPDATE`s.
+`*` marks a request with no baton, and the last one listed is the one at which the server must choose.
+
+## Serverless, after five seconds
+
+The gateway has `--public-url`. `retry` tries again every 2 s.
+
+```js
+// The first credit is lost. None may commit.
+db.transactionAsync(async (tx) => { await tx.run(debit); await retry(() => tx.run(credit)); })();
+// The credit and the ROLLBACK are lost. The later write is no part of a transaction, and must commit some day.
+await db.transaction(async () => { await db.run(debit); await db.run(credit); })().catch(() => sleep(2000));
+await retry(() => db.run(credit));
+```
+
+Both send `BEGIN `\*, `debit`, `credit`\*, and then `get_autocommit` and `credit` after each refusal, for as long as they are refused. So whenever the refusals end, the first
+commits half, and if they never do, the second never writes.
+
+## Serverless, with no lock and no URL
+
+```js
+// The query is lost. The credit must not commit.
+db.transactionAsync(async (tx) => { await tx.run(debit); await Promise.all([tx.get("SELECT 2"), tx.run(credit)]); }).concurrent();
+// It writes beside its transaction, as for an audit log. The credit must commit.
+db.transactionAsync(async (tx) => { await tx.run(debit); await db.run(credit); }).concurrent();
+```
+
+Both send `BEGIN CONCURRENT`\*, `debit` and `credit`\*. Only then does one send `ROLLBACK` and the other `COMMIT`, but the second waits for the credit's answer first.
+The client keeps nothing through an error but its `base_url`, which `fetch` needs to be absolute.
+
+## Serverless, in its deprecated `transaction()`
+
+```js
+// The credit belongs to the transaction.
+db.transaction(() => Promise.all([db.run("bad"), db.get("SELECT 2").then(() => db.run(credit))]))();
+// It is the handler's own write.
+db.transaction(() => db.run("bad").catch(async (error) => { await db.get("SELECT 2"); throw error; }))().catch(() => db.run(credit));
+```
+
+Both send `BEGIN `\*, `bad`, `get_autocommit`, `SELECT 2`, `ROLLBACK` and `credit`, back to back, and nothing after.
+
+## Python's first write
+
+```python
+db.execute(replace); db.rollback()                 # It must not commit.
+connect(isolation_level=None).execute(replace)     # It must.
+```
+
+Both send `describe`\*, and then the `REPLACE` with `get_autocommit` and `close`. The driver then drops its baton, whatever it is given, and `rollback()` sends nothing
+unless it was told that a transaction is open. Told so, the second program would never commit.
+
+## Python's lost `ROLLBACK`, and HAProxy
+
+```python
+for _ in range(2):                                 # The first credit and its ROLLBACK are lost.
+    with suppress(ValueError):
+        with db: db.execute(debit); db.execute(credit)
+        break
+with db: db.execute(debit); db.execute(debit); db.execute(credit)
+```
+
+Both send `BEGIN`\*, `debit`, `debit`, `credit` and `COMMIT`, with a `describe` before each `UPDATE`. The driver sends no second `BEGIN`, since it still believes that it is in a transaction.
+
+The pair ran again with 25 s between the debits. The first went through a TCP relay that reset its connection when it lost a request, and the second through HAProxy 2.6 in `mode http`, with no option.
+Both gave the same requests, but for the port in `Host`, and a reset after the first debit. Aborting at the reset refuses the second, and not aborting commits the first's debit twice.
+
+## SQLAlchemy's pool
+
+`orphan` breaks a deferred key, and `parent` would mend it.
+
+```python
+with engine.connect() as c:
+    c.exec_driver_sql(orphan)
+    with suppress(ValueError): c.commit()
+with engine.connect() as c:                        # The pool's next user. Only `parent` may commit.
+    c.exec_driver_sql(parent); c.commit()
+
+db = engine.raw_connection(); db.execute(orphan)
+try: db.commit()
+except ValueError: db.execute(parent); db.commit() # Both must commit, or neither.
+```
+
+Both send the dialect's PRAGMA, `BEGIN`, `orphan`, `COMMIT` and the `describe` of `parent`. An error is the one answer that is wrong for neither.
+
+## Python's threads
+
+```python
+with db: db.execute(debit); Thread(target=pay_credit).start(); sleep(0.1)
+with db: db.execute(debit); Popen(pay_credit); sleep(9)
+```
+
+Both send `BEGIN`\* and `debit`, then `BEGIN`\* and `credit` on another connection, and then nothing for 9 s. The first stalls until that `credit` is answered. In the second both
+transactions must commit, so an early error fails a correct program. So does an early success, if either transaction then reads the row that both change.
