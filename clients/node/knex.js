@@ -42,6 +42,9 @@ for (const round of [1, 2, 3]) {
   assert.deepEqual(rows, Array(2 * round).fill(1));
 }
 assert.deepEqual(Object.keys(await db("authors").columnInfo()), ["id", "name", "mentor"]);
+// Without the manual's override, an answer of over some kilobytes never ends on HTTP.
+const [{ long }] = await db.select(db.raw("format('%.1000000c', 'x') AS long"));
+assert.equal(long.length, 1000000);
 await assert.rejects(db("authors").insert({ name: null }), /NOT NULL constraint failed/);
 await assert.rejects(db.schema.dropTable("authors"), /rows of notes refer to authors/);
 await db.destroy();
