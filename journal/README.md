@@ -149,6 +149,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [changes() was zero on a database that had just woken](bug-changes-is-zero-on-a-cold-database.md)
 - [A check passed a database that could not be written](bug-check-passes-an-unreadable-database.md)
 - [A check called a sound database damaged](bug-check-reports-false-damage.md)
+- [The fault run's checker missed a namesake's cancel](bug-checker-blames-a-namesakes-cancel.md)
 - [A node trusted its own clock until its first reading](bug-clock-is-trusted-before-its-first-reading.md)
 - [A second member's fast clock moved the whole cluster](bug-clock-of-a-second-member-moves-the-cluster.md)
 - [One member's fast clock spread after a restart](bug-clock-of-one-member-spreads-after-a-restart.md)
@@ -183,8 +184,10 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A damaged ledger in a head stopped that database's uploads](bug-damaged-ledger-stops-its-uploads.md)
 - [defer_foreign_keys was forgotten before BEGIN](bug-deferral-of-keys-is-forgotten-before-begin.md)
 - [Deferred batches conflicted](bug-deferred-batches-conflict.md)
+- [Deleting one database erased another](bug-deletion-erases-another-database.md)
 - [A drain called a running `COMMIT` aborted](bug-drain-calls-a-running-commit-aborted.md)
 - [A drain failed long requests](bug-drain-fails-long-requests.md)
+- [A drain gave a database's place in the `awake` quota away](bug-drain-gives-away-an-awake-slot.md)
 - [A drain never ended while kept streams were busy](bug-drain-never-ends-under-short-requests.md)
 - [A drained node showed no databases before it could be stopped](bug-drained-node-shows-no-databases-too-soon.md)
 - [A database on a draining compute needed the catalog](bug-draining-compute-needs-the-catalog.md)
@@ -228,6 +231,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Kept streams held uncounted SQL](bug-kept-streams-hold-uncounted-sql.md)
 - [Knex failed for ever after a failed COMMIT](bug-knex-fails-for-ever-after-a-failed-commit.md)
 - [Knex failed for ever after one HTTP error](bug-knex-fails-for-ever-after-an-http-error.md)
+- [Knex hangs on a large result over HTTP](bug-knex-hangs-on-a-large-result.md)
 - [Knex lost acknowledged writes after a failed COMMIT](bug-knex-loses-writes-after-a-failed-commit.md)
 - [Knex's socket died while idle behind nginx](bug-knex-socket-dies-while-idle-behind-nginx.md)
 - [A large batch was refused for ever after a time-out](bug-large-batch-is-refused-for-ever-after-a-time-out.md)
@@ -286,8 +290,8 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Python committed half a transaction after a failed COMMIT](bug-python-commits-half-after-a-failed-commit.md)
 - [Python's `connection.executescript` hid that its savepoint was refused](bug-python-connection-script-loses-its-savepoint.md)
 - [Python's script was refused after part of it had committed](bug-python-script-is-refused-after-part-committed.md)
-- [Python's script lost its savepoint](bug-python-script-loses-its-savepoint.md)
 - [Python's script was unwatched on a new connection](bug-python-script-is-unwatched-on-a-new-connection.md)
+- [Python's script lost its savepoint](bug-python-script-loses-its-savepoint.md)
 - [Python's next write committed alone after a rollback in a cursor](bug-python-write-commits-alone-after-a-rollback-in-a-cursor.md)
 - [Python's write deadlocked with its own cursor](bug-python-write-deadlocks-with-its-own-cursor.md)
 - [A quota call aborted a transaction](bug-quota-call-aborts-a-transaction.md)
@@ -373,11 +377,10 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The serverless client was sent to a wrong URL](bug-serverless-is-sent-to-a-wrong-url.md)
 - [The serverless client got no mark after a large request](bug-serverless-is-unmarked-after-a-large-request.md)
 - [The shell dropped lines that were typed ahead](bug-shell-drops-lines-typed-ahead.md)
-- [The fault run's checker missed a namesake's cancel](bug-checker-blames-a-namesakes-cancel.md)
-- [On a dumb terminal the shell stored Backspace in the data](bug-shell-loses-the-terminals-keys.md)
 - [The shell dropped tabs, and the ends of long lines, from what was pasted](bug-shell-drops-tabs-from-a-paste.md)
 - [The shell failed after its idle connection closed](bug-shell-fails-after-its-idle-connection-closes.md)
 - [The shell forgot its PRAGMAs](bug-shell-forgets-its-pragmas.md)
+- [On a dumb terminal the shell stored Backspace in the data](bug-shell-loses-the-terminals-keys.md)
 - [The shell ran what followed `.quit`](bug-shell-runs-what-follows-quit.md)
 - [The shell saved a Ctrl-C for the next statement](bug-shell-saves-a-ctrl-c-for-the-next-statement.md)
 - [The shell called a commit rolled back](bug-shell-says-a-commit-was-rolled-back.md)
@@ -387,8 +390,8 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [SIGTERM of a compute left writes in doubt](bug-sigterm-leaves-writes-in-doubt.md)
 - [SIGTERM of the only compute left writes in doubt](bug-sigterm-of-the-only-compute-leaves-writes-in-doubt.md)
 - [One silent node used up all tries for detours](bug-silent-node-uses-up-the-detours.md)
-- [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
 - [One member's slow clock spread after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
+- [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
 - [Nothing committed while every sync took 1.5 s](bug-slow-log-disks-never-commit.md)
 - [A restore was refused if its rehearsal took over 25 s](bug-slow-rehearsal-refuses-a-restore.md)
 - [A small request was dated from its last byte](bug-slow-request-reaches-a-new-namesake.md)
@@ -435,8 +438,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Unknown fields in a query were ignored](bug-unknown-query-fields-are-ignored.md)
 - [A link that was turned back as unreachable took no detour](bug-unreachable-link-takes-no-detour.md)
 - [An upgrade with a dead member never ended](bug-upgrade-with-a-dead-member-never-ends.md)
-- [Deleting one database erased another](bug-deletion-erases-another-database.md)
-- [A year's usage held only 92 days](bug-years-usage-holds-a-quarter.md)
 - [Usage counted a commit that was lost](bug-usage-counts-a-lost-commit.md)
 - [A UTF-16 blob escaped the limit on NEAR](bug-utf16-blob-escapes-the-near-limit.md)
 - [`VACUUM` freed no space](bug-vacuum-frees-nothing.md)
@@ -447,4 +448,5 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [WebSocket pings filled the gateway](bug-websocket-pings-fill-the-gateway.md)
 - [A WebSocket's transactions deadlocked behind waiting writers](bug-websocket-transactions-deadlock-behind-waiting-writers.md)
 - [A table of 2,000 columns refused rows once rowids were reserved](bug-wide-table-refuses-reserved-rowids.md)
+- [A year's usage held only 92 days](bug-years-usage-holds-a-quarter.md)
 - [A zeroed sector of a UTF-16 dump dropped rows](bug-zeroed-sector-of-a-utf16-dump-drops-rows.md)

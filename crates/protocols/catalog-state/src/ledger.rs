@@ -101,9 +101,16 @@ pub(crate) fn readmit_database(table: &impl Table, entry: &Entry) -> Verdict {
     admit_database(table, &bare)
 }
 
-pub fn admit_wake(table: &impl Table, entry: &Entry) -> Verdict {
+pub(crate) fn admit_wake(table: &impl Table, entry: &Entry) -> Verdict {
+    admit_wake_beside(table, entry, 0)
+}
+
+/// `kept` of the team's free places are for others.
+pub fn admit_wake_beside(table: &impl Table, entry: &Entry, kept: u64) -> Verdict {
     let team = entry.row.team.as_ref().filter(|_| !entry.is_awake()).and_then(|name| read::team(table, name));
-    team.map_or(Ok(()), |team| within(&team, team.quota.awake, team.totals.awake + 1, "awake databases"))
+    team.map_or(Ok(()), |team| {
+        within(&team, team.quota.awake, team.totals.awake + kept + 1, "awake databases")
+    })
 }
 
 pub(crate) fn stored_bytes(row: &Row) -> u64 {

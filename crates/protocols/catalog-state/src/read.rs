@@ -12,7 +12,7 @@ pub use crate::audit::audit;
 pub use crate::crashes::{crashes, may_take_over};
 pub use crate::identity::{cluster, is_empty};
 use crate::ledger::StoredTeam;
-pub use crate::ledger::{admit_wake, usage};
+pub use crate::ledger::{admit_wake_beside, usage};
 pub use crate::loans::{borrowed, remains};
 use crate::pins::StoredPin;
 pub use crate::quota::{counts_sizes, storage_room};

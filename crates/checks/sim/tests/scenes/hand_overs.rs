@@ -12,7 +12,7 @@ use tidewell_faults::workload::{self, Database, Workload};
 use tidewell_faults::{patiently, sleep_ms};
 use tidewell_sim::defaults;
 
-use crate::{Scene, commit, fill, play, play_without_detours};
+use crate::{Scene, api, commit, fill, play, play_without_detours};
 
 fn churn(scene: &Scene) -> Workload {
     let options = workload::Options { families: 16, rate: 100.0, ..defaults() };
@@ -281,5 +281,43 @@ fn computes_that_restart_with_the_catalog_take_no_write_before_they_are_ready() 
             scene.heal().await;
         }
         assert_eq!(shop.value("SELECT count(*) FROM t").await, 100);
+    });
+}
+
+#[test]
+fn a_drained_database_keeps_its_place_in_the_quota_of_awake_ones() {
+    play(async |scene| {
+        let admin = api(&scene.lab, 0);
+        admin.post("teams", json!({"name": "blue", "quota": {"awake": 1}})).await;
+        for name in ["shop", "rival"] {
+            admin.post("databases", json!({"name": name, "team": "blue"})).await;
+        }
+        let [shop, rival] = ["shop", "rival"].map(|name| admin.database(name));
+        shop.run("CREATE TABLE t (n)").await;
+        let compete = async {
+            loop {
+                assert_eq!(rival.script("SELECT 1").await.unwrap_err().status, 429);
+                sleep_ms(5).await;
+            }
+        };
+        let drain = async || {
+            let path = format!("nodes/{}/drain", admin.compute_of("shop").await);
+            admin.call("POST", &path, Value::Null).await.unwrap();
+            path
+        };
+        let work = async {
+            let path = drain().await;
+            sleep_ms(1000).await;
+            assert_eq!(admin.show("shop").await["compute"], Value::Null);
+            shop.run("INSERT INTO t VALUES (1)").await;
+
+            admin.call("DELETE", &path, Value::Null).await.unwrap();
+        };
+        tokio::select! { () = work => {}, () = compete => {} }
+
+        // One that nobody asks for loses it.
+        drain().await;
+        sleep_ms(5000).await;
+        rival.run("SELECT 1").await;
     });
 }

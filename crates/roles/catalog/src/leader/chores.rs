@@ -18,6 +18,8 @@ use tokio::time::{Instant, sleep_until};
 use super::{Desk, Leader};
 
 const CALL_TIME: Duration = Duration::from_secs(10);
+/// A busy database that has been moved off its compute is asked for again within this.
+const RETURN_TIME: Duration = Duration::from_secs(3);
 /// How long a repair waits for an upload before it copies the segment instead.
 const UPLOAD_TIME: Duration = Duration::from_secs(2);
 /// For one page server. That many uploads take about a tenth of a core.
@@ -164,14 +166,21 @@ impl Leader {
                 // An operator's drain can wait for long requests. Bad links and deletions can't.
                 let is_drained =
                     self.desk.lock().fleet.peer(&process.node).is_some_and(|peer| peer.state.draining);
+                self.keep_place(entry, CALL_TIME + RETURN_TIME);
                 if is_drained && !entry.is_trashed() {
                     self.call(&process.node, CALL_TIME, HandOn(target)).await??;
                 } else {
                     self.call(&process.node, CALL_TIME, Suspend(target)).await??;
                 }
+                self.keep_place(entry, RETURN_TIME);
             }
         }
         Ok(())
+    }
+
+    fn keep_place(&self, entry: &Entry, time: Duration) {
+        let mut desk = self.desk.lock();
+        self.member.state.read(|table| desk.moves.note(table, entry, time));
     }
 
     async fn repair(&self, row: &Row, attempt: u32) -> anyhow::Result<()> {

@@ -12,6 +12,7 @@ mod evict;
 mod fleet;
 mod health;
 mod late_reads;
+mod moves;
 mod notify;
 mod recent;
 mod set_aside;
@@ -62,6 +63,7 @@ struct Desk {
     placer: Placer,
     recent: recent::Recent,
     closings: closings::Closings,
+    moves: moves::Moves,
     running: HashSet<(DatabaseId, Chore)>,
     /// The rows that are short of copies, and the nodes that lost them.
     short: HashMap<DatabaseId, Vec<NodeName>>,
@@ -124,6 +126,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             placer: Placer::new(read::duty_counts(table)),
             recent: recent::Recent::new(tokio::time::Instant::now()),
             closings: closings::Closings::default(),
+            moves: moves::Moves::default(),
             running: HashSet::new(),
             short: HashMap::new(),
             to_scan: BTreeSet::new(),
@@ -226,10 +229,10 @@ impl Leader {
         want: Want,
         gateway: Option<&NodeName>,
     ) -> Answer<Placement> {
-        let (admitted, storage_room) = self
-            .member
-            .state
-            .read(|table| (read::admit_wake(table, &entry), read::storage_room(table, &entry.row)));
+        let (admitted, storage_room) = self.member.state.read(|table| {
+            let kept = desk.moves.kept_from(table, &entry);
+            (read::admit_wake_beside(table, &entry, kept), read::storage_room(table, &entry.row))
+        });
         admitted.map_err(|refusal| CatalogError::Quota(refusal.to_string()))?;
         let none = |role| CatalogError::Unavailable(format!("no {role} is alive"));
         let Desk { placer, fleet, .. } = desk;
