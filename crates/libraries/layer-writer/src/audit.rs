@@ -61,7 +61,11 @@ impl Audit {
                 length: BUCKET_BYTES,
             })
         });
-        self.read(&head.shelf, buckets).await
+        match self.read(&head.shelf, buckets).await {
+            // No pin holds an ancestor's, which go once it has newer ones.
+            Err(Error::Missing(_)) if head.root.signposts.is_some_and(|it| it.owner.is_some()) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     async fn read(&mut self, shelf: &Shelf, pieces: impl IntoIterator<Item = Extent>) -> Result<()> {

@@ -8,7 +8,7 @@ use serde_json::json;
 use tidewell_core::{DatabaseId, HeadRef};
 use tidewell_layer_format::{Error as Layers, ROOT};
 use tidewell_layer_reader::{Head, Store, StoreOptions};
-use tidewell_layer_writer::Audit;
+use tidewell_layer_writer::{Audit, loans};
 use tidewell_node::{Credentials, StoreArgs};
 use tidewell_transfer::Error;
 
@@ -44,15 +44,16 @@ struct Shown {
 /// The database, as the catalog last showed it.
 struct Subject<'a> {
     client: Client,
+    store: &'a Store,
     name: &'a str,
     shown: Shown,
 }
 
 impl<'a> Subject<'a> {
-    async fn find(client: Client, name: &'a str) -> Result<Self> {
+    async fn find(client: Client, store: &'a Store, name: &'a str) -> Result<Self> {
         let shown = serde_json::from_value(client.get(&["databases", name]).await?)
             .context("this needs the admin token")?;
-        Ok(Self { client, name, shown })
+        Ok(Self { client, store, name, shown })
     }
 
     /// Does work on the head. A newer head may let its objects go meanwhile, and the work is then done on that one.
@@ -62,14 +63,13 @@ impl<'a> Subject<'a> {
         mut work: impl AsyncFnMut(DatabaseId, &HeadRef) -> Result<T, Error>,
     ) -> Result<T> {
         let (name, database, mut missed) = (self.name, self.shown.id.parse()?, Vec::new());
-        let failed = || format!("{name} fails its check, in {ROOT}{database}/");
         while let Some(head) = &self.shown.head {
             match work(database, head).await {
                 Err(Error::Layers(Layers::Missing(object))) if !missed.contains(&object) => {
-                    let Self { shown, .. } = Self::find(self.client.clone(), name).await?;
+                    let Self { shown, .. } = Self::find(self.client.clone(), self.store, name).await?;
                     ensure!(shown.id == self.shown.id, "{name} was deleted during its check");
                     if shown.head.as_ref().is_some_and(|newest| newest.object == head.object) {
-                        return Err(Layers::Missing(object)).with_context(failed);
+                        return Err(Layers::Missing(object)).context(self.failure(database, head).await);
                     }
                     missed.push(object);
                     ensure!(
@@ -81,10 +81,19 @@ impl<'a> Subject<'a> {
                 Err(error @ Error::Layers(Layers::Unavailable(_) | Layers::Scratch(_))) => {
                     return Err(error).context(format!("{name} could not be checked"));
                 }
-                outcome => return outcome.with_context(failed),
+                Err(error) => return Err(error).context(self.failure(database, head).await),
+                Ok(value) => return Ok(value),
             }
         }
         Ok(T::default())
+    }
+
+    /// Says where the object at fault may be. A branch uses some of its ancestors'.
+    async fn failure(&self, database: DatabaseId, head: &HeadRef) -> String {
+        let loans = async { loans(&Head::open(self.store, database, head).await?).await };
+        let owners = [database].into_iter().chain(loans.await.unwrap_or_default().into_keys());
+        let folders: Vec<_> = owners.map(|owner| format!("{ROOT}{owner}/")).collect();
+        format!("{} fails its check, in {}", self.name, folders.join(" or "))
     }
 }
 
@@ -97,7 +106,7 @@ pub async fn run(Options { name, json, mut credentials, mut store, target }: Opt
     }
     let credentials = Credentials::load(&credentials.context("--credentials is needed")?)?;
     let store = Store::new(store.connect(&credentials)?, StoreOptions::default());
-    let (mut subject, mut audit) = (Subject::find(target.connect()?, &name).await?, Audit::default());
+    let (mut subject, mut audit) = (Subject::find(target.connect()?, &store, &name).await?, Audit::default());
     let temp_dir = std::env::temp_dir();
     let check = async |database, head: &HeadRef| {
         tidewell_transfer::check(&store, database, head, &temp_dir, &mut audit).await

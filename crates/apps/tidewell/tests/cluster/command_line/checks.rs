@@ -1,5 +1,7 @@
 //! `tidewell check` fails for a database that has lost something, and for no other.
 
+use std::collections::BTreeMap;
+
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -68,4 +70,30 @@ async fn objects_that_are_collected_during_a_check_are_no_damage() {
         wire.release();
     });
     assert!(said.contains("sound at position 2"), "{said}");
+}
+
+#[tokio::test]
+async fn a_branch_may_lose_its_parents_signposts_and_not_its_packs() {
+    let cluster = start(&["--node-option", "page=--grace-ms=300"]).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    let keys = "ALTER TABLE t ADD k; UPDATE t SET k = 'key' || rowid; CREATE UNIQUE INDEX i ON t (k)";
+    let shop = api.import("shop", sqlite_file(&format!("{TABLE}; {keys}"))).await.unwrap();
+    let mut by_magic = BTreeMap::new();
+    for key in objects(&cluster).await {
+        by_magic.insert(bucket.get_range(&key, 0..4).await.unwrap().to_vec(), key);
+    }
+    let [signposts, pack] = [b"TWg1", b"TWb2"].map(|magic| &by_magic[&magic[..]]);
+    api.post("databases", json!({"name": "twig", "from": {"database": "shop"}})).await;
+    shop.run(REWRITE).await;
+    eventually("the parent's old signposts are deleted", async || {
+        shop.run("INSERT INTO t (x) VALUES (1)").await;
+        api.evict("shop").await;
+        !objects(&cluster).await.contains(signposts)
+    })
+    .await;
+    succeeds(&mut cluster.command(&["check", "twig"])).await;
+
+    bucket.delete(pack).await.unwrap();
+    let folder = format!("db/{}/", api.show("shop").await["id"].as_str().unwrap());
+    fails(&mut cluster.command(&["check", "twig"]), &folder).await;
 }
