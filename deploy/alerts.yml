@@ -19,7 +19,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} took over a database whose last commits two bad disks may have lost. Its log names it."
       - alert: TidewellUploadsFailing
-        expr: sum(rate(tidewell_page_upload_failures_total[5m])) > 0.1
+        expr: sum(rate(tidewell_page_upload_failures_total[5m])) > 0.1 or max(tidewell_page_failing_databases) > 0
         for: 10m
         labels: { severity: page }
         annotations:

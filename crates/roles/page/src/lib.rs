@@ -76,6 +76,7 @@ pub async fn run(args: NodeArgs, options: Options, shape: TreeShape, guide: Guid
     node.report(move || reporter.vitals());
     tokio::select! {
         never = server.absentees.watch(&node, server.options.last_look_ms()) => never,
+        never = server.count_failing() => never,
         never = memory::reclaim(&server) => never,
         never = server.turns.watch(&server.store, &node.info.name, &server.metrics.upload_failures) => never,
     }

@@ -23,6 +23,7 @@ pub struct Metrics {
     pub upload_seconds: Histogram,
     pub upload_failures: Counter,
     pub uploads_waiting: Gauge,
+    pub failing_databases: Gauge,
     pub objects_deleted: Counter,
     pub loads: RecentTimes,
     window_bytes: Gauge,
@@ -62,6 +63,10 @@ impl Metrics {
                 .counter("page_upload_failures", "Uploads, deletions and probes that must be tried again"),
             uploads_waiting: registry
                 .gauge("page_uploads_waiting", "Uploads and deletions that wait for a turn at the store"),
+            failing_databases: registry.gauge(
+                "page_failing_databases",
+                "Databases with commits to upload, whose last try failed for want of an answer",
+            ),
             objects_deleted: registry
                 .counter("page_objects_deleted", "Garbage and strays deleted from the store"),
             loads: RecentTimes::new(

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
@@ -32,6 +32,7 @@ use crate::{Options, pages, reads, schedule};
 const RELEASES_REMEMBERED: usize = 8192;
 /// Loads of heads that nobody waits for. A dead server leaves thousands, and all at once they would hold up wakes.
 const UNAWAITED_LOADS_AT_ONCE: usize = 16;
+const COUNT_FAILING_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Server {
     pub node: Arc<Node>,
@@ -144,6 +145,19 @@ impl Server {
             waking: self.metrics.loading.get() as u64,
             wake_p99_ms: self.metrics.loads.p99_ms(),
             ..Vitals::default()
+        }
+    }
+
+    /// An upload that hangs takes so long to fail that the rate of failures doesn't show it.
+    pub async fn count_failing(&self) -> ! {
+        let is_failing = |database: &&Arc<Database>| {
+            let applied = database.progress.borrow().applied;
+            applied > database.row().uploaded()
+                && matches!(database.upload_failure(), Some(PageError::Unavailable(_)))
+        };
+        loop {
+            self.metrics.failing_databases.set(self.all_attached().iter().filter(is_failing).count() as i64);
+            tokio::time::sleep(COUNT_FAILING_EVERY).await;
         }
     }
 

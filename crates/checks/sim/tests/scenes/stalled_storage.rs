@@ -73,6 +73,24 @@ fn a_store_that_is_slow_takes_a_large_commit_and_then_its_checkpoint() {
     });
 }
 
+/// A request that hangs takes so long to fail that the rate of failures raises no alert.
+#[test]
+fn a_page_server_whose_uploads_hang_counts_the_databases_that_wait() {
+    play_without_detours(&["compute=--idle-timeout-ms=600000"], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let shop = api.create("shop").await;
+        shop.run("CREATE TABLE t (x)").await;
+        let server = lab.named(api.show("shop").await["page_server"].as_str().unwrap()).unwrap();
+        let failing = async || lab.metric(server, "tidewell_page_failing_databases").await;
+        lab.store_faults(json!({"put_bytes_per_s": 0, "error_rate": 0.0})).await;
+        shop.run("INSERT INTO t VALUES (1)").await;
+        sleep_ms(60_000).await;
+        eventually("it shows", async || failing().await == Some(1.0)).await;
+        lab.store_faults(json!({"put_bytes_per_s": null})).await;
+        eventually("it shows no more", async || failing().await == Some(0.0)).await;
+    });
+}
+
 #[test]
 fn a_branch_whose_gateway_dies_as_it_is_made_holds_only_what_it_uses() {
     play_without_detours(&[], async |scene| {
