@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use md5::{Digest, Md5};
 use parking_lot::Mutex;
 use tidewell_store_client::{Bucket, Client, Error, Urgency};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -13,9 +14,18 @@ type Answer = (u16, String);
 /// Gives its answers in turn, and then the last again and again. Keeps each request's head. A body may start with
 /// headers, and an empty line.
 async fn store(answers: impl IntoIterator<Item = Answer>) -> (Client, Arc<Mutex<Vec<String>>>) {
+    let mut answers = VecDeque::from_iter(answers);
+    store_by(move |_, _| if answers.len() > 1 { answers.pop_front().unwrap() } else { answers[0].clone() })
+        .await
+}
+
+/// The same, with each answer made from the request's head and body.
+async fn store_by(
+    mut answer: impl FnMut(&str, Vec<u8>) -> Answer + Send + 'static,
+) -> (Client, Arc<Mutex<Vec<String>>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let urls = &[format!("http://{}", listener.local_addr().unwrap())];
-    let (mut answers, asked) = (VecDeque::from_iter(answers), Arc::new(Mutex::new(Vec::new())));
+    let asked = Arc::new(Mutex::new(Vec::new()));
     let lines = asked.clone();
     tokio::spawn(async move {
         loop {
@@ -23,10 +33,10 @@ async fn store(answers: impl IntoIterator<Item = Answer>) -> (Client, Arc<Mutex<
             let mut head = String::new();
             while socket.read_line(&mut head).await.unwrap() > 2 {}
             let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-            socket.read_exact(&mut vec![0; length.unwrap_or(0)]).await.unwrap();
+            let mut sent = vec![0; length.unwrap_or(0)];
+            socket.read_exact(&mut sent).await.unwrap();
+            let (status, body) = answer(&head, sent);
             lines.lock().push(head);
-            let (status, body) =
-                if answers.len() > 1 { answers.pop_front().unwrap() } else { answers[0].clone() };
             let (headers, body) = body.split_at(body.find("\r\n\r\n").map_or(0, |at| at + 2));
             let body = body.strip_prefix("\r\n").unwrap_or(body);
             let framing = format!("connection: close\r\ncontent-length: {}", body.len());
@@ -201,4 +211,23 @@ async fn a_range_without_the_objects_length_gives_its_bytes_and_proves_no_upload
     let client = store([tagged(200, "part", ""), done, lengthless()]).await.0;
     let part = client.put_part("a", "upload", 0, vec!["x".into()]).await.unwrap();
     assert_eq!(client.complete_multipart("a", "upload", vec![part]).await, Err(Error::Unavailable));
+}
+
+#[tokio::test]
+async fn the_check_of_a_store_finds_that_its_ranges_lack_the_objects_length() {
+    let mut stored = String::new();
+    let answer = move |head: &str, sent: Vec<u8>| {
+        let range = head.lines().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-'));
+        if let Some((first, last)) = range {
+            let (first, last) = (first.parse().unwrap(), last.parse().unwrap_or(stored.len() - 1));
+            (206, format!("content-range: bytes {first}-{last}/*\r\n\r\n{}", &stored[first..=last]))
+        } else if head.starts_with("PUT") && !sent.is_empty() {
+            stored = String::from_utf8(sent).unwrap();
+            tagged(200, &data_encoding::HEXLOWER.encode(&Md5::digest(&stored)), "")
+        } else {
+            error(501, "NotImplemented")
+        }
+    };
+    let refusal = store_by(answer).await.0.check_calls("checks/").await.unwrap_err().to_string();
+    assert!(refusal.starts_with("the store lacks GetObject with a Content-Range"), "{refusal}");
 }
