@@ -9,9 +9,15 @@ only by a checkpoint, which builds on the one that fails.
 
 **Fix.** Any number of spans of records before a restore go without one. While checkpoints meet damage, the page server reads a large transaction back and makes an ordinary record of it, which goes up with the others.
 
-**Cost.** An epoch that ends in a restore can have more records, so reading its last positions takes longer. Such a transaction is held in memory until a checkpoint or a restore gets past it.
+If it has no memory for that, it makes *makeshift* checkpoints up to that transaction, each after two ordinary ones have failed. One leaves pages in their groups and lays a block on each stack, so it needn't read the damaged block.
+That stays in its stack, and putting it back still mends the database.
 
-**Still open** for a transaction whose pages take over a quarter of `--ingest-mb`, or once such databases hold half of it. Letting the restore skip it would drop acknowledged history on the word
-of damage that may yet be mended. Storing the pointer itself would take epochs, branches and a ledger that can name a large transaction's objects. Neither was built.
+**Cost.** An epoch that ends in a restore can have more records, so reading its last positions takes longer. An unpacked transaction is held in memory until a checkpoint or a restore gets past it.
+The pages that a makeshift checkpoint adds are grouped by number and not by tree, so a cold read of them can take a round more, until they are written again.
 
-**Tests.** `storage_faults::lost_objects::a_restore_gets_past_a_damaged_block_despite_later_commits` and `…_despite_a_later_large_transaction`. `…_despite_a_transaction_larger_than_memory` is expected to fail.
+**Still open** for a transaction of over a quarter of `--ingest-mb`, if even the makeshift checkpoint needs what is damaged. That is a sheet of the directory, or a page from which an earlier commit, by way of a cached copy, moved
+bytes into a page that also has some of another group's. A stored difference copies only from its own group, so that page needs an image, and none can be made. Letting the restore skip the transaction would drop acknowledged
+history on the word of damage that may yet be mended. Storing the pointer itself would take a new format for epochs, branches and the ledger.
+
+**Tests.** `storage_faults::lost_objects::a_restore_gets_past_a_damaged_block_despite_later_commits`, `…_despite_a_later_large_transaction` and `…_despite_a_transaction_larger_than_memory`. The layers' `makeshift.rs`,
+in which `a_large_transaction_is_stored_though_a_page_is_made_from_a_damaged_group_and_another` is expected to fail, and `no_damaged_object_causes_a_panic_or_a_wrong_page`.

@@ -51,6 +51,7 @@ impl Import {
             generation: GENERATION,
             blocks_max: BLOCKS_AT_REST,
             roots: Some(roots),
+            is_makeshift: false,
         };
         let reader = Reader { snapshot: Arc::new(checkpoint.run().await?), ..base };
         Ok(Self(Trees { reader, source: Source::Import(spool) }))

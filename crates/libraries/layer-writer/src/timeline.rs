@@ -117,6 +117,8 @@ struct State {
     strays: Vec<Strays>,
     /// The term of each large transaction that may yet be unpacked.
     large_terms: BTreeMap<Position, Term>,
+    /// How many checkpoints in a row have met damage.
+    thwarted: u32,
 }
 
 struct Unuploaded {
@@ -486,10 +488,20 @@ impl Timeline {
         };
         let blocks_max = if upload.depth == Depth::Settle { BLOCKS_AT_REST } else { BLOCKS_ACTIVE };
         let (page_count, generation) = (span.end().page_count, upload.generation);
-        Checkpoint { base, changes, page_count, shape, generation, blocks_max, roots: None }
-            .run()
-            .await
-            .map(Arc::new)
+        let checkpoint = Checkpoint {
+            base,
+            changes,
+            page_count,
+            shape,
+            generation,
+            blocks_max,
+            roots: None,
+            is_makeshift: false,
+        };
+        match span {
+            Span::Restore(..) => checkpoint.run().await.map(Arc::new),
+            _ => self.run_despite_damage(checkpoint).await.map(Arc::new),
+        }
     }
 
     /// Adopts the head from the last upload, or from [`Self::retimed`], once the catalog has recorded it. Gives

@@ -28,8 +28,8 @@ struct Gatherer<'a, F> {
     bytes: usize,
 }
 
-/// `image` reads a page at the snapshot's position.
-pub(crate) async fn gather<F: Future<Output = Result<Entry>>>(
+/// `image` reads a page at the snapshot's position, or gives `None` for one to do without.
+pub(crate) async fn gather<F: Future<Output = Result<Option<Entry>>>>(
     outline: &Outline,
     image: impl Fn(PageNo) -> F,
 ) -> Result<WakeSet> {
@@ -83,7 +83,7 @@ pub(crate) async fn gather<F: Future<Output = Result<Entry>>>(
     Ok(WakeSet { first, broad })
 }
 
-impl<F: Fn(PageNo) -> R, R: Future<Output = Result<Entry>>> Gatherer<'_, F> {
+impl<F: Fn(PageNo) -> R, R: Future<Output = Result<Option<Entry>>>> Gatherer<'_, F> {
     async fn add(&mut self, mut pages: Vec<PageNo>) -> Result<()> {
         pages.retain(|page| {
             (1..=self.outline.page_count).contains(&page.0) && !self.entries.contains_key(page)
@@ -94,7 +94,7 @@ impl<F: Fn(PageNo) -> R, R: Future<Output = Result<Entry>>> Gatherer<'_, F> {
             }
             let reads: Vec<_> = batch.iter().map(|&page| (self.image)(page)).collect();
             for (&page, entry) in batch.iter().zip(try_join_all(reads).await?) {
-                let entry = entry.pack().detached();
+                let Some(entry) = entry.map(|entry| entry.pack().detached()) else { continue };
                 self.bytes += entry.bytes.len();
                 self.entries.insert(page, entry);
             }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use object_store::memory::InMemory;
 use rand::prelude::*;
 use tidewell_core::*;
-use tidewell_layer_format::Retention;
+use tidewell_layer_format::{Error, Retention};
 use tidewell_layer_reader::*;
 use tidewell_layer_writer::*;
 
@@ -65,12 +65,19 @@ impl Database {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Damage {
+    None,
+    ToLedgers,
+    ToAnything,
+}
+
 struct World {
     rng: StdRng,
     store: Store,
     now: Timestamp,
     restores_in_a_row: u32,
-    has_damage: bool,
+    damage: Damage,
     databases: Vec<Database>,
 }
 
@@ -236,6 +243,10 @@ impl World {
     }
 
     async fn upload(&mut self, at: usize, depth: Depth, recorded: bool) {
+        self.try_upload(at, depth, recorded).await.unwrap();
+    }
+
+    async fn try_upload(&mut self, at: usize, depth: Depth, recorded: bool) -> Result<(), Error> {
         let retention = &self.retention(at);
         let database = &mut self.databases[at];
         let (generation, scratch) = (database.generation, &std::env::temp_dir());
@@ -254,11 +265,11 @@ impl World {
             // Records may run past a closed span, before its checkpoint is made and after.
             database.timeline.close_span();
             if self.rng.random() {
-                database.timeline.checkpoint(upload(depth)).await.unwrap();
+                database.timeline.checkpoint(upload(depth)).await?;
             }
-            return;
+            return Ok(());
         }
-        let head = database.timeline.upload(upload(depth)).await.unwrap();
+        let head = database.timeline.upload(upload(depth)).await?;
         if recorded {
             let uploaded = head.reference().position;
             database.log.retain(|&position, _| position > uploaded);
@@ -269,6 +280,7 @@ impl World {
             database.timeline.recorded(head);
             assert_eq!(database.timeline.spent_pins().len(), spent);
         }
+        Ok(())
     }
 
     async fn crash(&mut self, at: usize) {
@@ -384,6 +396,47 @@ impl World {
         }
     }
 
+    /// Goes on for a while with one object spoiled in any way, and then puts it back.
+    async fn do_without_an_object(&mut self, at: usize) {
+        while !self.databases[at].log.is_empty() {
+            self.upload(at, Depth::Settle, true).await;
+        }
+        let (id, mut objects) = (self.databases[at].id, Vec::new());
+        for key in self.store.list(&format!("db/{id}/")).await.unwrap() {
+            objects.push((self.store.get(&key).await.unwrap(), key));
+        }
+        let (sound, key) = objects.choose_weighted(&mut self.rng, |it| it.0.len()).unwrap();
+        let (mut spoiled, length) = (sound.to_vec(), sound.len());
+        match self.rng.random_range(0..8) {
+            0 => spoiled.truncate(self.rng.random_range(0..length)),
+            1 => spoiled = objects.choose(&mut self.rng).unwrap().0.to_vec(),
+            2 => spoiled[self.rng.random_range(0..length)..].fill(0),
+            _ => (0..4).for_each(|_| spoiled[self.rng.random_range(0..length)] ^= 1),
+        }
+        self.store.put(key, spoiled.into()).await.unwrap();
+        self.store.evict(id);
+        let only_damage = |error: &Error| assert!(error.is_damage(), "{error}");
+        let opened = Timeline::open(&self.store, id, size(), self.databases[at].head.as_ref()).await;
+        if let Ok(timeline) = opened.inspect_err(only_damage) {
+            self.databases[at].timeline = timeline;
+            for large in [false, true, false] {
+                self.commit(at, large).await;
+            }
+            for _ in 0..10 {
+                let depth = *[Depth::Log, Depth::Checkpoint, Depth::Settle].choose(&mut self.rng).unwrap();
+                self.try_upload(at, depth, true).await.inspect_err(only_damage).ok();
+            }
+            let (position, pages) = self.databases[at].newest();
+            let view = self.databases[at].timeline.view(position..=position).await.unwrap();
+            for (number, page) in (1..).zip(pages.iter()).sample(&mut self.rng, 100) {
+                let read = view.read(PageNo(number)).await.inspect_err(only_damage);
+                assert!(read.ok().is_none_or(|read| read == page), "page {number} at {position}");
+            }
+        }
+        self.store.put(key, sound.clone()).await.unwrap();
+        self.crash(at).await;
+    }
+
     async fn step(&mut self) {
         let at = self.rng.random_range(0..self.databases.len());
         self.now.0 += self.rng.random_range(0..700);
@@ -418,8 +471,9 @@ impl World {
                 self.upload(at, depth, recorded).await;
             }
             (60..62, _) => self.commit(at, true).await,
-            (62..66, Some(_)) if self.has_damage => self.do_without_the_ledger(at).await,
-            (66..70, _) if self.has_damage => {
+            (62..66, Some(_)) if self.damage == Damage::ToLedgers => self.do_without_the_ledger(at).await,
+            (62..70, Some(_)) if self.damage == Damage::ToAnything => self.do_without_an_object(at).await,
+            (66..70, _) if self.damage == Damage::ToLedgers => {
                 self.commit(at, true).await;
                 self.databases[at].timeline.unpack().await.unwrap();
             }
@@ -431,7 +485,7 @@ impl World {
     async fn drain(&mut self) {
         for at in 0..self.databases.len() {
             // What an expired, unread ledger listed is left to sweeps, and a copy's bears its source's generations.
-            self.databases[at].generation.0 += if self.has_damage { 1000 } else { 0 };
+            self.databases[at].generation.0 += if self.damage == Damage::None { 0 } else { 1000 };
             self.upload(at, Depth::Settle, true).await;
             while !self.databases[at].log.is_empty() {
                 self.upload(at, Depth::Settle, true).await;
@@ -466,15 +520,20 @@ impl World {
 
 #[test]
 fn every_kept_position_reads_right_and_nothing_leaks() {
-    run_worlds(24, false);
+    run_worlds(24, Damage::None);
 }
 
 #[test]
 fn nothing_is_lost_while_a_ledger_is_damaged_or_when_a_large_transaction_becomes_a_record() {
-    run_worlds(8, true);
+    run_worlds(8, Damage::ToLedgers);
 }
 
-fn run_worlds(count: u64, has_damage: bool) {
+#[test]
+fn no_damaged_object_causes_a_panic_or_a_wrong_page() {
+    run_worlds(8, Damage::ToAnything);
+}
+
+fn run_worlds(count: u64, damage: Damage) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let seeds: Vec<_> =
         number("SEED").map_or_else(|| (0..number("SEEDS").unwrap_or(count)).collect(), |seed| vec![seed]);
@@ -495,7 +554,7 @@ fn run_worlds(count: u64, has_damage: bool) {
             store,
             now: Timestamp(1),
             restores_in_a_row,
-            has_damage,
+            damage,
             databases: Vec::new(),
         };
         world.start().await;
@@ -518,5 +577,8 @@ fn run_worlds(count: u64, has_damage: bool) {
         });
     }
     let bytes = read_from_hot_sets.load(Relaxed);
-    assert!(seeds.len() == 1 || has_damage || bytes > 100_000, "only {bytes} bytes were read from hot sets");
+    assert!(
+        seeds.len() == 1 || damage != Damage::None || bytes > 100_000,
+        "only {bytes} bytes were read from hot sets"
+    );
 }

@@ -3,6 +3,9 @@
 //! 1. Find the changed interior pages and chains, and let [`crate::layout`] place pages in groups.
 //! 2. Give each group with traffic a new block, merged with as much of its stack as [`crate::merge`] says.
 //! 3. Store the directory sheets that changed, and gather the wake set.
+//!
+//! A *makeshift* checkpoint gets past a damaged block by reading as little as it can. It leaves pages where they are, and
+//! merges and empties nothing. The block stays in its stack, so putting it back still mends the database.
 
 mod changes;
 mod order;
@@ -35,6 +38,7 @@ pub(crate) struct Checkpoint {
     pub blocks_max: usize,
     /// Every root, if the changes are a whole database and the caller knows them.
     pub roots: Option<Vec<PageNo>>,
+    pub is_makeshift: bool,
 }
 
 /// Where everything in a snapshot is.
@@ -50,7 +54,8 @@ impl Checkpoint {
     pub async fn run(self) -> Result<Snapshot> {
         self.base.load_parts().await?;
         let this = Arc::new(self);
-        let layout = this.clone().place().await?;
+        let layout =
+            if this.is_makeshift { this.leave_in_place().await? } else { this.clone().place().await? };
         let planner = this.clone();
         let (heirs, traffic, layout) = blocking(move || {
             let Self { base, changes, .. } = &*planner;
@@ -100,7 +105,7 @@ impl Checkpoint {
             crown,
             images: this.base.snapshot.outline.images + images as u64,
         };
-        let wake_set = wake_set::gather(&outline, |page| this.image(page)).await?;
+        let wake_set = wake_set::gather(&outline, |page| this.image_to_carry(page)).await?;
         let snapshot = Snapshot::from(Manifest::assemble(
             &outline,
             &table,
@@ -116,6 +121,13 @@ impl Checkpoint {
         match self.changes.entry(page)? {
             Some(entry) => entry.over(page, self.base.size(), |source| self.base.image(source)).await,
             None => self.base.image(page).await,
+        }
+    }
+
+    async fn image_to_carry(&self, page: PageNo) -> Result<Option<Entry>> {
+        match self.image(page).await {
+            Err(error) if self.is_makeshift && error.is_damage() => Ok(None),
+            image => image.map(Some),
         }
     }
 

@@ -44,7 +44,13 @@ impl Checkpoint {
         .await
     }
 
-    async fn place_trees(self: Arc<Self>, mut known: Known) -> Result<(Layout, Known)> {
+    pub(super) async fn leave_in_place(&self) -> Result<Layout> {
+        let (pages, directory) = self.changed_pages().await?;
+        Ok(Layout::unmoved(&self.base.snapshot, directory, self.page_count, &pages, self.changes.borrowers()))
+    }
+
+    /// With their sheets, and those of their sources and of the pages cut off.
+    async fn changed_pages(&self) -> Result<(Vec<PageNo>, Directory)> {
         let old_count = self.base.snapshot.outline.page_count;
         let mut pages = self.changes.pages();
         pages.retain(|page| page.0 <= self.page_count);
@@ -58,6 +64,11 @@ impl Checkpoint {
         let sources = self.changes.borrowers().values().flatten();
         self.load_sheets(&mut directory, sheets_of(pages.iter().chain(sources).copied().chain(cut_off)))
             .await?;
+        Ok((pages, directory))
+    }
+
+    async fn place_trees(self: Arc<Self>, mut known: Known) -> Result<(Layout, Known)> {
+        let (pages, mut directory) = self.changed_pages().await?;
         self.read(&mut known, self.relinked(&directory)?).await?;
         if let Some(roots) = &self.roots {
             trees::keep_reachable(&mut known.links.interiors, roots);

@@ -57,13 +57,13 @@ impl Job {
             laid_over.replaced_pages += pages;
             laid_over.replacing_bytes += bytes as u64;
         }
-        let merged = stack.split_off(merge::blocks_kept(
-            group,
-            &stack,
-            (laid_over, rand::random()),
-            members,
-            checkpoint.blocks_max,
-        ));
+        let kept = match checkpoint.is_makeshift {
+            true => stack.len(),
+            false => {
+                merge::blocks_kept(group, &stack, (laid_over, rand::random()), members, checkpoint.blocks_max)
+            }
+        };
+        let merged = stack.split_off(kept);
         Self { group, traffic, members, kept: stack, merged, incoming_bytes }
     }
 
@@ -160,7 +160,8 @@ fn plan(
     mut traffic: BTreeMap<GroupKey, Traffic>,
     contents: &mut Contents,
 ) -> (BTreeMap<GroupKey, Job>, BTreeSet<u32>) {
-    for (&group, _) in contents.groups.iter().filter(|(_, stack)| stack.len() > checkpoint.blocks_max) {
+    let is_too_deep = |stack: &[Layer]| stack.len() > checkpoint.blocks_max && !checkpoint.is_makeshift;
+    for (&group, _) in contents.groups.iter().filter(|(_, stack)| is_too_deep(stack)) {
         traffic.entry(group).or_default();
     }
     let mut jobs = BTreeMap::new();
@@ -170,12 +171,16 @@ fn plan(
             jobs.insert(group, job);
         }
     }
+    let packs = &checkpoint.base.snapshot.outline.packs;
+    if checkpoint.is_makeshift && packs.len() <= merge::PACKS_MAX {
+        return (jobs, BTreeSet::new());
+    }
 
     let layers = contents.groups.values().chain(jobs.values().map(|job| &job.kept)).flatten();
     let live = layers.map(|layer| layer.extent).chain(contents.sheets.values().copied());
     let incoming = jobs.values().map(Job::bytes).sum();
     let is_at_rest = checkpoint.blocks_max == merge::BLOCKS_AT_REST;
-    let emptied = merge::packs_to_empty(&checkpoint.base.snapshot.outline.packs, live, incoming, is_at_rest);
+    let emptied = merge::packs_to_empty(packs, live, incoming, is_at_rest);
     let must_move = |layer: &Layer| emptied.contains(&layer.extent.object);
     for (group, stack) in contents.groups.extract_if(.., |_, stack| stack.iter().any(must_move)) {
         jobs.insert(group, Job::plan(checkpoint, group, Traffic::default(), stack));
@@ -220,7 +225,7 @@ pub(super) async fn rewrite(
 
     let (mut batches, mut room) = (Vec::<Vec<Job>>::new(), 0);
     let mut jobs: Vec<_> = jobs.into_values().collect();
-    if !small {
+    if !small && !checkpoint.is_makeshift {
         let order = checkpoint.tree_order(crown).await?;
         jobs.sort_by_key(|job| order.get(&job.group).copied().unwrap_or(usize::MAX));
     }

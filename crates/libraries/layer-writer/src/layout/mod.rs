@@ -7,6 +7,7 @@ pub mod chains;
 mod links;
 mod traffic;
 pub mod trees;
+mod unmoved;
 
 use std::collections::BTreeSet;
 
@@ -51,6 +52,14 @@ struct PageSet(Vec<u64>);
 impl PageSet {
     fn new(page_count: u32) -> Self {
         Self(vec![0; page_count as usize / 64 + 1])
+    }
+
+    /// The pages that have changed, and those that are cut off the end of the file.
+    fn touched(changed: &[PageNo], old_count: u32, page_count: u32) -> Self {
+        let mut touched = Self::new(old_count.max(page_count));
+        changed.iter().for_each(|&page| touched.insert(page));
+        (page_count..old_count).for_each(|before| touched.insert(PageNo(before + 1)));
+        touched
     }
 
     fn contains(&self, page: PageNo) -> bool {

@@ -130,9 +130,7 @@ impl Placer<'_> {
 /// `before` must have the sheets of the changed pages, of the interior pages' children, and of the pages cut off.
 pub(crate) fn place(base: &Manifest, before: Directory, changed: &Changed) -> Layout {
     let (old_count, old_crown) = (base.outline.page_count, &base.outline.crown);
-    let mut touched = PageSet::new(old_count.max(changed.page_count));
-    changed.pages.iter().for_each(|&page| touched.insert(page));
-    (changed.page_count..old_count).for_each(|before| touched.insert(PageNo(before + 1)));
+    let touched = PageSet::touched(changed.pages, old_count, changed.page_count);
     let mut known = PageSet::new(changed.page_count);
     let mut named = PageSet::new(changed.page_count);
     changed.links.interiors.keys().for_each(|&page| known.insert(page));

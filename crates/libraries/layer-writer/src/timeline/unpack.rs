@@ -1,15 +1,20 @@
 //! Turns a large transaction into an ordinary record, while damage keeps checkpoints from being made.
 //!
 //! Otherwise only a checkpoint stores it, so no later commit could be uploaded, and no restore could get past the damage.
+//! One that there is no memory for gets makeshift checkpoints instead, which are a last resort since they slow later reads.
 
 use std::sync::Arc;
 
 use tidewell_core::{Body, Content, PageChange, Record, Term};
 use tidewell_layer_format::{Block, Entry, Error, LargeManifest, Point, Records, Result};
-use tidewell_layer_reader::{Shelf, Span, blocking, fetch_many};
+use tidewell_layer_reader::{Shelf, Snapshot, Span, blocking, fetch_many};
 
 use super::{State, Timeline};
+use crate::checkpoint::Checkpoint;
 use crate::large::BLOCK_BYTES;
+
+/// So that one bad read doesn't spoil a layout, and there has been time to unpack.
+const THWARTED_MIN: u32 = 2;
 
 /// A closed span that is a large transaction.
 pub(super) struct Large {
@@ -67,6 +72,20 @@ impl State {
 }
 
 impl Timeline {
+    /// Runs the checkpoint of the first span, as a makeshift one if damage holds up a large transaction.
+    pub(super) async fn run_despite_damage(&self, checkpoint: Checkpoint) -> Result<Snapshot> {
+        let is_makeshift = {
+            let state = self.state.lock();
+            state.thwarted >= THWARTED_MIN && state.next_to_unpack().is_some()
+        };
+        let outcome = Checkpoint { is_makeshift, ..checkpoint }.run().await;
+        match &outcome {
+            Ok(_) => self.state.lock().thwarted = 0,
+            Err(error) => self.state.lock().thwarted += u32::from(error.is_damage()),
+        }
+        outcome
+    }
+
     /// No upload or checkpoint may run meanwhile.
     pub async fn unpack(&self) -> Result<()> {
         let Some(large) = self.state.lock().next_to_unpack() else { return Ok(()) };

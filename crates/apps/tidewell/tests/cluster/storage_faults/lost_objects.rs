@@ -98,8 +98,8 @@ async fn restore_after_damage(later: &str, ingest_mb: u32) -> (Cluster, Value) {
     (cluster, position)
 }
 
-async fn restore_past_damage(later: &str) {
-    let (cluster, position) = restore_after_damage(later, 640).await;
+async fn restore_past_damage(later: &str, ingest_mb: u32) {
+    let (cluster, position) = restore_after_damage(later, ingest_mb).await;
     let api = cluster.api();
     eventually("it is uploaded", async || api.show("shop").await["uploaded_position"] == position).await;
     api.evict("shop").await;
@@ -108,29 +108,17 @@ async fn restore_past_damage(later: &str) {
 
 #[tokio::test]
 async fn a_restore_gets_past_a_damaged_block_despite_later_commits() {
-    restore_past_damage("INSERT INTO u VALUES (2)").await;
+    restore_past_damage("INSERT INTO u VALUES (2)", 640).await;
 }
 
 #[tokio::test]
 async fn a_restore_gets_past_a_damaged_block_despite_a_later_large_transaction() {
-    restore_past_damage("INSERT INTO u VALUES (randomblob(20000000))").await;
+    restore_past_damage("INSERT INTO u VALUES (randomblob(20000000))", 640).await;
 }
 
-/// An open bug. Without a checkpoint a large transaction is stored only as a record, which has to fit in memory.
 #[tokio::test]
-#[should_panic(expected = "the restore doesn't get past the damage")]
 async fn a_restore_gets_past_a_damaged_block_despite_a_transaction_larger_than_memory() {
-    let (cluster, position) = restore_after_damage("INSERT INTO u VALUES (randomblob(20000000))", 64).await;
-    let (api, server) = (cluster.api(), cluster.names("page").remove(0));
-    let failures = async || cluster.metric(&server, "tidewell_page_upload_failures").await.unwrap_or(0.0);
-    let (before, is_uploaded) =
-        (failures().await, async || api.show("shop").await["uploaded_position"] == position);
-    // One attempt may have begun before the restore.
-    eventually("it is uploaded, or fails again", async || {
-        is_uploaded().await || failures().await >= before + 2.0
-    })
-    .await;
-    assert!(is_uploaded().await, "the restore doesn't get past the damage");
+    restore_past_damage("INSERT INTO u VALUES (randomblob(20000000))", 64).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,139 @@
+//! A large transaction that can't become a record is stored in spite of a damaged block, which can still be put back.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::memory::InMemory;
+use rand::prelude::*;
+use tidewell_core::*;
+use tidewell_layer_format::{GroupKey, Retention};
+use tidewell_layer_reader::*;
+use tidewell_layer_writer::*;
+
+const DATABASE: DatabaseId = DatabaseId(1);
+const SIZE: PageSize = PageSize::DEFAULT;
+/// Three groups, of which the second is damaged.
+const PAGES: u32 = 380;
+const HURT: u32 = 200;
+
+struct Story {
+    store: Store,
+    timeline: Timeline,
+    rng: StdRng,
+    pages: Vec<Bytes>,
+}
+
+impl Story {
+    fn noise(&mut self, length: usize) -> Vec<u8> {
+        (0..length).map(|_| self.rng.random()).collect()
+    }
+
+    fn half(&self, page: u32) -> Vec<u8> {
+        self.pages[page as usize - 1][SIZE.bytes() / 2..].to_vec()
+    }
+
+    async fn commit(&self, body: Body) {
+        let (position, page_count) = (self.timeline.applied().position.next(), self.pages.len() as u32);
+        let record =
+            Record { database: DATABASE, term: Term(1), position, timestamp: Timestamp(1), page_count, body };
+        self.timeline.apply(&record.encode()).await.unwrap();
+    }
+
+    async fn write(&mut self, new: Vec<(u32, Vec<u8>)>) {
+        let old = self.pages.clone();
+        for (page, image) in &new {
+            self.pages.resize(self.pages.len().max(*page as usize), Bytes::new());
+            self.pages[*page as usize - 1] = image.clone().into();
+        }
+        let change = |&(page, _): &(u32, _)| {
+            (PageNo(page), old.get(page as usize - 1).map(|old| &old[..]), &self.pages[page as usize - 1])
+        };
+        self.commit(Body::Pages(PageChange::between(new.iter().map(change)))).await;
+    }
+
+    /// Gives whether it got past the damage.
+    async fn checkpoint(&self) -> bool {
+        let retention = &Retention { now: Timestamp(1), history_ms: 0, grace_ms: 0, hold: None, pins: None };
+        let (depth, generation, scratch) = (Depth::Checkpoint, Generation(1), &std::env::temp_dir());
+        let upload =
+            Upload { depth, log_bytes_max: 0, generation, retention, shape: None, lesson: None, scratch };
+        match self.timeline.upload(upload).await {
+            Ok(head) => _ = self.timeline.recorded(head),
+            Err(error) if error.is_damage() => return false,
+            Err(error) => panic!("{error}"),
+        }
+        true
+    }
+}
+
+/// `split` gives a change that is committed after the damage, and before the large transaction.
+async fn get_past_damage(split: fn(&mut Story) -> Vec<(u32, Vec<u8>)>) {
+    let store = Store::new(Arc::new(InMemory::new()), StoreOptions::default());
+    let timeline = Timeline::open(&store, DATABASE, SIZE, None).await.unwrap();
+    let mut story =
+        Story { store: store.clone(), timeline, rng: StdRng::seed_from_u64(1), pages: Vec::new() };
+    let all = (1..=PAGES).map(|page| (page, story.noise(SIZE.bytes()))).collect();
+    story.write(all).await;
+    assert!(story.checkpoint().await);
+    let reader = story.timeline.view(Position(1)..=Position(1)).await.unwrap().reader;
+    let block = reader.extents(GroupKey::bucket_of(PageNo(HURT), SIZE)).next().unwrap();
+    let (key, sound) = (block.key(DATABASE), store.get(&block.key(DATABASE)).await.unwrap());
+    let mut damaged = sound.to_vec();
+    damaged[block.offset as usize + 100] ^= 1;
+    store.put(&key, damaged.into()).await.unwrap();
+    store.evict(DATABASE);
+
+    // So much of the group is rewritten that a checkpoint would merge it.
+    let most = (128..HURT).map(|page| (page, story.noise(SIZE.bytes()))).collect();
+    story.write(most).await;
+    let change = split(&mut story);
+    story.write(change).await;
+    for _ in 0..4 {
+        assert!(!story.checkpoint().await, "records go up without a checkpoint, and so get no makeshift one");
+    }
+    let mut writer = LargeWriter::new(&store, DATABASE, PinId(1), SIZE);
+    for page in HURT + 1..=300 {
+        story.pages[page as usize - 1] = story.noise(SIZE.bytes()).into();
+        writer.push(PageNo(page), story.pages[page as usize - 1].clone()).await.unwrap();
+    }
+    story.commit(Body::Stored { manifest: writer.finish().await.unwrap(), pin: PinId(1) }).await;
+    let end = story.timeline.applied().position;
+    for _ in 0..6 {
+        if story.timeline.backlog().uploaded < end {
+            story.checkpoint().await;
+        }
+    }
+    assert_eq!(story.timeline.backlog().uploaded, end, "the large transaction is stuck");
+
+    let view = async || {
+        let head = story.timeline.head().unwrap();
+        let head = Head::open(&story.store.with_own_cache(), DATABASE, head.reference()).await.unwrap();
+        head.view(end).await.unwrap()
+    };
+    assert!(view().await.read(PageNo(HURT)).await.unwrap_err().is_damage());
+    store.put(&key, sound).await.unwrap();
+    let view = view().await;
+    for (number, page) in (1..).zip(&story.pages) {
+        assert_eq!(view.read(PageNo(number)).await.unwrap(), page, "page {number}");
+    }
+}
+
+#[tokio::test]
+async fn a_large_transaction_is_stored_though_a_damaged_page_has_been_split() {
+    get_past_damage(|story| {
+        let [kept, moved] = [story.pages[HURT as usize - 1][..SIZE.bytes() / 2].to_vec(), story.half(HURT)];
+        let empty = vec![0; SIZE.bytes() / 2];
+        vec![(HURT, [kept, empty.clone()].concat()), (PAGES + 1, [moved, empty].concat())]
+    })
+    .await;
+}
+
+/// An open bug. A difference copies only from its own group, and this page's image can't be made.
+#[tokio::test]
+#[should_panic(expected = "the large transaction is stuck")]
+async fn a_large_transaction_is_stored_though_a_page_is_made_from_a_damaged_group_and_another() {
+    get_past_damage(|story| {
+        vec![(HURT, vec![0; SIZE.bytes()]), (PAGES, [story.half(HURT), story.half(PAGES)].concat())]
+    })
+    .await;
+}
