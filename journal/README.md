@@ -147,6 +147,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [changes() was wrong inside triggers](bug-changes-is-wrong-inside-triggers.md)
 - [changes() was zero after a wait for the lock](bug-changes-is-zero-after-a-wait-for-the-lock.md)
 - [changes() was zero on a database that had just woken](bug-changes-is-zero-on-a-cold-database.md)
+- [A check called a sound branch damaged](bug-check-calls-a-sound-branch-damaged.md)
 - [A check passed a database that could not be written](bug-check-passes-an-unreadable-database.md)
 - [A check called a sound database damaged](bug-check-reports-false-damage.md)
 - [The fault run's checker missed a namesake's cancel](bug-checker-blames-a-namesakes-cancel.md)
@@ -217,6 +218,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A hang-up left the transaction open](bug-hang-up-leaves-the-transaction-open.md)
 - [A held request reached an undeleted namesake](bug-held-request-reaches-an-undeleted-namesake.md)
 - [A hung cache disk stopped reads](bug-hung-cache-disk-stops-reads.md)
+- [Uploads that hung raised no alert](bug-hung-uploads-raise-no-alert.md)
 - [Idle sockets held memory that no team paid for](bug-idle-sockets-hold-memory-that-no-team-pays-for.md)
 - [An import called a broken NOT NULL damage](bug-import-calls-a-broken-not-null-damage.md)
 - [An import could not read its standard input](bug-import-cannot-read-its-standard-input.md)

@@ -66,7 +66,7 @@ An independent check read the changes to `crates/checks`, and to the tests in `t
 | `lost_objects`, the neighbours' memory | Same assertions. Its fault is now refused uploads, since a damaged ledger no longer stops them |
 | `long_waits`, the cold write | Its assertions are stricter, and it passes 24 of 24 seeds. But it now has a cache of 256 MB, where the expected failure had 8, so it shows the fix only with a roomy cache |
 | the slow rehearsal changes half the rows | As strict: the same bound, and more to read |
-| the store's check, without `HeadObject` | Right, as that call is gone. **No test has a store that lacks its replacement,** the length in a `Content-Range` |
+| the store's check, without `HeadObject` | Right, as that call is gone. Its replacement, the length in a `Content-Range`, has `the_check_of_a_store_finds_that_its_ranges_lack_the_objects_length` |
 | the log simulator's 900 s and dropped records | Only on the new seeds. The old ones draw and are judged as before |
 | scenes with detours, and the rest | Additions only. Seeds 0 and 1 run as they did |
 
