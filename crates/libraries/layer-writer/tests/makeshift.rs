@@ -16,6 +16,8 @@ const SIZE: PageSize = PageSize::DEFAULT;
 const PAGES: u32 = 380;
 const HURT: u32 = 200;
 
+type Images = Vec<(u32, Vec<u8>)>;
+
 struct Story {
     store: Store,
     timeline: Timeline,
@@ -39,7 +41,7 @@ impl Story {
         self.timeline.apply(&record.encode()).await.unwrap();
     }
 
-    async fn write(&mut self, new: Vec<(u32, Vec<u8>)>) {
+    async fn write(&mut self, new: Images) {
         let old = self.pages.clone();
         for (page, image) in &new {
             self.pages.resize(self.pages.len().max(*page as usize), Bytes::new());
@@ -67,7 +69,7 @@ impl Story {
 }
 
 /// `split` gives a change that is committed after the damage, and before the large transaction.
-async fn get_past_damage(split: fn(&mut Story) -> Vec<(u32, Vec<u8>)>) {
+async fn get_past_damage(split: fn(&mut Story) -> Images) {
     let store = Store::new(Arc::new(InMemory::new()), StoreOptions::default());
     let timeline = Timeline::open(&store, DATABASE, SIZE, None).await.unwrap();
     let mut story =
