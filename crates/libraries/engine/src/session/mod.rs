@@ -6,6 +6,7 @@
 mod alter;
 mod cursor;
 mod foresight;
+mod give_way;
 mod rebuild;
 mod references;
 mod replay;
@@ -191,7 +192,7 @@ impl Session {
         &mut self,
         work: Work<'_>,
         access: Access,
-        respond: impl FnOnce(&mut Request<'_>) -> Result<T, Error> + Send,
+        respond: impl Fn(&mut Request<'_>) -> Result<T, Error> + Send,
     ) -> Result<T, Error> {
         (self.cpu, self.stream.report, self.stream.is_closed) = Default::default();
         self.stream.commit_marks.clear();

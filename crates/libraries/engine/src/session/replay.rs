@@ -54,6 +54,10 @@ impl Request<'_> {
         mut cursor: Option<&mut Cursor<'_>>,
     ) -> Result<Result<StmtResult, Error>, Setback> {
         self.stream.begin_transcript(kind, self.access).map_err(Setback::Refused)?;
+        // It won't commit, so it has no use for the lock.
+        if self.stream.has_given_way() {
+            self.stream.transcript = None;
+        }
         self.lock_for_later_write(kind)?;
         let has_room = self.stream.transcript.as_mut().is_some_and(|it| it.make_room(text, stmt));
         let is_concurrent = self.stream.transcript.as_ref().is_some_and(|it| it.is_concurrent);
@@ -91,7 +95,7 @@ impl Request<'_> {
             let time = fiber::set_time(Time::Running);
             if let Err(error) = &result {
                 self.room.shrink_to(used_bytes);
-                let may_try_again = is_stale(error) && !has_sent_rows;
+                let may_try_again = is_stale(error) && !has_sent_rows && !stream.held().file().has_given_way;
                 if may_try_again && stream.held().file().should_restart() {
                     stream.held().restore(traces);
                     continue;
@@ -113,7 +117,7 @@ impl Stream {
     pub(super) fn describe(&mut self, sql: &str, kind: Kind) -> Result<DescribeResult, Error> {
         let stmt = Stmt::default();
         let has_room = self.transcript.as_mut().is_some_and(|it| it.make_room(sql, &stmt));
-        if !has_room && self.held().file().is_tentative() {
+        if !has_room && self.held().file().is_tentative() && !self.has_given_way() {
             self.take_lock().map_err(|(Setback::Refused(error) | Setback::Lost(error))| error)?;
         }
         let mut answer = Answer::new(Form::Description, None);
@@ -350,7 +354,7 @@ pub(super) fn is_circumstantial(error: &Error) -> bool {
     LIMIT_CODES.iter().chain(&others).any(|code| error.code == *code)
 }
 
-fn is_stale(error: &Error) -> bool {
+pub(super) fn is_stale(error: &Error) -> bool {
     error.extended_code.as_deref() == Some("SQLITE_BUSY_SNAPSHOT")
 }
 

@@ -14,12 +14,12 @@ use super::cursor::{Cursor, Outcome};
 use super::foresight::Foresight;
 use super::room::Room;
 use super::standing::is_hosts;
-use super::{Access, CommitMark, Stream, maybe_committed};
+use super::{Access, CommitMark, Stream, maybe_committed, stale};
 use crate::connection::Connection;
 use crate::ffi::fiber::{self, Cancelled};
 use crate::prefetch::Work;
 use crate::sql::{self, Kind};
-use crate::{Snapshot, WriteLock};
+use crate::{SessionState, Snapshot, WriteLock};
 
 /// A request that has run for less may finish on a database that has been stopped.
 const STOPPED_TIME_MAX: Duration = Duration::from_secs(1);
@@ -38,6 +38,10 @@ pub(super) struct Request<'a> {
     pub step: u32,
     /// Whether the request has so far left nothing that the client would need to hear about.
     is_refusable: bool,
+    /// While it may [give way](super::give_way), how long it has held up other writers.
+    pub held_up: Option<Duration>,
+    /// It has given way, and its answer so far is of no use.
+    pub must_run_again: bool,
     /// It arrived in a transaction, which none of its statements has succeeded in ending.
     pub continues_transaction: bool,
     /// The first failure in that transaction, unless it has committed nonetheless.
@@ -53,36 +57,45 @@ impl<'a> Request<'a> {
         stream: &'a mut Stream,
         work: Work<'a>,
         access: Access,
-        early_lock: Option<Result<Box<dyn WriteLock>, Error>>,
-        respond: impl FnOnce(&mut Self) -> Result<T, Error>,
+        mut early_lock: Option<Result<Box<dyn WriteLock>, Error>>,
+        respond: impl Fn(&mut Request<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         if let Some(connection) = &stream.connection {
             connection.file().report = stream.report;
         }
         let (before, standing) = (stream.state.clone(), stream.standing);
         let is_refusable = !before.in_transaction && !before.has_temp_objects;
-        let room = Room::new(stream.database.budget().clone());
-        let mut request = Self {
-            stream,
-            work,
-            access,
-            early_lock,
-            room,
-            pinned: None,
-            index: 0,
-            step: 0,
-            is_refusable,
-            continues_transaction: before.in_transaction,
-            setback: None,
-            trusts_savepoint: false,
-            foresight: None,
+        let mut held_up = Some(Duration::ZERO);
+        let (answer, room) = loop {
+            let room = Room::new(stream.database.budget().clone());
+            let mut request = Request {
+                stream: &mut *stream,
+                work,
+                access,
+                early_lock: early_lock.take(),
+                room,
+                pinned: None,
+                index: 0,
+                step: 0,
+                is_refusable,
+                held_up: held_up.take(),
+                must_run_again: false,
+                continues_transaction: before.in_transaction,
+                setback: None,
+                trusts_savepoint: false,
+                foresight: None,
+            };
+            let answer = respond(&mut request);
+            if !request.must_run_again && !request.stream.has_given_way() {
+                break (answer, request.room);
+            }
+            assert!(is_refusable && stream.report().commits == 0, "a request that has left a trace gave way");
+            stream.go_back_to(&before, standing);
+            stream.lookout.begin_request();
         };
-        let answer = respond(&mut request);
-        let stream = request.stream;
-        stream.answer = Some(request.room);
+        stream.answer = Some(room);
         if answer.is_err() && is_refusable {
-            stream.drop_connection();
-            (stream.state, stream.standing, stream.is_readonly_transaction) = (before, standing, false);
+            stream.go_back_to(&before, standing);
         } else {
             if fiber::is_cancelled() && stream.has_live_transaction() {
                 stream.abort("its request was cancelled");
@@ -211,6 +224,11 @@ impl<'a> Request<'a> {
         let mut succeeded = Vec::with_capacity(batch.steps.len());
         for (index, step) in batch.steps.iter().enumerate() {
             if index == queries_from {
+                // What leaves from here on can't be taken back.
+                self.held_up = None;
+                if self.stream.has_given_way() {
+                    return Err(stale());
+                }
                 cursor.start_streaming(self.stream.record_state());
                 // A cursor's baton leaves first, with a position that no later replica may show less than.
                 let is_pinned = self.access == Access::ReadOnly && index + 1 < batch.steps.len();
@@ -272,13 +290,16 @@ impl<'a> Request<'a> {
 
     /// Whether this error should answer the whole request, which then stops.
     fn refuses(&self, error: &Error) -> bool {
-        let touched_temp = |connection: &Connection| connection.hooks().policy.touched_temp.get();
         // A statement that the stream's standing rules out is no failure of the host's.
         let is_ruled_out = error.code == code::OUTCOME_UNKNOWN
             && matches!(self.stream.standing, Standing::Unsettled | Standing::Orphaned);
-        is_hosts(error)
-            && !is_ruled_out
-            && self.is_refusable
+        self.must_run_again || is_hosts(error) && !is_ruled_out && self.has_left_no_trace()
+    }
+
+    /// Whether the stream could still be left as if the request had never come.
+    pub fn has_left_no_trace(&self) -> bool {
+        let touched_temp = |connection: &Connection| connection.hooks().policy.touched_temp.get();
+        self.is_refusable
             && self.stream.report().commits == 0
             && !self.stream.connection.as_ref().is_some_and(touched_temp)
     }
@@ -295,6 +316,13 @@ impl<'a> Request<'a> {
 }
 
 impl Stream {
+    /// Undoes a request that arrived with no transaction or temporary object, and has committed nothing.
+    fn go_back_to(&mut self, state: &SessionState, standing: Standing) {
+        (self.state, self.standing) = (state.clone(), standing);
+        (self.is_readonly_transaction, self.is_closed) = (false, false);
+        self.drop_connection();
+    }
+
     pub fn connect(&mut self, holds_lock: bool) -> Result<&mut Connection, Error> {
         if fiber::is_cancelled() {
             return Err(Cancelled.into());

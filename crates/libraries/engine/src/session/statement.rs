@@ -1,7 +1,7 @@
 //! Running and describing one statement.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tidewell_core::activity::Cost;
 use tidewell_hrana::{DescribeResult, Error, Remains, Standing, Stmt, StmtResult, code};
@@ -10,7 +10,7 @@ use super::cursor::Cursor;
 use super::replay::Setback;
 use super::request::Request;
 use super::standing::{Failed, is_hosts};
-use super::{Access, CANCELLED, Report, stale};
+use super::{Access, CANCELLED, Report};
 use crate::WriteLock;
 use crate::ffi::fiber;
 use crate::sql::{self, Kind, no_statement, only_statement};
@@ -81,7 +81,10 @@ impl Request<'_> {
             return Ok(StmtResult::default());
         }
         let before = self.stream.standing();
-        self.run_admitted(text, stmt, cursor, early_lock).or_else(|failed| self.fail(text, before, failed))
+        match self.run_admitted(text, stmt, cursor, early_lock) {
+            Err(failed) if self.must_run_again => Err(failed.error),
+            result => result.or_else(|failed| self.fail(text, before, failed)),
+        }
     }
 
     fn run_admitted(
@@ -164,30 +167,6 @@ impl Request<'_> {
                 Err(Failed { error, remains })
             }
         }
-    }
-
-    /// A write that is its own transaction has shown its client nothing until it ends. So if it holds up other writers
-    /// while it waits for pages, it can let them by, and run again once the pages are cached. It does that only once.
-    fn run_giving_way(
-        &mut self,
-        (text, kind, stmt): (&str, Kind, &Stmt),
-        mut cursor: Option<&mut Cursor<'_>>,
-    ) -> Result<Result<StmtResult, Error>, Setback> {
-        let may_give_way = matches!(kind, Kind::Insert | Kind::UpdateOrDelete)
-            && !self.stream.state.has_temp_objects
-            && self.stream.held().handle().is_autocommit();
-        if may_give_way {
-            let traces = self.stream.held().traces();
-            self.stream.held().file().held_up = Some(Duration::ZERO);
-            let result = self.run_until_done((text, kind, stmt), cursor.as_deref_mut())?;
-            let connection = self.stream.held();
-            if !connection.file().has_given_way || result.as_ref().err() != Some(&stale()) {
-                return Ok(result);
-            }
-            connection.end_statement();
-            connection.restore(traces);
-        }
-        self.run_until_done((text, kind, stmt), cursor)
     }
 
     /// Describes the first statement in `text`.

@@ -7,6 +7,7 @@ mod concurrent;
 mod counters;
 mod data_version;
 mod differential;
+mod giving_way;
 mod host;
 mod limits;
 mod math;

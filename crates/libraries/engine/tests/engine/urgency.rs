@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use futures::{FutureExt, poll};
-use tokio::time::{sleep, timeout};
+use futures::poll;
+use tokio::time::timeout;
 
 use crate::host::*;
 
@@ -48,39 +48,4 @@ async fn a_cold_integrity_check_does_not_follow_scattered_chains_a_page_at_a_tim
     let (trips, pages) = (started.elapsed().div_duration_f64(TRIP), db.conditions.lock().arrivals.len());
     println!("{trips:.0} trips for {pages} pages");
     assert!(pages > 1200 && trips < 80.0, "{trips} trips for {pages} pages");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_cold_write_lets_others_commit_and_then_takes_effect_once_as_if_it_came_after_them() {
-    const TRIP: Duration = Duration::from_secs(2);
-    let script = format!(
-        "CREATE TABLE t (id INTEGER PRIMARY KEY, next, pad); CREATE TABLE seen (id INTEGER PRIMARY KEY AUTOINCREMENT, x);
-         CREATE VIRTUAL TABLE words USING fts5 (x);
-         CREATE TRIGGER note AFTER INSERT ON seen BEGIN INSERT INTO words VALUES ('seen'); END;
-         {} INSERT INTO t SELECT i, i * 1237 % 3989 + 1, zeroblob(3000) FROM n",
-        numbers(4000)
-    );
-    let chase =
-        "WITH RECURSIVE c (id) AS (VALUES (1) UNION ALL SELECT next FROM c JOIN t USING (id) LIMIT 100)
-        INSERT INTO seen (x) SELECT count(*) FROM c RETURNING id";
-    let (other, counters) =
-        ("INSERT INTO seen (x) VALUES (0)", "SELECT changes(), total_changes(), last_insert_rowid()");
-    let in_turn = TestDb::new(&script).await;
-    in_turn.stream().ok(other).await;
-    let mut expected = in_turn.stream();
-    expected.ok(chase).await;
-
-    let db = TestDb::on(TestDb::new(&script).await.storage, |_| {});
-    *db.conditions.lock() =
-        Conditions { lock_is_awaited: true, latency: Some(TRIP), ..Conditions::default() };
-    let mut slow = db.stream();
-    let behind = async {
-        sleep(TRIP).await;
-        db.stream().ok(other).await
-    };
-    assert_eq!(side_by_side([slow.ok(chase).boxed_local(), behind.boxed_local()]).await, ["", "2"]);
-    assert_eq!(slow.ok(counters).await, expected.ok(counters).await);
-    assert_eq!(slow.ok("SELECT * FROM seen").await, "1|0;2|100");
-    assert_eq!(slow.ok("SELECT count(*) FROM words ('seen')").await, "2");
-    assert_eq!(slow.ok("PRAGMA integrity_check").await, "ok");
 }

@@ -14,7 +14,7 @@ const LARGE_COMMIT_BYTES: u64 = 256 << 10;
 
 impl DatabaseFile {
     pub(super) fn take_write_lock(&mut self) -> Result<c_int, Error> {
-        if self.write_lock.is_none() && !self.may_write_tentatively {
+        if self.write_lock.is_none() && !self.may_write_tentatively && !self.has_given_way {
             // A transaction that is bound to fail need not wait its turn to find out.
             if !self.is_fresh && self.is_stale()? {
                 self.was_stale = true;

@@ -59,9 +59,10 @@ pub(crate) struct DatabaseFile {
     pub may_write_tentatively: bool,
     /// The transaction keeps a lock that it was lent, though it has yet to write.
     pub keeps_write_lock: bool,
-    /// If the running statement may give way, how long its waits for pages have held up other writers. It then gives up
-    /// the lock, and runs on only to fetch its pages: its commit fails as [stale](crate::session::stale).
+    /// If the running statement may give way, how long waits for pages have held up other writers.
     pub held_up: Option<Duration>,
+    /// The transaction has given up the lock, and runs on only to fetch its pages: its commit fails as
+    /// [stale](crate::session::stale).
     pub has_given_way: bool,
     /// To be taken in place of the newest.
     pub next_snapshot: Option<Arc<dyn Snapshot>>,
@@ -199,7 +200,7 @@ impl DatabaseFile {
         self.read_ahead.end_statement();
         (self.needs_no_scout, self.reads_everything, self.routes) = Default::default();
         (self.may_write_tentatively, self.next_snapshot, self.was_stale) = Default::default();
-        (self.held_up, self.has_given_way) = Default::default();
+        self.has_given_way &= !is_autocommit;
         self.is_observed &= !is_autocommit;
         if !self.is_bound() {
             self.snapshot = None;
@@ -230,7 +231,7 @@ impl DatabaseFile {
 
     /// Takes over the lock for the next statement, which releases it unless it begins to write.
     pub fn lend_write_lock(&mut self, lock: Box<dyn WriteLock>) {
-        self.write_lock = Some(lock);
+        self.write_lock = Some(lock).filter(|_| !self.has_given_way);
     }
 
     /// Gives up the lock if no statement has begun to write.

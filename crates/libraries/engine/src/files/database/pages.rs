@@ -40,8 +40,7 @@ impl DatabaseFile {
                 if let Some(failure) = self.failure.as_ref().filter(is_unread) {
                     return Err(failure.clone());
                 }
-                if self.held_up >= Some(HOLD_UP_MAX) && self.writes.is_some() && self.keeps_writers_waiting()
-                {
+                if self.held_up >= Some(HOLD_UP_MAX) && self.keeps_writers_waiting() {
                     (self.write_lock, self.has_given_way) = (None, true);
                 }
                 let class = if self.holds_write_lock() { ReadClass::LockHolder } else { ReadClass::Demand };

@@ -1,0 +1,176 @@
+//! A lock holder that waits for many cold pages, with other writers behind it.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use tidewell_engine::{Access, Session};
+use tidewell_hrana::{CursorEntry, StmtResult, StreamRequest, StreamResponse};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+use crate::host::*;
+
+const TRIP: Duration = Duration::from_secs(2);
+/// Each row says which page comes next.
+const CHASE: &str =
+    "WITH RECURSIVE c (id) AS (VALUES (1) UNION ALL SELECT next FROM c JOIN t USING (id) LIMIT 100)
+    SELECT count(*) FROM c";
+const OTHER: &str = "INSERT INTO seen (x) VALUES (0)";
+
+async fn filled() -> TestDb {
+    TestDb::new(&format!(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, next, pad); CREATE TABLE seen (id INTEGER PRIMARY KEY AUTOINCREMENT, x);
+         CREATE VIRTUAL TABLE words USING fts5 (x);
+         CREATE TRIGGER note AFTER INSERT ON seen BEGIN INSERT INTO words VALUES ('seen'); END;
+         {} INSERT INTO t SELECT i, i * 1237 % 3989 + 1, zeroblob(3000) FROM n",
+        numbers(4000)
+    ))
+    .await
+}
+
+async fn cold() -> TestDb {
+    let db = TestDb::on(filled().await.storage, |_| {});
+    *db.conditions.lock() =
+        Conditions { lock_is_awaited: true, latency: Some(TRIP), ..Conditions::default() };
+    db
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Form {
+    Pipeline,
+    Batch,
+    Script,
+    Cursor,
+}
+
+/// Sends the statements in one request, and gives all that it is told.
+async fn send(stream: &mut Session, form: Form, statements: &[&str]) -> String {
+    let requests = match form {
+        Form::Pipeline => {
+            let describe = |sql: &str| StreamRequest::Describe { sql: Some(sql.into()), sql_id: None };
+            statements.iter().flat_map(|sql| [describe(sql), execute(sql)]).collect()
+        }
+        Form::Batch => vec![StreamRequest::Batch { batch: batch(statements) }],
+        Form::Script => vec![StreamRequest::Sequence { sql: Some(statements.join(";")), sql_id: None }],
+        Form::Cursor => {
+            let (chunks, _unread) = mpsc::channel(1);
+            let entries: Vec<CursorEntry> =
+                stream.cursor(&batch(statements), Access::ReadWrite, &chunks).await.unwrap();
+            return format!("{entries:?}");
+        }
+    };
+    let told = |it: StmtResult| (it.rows, it.affected_row_count, it.last_insert_rowid);
+    let show = |response| match response {
+        Ok(StreamResponse::Execute { result }) => format!("{:?}", told(result)),
+        Ok(StreamResponse::Batch { result }) => {
+            let results: Vec<_> = result.step_results.into_iter().map(|it| it.map(told)).collect();
+            format!("{results:?} {:?}", result.step_errors)
+        }
+        other => format!("{other:?}"),
+    };
+    let results = stream.pipeline(&requests, Access::ReadWrite).await.unwrap();
+    results.into_iter().map(|result| show(result.into_result())).collect()
+}
+
+/// Ends any transaction, and gives what the stream and its database are left with.
+async fn outcome(stream: &mut Session) -> Vec<String> {
+    let is_open = stream.state().in_transaction();
+    if is_open {
+        stream.ok("COMMIT").await;
+    }
+    let mut found = vec![is_open.to_string()];
+    for query in [
+        "SELECT changes(), total_changes(), last_insert_rowid(), tidewell_position()",
+        "SELECT * FROM seen",
+        "SELECT count(*) FROM words ('seen')",
+        "SELECT name FROM sqlite_schema UNION ALL SELECT name FROM temp.sqlite_schema",
+        "PRAGMA recursive_triggers",
+        "PRAGMA integrity_check(seen)",
+    ] {
+        found.push(stream.ok(query).await);
+    }
+    found
+}
+
+/// Sends a request to a cold database with a writer behind it. All must be as if they had run in turn.
+async fn assert_serial(form: Form, statements: &[&str], other_is_first: bool) {
+    let in_turn = filled().await;
+    let mut stream = in_turn.stream();
+    if other_is_first {
+        in_turn.stream().ok(OTHER).await;
+    }
+    let answer = send(&mut stream, form, statements).await;
+    if !other_is_first {
+        in_turn.stream().ok(OTHER).await;
+    }
+    let expected = (answer, outcome(&mut stream).await);
+
+    let (db, began) = (cold().await, Instant::now());
+    let mut stream = db.stream();
+    let slow = async {
+        let answer = send(&mut stream, form, statements).await;
+        // The other would wait for ever.
+        assert!(
+            !stream.state().in_transaction() || db.position() == in_turn.position() - 1,
+            "it kept the lock"
+        );
+        answer
+    };
+    let behind = async {
+        sleep(10 * TRIP).await;
+        db.stream().ok(OTHER).await;
+        assert!(!other_is_first || began.elapsed() < 30 * TRIP, "{form:?} {statements:?} kept the lock");
+        String::new()
+    };
+    let answer = side_by_side([slow.boxed_local(), behind.boxed_local()]).await.concat();
+    assert_eq!((answer, outcome(&mut stream).await), expected, "{form:?} {statements:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_write_lets_others_commit_and_then_takes_effect_once_as_if_it_came_after_them() {
+    assert_serial(Form::Pipeline, &[&format!("INSERT INTO seen (x) {CHASE} RETURNING id")], true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_transaction_that_has_told_nothing_lets_others_commit_and_then_takes_effect_once() {
+    let (write, read) = (&*format!("INSERT INTO seen (x) {CHASE}"), "SELECT count(*) FROM seen");
+    let last = "INSERT INTO seen (x) SELECT total_changes()";
+    for form in [Form::Pipeline, Form::Batch, Form::Script, Form::Cursor] {
+        assert_serial(form, &["BEGIN IMMEDIATE", read, write, read, "COMMIT", last, read], true).await;
+        assert_serial(form, &["BEGIN IMMEDIATE", write, read], true).await;
+    }
+    for statements in [
+        &["BEGIN", read, CHASE, last, "COMMIT"][..],
+        &["BEGIN CONCURRENT", last, write, "COMMIT"],
+        &["SAVEPOINT s", write, "ROLLBACK TO s", last, "RELEASE s"],
+        &["PRAGMA recursive_triggers", "PRAGMA recursive_triggers = 1", "BEGIN", write, "COMMIT"],
+        &["BEGIN", write, "CREATE TEMP TABLE mine (x)", "COMMIT"],
+        &[&format!("CREATE TABLE copy AS {CHASE}"), last],
+    ] {
+        assert_serial(Form::Batch, statements, true).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_has_committed_is_not_run_again() {
+    let write = format!("INSERT INTO seen (x) {CHASE}");
+    assert_serial(Form::Batch, &["INSERT INTO seen (x) VALUES (7)", "BEGIN", &write, "COMMIT"], false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_that_has_answered_keeps_its_lock() {
+    let db = cold().await;
+    let mut stream = db.stream();
+    stream.ok("BEGIN IMMEDIATE").await;
+    let slow = async { stream.script(&format!("INSERT INTO seen (x) {CHASE}; COMMIT")).await };
+    let behind = async { drop(db.stream().ok(OTHER).await) };
+    side_by_side([slow.boxed_local(), behind.boxed_local()]).await;
+    assert_eq!(db.stream().ok("SELECT x FROM seen").await, "100;0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_that_gives_way_and_rolls_back_leaves_the_next_to_commit() {
+    let (db, write) = (cold().await, format!("INSERT INTO seen (x) {CHASE}"));
+    db.stream().script(&format!("BEGIN; {write}; ROLLBACK; {OTHER}; BEGIN; {write}; COMMIT")).await;
+    assert_eq!(db.stream().ok("SELECT * FROM seen").await, "1|0;2|100");
+}
