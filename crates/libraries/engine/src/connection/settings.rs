@@ -61,7 +61,9 @@ impl Connection {
         if self.hooks().policy.touched_temp.get() && self.handle().is_autocommit() {
             // The question itself is no transaction of the user's, and must not show in the report.
             let report = self.file().report;
-            let objects = self.run_own("SELECT 1 FROM temp.sqlite_schema LIMIT 1", &[]);
+            // Counters and statistics outlive the tables that they were for, empty.
+            let objects =
+                self.run_own("SELECT 1 FROM temp.sqlite_schema WHERE name NOT GLOB 'sqlite_*' LIMIT 1", &[]);
             self.end_statement();
             self.file().report = report;
             state.has_temp_objects = !objects.is_ok_and(|objects| objects.is_empty());

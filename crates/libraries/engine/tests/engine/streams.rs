@@ -207,3 +207,19 @@ async fn a_resent_request_runs_only_if_it_could_not_have_written() {
         assert_eq!(resend(&["SELECT 1", write]).await.unwrap_err().code, code::OUTCOME_UNKNOWN, "{write}");
     }
 }
+
+#[tokio::test]
+async fn sqlites_own_temporary_tables_tie_no_stream_to_its_connection() {
+    let db = TestDb::new("CREATE TABLE t (x)").await;
+    for leaves in ["INSERT INTO mine DEFAULT VALUES", "CREATE INDEX i ON mine (x); ANALYZE temp"] {
+        let mut stream = db.stream();
+        stream
+            .script(&format!("CREATE TEMP TABLE mine (id INTEGER PRIMARY KEY AUTOINCREMENT, x); {leaves}"))
+            .await;
+        assert!(stream.holds_connection());
+        stream.ok("DROP TABLE mine").await;
+        assert!(!stream.holds_connection(), "{leaves}");
+        let mut resumed = db.database.session(stream.state().clone());
+        assert_eq!(resumed.ok("SELECT count(*) FROM temp.sqlite_schema").await, "0");
+    }
+}
