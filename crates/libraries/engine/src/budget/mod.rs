@@ -21,7 +21,7 @@ const LIGHT_BYTES: i64 = 16 << 20;
 const SLIGHT_BYTES: i64 = 4 << 20;
 /// `VACUUM` holds a new copy, a journal, a write buffer and its sorts.
 const SPILL_PER_DATABASE_BYTE: u64 = 4;
-/// The disk's free space is looked at after each such step, so a database that holds less is never refused for it.
+/// The disk's free space is looked at after each such step, so a team that holds less is never refused for it.
 const SPILL_STEP_BYTES: u64 = 128 << 20;
 /// How many of a database's waiting writers scout at once. Each holds a connection.
 const SCOUTS_IN_LINE_MAX: usize = 256;
@@ -132,21 +132,23 @@ impl Budget {
         let limit = self.config.spill_bytes_max + SPILL_PER_DATABASE_BYTE * self.database_bytes.load(Relaxed);
         let take = |held| Some(held + bytes).filter(|&sum| sum <= limit);
         let Ok(held) = self.spill_bytes.fetch_update(Relaxed, Relaxed, take) else { return false };
-        let is_refused = held / SPILL_STEP_BYTES != (held + bytes) / SPILL_STEP_BYTES && self.is_disk_tight();
+        let teams = self.share.spill_bytes.fetch_add(bytes, Relaxed);
+        let is_refused = teams / SPILL_STEP_BYTES != (teams + bytes) / SPILL_STEP_BYTES
+            && self.has_less_free(self.config.spill_reserve_bytes.saturating_add(teams.saturating_sub(held)));
         if is_refused {
             self.return_spill(bytes);
         }
         !is_refused
     }
 
-    fn is_disk_tight(&self) -> bool {
-        statvfs(&self.config.spill_dir).is_ok_and(|disk| {
-            disk.blocks_available() * disk.fragment_size() < self.config.spill_reserve_bytes
-        })
+    fn has_less_free(&self, bytes: u64) -> bool {
+        statvfs(&self.config.spill_dir)
+            .is_ok_and(|disk| disk.blocks_available() * disk.fragment_size() < bytes)
     }
 
     pub fn return_spill(&self, bytes: u64) {
         self.spill_bytes.fetch_sub(bytes, Relaxed);
+        self.share.spill_bytes.fetch_sub(bytes, Relaxed);
     }
 }
 

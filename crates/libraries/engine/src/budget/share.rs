@@ -1,11 +1,11 @@
 //! What one team's databases hold of a process between them.
 //!
-//! Of memory and of stacks, a team may hold as much as remains free. So it leaves at least half to the others, however
-//! many databases it has.
+//! Of memory, stacks and disk, a team may hold as much as remains free. So it leaves at least half to the others, however
+//! many databases it has. Only one database alone may take more of the disk, as for a `VACUUM`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicUsize};
+use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
 
 use tokio::sync::Semaphore;
 
@@ -20,6 +20,7 @@ static PROCESS_STACKS: AtomicUsize = AtomicUsize::new(0);
 
 pub(crate) struct Share {
     pub memory_bytes: AtomicI64,
+    pub spill_bytes: AtomicU64,
     stacks: AtomicUsize,
     /// Heavy work runs on threads of its own, where only the kernel shares out the cores.
     pub heavy_seats: Semaphore,
@@ -31,7 +32,7 @@ pub(crate) struct StackLeave<'a>(&'a Share);
 impl Share {
     pub fn new(config: &Config) -> Arc<Self> {
         let heavy_seats = Semaphore::new(config.threads_max.get());
-        Arc::new(Self { memory_bytes: 0.into(), stacks: 0.into(), heavy_seats })
+        Arc::new(Self { memory_bytes: 0.into(), spill_bytes: 0.into(), stacks: 0.into(), heavy_seats })
     }
 
     pub fn take_stack(&self, is_awaited: bool) -> Option<StackLeave<'_>> {

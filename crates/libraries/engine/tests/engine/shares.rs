@@ -30,6 +30,20 @@ async fn a_teams_waiting_statements_leave_stacks_for_other_teams() {
     assert_eq!(database_of("blue").stream().ok("SELECT 'served'").await, "served");
 }
 
+#[tokio::test]
+async fn a_teams_databases_share_one_part_of_the_end_of_the_disk() {
+    let spares =
+        Spares::new(Config { spill_reserve_bytes: u64::MAX, ..Config::new(std::env::temp_dir()) }.into());
+    let fill = format!("CREATE TEMP TABLE big AS {} SELECT zeroblob(100000) FROM n", numbers(900));
+    let [mut first, mut second, mut other] = ["red", "red", "blue"]
+        .map(|team| TestDb::sharing(&spares, Some(team), MemoryStorage::new(PageSize::DEFAULT)).stream());
+    first.ok(&fill).await;
+    assert_eq!(second.fails(&fill).await, "SQLITE_FULL");
+    other.ok(&fill).await;
+    drop(first);
+    second.ok(&fill).await;
+}
+
 /// No call allocates, and the program doesn't jump between them.
 #[tokio::test]
 async fn one_expression_of_many_calls_stops_at_the_time_limit() {

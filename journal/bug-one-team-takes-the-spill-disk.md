@@ -1,0 +1,13 @@
+# One team could take all of a compute's spill disk
+
+Found by reading the limits. Each database could hold 16 GiB there, and 128 MiB even of the last 2 GiB, which is kept for small spills.
+So a team with enough databases could fill the disk, and other teams' sorts and large transactions then got `SQLITE_FULL`.
+
+**Cause.** Spilled bytes were counted by database, and not by team.
+
+**Fix.** They are counted by team too. The 128 MiB of the disk's end is now for a whole team, and a database must leave as much free as its team's others hold.
+One database alone may still take all but the end, since a `VACUUM` can need that.
+
+**Cost.** A team's databases that spill much at once are refused sooner.
+
+**Test.** The engine's `shares::a_teams_databases_share_one_part_of_the_end_of_the_disk`. No test has a disk that is small enough to show the second rule.
