@@ -4,7 +4,7 @@
 //! even if it is never run, `defer_foreign_keys` goes off by itself, and a program that reads no table never checks the
 //! schema. So whatever may change either one forgets every program.
 
-use tidewell_hrana::{Error, Stmt};
+use tidewell_hrana::{Error, Stmt, Value};
 
 use super::Connection;
 use crate::ffi::{SqliteError, Statement};
@@ -143,6 +143,27 @@ impl Connection {
         let prepared = self.aside(|| Statement::prepare(self.handle(), sql));
         let written = written.take().unwrap_or_default();
         prepared.map(|program| (written, program)).map_err(|error| self.explain(error))
+    }
+
+    /// Whether the program for `sql` has such an instruction, going by its name and first two operands.
+    pub fn has_instruction(
+        &self,
+        sql: &str,
+        is_such: impl Fn(&str, [i64; 2]) -> bool,
+    ) -> Result<bool, Error> {
+        let found = self.aside(|| {
+            let mut program = Statement::prepare(self.handle(), &format!("EXPLAIN {sql}"))?;
+            while program.step()? {
+                let (row, _) = program.row(usize::MAX).ok_or_else(SqliteError::out_of_memory)?;
+                if let [_, Value::Text(name), Value::Integer(first), Value::Integer(second), ..] = &row[..]
+                    && is_such(name, [*first, *second])
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        });
+        found.map_err(|error| self.explain(error))
     }
 
     /// Prepares `sql`, the one statement within `key`.

@@ -96,7 +96,7 @@ impl Plan {
         let (mut writes, has_journal) =
             connection.examine(text).map(|(writes, it)| (writes, it.has_journal()))?;
         let numbering = match Insert::parse(text).filter(|_| kind == Kind::Insert) {
-            Some(insert) => numbering(connection, insert, text.len(), &mut writes)?,
+            Some(insert) => numbering(connection, insert, text.len(), has_journal, &mut writes)?,
             None => Numbering::Unseen,
         };
         writes.retain(|write| write.action == sys::SQLITE_INSERT && write.table.0 == "main");
@@ -112,6 +112,7 @@ fn numbering(
     connection: &mut Connection,
     insert: Insert<'_>,
     bytes: usize,
+    has_journal: bool,
     writes: &mut Vec<Write>,
 ) -> Result<Numbering, Error> {
     let name = insert.table.name.to_ascii_lowercase();
@@ -137,12 +138,20 @@ fn numbering(
         return Ok(Numbering::Natural);
     };
     // One more column or call can pass a limit of SQLite's.
-    match connection.prepared(&rewritten, Kind::Insert) {
-        Ok(prepared) => connection.put_back(prepared),
+    let prepared = match connection.prepared(&rewritten, Kind::Insert) {
+        Ok(prepared) => prepared,
         Err(error) if error.extended_code.as_deref() == Some("SQLITE_ERROR") => {
             return Ok(Numbering::Natural);
         }
         Err(error) => return Err(error),
+    };
+    let loses_journal = prepared.statement.has_journal() && !has_journal;
+    connection.put_back(prepared);
+    // Once it could replace or update a row, SQLite counts broken keys and fails at the end, which takes a journal.
+    let counts_broken_key =
+        |name: &str, [is_deferred, more]: [i64; 2]| name == "FkCounter" && is_deferred == 0 && more > 0;
+    if loses_journal && connection.has_instruction(sql::only_statement(&rewritten)?, counts_broken_key)? {
+        return Ok(Numbering::Natural);
     }
     writes.remove(own);
     Ok(Numbering::Reserved { table, rewritten })

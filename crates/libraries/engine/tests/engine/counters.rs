@@ -141,3 +141,44 @@ async fn a_concurrent_transaction_counts_as_a_serial_one_does() {
     }
     assert_eq!(totals[0], totals[1]);
 }
+
+/// Naming the rowid makes SQLite ready to replace a row, and it then checks foreign keys only after the change.
+#[tokio::test]
+async fn an_insert_that_fails_leaves_no_row_while_rowids_are_reserved() {
+    let mut kept = Vec::new();
+    for (conflict, insert) in [
+        ("", "INSERT OR REPLACE INTO children (parent) VALUES (?)"),
+        ("ON CONFLICT REPLACE", "INSERT INTO children (parent) VALUES (?)"),
+        (
+            "",
+            "INSERT INTO children (parent) VALUES (?) ON CONFLICT (id) DO UPDATE SET parent = excluded.parent",
+        ),
+        ("", "INSERT OR REPLACE INTO children (parent) VALUES (1), (?)"),
+        ("", "INSERT INTO children (parent) VALUES (?)"),
+    ] {
+        let mut outcomes = Vec::new();
+        for (before, begin) in [("", "BEGIN"), ("BEGIN CONCURRENT; END", "BEGIN"), ("", "BEGIN CONCURRENT")] {
+            let db = TestDb::new(&format!(
+                "CREATE TABLE parents (id INTEGER PRIMARY KEY); INSERT INTO parents VALUES (1);
+                CREATE TABLE children (id INTEGER PRIMARY KEY {conflict}, parent REFERENCES parents);
+                CREATE VIRTUAL TABLE words USING fts5 (v); {before}"
+            ))
+            .await;
+            let mut stream = db.stream();
+            stream.script(&format!("{begin}; INSERT INTO words VALUES ('a')")).await;
+            let with = |parent: i64| Stmt { args: vec![parent.into()], ..Stmt::new(insert) };
+            assert_eq!(stream.run(with(99)).await.unwrap_err().code, "SQLITE_CONSTRAINT");
+            stream.run(with(1)).await.unwrap();
+            let total = stream.ok("SELECT total_changes()").await;
+            stream.ok("COMMIT").await;
+            outcomes.push((total, stream.ok("SELECT parent FROM children").await));
+        }
+        kept.extend(
+            outcomes
+                .iter()
+                .filter(|it| **it != outcomes[0] || it.1.contains("99"))
+                .map(|it| (insert, it.clone())),
+        );
+    }
+    assert!(kept.is_empty(), "{kept:#?}");
+}

@@ -9,7 +9,6 @@
 use tidewell_hrana::{Error, Value};
 
 use crate::connection::Connection;
-use crate::ffi::Statement;
 use crate::session::replay::{is_circumstantial, names_no_table};
 use crate::sql::optimizers::{self, Reach};
 use crate::sql::{Kind, TableName, Token, Tokens, tokens};
@@ -126,18 +125,7 @@ impl<'a> Judge<'a> {
 }
 
 fn begins_to_write(connection: &Connection, sql: &str) -> Result<bool, Error> {
-    let found = connection.aside(|| {
-        let mut program = Statement::prepare(connection.handle(), &format!("EXPLAIN {sql}"))?;
-        while program.step()? {
-            if let Some((row, _)) = program.row(usize::MAX)
-                && row[1..4] == ["Transaction".into(), Value::Integer(0), Value::Integer(1)]
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    });
-    found.map_err(|error| connection.explain(error))
+    connection.has_instruction(sql, |name, operands| (name, operands) == ("Transaction", [0, 1]))
 }
 
 fn optimizes(connection: &Connection, sql: &str) -> Result<bool, Error> {
