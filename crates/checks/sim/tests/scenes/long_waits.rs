@@ -173,17 +173,26 @@ const CHASE: &str =
 
 #[test]
 fn a_write_that_waits_for_many_cold_pages_lets_other_writers_commit() {
-    play_with(ROOMY, |scene| write_beside_a_cold_write(scene, CHASE.into()));
+    play_with(ROOMY, |scene| write_beside_a_cold_write(scene, None, CHASE.into()));
 }
 
-/// An open bug. A transaction can't be run again once any of its statements has answered.
+#[test]
+fn a_transaction_that_waits_for_many_cold_pages_lets_other_writers_commit() {
+    play_with(ROOMY, |scene| {
+        write_beside_a_cold_write(scene, None, format!("BEGIN IMMEDIATE; {CHASE}; COMMIT"))
+    });
+}
+
+/// An open bug. Its client has been told that it has the lock, and is promised that it will never conflict.
 #[test]
 #[should_panic(expected = "another writer is locked out")]
-fn a_transaction_that_waits_for_many_cold_pages_lets_other_writers_commit() {
-    play_with(ROOMY, |scene| write_beside_a_cold_write(scene, format!("BEGIN IMMEDIATE; {CHASE}; COMMIT")));
+fn a_transaction_of_several_requests_that_waits_for_many_cold_pages_lets_other_writers_commit() {
+    play_with(ROOMY, |scene| {
+        write_beside_a_cold_write(scene, Some("BEGIN IMMEDIATE"), format!("{CHASE}; COMMIT"))
+    });
 }
 
-async fn write_beside_a_cold_write(scene: Scene, script: String) {
+async fn write_beside_a_cold_write(scene: Scene, first: Option<&str>, script: String) {
     let (lab, api) = (&scene.lab, api(&scene.lab, 0));
     let shop = api.create("shop").await;
     let rows = "WITH RECURSIVE n (i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n WHERE i < 3999)";
@@ -191,6 +200,10 @@ async fn write_beside_a_cold_write(scene: Scene, script: String) {
     shop.run(&format!("{rows} INSERT INTO t SELECT i, (i * 1237 + 1) % 4000, randomblob(3000) FROM n")).await;
     api.evict("shop").await;
     shop.run("INSERT INTO seen VALUES (0)").await;
+    let mut stream = shop.stream();
+    if let Some(first) = first {
+        stream.rows(first).await;
+    }
     // As with far too little CPU, each fetch takes long.
     lab.network.slow_links(&lab.role("page"), &lab.role("compute"), 0, Some(100_000));
     let others = async {
@@ -204,7 +217,7 @@ async fn write_beside_a_cold_write(scene: Scene, script: String) {
     };
     // Over such a link, one of its own pages may come too late.
     let outcome = tokio::select! {
-        outcome = shop.script(&script) => outcome,
+        outcome = stream.send(vec![json!({"type": "sequence", "sql": script})]) => outcome,
         () = others => unreachable!(),
     };
     outcome.as_ref().err().inspect(|failure| assert_eq!(failure.code, "UNAVAILABLE"));
