@@ -1,19 +1,24 @@
-# A team's token needs the catalog (open)
+# A team's token needed the catalog
 
-Found by comparing the manual with the promises. Without the catalog, a team's token stops working after 4 s, even for a database that is awake.
+Found by comparing the manual with the promises. Without the catalog, a team's token stopped working after 4 s, even for a database that was awake.
 
-**Cause.** A node trusts a team's token only for a lease, which a revocation outwaits.
+**Cause.** A node trusted a team's token only for a lease, which a revocation outwaited.
 
-**Why it stays.** Take a gateway, a primary and its log nodes that hear nothing from the catalog. Either the catalog is down, or they are cut off from it, and it has
-recorded the token's revocation. They see the same in both cases, so if they serve the token in the first, they serve a revoked one in the second. Two designs were
-worked through, and neither was built:
+**Fix.** A database's token needs no catalog because its revocation waits until the primary has heard or has been replaced. A team's now does the same, behind the lease.
 
-- *The lease doesn't run while the catalog is silent.* Then a revocation returns while its token still works, which
-  `gateway::access::a_revoked_team_token_runs_no_sql_while_the_catalog_is_silent` forbids.
-- *The primary remembers the team's epoch, and a revocation tells every primary,* as it does for a database's token. A revocation that returns would hold. But one that can't reach a
-  primary would leave the token working there for as long as the cut lasts, where today it ends everywhere in 4 s, whatever becomes of the call. A token that had been refused could work
-  again in a later outage. And gateways would have to take in requests whose tokens they can't check.
+- A primary reads its team's epoch once its row names it. A revocation that this read misses finds the primary in the row, and tells it.
+- When a lease has run out and the catalog has been silent for a second, the gateway sends SQL on unchecked, but only to a database that is awake.
+- The compute checks it before it runs anything, and at each commit and answer. The primary has its log nodes confirm that it hasn't been replaced, and goes by what it has read and been told. A replica asks the primary.
 
-A team's token opens all of its databases, so a sure end to a leaked one is worth more than its use in an outage. A database's own token needs no catalog.
+So a revocation that has returned holds everywhere, with or without the catalog.
 
-**Test.** `known-issues/awake_database_needs_the_catalog.py` is expected to fail.
+**A wrong guess.** This was long left open, on the argument that a node can't tell an outage from a cut behind which a revocation has been recorded. That is true, but such a revocation
+doesn't return, and the promise is about those that do.
+
+**Cost.**
+
+- A team's revocation that can't reach a primary, and can't have it replaced, gives `OUTCOME_UNKNOWN`, even with `keep_database_tokens`. The token then works on that database for as long as the primary is also cut off from the catalog, as a database's token does. It used to end there in 4 s.
+- Each wake of a team's database reads the catalog once more, and a team's token waits up to a second for that. The read is repeated each minute.
+- Without the catalog, each check is a round trip to the log nodes, so commits under a team's token don't overlap.
+
+**Tests.** `isolation::team_tokens::*`, and the scene `cut_off::a_teams_token_works_beyond_a_cut_until_its_revocation_returns`.

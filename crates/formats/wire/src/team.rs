@@ -56,6 +56,21 @@ impl Team {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QuotaSet(pub DatabaseId);
 
+/// Tells a database's primary that its team's tokens of earlier epochs are revoked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TeamRevoked {
+    pub database: DatabaseId,
+    pub epoch: u32,
+}
+
+/// From a replica that can't hear the catalog to the primary: an epoch of the team with this id that covers every
+/// revocation which has returned.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VouchForTeam {
+    pub database: DatabaseId,
+    pub team: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadTeam(pub String);
 
@@ -102,4 +117,6 @@ crate::calls! {
     0x0142: ReadTotals => Answer<Totals>;
     0x0143: ReadUsage => Answer<Vec<HourlyUsage>>;
     0x0440: QuotaSet => bool;
+    0x0448: TeamRevoked => ();
+    0x0449: VouchForTeam => Option<u32>;
 }

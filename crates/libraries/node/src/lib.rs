@@ -32,4 +32,4 @@ pub use identity::refuse;
 pub use late_uploads::Uploading;
 pub use node::Node;
 pub use store_check::probe_key;
-pub use team_epochs::{TEAM_LEASE, TeamEpochs};
+pub use team_epochs::{TEAM_LEASE, TeamEpochs, TeamReading};

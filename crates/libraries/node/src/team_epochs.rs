@@ -1,7 +1,8 @@
 //! Which of a team's tokens are revoked, as a node that can't ask the catalog at every request knows it.
 //!
 //! A team's epoch is held on a lease: one read of it serves for [`TEAM_LEASE`] from when it was sent, and is renewed
-//! behind the requests that use it. Revoking outwaits the lease, so no node need be told.
+//! behind the requests that use it. Revoking outwaits the lease. While the catalog is silent, only a database's primary can
+//! say, since a revocation tells it too.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,6 +17,8 @@ use crate::Catalog;
 /// Long enough that a team in use rides out the election after the catalog's leader falls silent.
 pub const TEAM_LEASE: Duration = Duration::from_secs(4);
 const RENEW_AFTER: Duration = Duration::from_millis(500);
+/// A read that has taken this long may not be waited for.
+const SILENT_AFTER: Duration = Duration::from_secs(1);
 const READ_TIME_MAX: Duration = Duration::from_secs(15);
 
 pub struct TeamEpochs {
@@ -23,10 +26,19 @@ pub struct TeamEpochs {
     leases: RwLock<HashMap<u64, Arc<Lease>>>,
 }
 
+pub struct TeamReading {
+    /// Tokens of earlier epochs are revoked.
+    pub epoch: u32,
+    /// Otherwise later ones may be too.
+    pub is_leased: bool,
+}
+
 #[derive(Default)]
 struct Lease {
     /// The epoch, and when the read that gave it was sent.
     known: Mutex<Option<(u32, Instant)>>,
+    /// When the first read since that one was sent.
+    unanswered_since: Mutex<Option<Instant>>,
     /// Held for the length of a read, which then serves all who waited behind it.
     reading: Arc<tokio::sync::Mutex<()>>,
 }
@@ -38,9 +50,18 @@ impl Lease {
 
     async fn renew(&self, catalog: &Catalog, name: &str, id: u64) -> Answer<()> {
         let sent = Instant::now();
+        self.unanswered_since.lock().get_or_insert(sent);
         let epoch = read(catalog, name, id).await?;
         *self.known.lock() = Some((epoch, sent));
+        *self.unanswered_since.lock() = None;
         Ok(())
+    }
+
+    fn renew_behind(self: &Arc<Self>, catalog: &Catalog, name: &str, id: u64) {
+        if let Ok(reading) = self.reading.clone().try_lock_owned() {
+            let (lease, catalog, name) = (self.clone(), catalog.clone(), name.to_owned());
+            tokio::spawn(async move { (lease.renew(&catalog, &name, id).await, reading).0 });
+        }
     }
 }
 
@@ -67,10 +88,7 @@ impl TeamEpochs {
             return Ok(epoch);
         }
         if let Some(epoch) = lease.within(TEAM_LEASE) {
-            if let Ok(reading) = lease.reading.clone().try_lock_owned() {
-                let (catalog, name) = (self.catalog.clone(), name.to_owned());
-                tokio::spawn(async move { (lease.renew(&catalog, &name, id).await, reading).0 });
-            }
+            lease.renew_behind(&self.catalog, name, id);
             return Ok(epoch);
         }
         // A read sent since the request came is good for it, however long the answer takes.
@@ -87,6 +105,25 @@ impl TeamEpochs {
         let unchecked =
             |_| CatalogError::Unavailable("the catalog can't say whether the team's token is revoked".into());
         Box::pin(tokio::time::timeout(READ_TIME_MAX, read)).await.map_err(unchecked)?
+    }
+
+    /// The same, but it waits only until the catalog has been silent for a moment.
+    pub async fn unless_silent(&self, name: &str, id: u64) -> TeamReading {
+        let lease = self.lease(id);
+        if let Some(epoch) = lease.within(RENEW_AFTER) {
+            return TeamReading { epoch, is_leased: true };
+        }
+        // It must outlast this wait, or a slow catalog would never be heard.
+        lease.renew_behind(&self.catalog, name, id);
+        let silence = lease.unanswered_since.lock().map_or(Duration::ZERO, |since| since.elapsed());
+        let leased = match SILENT_AFTER.checked_sub(silence) {
+            Some(left) => {
+                Box::pin(tokio::time::timeout(left, self.leased(name, id))).await.ok().and_then(Result::ok)
+            }
+            None => lease.within(TEAM_LEASE),
+        };
+        let epoch = leased.or_else(|| lease.within(Duration::MAX)).unwrap_or(0);
+        TeamReading { epoch, is_leased: leased.is_some() }
     }
 
     /// For how long no revocation of a token of this epoch can return.

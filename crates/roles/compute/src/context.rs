@@ -20,6 +20,7 @@ use crate::batches::Batches;
 use crate::pages::{Cache, Lateness, Meter};
 use crate::requests::{Bulk, Parts, Stragglers};
 use crate::streams::Gateways;
+use crate::tally::Tally;
 
 const SURVEYS_AT_ONCE: usize = 4;
 
@@ -45,6 +46,9 @@ pub struct Context {
     pub stragglers: Stragglers,
     /// Large requests in progress and answers not yet read, in all databases.
     pub buffered_bytes: AtomicUsize,
+    /// Each team's databases that are listed, and its streams that are held.
+    pub databases: Tally,
+    pub streams: Tally,
     pub metrics: Metrics,
 }
 
@@ -75,6 +79,8 @@ impl Context {
             bulk: Bulk::default(),
             stragglers: Stragglers::default(),
             buffered_bytes: AtomicUsize::new(0),
+            databases: Tally::default(),
+            streams: Tally::default(),
             metrics: Metrics::new(&node.metrics),
             node,
             options,

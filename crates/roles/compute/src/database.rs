@@ -19,6 +19,7 @@ use crate::pages::Pages;
 use crate::primary::Primary;
 use crate::replica::Replica;
 use crate::streams::Streams;
+use crate::team::KnownTeam;
 
 pub enum Side {
     Primary(Arc<Primary>),
@@ -32,6 +33,7 @@ pub struct Database {
     pub streams: Streams,
     /// Its team's, among the executor's tasks.
     pub group: Option<u32>,
+    pub team: KnownTeam,
     pub activity: Mutex<Activity>,
     named: Mutex<Named>,
 }
@@ -53,12 +55,14 @@ impl Database {
         let context = pages.claim.context.clone();
         let position = pages.versions().tip().position;
         let team = pages.claim.row().team.clone();
+        let group = team.is_some().then(|| crate::wake::group(team.as_deref()));
         Arc::new(Self {
             side,
             pages,
-            group: team.is_some().then(|| crate::wake::group(team.as_deref())),
+            group,
             engine: tidewell_engine::Database::sharing(context.spares.clone(), team.as_deref(), storage),
-            streams: Streams::new(context, position),
+            streams: Streams::new(context, group, position),
+            team: KnownTeam::default(),
             activity: Mutex::new(Activity::new()),
             named: Mutex::new(Named { at: Timestamp::default(), version: 0, known_since: Instant::now() }),
         })

@@ -30,10 +30,13 @@ use crate::replica::Replica;
 use crate::requests::Abandoned;
 use crate::slow::SlowRequests;
 use crate::supervisor::supervise;
+use crate::tally::Counted;
 use crate::{Key, failure, wake};
 
 /// How long a request waits for a wake, a take-over or a suspend. They go on without it.
 const WAIT_MAX: Duration = Duration::from_secs(20);
+/// By then the catalog already sends wakes to any compute that has more room.
+const KEPT_PLACES_ONE_IN: usize = 16;
 const TIDY_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
@@ -219,21 +222,42 @@ impl Host {
         }
         // A take-over is never refused: the database can't even go idle without one.
         let is_take_over = !key.replica && placement.row.open_segment().is_some();
-        if !is_take_over && listed >= self.context.options.databases_max {
-            return Err(failure::overloaded("too many databases are awake"));
+        let group = placement.row.team.as_deref().map(|team| wake::group(Some(team)));
+        if !is_take_over {
+            self.check_room(listed, group)?;
         }
+        let counted = group.map(|group| self.context.databases.count(group));
         let writer = (!key.replica).then(|| wake::begin(&self.context, placement));
         let start = Arc::new(Start { writer, news: Mutex::default(), ownership: Ownership::new().into() });
         vacant.insert(Slot::Starting(start.clone()));
         self.listed.fetch_add(1, Relaxed);
         self.waking.fetch_add(1, Relaxed);
-        let stay = self.clone().keep(key, start, Box::new(placement.clone()));
+        let stay = self.clone().keep(key, start, Box::new(placement.clone()), counted);
         self.context.node.network.executor().spawn(blamed(key.database, stay));
         Ok(())
     }
 
+    /// The last places are kept for teams that have few.
+    fn check_room(&self, listed: usize, group: Option<u32>) -> Result<(), ComputeError> {
+        let max = self.context.options.databases_max;
+        let few = max / KEPT_PLACES_ONE_IN;
+        if listed >= max {
+            Err(failure::overloaded("too many databases are awake"))
+        } else if listed >= max - few && group.is_some_and(|it| self.context.databases.of(it) >= few) {
+            Err(failure::overloaded("the team has its share of the databases that a compute can keep awake"))
+        } else {
+            Ok(())
+        }
+    }
+
     /// A database's whole stay on this compute.
-    async fn keep(self: Arc<Self>, key: Key, start: Arc<Start>, placement: Box<Placement>) {
+    async fn keep(
+        self: Arc<Self>,
+        key: Key,
+        start: Arc<Start>,
+        placement: Box<Placement>,
+        _counted: Option<Counted>,
+    ) {
         let (started, metrics) = (Instant::now(), &self.context.metrics);
         let side =
             Box::pin(wake::finish(&self.context, start.ownership.clone(), start.writer.clone(), &placement))

@@ -26,6 +26,8 @@ mod slow;
 mod streams;
 mod supervisor;
 mod survey;
+mod tally;
+mod team;
 mod wake;
 
 use std::sync::Arc;
@@ -39,11 +41,11 @@ use tidewell_wire::Call;
 use tidewell_wire::activity::{KeepSlowRequest, ReadRunning, ReadSlowRequests, ReadStatements};
 use tidewell_wire::catalog::{Command, RowsChanged};
 use tidewell_wire::compute::{
-    Abandon, ComputeError, Halt, Inspect, PingWakes, Recover, Restore, Survey, Suspend, Vouch,
+    Abandon, ComputeError, Halt, Inspect, PingWakes, Recover, Restore, Survey, Suspend, Target, Vouch,
 };
 use tidewell_wire::fleet::{HandOn, Role};
 use tidewell_wire::page::Evict;
-use tidewell_wire::team::QuotaSet;
+use tidewell_wire::team::{QuotaSet, TeamRevoked, VouchForTeam};
 
 use crate::context::Context;
 use crate::host::Host;
@@ -136,6 +138,12 @@ fn routes(host: &Arc<Host>) -> Router {
             survey.await.map_err(failure::unavailable)?
         }))
         .call(on(host, |host, QuotaSet(database)| async move { host.quota_set(database).await }))
+        .call(on(host, |host, TeamRevoked { database, epoch }| async move {
+            host.awake(database).for_each(|database| database.team.note_epoch(epoch))
+        }))
+        .call(on(host, |host, VouchForTeam { database, team }| async move {
+            team::vouch(&*host.find(&Target::awake(database, false)).await.ok()?, team).await
+        }))
         .call(on(host, |host, Evict(database)| async move { host.evict(database) }))
         .call_in_line(
             |_| Default::default(),

@@ -17,10 +17,10 @@ use tidewell_wire::compute::{ComputeError, Token};
 use tokio::time::{Instant, sleep};
 
 use crate::database::{Database, Side};
-use crate::failure;
 use crate::lease::LEASE;
 use crate::requests::Suspicion;
 use crate::streams::Lineage;
+use crate::{failure, team};
 
 pub const TOKEN_ENDED: &str = "its token expired or was revoked";
 
@@ -61,7 +61,7 @@ pub async fn allow_commit() -> Result<(), ComputeError> {
 /// Whether a request under the token `next` may continue a transaction whose last request came under `last`.
 pub async fn may_take_over(next: &Token, last: &Token, database: &Database) -> bool {
     match (next, last) {
-        // The gateway has just checked it, and the catalog needn't be asked again.
+        // It has just been checked, and nobody need be asked again.
         (Token::Team { id, epoch, .. }, Token::Team { id: was, epoch: had, .. })
             if (id, epoch) == (was, had) =>
         {
@@ -88,11 +88,15 @@ pub fn watch_parked(database: &Arc<Database>, stream: u64) {
     });
 }
 
-fn check_epoch(token: &Token, database: &Database) -> Result<(), ComputeError> {
-    match token {
-        Token::Database { epoch, .. } if *epoch < database.claim().token_epoch() => Err(revoked()),
-        _ => Ok(()),
-    }
+async fn check_epoch(token: &Token, database: &Database) -> Result<(), ComputeError> {
+    let is_revoked = match token {
+        Token::Database { epoch, .. } => *epoch < database.claim().token_epoch(),
+        Token::Team { name, id, epoch, good_until } if *good_until <= Timestamp::now() => {
+            Box::pin(team::has_revoked(database, name, *id, *epoch)).await?
+        }
+        _ => false,
+    };
+    if is_revoked { Err(revoked()) } else { Ok(()) }
 }
 
 async fn check(token: &Token, database: &Database) -> Result<(), ComputeError> {
@@ -100,11 +104,7 @@ async fn check(token: &Token, database: &Database) -> Result<(), ComputeError> {
         Token::Database { expires: Some(expires), .. } if *expires <= Timestamp::now() => {
             Err(failure::invalid(401, code::AUTH_JWT_EXPIRED, "the token has expired"))
         }
-        Token::Team { name, id, epoch, good_until } if *good_until <= Timestamp::now() => {
-            let current = Box::pin(database.context().teams.leased(name, *id)).await;
-            if *epoch < current.map_err(failure::unavailable)? { Err(revoked()) } else { Ok(()) }
-        }
-        _ => check_epoch(token, database),
+        _ => check_epoch(token, database).await,
     }
 }
 
@@ -142,9 +142,12 @@ impl Permit {
         self.suspicion.get().copied().filter(|_| !self.has_allowed_commit.load(Relaxed))
     }
 
-    /// The one check that the gateway can't have made before it sent the request.
-    pub fn check_epoch(&self) -> Result<(), ComputeError> {
-        check_epoch(&self.token, &self.database)
+    /// The one check that the gateway may not have made before it sent the request.
+    pub async fn check_epoch(&self) -> Result<(), ComputeError> {
+        if matches!(self.token, Token::Team { .. }) {
+            team::until_known(&self.database).await;
+        }
+        check_epoch(&self.token, &self.database).await
     }
 
     async fn check(&self) -> Result<(), ComputeError> {

@@ -2,7 +2,8 @@
 //!
 //! A team's or a database's token is a signed claim, so checking one costs an HMAC and no storage. Each carries an
 //! epoch, and revoking raises the epoch in the catalog. A compute checks a database's epoch against its row on
-//! every request. A team's epoch is held on a lease, by [`TeamEpochs`]. A management call can make tokens and delete
+//! every request. A team's epoch is held on a lease, by [`TeamEpochs`], and left to the compute while the catalog is silent.
+//! A management call can make tokens and delete
 //! databases, so it reads the epoch afresh. Work that lasts checks its grant again before each effect.
 
 use std::time::Duration;
@@ -157,6 +158,23 @@ impl Authority {
     }
 
     pub async fn authenticate(&self, token: &str) -> Result<Grant> {
+        let grant = self.open(token)?;
+        self.check(&grant).await.map(|()| grant)
+    }
+
+    /// The same for SQL, whose compute checks the token again. So a team's may pass unchecked if the catalog is silent.
+    pub async fn authenticate_sql(&self, token: &str) -> Result<Grant> {
+        let grant = self.open(token)?;
+        match &grant {
+            Grant::Team { name, id, epoch } if *epoch < self.teams.unless_silent(name, *id).await.epoch => {
+                Err(revoked())
+            }
+            Grant::Team { .. } => Ok(grant),
+            _ => self.check(&grant).await.map(|()| grant),
+        }
+    }
+
+    fn open(&self, token: &str) -> Result<Grant> {
         let token = token.trim();
         if token.is_empty() {
             let message = "the request has no token: send `Authorization: Bearer TOKEN`";
@@ -165,8 +183,7 @@ impl Authority {
         if token.as_bytes().ct_eq(self.admin_token.as_bytes()).into() {
             return Ok(Grant::Admin);
         }
-        let grant = token.strip_prefix(PREFIX).and_then(|text| self.signer.open(text)).ok_or_else(invalid)?;
-        self.check(&grant).await.map(|()| grant)
+        token.strip_prefix(PREFIX).and_then(|text| self.signer.open(text)).ok_or_else(invalid)
     }
 
     /// Whether the grant still stands, as far as that can be told without its database's row.
@@ -195,7 +212,9 @@ impl Authority {
             Grant::Database { epoch, expires, .. } => Token::Database { epoch, expires },
             Grant::Team { ref name, id, epoch } => {
                 let now = Timestamp::now().0.saturating_sub(CLOCK_MARGIN.as_millis() as u64);
-                let good_until = Timestamp(now + self.teams.time_left(id, epoch).as_millis() as u64);
+                let left = self.teams.time_left(id, epoch);
+                // One that is unchecked must not pass, whatever the compute's clock says.
+                let good_until = Timestamp(if left.is_zero() { 0 } else { now + left.as_millis() as u64 });
                 Token::Team { name: name.clone(), id, epoch, good_until }
             }
         }

@@ -25,9 +25,21 @@ async fn answers(stream: &mut Stream, sql: &str) -> bool {
 
 /// Gives the near gateway under the database's token, and the primary.
 async fn set_up(scene: &Scene) -> (Client, NodeId) {
-    let far = &scene.far.client;
-    far.call("POST", "databases", json!({"name": "shop", "idle_timeout_ms": 600_000})).await.unwrap();
-    let token = far.call("POST", "databases/shop/tokens", json!({"access": "read_write"})).await.unwrap();
+    set_up_for(scene, None).await
+}
+
+/// The same, but under the token of the database's team if it has one.
+async fn set_up_for(scene: &Scene, team: Option<&str>) -> (Client, NodeId) {
+    let (far, shop) = (&scene.far.client, json!({"name": "shop", "team": team, "idle_timeout_ms": 600_000}));
+    let mut token = None;
+    if let Some(team) = team {
+        token = Some(far.call("POST", "teams", json!({"name": team})).await.unwrap());
+    }
+    far.call("POST", "databases", shop).await.unwrap();
+    let token = match token {
+        Some(token) => token,
+        None => far.call("POST", "databases/shop/tokens", json!({"access": "read_write"})).await.unwrap(),
+    };
     let near = scene.near.client.with_token(token["token"].as_str().unwrap());
     stream(&near, Source::Primary).run(&[Statement::new("CREATE TABLE t (n)")], true).await.unwrap();
     let shown = far.call("GET", "databases/shop", Value::Null).await.unwrap();
@@ -93,6 +105,38 @@ fn a_transaction_on_a_replaced_primary_does_not_outlast_its_token() {
 
         revoke(&scene).await;
         assert!(!answers(&mut open, "SELECT * FROM t").await, "a revoked token still reads");
+        scene.heal().await;
+        scene.conclude().await;
+    });
+}
+
+/// The primary keeps its log nodes and the near gateway, and loses the catalog and the far gateway.
+#[test]
+fn a_teams_token_works_beyond_a_cut_until_its_revocation_returns() {
+    play_without_detours(&[], async |scene| {
+        let (lab, (near, primary)) = (&scene.lab, set_up_for(&scene, Some("red")).await);
+        let (side, logs) = ([primary, scene.near_gateway()], lab.role("log"));
+        let mut others = lab.role("compute");
+        others.retain(|compute| *compute != primary);
+        lab.network.cut(&others, &logs);
+        lab.network.cut(&side, &lab.except(&[&side[..], &logs, &lab.role("page")].concat()));
+        let writes = async || answers(&mut stream(&near, Source::Primary), "INSERT INTO t VALUES (1)").await;
+        tokio::time::sleep(2 * ANSWER_TIME).await;
+        assert!(writes().await, "a valid token needs the catalog");
+
+        let revocation = async {
+            let path = "teams/red/tokens?keep_database_tokens=true";
+            patiently(|| async { scene.far.client.call("DELETE", path, Value::Null).await.ok() })
+                .await
+                .unwrap();
+            writes().await || answers(&mut stream(&near, Source::Primary), "SELECT * FROM t").await
+        };
+        let relief = async {
+            // Longer than any lease.
+            tokio::time::sleep(4 * ANSWER_TIME).await;
+            lab.network.join(&others, &logs);
+        };
+        assert!(!tokio::join!(revocation, relief).0, "a revoked token still works");
         scene.heal().await;
         scene.conclude().await;
     });

@@ -82,12 +82,12 @@ impl Exchange {
         let mut visit = host.visit(&sql.target, held.map(|baton| baton.stream)).await?;
         visit.buffer(sql.body.len());
         let permit = Permit::new(sql.token.clone(), visit.clone());
-        permit.check_epoch()?;
+        permit.check_epoch().await?;
         if let Side::Replica(replica) = &visit.side {
             let position = sql.min_position.max(baton.as_ref().map(|baton| baton.position));
             Box::pin(replica.reach(position.unwrap_or_default())).await?;
             // Catching up may have brought a newer row.
-            permit.check_epoch()?;
+            permit.check_epoch().await?;
         }
 
         let is_forgetful = sql.manner.is_unmarkable && !sql.read_only && sent.may_be_serverless();

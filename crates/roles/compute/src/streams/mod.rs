@@ -25,6 +25,7 @@ use self::orphans::Losses;
 use crate::context::Context;
 use crate::failure;
 use crate::lease::LEASE;
+use crate::tally::Counted;
 
 pub const TRANSACTION_IDLE_MAX: Duration = Duration::from_secs(60);
 /// For one that holds the write lock while another writer waits.
@@ -35,6 +36,15 @@ const STREAMS_MAX: usize = 512;
 const PROCESS_STREAMS_MAX: usize = 16_384;
 /// A database that holds fewer gets another even when the process is at its limit.
 const STREAMS_FEW: usize = 8;
+
+/// For one database. A team may hold as many as remain free, and as many as one database may in any case.
+fn streams_max(teams: Option<usize>, all: usize) -> usize {
+    let has_room = match teams {
+        Some(teams) => teams < STREAMS_MAX || teams + all < PROCESS_STREAMS_MAX,
+        None => all < PROCESS_STREAMS_MAX,
+    };
+    if has_room { STREAMS_MAX } else { STREAMS_FEW }
+}
 
 pub const GATEWAY_LOST: &str = "a gateway that carried it was lost";
 
@@ -72,6 +82,7 @@ struct Held {
     is_forgetful: bool,
     carriers: Carriers,
     inherit_until: Instant,
+    _counted: Option<Counted>,
 }
 
 /// The most that a held stream keeps between its requests.
@@ -94,6 +105,8 @@ struct Table {
 
 pub struct Streams {
     context: Arc<Context>,
+    /// Its team's.
+    group: Option<u32>,
     table: Mutex<Table>,
     changed: Notify,
     needs_watching: Notify,
@@ -107,14 +120,20 @@ pub struct Census {
 
 impl Streams {
     /// For a database that woke at `position`.
-    pub fn new(context: Arc<Context>, position: Position) -> Self {
+    pub fn new(context: Arc<Context>, group: Option<u32>, position: Position) -> Self {
         let table = Table {
             held: FxHashMap::default(),
             endings: Endings::new(position),
             losses: Losses::default(),
             watched: false,
         };
-        Self { context, table: Mutex::new(table), changed: Notify::new(), needs_watching: Notify::new() }
+        Self {
+            context,
+            group,
+            table: Mutex::new(table),
+            changed: Notify::new(),
+            needs_watching: Notify::new(),
+        }
     }
 
     pub fn holds(&self, stream: u64) -> bool {
@@ -210,10 +229,13 @@ impl Streams {
         gateway: &Link,
     ) -> Result<(), ComputeError> {
         let mut table = self.table.lock();
-        let spent = self.context.metrics.held_streams.get() as usize >= PROCESS_STREAMS_MAX;
-        if table.held.len() >= if spent { STREAMS_FEW } else { STREAMS_MAX } {
+        let teams = self.group.map(|group| self.context.streams.of(group));
+        let max = streams_max(teams, self.context.metrics.held_streams.get() as usize);
+        if table.held.len() >= max {
+            let why =
+                if max == STREAMS_MAX { "" } else { ", and its team has no room for more on its compute" };
             return Err(failure::overloaded(format_args!(
-                "the database has {} streams with an open transaction or temporary objects",
+                "the database has {} streams with an open transaction or temporary objects{why}",
                 table.held.len()
             )));
         }
@@ -230,6 +252,7 @@ impl Streams {
                 is_forgetful,
                 carriers: Carriers::new(gateway),
                 inherit_until: Instant::now() + LEASE,
+                _counted: self.group.map(|group| self.context.streams.count(group)),
             },
         );
         self.context.metrics.held_streams.inc();
@@ -398,4 +421,17 @@ impl Drop for Streams {
     fn drop(&mut self) {
         self.context.metrics.held_streams.dec_by(self.table.get_mut().held.len() as i64);
     }
+}
+
+#[test]
+fn a_team_that_takes_every_stream_it_can_leaves_others_theirs() {
+    let mut red = 0;
+    for _database in 0..2000 {
+        let before = red;
+        while red - before < streams_max(Some(red), red) {
+            red += 1;
+        }
+    }
+    assert!((0..STREAMS_MAX).all(|blue| blue < streams_max(Some(blue), red + blue)));
+    assert_eq!(streams_max(Some(PROCESS_STREAMS_MAX / 2), PROCESS_STREAMS_MAX / 2), STREAMS_FEW);
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::Serialize;
 use tidewell_core::NodeName;
+use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, RowsChanged};
 use tidewell_wire::compute::{Inspect, Inspection, Target};
 use tidewell_wire::names::{READ_LEASE, ReadOusted};
@@ -131,12 +132,16 @@ impl Gateway {
         Ok(row.into())
     }
 
-    /// Returns once no primary can begin a request under an older row than this, with the newest that it saw.
-    pub(super) async fn tell_primary(&self, mut row: Row) -> Result<Row> {
+    /// Returns once the row's primary has heard the news or has been replaced, with the newest row that it saw.
+    pub(super) async fn tell_primary<C: Call<Reply = ()>>(
+        &self,
+        mut row: Row,
+        news: impl Fn(&Row) -> C,
+    ) -> Result<Row> {
         let backoff = Backoff::new(self.hold_time());
         while let Some(owner) = &row.owner {
             // Until a take-over has ended, the compute that it replaces may still be serving.
-            let news = RowsChanged(vec![row.clone()]);
+            let news = news(&row);
             if !owner.taking_over
                 && matches!(
                     timeout(ANNOUNCE_TIME, self.peers.call(&owner.process.node, &news)).await,

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::Timestamp;
 use tidewell_hrana::code;
 use tidewell_node::TEAM_LEASE;
-use tidewell_wire::catalog::{Command, Refusal};
+use tidewell_wire::catalog::{Command, Refusal, RowsChanged};
 use tidewell_wire::row::Row;
+use tidewell_wire::team::TeamRevoked;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
@@ -96,19 +97,26 @@ pub async fn revoke_for_team(
     Name(name): Name,
     Query(TeamRevocation { keep_database_tokens }): Query<TeamRevocation>,
 ) -> Result<StatusCode> {
+    let unheard = |failure: Failure| {
+        unfinished(format!("some of the team's databases may still take the tokens ({})", failure.message))
+    };
     let revocation = async {
         let epoch = gateway.team(&Grant::Admin, &name).await?.token_epoch;
         gateway.command(&Command::RevokeTeamTokens { name: name.clone(), epoch }).await?;
         // The margin is for clocks that run at different rates.
         let leases_end = tokio::time::sleep(TEAM_LEASE.mul_f32(1.02));
-        if keep_database_tokens != Some(true) {
-            gateway.for_each_database(&name, |row| gateway.revoke_tokens(row)).await.map_err(|failure| {
-                unfinished(format!(
-                    "some of the team's databases may still take their tokens ({})",
-                    failure.message
-                ))
-            })?;
-        }
+        // A primary goes by this while the catalog is silent. After a rebuild it may have risen by more than one.
+        let epoch = gateway.team(&Grant::Admin, &name).await.map_err(unheard)?.token_epoch;
+        let news = |row: &Row| TeamRevoked { database: row.id, epoch };
+        let visit = async |row: Row| {
+            let told = gateway.tell_primary(row.clone(), news);
+            if keep_database_tokens == Some(true) {
+                return told.await.map(drop);
+            }
+            let (told, revoked) = tokio::join!(told, gateway.revoke_tokens(row));
+            told.and(revoked)
+        };
+        gateway.for_each_database(&name, visit).await.map_err(unheard)?;
         leases_end.await;
         Ok(())
     };
@@ -130,7 +138,8 @@ impl Gateway {
         };
         self.routes.forget_database(&row.name);
         // A primary has no lease to outwait, since commits must not need the catalog.
-        let told = async { self.tell_readers(self.tell_primary(after).await?).await };
+        let news = |row: &Row| RowsChanged(vec![row.clone()]);
+        let told = async { self.tell_readers(self.tell_primary(after, news).await?).await };
         told.await.map_err(|_| unfinished("the database's computes may not have heard"))
     }
 }

@@ -129,10 +129,17 @@ impl Gateway {
                 self.metrics.retries.inc();
                 earlier = Some(failure);
             }
+            let find = async {
+                // A team's token may have come in unchecked, and must then wake nothing.
+                if to.grant.team().is_some() {
+                    self.authority.check(to.grant).await?;
+                }
+                self.routes.find(to).await
+            };
             let found = async {
                 tokio::select! {
                     biased;
-                    flight = self.routes.find(to) => flight.map(Either::Left),
+                    flight = find => flight.map(Either::Left),
                     route = Box::pin(self.routes.find_without_catalog(to)) => Ok(Either::Right(route)),
                 }
             };

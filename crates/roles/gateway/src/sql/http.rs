@@ -140,13 +140,10 @@ fn destination<'a>(address: &'a Address, grant: &'a Result<Grant>) -> Result<Des
     address.destination(grant.as_ref().map_err(Failure::clone)?)
 }
 
-/// Fails for a bad token. The inner failure is one that may pass: the team has too many connections, or its token's
-/// revocation can't be checked just now.
+/// Fails for a bad token. The inner failure is one that may pass: the team has too many connections.
 pub async fn admit(gateway: &Gateway, place: &Place, token: &str) -> Result<Result<Grant>> {
-    match gateway.authority.authenticate(token).await {
-        Err(failure) if failure.status == StatusCode::UNAUTHORIZED => Err(failure),
-        grant => Ok(grant.and_then(|grant| place.claim(&grant).map(|()| grant))),
-    }
+    let grant = gateway.authority.authenticate_sql(token).await?;
+    Ok(place.claim(&grant).map(|()| grant))
 }
 
 /// Answers a request for an endpoint that computes speak. `reading` is its minimum position, unless its headers or

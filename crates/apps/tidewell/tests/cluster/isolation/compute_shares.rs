@@ -47,6 +47,23 @@ async fn a_teams_idle_transactions_leave_memory_for_another_team() {
 }
 
 #[tokio::test]
+async fn a_teams_awake_databases_leave_room_for_another_team() {
+    let room = "--node-option=compute=--databases-max=16";
+    let cluster = start(&["--computes", "1", "--idle-timeout-ms", "600000", room]).await;
+    let (red, blue) = (team(&cluster, "red").await, team(&cluster, "blue").await.create("blue").await);
+    for number in 0..15 {
+        red.create(&format!("red-{number}")).await.run("SELECT 1").await;
+    }
+    let last = red.create("red-last").await;
+    let refusal = last.script("SELECT 1").await.unwrap_err();
+    assert!(refusal.code == "OVERLOADED" && refusal.message.contains("its share"), "{refusal:?}");
+    blue.run("SELECT 1").await;
+    cluster.api().suspend("blue").await;
+    cluster.api().suspend("red-0").await;
+    last.run("SELECT 1").await;
+}
+
+#[tokio::test]
 async fn memory_that_others_hold_is_told_as_an_overload() {
     let cluster = one_compute(256).await;
     let red = team(&cluster, "red").await;

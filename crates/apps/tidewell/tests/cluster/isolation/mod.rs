@@ -7,6 +7,7 @@ mod names;
 mod quotas;
 mod schemas;
 mod stopping;
+mod team_tokens;
 mod tokens;
 
 use serde_json::{Value, json};

@@ -167,7 +167,7 @@ impl Connection {
 
     async fn hello(&mut self, token: String) -> Result<(), Closing> {
         let Socket { gateway, place, address, .. } = &*self.socket;
-        let grant = gateway.authority.authenticate(&token).await;
+        let grant = gateway.authority.authenticate_sql(&token).await;
         let grant = grant.and_then(|grant| place.claim(&grant).map(|()| grant));
         let payer = match grant
             .and_then(|grant| address.destination(&grant).map(|to| gateway.bodies.payer(to)))
