@@ -124,7 +124,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
 - [A node that was killed just after a very late upload leaked an object](bug-late-upload-leaks-an-object.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
-- [A team's token needs the catalog (open)](bug-awake-database-needs-the-catalog.md)
 - [The serverless client's savepoint commits alone (open)](bug-serverless-savepoint-commits-alone.md)
 
 ### Fixed
@@ -135,6 +134,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [ALTER COLUMN spoiled a full-text index](bug-alter-column-spoils-a-text-index.md)
 - [ALTER COLUMN spoiled another column's Latin-1 default](bug-alter-column-spoils-latin1-in-other-columns.md)
 - [The audit log filed calls under the wrong team](bug-audit-log-files-calls-under-the-wrong-team.md)
+- [A team's token needed the catalog](bug-awake-database-needs-the-catalog.md)
 - [An awake database was unreachable without the catalog](bug-awake-database-unreachable-without-catalog.md)
 - [A batch that committed and waited again held up the next writer](bug-batch-after-a-commit-holds-up-the-next-writer.md)
 - [A batch committed half after its BEGIN had failed](bug-batch-commits-half-after-its-begin-times-out.md)
@@ -199,6 +199,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [DROP TABLE took any table for the copy](bug-drop-takes-any-table-for-the-copy.md)
 - [A dropped cursor skipped the rest of its batch](bug-dropped-cursor-commits-half-its-batch.md)
 - [A dropped table kept its violations](bug-dropped-table-keeps-its-violations.md)
+- [A dropped temporary table still expired its stream](bug-dropped-temporary-table-expires-its-stream.md)
 - [A dump lost its AUTOINCREMENT counters](bug-dump-loses-its-autoincrement-counters.md)
 - [A dump with an early NUL was called encrypted](bug-dump-with-a-nul-is-called-no-database.md)
 - [A compute whose folder was emptied could no longer spill](bug-emptied-compute-folder-fails-until-restart.md)
@@ -208,6 +209,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Escaped text filled a compute's memory](bug-escaped-text-fills-a-computes-memory.md)
 - [An export replaced a file without `--force`](bug-export-overwrites-a-file-without-force.md)
 - [An INSERT that failed its foreign key was committed](bug-failed-insert-is-committed.md)
+- [A `REPLACE` that failed left its orphan](bug-failed-replace-leaves-its-orphan.md)
 - [Failed uploads left their packs in the store](bug-failed-upload-leaves-strays.md)
 - [Uploads that kept failing passed for progress](bug-failing-uploads-pass-for-progress.md)
 - [A first quota overlooked recent growth](bug-first-quota-overlooks-recent-growth.md)
@@ -278,6 +280,8 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [One damaged database took all of a page server's memory for records](bug-one-damaged-database-stops-its-neighbours.md)
 - [One stalled log disk had commits refused](bug-one-stalled-log-disk-refuses-commits.md)
 - [One team took all of a compute's SQL memory](bug-one-team-takes-all-sql-memory.md)
+- [One team could take all of a compute's places and kept streams](bug-one-team-takes-every-place-on-a-compute.md)
+- [One team could take all of a compute's spill disk](bug-one-team-takes-the-spill-disk.md)
 - [One team took the whole budget for requests](bug-one-team-takes-the-whole-request-budget.md)
 - [One update crashed every page server that was given its database](bug-one-update-crashes-every-page-server.md)
 - [Values that were overwritten with zeros stayed in the store](bug-overwritten-pages-stay-stored.md)
