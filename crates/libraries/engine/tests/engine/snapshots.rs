@@ -243,6 +243,20 @@ async fn conflicts(before: &str, batch: Batch) -> bool {
     has_conflict
 }
 
+/// Each case has what its stream ran before, and the batch's statements after its first read.
+async fn assert_none_conflicts(cases: &[(&str, &[&str])]) {
+    let mut failed = Vec::new();
+    for &(before, writes) in cases {
+        for begin in ["BEGIN", "BEGIN CONCURRENT"] {
+            let steps = [&[begin, "SELECT count(*) FROM seen"], writes, &["COMMIT"]].concat();
+            if conflicts(before, batch(&steps)).await {
+                failed.push(format!("{before}: {steps:?}"));
+            }
+        }
+    }
+    assert!(failed.is_empty(), "{failed:#?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_batch_never_conflicts_over_a_virtual_table_or_a_temporary_object() {
     const TRIGGER: &str = "CREATE TEMP TRIGGER g AFTER INSERT ON mine BEGIN DELETE FROM docs; END";
@@ -265,16 +279,7 @@ async fn a_batch_never_conflicts_over_a_virtual_table_or_a_temporary_object() {
         ),
         ("CREATE TEMP TABLE docs (v)", &["DROP TABLE docs", "DELETE FROM docs"]),
     ];
-    let mut failed = Vec::new();
-    for (before, writes) in cases {
-        for begin in ["BEGIN", "BEGIN CONCURRENT"] {
-            let steps = [&[begin, "SELECT count(*) FROM seen"], writes, &["COMMIT"]].concat();
-            if conflicts(before, batch(&steps)).await {
-                failed.push(format!("{before}: {steps:?}"));
-            }
-        }
-    }
-    assert!(failed.is_empty(), "{failed:#?}");
+    assert_none_conflicts(&cases).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -301,16 +306,7 @@ async fn a_batch_never_conflicts_over_a_query_that_writes() {
             &["INSERT INTO mine VALUES (1)"],
         ),
     ];
-    let mut failed = Vec::new();
-    for (before, writes) in cases {
-        for begin in ["BEGIN", "BEGIN CONCURRENT"] {
-            let steps = [&[begin, "SELECT count(*) FROM seen"], writes, &["COMMIT"]].concat();
-            if conflicts(before, batch(&steps)).await {
-                failed.push(format!("{before}: {steps:?}"));
-            }
-        }
-    }
-    assert!(failed.is_empty(), "{failed:#?}");
+    assert_none_conflicts(&cases).await;
 }
 
 #[tokio::test(start_paused = true)]
