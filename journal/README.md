@@ -102,12 +102,12 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 ## Bugs
 
 Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its fix, what that cost, and its test. [What the fixes cost](cost-of-the-fixes.md) has their sum.
+[Programs that no server can tell apart](twin-programs.md) has the evidence for the clients' bugs that stay open.
 
 ### Open, in whole or in part
 
 - [The serverless client committed half after a network error](bug-serverless-commits-half-after-a-network-error.md)
 - [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
-- [The serverless client committed its second orphan](bug-serverless-commits-its-second-orphan.md)
 - [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
@@ -124,7 +124,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
 - [A node that was killed just after a very late upload leaked an object](bug-late-upload-leaks-an-object.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
-- [The serverless client's savepoint commits alone (open)](bug-serverless-savepoint-commits-alone.md)
 
 ### Fixed
 
@@ -376,6 +375,9 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A second rebuild recovered too little](bug-second-rebuild-recovers-too-little.md)
 - [A second restore to one position skipped its rehearsal](bug-second-restore-skips-its-rehearsal.md)
 - [A SELECT that writes was never replayed](bug-select-that-writes-is-never-replayed.md)
+- [One task's time-out aborted another's transaction](bug-rust-time-out-aborts-another-transaction.md)
+- [The serverless client committed its second orphan](bug-serverless-commits-its-second-orphan.md)
+- [The serverless client's savepoint committed alone](bug-serverless-savepoint-commits-alone.md)
 - [The serverless client committed the rest of a Promise.all alone](bug-serverless-commits-the-rest-after-sqlite-rolls-back.md)
 - [An HTTP error took away PRAGMAs and temporary tables](bug-serverless-deletes-rows-after-an-http-error.md)
 - [A cancelled BEGIN left its connection failing for ever](bug-serverless-fails-for-ever-after-a-cancelled-begin.md)
