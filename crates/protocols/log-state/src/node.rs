@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 use tidewell_core::{DatabaseId, DiskId, Handle, Incarnation, Position, SegmentId, Term};
 use tidewell_wire::log::{FromLog, Reply, Request, SealAnswer, ToLog};
-use tidewell_wire::rebuild::{HeldSegment, Uploaded};
+use tidewell_wire::rebuild::{HeldSegment, Uploaded, lineage};
 
 pub use self::read::{Damage, DiskRead};
 pub use self::reclaim::{Concern, Full};
@@ -157,7 +157,11 @@ impl<P: Clone + PartialEq> LogNode<P> {
         let ids: Vec<_> = self.segments.keys().copied().collect();
         ids.into_iter().for_each(|id| self.stop_appends(id));
         // The rebuild may lose those uploads, and then needs whatever the log still has of them.
-        self.databases.values_mut().for_each(|database| database.uploaded = Uploaded::default());
+        for database in self.databases.values_mut() {
+            database.uploaded = Uploaded::default();
+            database.sealed_lineage =
+                database.segments.iter().map(|id| lineage(self.segments[id].term.0)).max();
+        }
         self.list_segments()
     }
 
@@ -553,6 +557,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 segments: Vec::new(),
                 live_bytes: 0,
                 uploaded: Uploaded::default(),
+                sealed_lineage: None,
                 credit: Credit::full(),
                 checked_at: now,
                 polls: 0,

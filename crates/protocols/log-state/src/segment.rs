@@ -88,6 +88,8 @@ pub(crate) struct Database {
     pub live_bytes: u64,
     /// The latest upload heard of.
     pub uploaded: Uploaded,
+    /// The latest lineage that a rebuild has sealed, until the row is next read.
+    pub sealed_lineage: Option<u64>,
     pub credit: Credit,
     /// When the catalog was last asked about it, or a page server last sent its news.
     pub checked_at: Duration,

@@ -64,6 +64,10 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// The catalog has recorded `uploaded` for the database.
     pub fn trim(&mut self, now: Duration, database: DatabaseId, uploaded: Uploaded) {
         let Some(known) = self.databases.get_mut(&database) else { return };
+        // A late word from the lost catalog, whose head the rebuild may not have found.
+        if Some(uploaded.lineage) <= known.sealed_lineage {
+            return;
+        }
         if uploaded > known.uploaded {
             (known.uploaded, known.checked_at, known.polls) = (uploaded, now, 0);
         }
@@ -122,6 +126,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// catalog's, so their records stay for another rebuild, until an upload passes them or the database is deleted.
     pub fn row_read(&mut self, now: Duration, database: DatabaseId, row: Option<&Row>) -> Concern {
         if let Some(row) = row {
+            self.databases.entry(database).and_modify(|known| known.sealed_lineage = None);
             self.trim(now, database, Uploaded::of(row));
         }
         let Some(known) = self.databases.get(&database) else { return Concern::default() };

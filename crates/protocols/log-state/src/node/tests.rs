@@ -156,6 +156,20 @@ fn a_late_trim_from_before_a_rebuild_spares_the_commits_since() {
 }
 
 #[test]
+fn a_late_trim_from_before_a_rebuild_spares_the_records_that_it_has_found() {
+    let mut bench = Bench::new(8 * MIB);
+    bench.open(1, None);
+    (0..3).for_each(|_| assert!(bench.force(1, 100)));
+    bench.node.seal_all();
+    let mut held_after = |lineage, position| {
+        bench.node.trim(bench.now, DatabaseId(1), Uploaded { lineage, position: Position(position) });
+        bench.node.list_segments().remove(0).held
+    };
+    assert_eq!(held_after(0, 2), [Position(1)..=Position(3)]);
+    assert_eq!(held_after(2, 1), [Position(2)..=Position(3)]);
+}
+
+#[test]
 fn a_full_node_still_seals_serves_takes_a_take_over_and_trims() {
     let mut bench = Bench::new(8 * MIB);
     bench.open(1, None);
