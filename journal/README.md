@@ -217,6 +217,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Fragments between pongs escaped the limits](bug-fragments-between-pongs-escape-the-limits.md)
 - [The first member of a grown catalog couldn't come back on an empty folder](bug-grown-catalog-refuses-its-first-member.md)
 - [A hang-up left the transaction open](bug-hang-up-leaves-the-transaction-open.md)
+- [A database without its head waited for log disks that were given up](bug-headless-database-waits-for-given-up-log-nodes.md)
 - [A held request reached an undeleted namesake](bug-held-request-reaches-an-undeleted-namesake.md)
 - [A hung cache disk stopped reads](bug-hung-cache-disk-stops-reads.md)
 - [Uploads that hung raised no alert](bug-hung-uploads-raise-no-alert.md)
@@ -248,6 +249,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The last listed member of the catalog never rejoined on an empty folder](bug-last-listed-member-never-rejoins.md)
 - [A table with no rowid left was blamed on temporary space](bug-last-rowid-is-blamed-on-temporary-space.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
+- [A late `Trim` could drop records that a rebuild had found](bug-late-trim-drops-what-a-rebuild-found.md)
 - [A later rebuild took a head that had been given up](bug-later-rebuild-takes-a-head-that-was-given-up.md)
 - [A leader that was cut from the store kept leading](bug-leader-cut-from-the-store-keeps-leading.md)
 - [LIKE missed rows after another stream's PRAGMA](bug-like-misses-rows-after-another-streams-pragma.md)
@@ -308,15 +310,18 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A transaction that only read took the write lock](bug-reading-transaction-takes-the-write-lock.md)
 - [A second rebuild committed a transaction that had been called aborted](bug-rebuild-commits-an-aborted-transaction.md)
 - [A rebuild dropped the commits of a copy](bug-rebuild-drops-the-commits-of-a-copy.md)
+- [A rebuild dropped the log that followed a head with a damaged ledger](bug-rebuild-drops-the-log-after-a-damaged-ledger.md)
 - [A rebuild erased an undeleted database](bug-rebuild-erases-an-undeleted-database.md)
 - [A rebuild from an earlier catalog's backup took terms back](bug-rebuild-from-an-earlier-backup-takes-terms-back.md)
 - [A rebuild that took a parent from the log deleted its branch's packs](bug-rebuild-from-the-log-deletes-a-branchs-packs.md)
+- [A rebuild gave a name back to its deleted database](bug-rebuild-gives-a-name-to-its-deleted-database.md)
 - [A rebuild went back to an old head](bug-rebuild-goes-back-to-an-old-head.md)
 - [A rebuild hung on one damaged object](bug-rebuild-hangs-on-a-damaged-object.md)
 - [A rebuild didn't report a damaged last record](bug-rebuild-ignores-damaged-log-frames.md)
 - [An old orphan stopped a rebuild](bug-rebuild-is-stopped-by-an-old-orphan.md)
 - [A rebuild kept a head without its pack](bug-rebuild-keeps-a-head-without-its-pack.md)
 - [A rebuild lost a database that had just been created](bug-rebuild-loses-a-new-database.md)
+- [A rebuild lost audit entries of any age](bug-rebuild-loses-old-audit-entries.md)
 - [A rebuild lost acknowledged teams and settings](bug-rebuild-loses-teams-and-settings.md)
 - [A rebuild passed over a damaged head silently](bug-rebuild-passes-over-a-damaged-head-silently.md)
 - [A rebuild preferred the log to a head, and lost a large commit](bug-rebuild-prefers-the-log-to-a-head-and-loses-a-large-commit.md)
@@ -324,6 +329,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild skipped log disks that had changed their name](bug-rebuild-skips-log-disks-that-changed-their-name.md)
 - [A rebuild swept packs that no chosen head had](bug-rebuild-sweeps-packs-that-no-chosen-head-has.md)
 - [A rebuild took a first head whose packs were gone](bug-rebuild-takes-a-head-without-its-packs.md)
+- [A rebuild vouched for half a copy](bug-rebuild-vouches-for-half-a-copy.md)
 - [A rebuild waited for log nodes that were removed from an idle cluster](bug-rebuild-waits-for-log-nodes-removed-while-idle.md)
 - [A rebuild whose store lacked the last era gave out its terms again](bug-rebuild-without-a-backup-takes-terms-back.md)
 - [`--rebuild-without` stayed in force](bug-rebuild-without-stays-in-force.md)

@@ -19,7 +19,7 @@ Counting the trash against a quota would have broken "delete a database to make 
 ## The audit log
 
 It is in the catalog, since a log in the store would lose a gateway's last batch, and would need a listing for each page. Recording a call before it runs costs it one Raft round, and is the only order in which
-a crash leaves no action unrecorded. Entries don't set off a backup by themselves, so a call that changes nothing asks nothing of the store.
+a crash leaves no action unrecorded. A refused call's entry doesn't set off a backup, so it asks nothing of the store. [A successful one's does](bug-rebuild-loses-old-audit-entries.md).
 
 ## An erasure that meets an undelete
 

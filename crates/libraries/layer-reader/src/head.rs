@@ -237,7 +237,7 @@ impl Head {
         Ok(ledger)
     }
 
-    /// The same, or else all that came after an earlier head's damaged ledger, with that damage. It then says too little
+    /// The same, or else all that came after its own or an earlier head's damaged ledger, with that damage. It then says too little
     /// for any deletion.
     pub async fn legible_ledger(&self) -> Result<(Ledger, Option<Error>)> {
         let damage = match self.whole_ledger().await {
@@ -245,7 +245,7 @@ impl Head {
             whole => return Ok((whole?, None)),
         };
         let mut ledger = Ledger::clone(&*self.ledger().await?);
-        ledger.carried().filter(|_| !self.is_stood_in_for(&ledger)).ok_or(damage.clone())?;
+        ledger.carried().ok_or(damage.clone())?;
         ledger.unbind(0, &[Arc::default()]);
         self.shelf.unbind_own(&mut ledger).await?;
         Ok((ledger, Some(damage)))

@@ -13,8 +13,8 @@ use tidewell_wire::fleet::Role;
 pub use self::chain::{Chain, Holdings, Tip};
 pub use self::late::{is_about_a_team, is_replayed, replay};
 pub use self::restore::{
-    Doubt, Recovered, adopt, doubt, drop_intentions, first_token_epoch, pin_ancestor, recovered_name, revive,
-    revoke_all, unfound,
+    Doubt, Recovered, adopt, doubt, drop_intentions, first_token_epoch, free_name, pin_ancestor,
+    recovered_name, revive, revoke_all, unfound,
 };
 pub use self::trash::{bring_back, renew_window};
 use crate::table::collect;
@@ -43,7 +43,9 @@ pub fn is_news(op: &Op) -> bool {
     match op {
         // A rebuild waits for a drained log node, unless it knows that to have stopped.
         Op::Node { info, alive } => info.role == Role::Log && !alive,
-        Op::BackedUp(_) | Op::Command(Command::Meter { .. } | Command::Audit(_)) => false,
+        Op::BackedUp(_) | Op::Command(Command::Meter { .. }) => false,
+        // Making a token, or an export, changes no row.
+        Op::Command(Command::Audit(entry)) => matches!(entry.status, Some(200..300)),
         _ => true,
     }
 }

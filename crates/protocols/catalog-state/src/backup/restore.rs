@@ -8,6 +8,7 @@ use tidewell_wire::rebuild::LEAP;
 use tidewell_wire::row::{Owner, Pin, PinPurpose, Process, Row};
 
 use super::{Chain, ids};
+use crate::entry::Grave;
 use crate::ledger::StoredTeam;
 use crate::op::{Machine, Verdict, require};
 use crate::table::{collect, decode};
@@ -59,6 +60,22 @@ pub fn unfound(table: &mut impl TableMut) {
 /// The name of a database whose own is lost or taken.
 pub fn recovered_name(id: DatabaseId) -> String {
     format!("recovered-{id}")
+}
+
+/// Takes a name from its holder in a backup of `now`, since a database that the backup lacks was `created` under it. Gives
+/// the holder's row as it was, unless it is in the trash. Its deletion was never acknowledged, so it lives on.
+pub fn free_name(table: &mut impl TableMut, now: Timestamp, name: &str, created: Timestamp) -> Option<Row> {
+    // A creation that an earlier rebuild missed may be the older. A time past the backup's is that of a random id.
+    let is_later = |holder: &Entry| (created..=now).contains(&read::named_at(table, holder.row.id));
+    let holder = read::lookup(table, name).filter(|holder| !is_later(holder))?;
+    let mut freed = holder.clone();
+    match &mut freed.grave {
+        Some(Grave::Trashed { has_name, .. }) => *has_name = false,
+        _ => freed.row.name = recovered_name(holder.row.id),
+    }
+    let renamed = (!holder.is_trashed()).then(|| holder.row.clone());
+    Machine::new(table, now).save(Some(holder), Some(freed));
+    renamed
 }
 
 /// Takes in a copy of a row from outside the backup, and gives whether it was news. A known database keeps its name and

@@ -37,9 +37,10 @@ pub struct Census {
     pub silent_log_nodes: Vec<NodeInfo>,
     /// Those that didn't, and that the operator has given up.
     pub given_up: Vec<NodeInfo>,
-    /// The page servers', and then the creations that the log nodes keep.
+    /// The page servers'.
     pub rows: Vec<Row>,
-    creations: Vec<Row>,
+    /// Those that the log nodes keep.
+    pub creations: Vec<Row>,
     /// The log nodes with bad frames that could be any database's.
     damaged: BTreeSet<NodeName>,
     /// Page servers that may still act on rows that they didn't give.
@@ -165,7 +166,6 @@ impl Census {
                 None => census.silent_page_servers.push(node),
             }
         }
-        census.rows.append(&mut census.creations);
         census
     }
 

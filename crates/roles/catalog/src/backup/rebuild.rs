@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use tidewell_catalog_state::backup::{
-    Doubt, Holdings, Recovered, adopt, bring_back, doubt, drop_intentions, ids, is_about_a_team,
+    Doubt, Holdings, Recovered, adopt, bring_back, doubt, drop_intentions, free_name, ids, is_about_a_team,
     pin_ancestor, recovered_name, renew_window, replay, revive, revoke_all, unfound,
 };
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
@@ -71,7 +71,7 @@ struct Rebuild<'a> {
 /// All that was seen outside the backup.
 struct Evidence {
     census: Census,
-    /// The page servers' rows that were news.
+    /// The nodes' rows that were news, and those of the backup that have lost their names.
     rows: BTreeMap<DatabaseId, Row>,
     objects: BTreeMap<DatabaseId, Objects>,
     salvaged: BTreeMap<DatabaseId, Salvage>,
@@ -124,6 +124,7 @@ impl Rebuild<'_> {
         loop {
             let mut census = Census::take(self.member, &self.table, nodes).await;
             self.pass_the_era_heard(&census).await;
+            rows.extend(self.make_way_for_creations(&mut census).into_iter().map(|row| (row.id, row)));
             let news = census.rows.drain(..).filter(|row| adopt(&mut self.table, self.now, row.clone()));
             rows.extend(news.map(|row| (row.id, row)));
             let objects = list_objects(self.member, &self.table).await;
@@ -139,6 +140,21 @@ impl Rebuild<'_> {
                 }
             }
         }
+    }
+
+    /// Sees that a name goes to the last database whose creation under it was acknowledged, though the backup lacks the
+    /// deletions before that. Gives the rows that have lost theirs, as they were.
+    fn make_way_for_creations(&mut self, census: &mut Census) -> Vec<Row> {
+        census.creations.sort_by_key(|row| row.id.time());
+        let mut last: BTreeMap<_, _> =
+            census.creations.iter().map(|row| (row.name.clone(), row.id)).collect();
+        last.retain(|_, id| read::entry(&self.table, *id).is_none() && !read::is_spent(&self.table, *id));
+        let free = |(name, id): (&String, &DatabaseId)| free_name(&mut self.table, self.now, name, id.time());
+        let renamed = last.iter().filter_map(free).collect();
+        let named: BTreeSet<_> = last.into_values().collect();
+        census.rows.append(&mut census.creations);
+        census.rows.sort_by_key(|row| !named.contains(&row.id));
+        renamed
     }
 
     /// The store may be an old copy, or have lost the last catalog's backup. That catalog's terms and tokens must not be given out again.

@@ -40,15 +40,20 @@ pub fn write(
 pub fn losses(name: &str, salvage: &Salvage) -> Vec<String> {
     let mut losses: Vec<_> =
         salvage.damage.iter().map(|damage| format!("may have lost commits: {damage}")).collect();
-    match &salvage.chain {
-        None => losses.push("can't be read: its head is missing. It may have been deleted".into()),
-        Some(Chain { end, .. }) => {
-            let known = salvage
-                .lost_through()
-                .map(|last| format!("has lost commits after position {end}, up to {last}"));
-            let feared = salvage.is_cut_short.then(|| format!("may have lost commits after position {end}"));
-            losses.extend(known.or(feared));
-        }
+    if salvage.lacks_head {
+        losses.push("can't be read: its head is missing. It may have been deleted".into());
+    }
+    if salvage.lacks_objects {
+        losses.push(
+            "lacks objects that its head lists. The store has lost them, or it is a copy that was cut short"
+                .into(),
+        );
+    }
+    if let Some(Chain { end, .. }) = &salvage.chain {
+        let known =
+            salvage.lost_through().map(|last| format!("has lost commits after position {end}, up to {last}"));
+        let feared = salvage.is_cut_short.then(|| format!("may have lost commits after position {end}"));
+        losses.extend(known.or(feared));
     }
     if !salvage.awaits.is_empty() {
         let nodes = Vec::from_iter(salvage.awaits.iter().map(NodeName::as_str)).join(",");
@@ -82,9 +87,7 @@ pub fn renaming(row: &Row, seen: Option<&Row>, is_new: bool) -> Option<String> {
             Some(format!("Database {name} belonged to the team {team}, which is lost."))
         }
         _ => (is_new && *name == recovered_name(row.id)).then(|| {
-            format!(
-                "Database {name} was created after the backup. Its commits are there, but not its name, team or settings."
-            )
+            format!("Database {name} was created after the backup. Its name, team and settings are lost.")
         }),
     }
 }

@@ -22,7 +22,11 @@ use crate::member::Member;
 pub struct Salvage {
     /// Absent if the store has no whole head.
     pub head: Option<(HeadRef, PageSize)>,
-    /// Absent if the row's head is gone, and none replaces it.
+    /// The row's head is gone, and none replaces it.
+    pub lacks_head: bool,
+    /// The store lacks some that the chosen head lists.
+    pub lacks_objects: bool,
+    /// Absent if it lacks its head, and keeps the row's segments.
     pub chain: Option<Chain>,
     /// The ancestors' packs that it uses. Only looked for if the backup may lack its pins.
     pub borrowed: BTreeMap<DatabaseId, Packs>,
@@ -45,7 +49,7 @@ impl Salvage {
     }
 
     pub fn falls_short(&self) -> bool {
-        self.chain.is_none() || self.is_cut_short || !self.damage.is_empty() || self.lost_through().is_some()
+        self.lacks_head || self.is_cut_short || !self.damage.is_empty() || self.lost_through().is_some()
     }
 }
 
@@ -139,12 +143,7 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
             let Point { position, timestamp, .. } = last.end();
             Tip { position, timestamp, term, lineage: subject.lineage_of(last), is_doubted }
         }
-        None if row.head.is_some() => {
-            if let Some(head) = row.head.as_ref().filter(|_| subject.may_lack_pins()) {
-                salvage.borrowed = borrowed_by(store, row.id, head).await?;
-            }
-            return Ok(salvage);
-        }
+        None if row.head.is_some() => Tip { position: row.uploaded(), is_doubted, ..Tip::default() },
         None => Tip { term: Some(Term(0)), is_doubted, ..Tip::default() },
     };
     let mut holdings = subject.holdings.clone();
@@ -156,6 +155,17 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
         salvage.awaits =
             unread.map(|held| held.node.clone()).filter(|node| !is_given_up(member, node)).collect();
         salvage.is_cut_short = salvage.awaits.is_empty();
+    }
+    if let Some(head) = row.head.as_ref().filter(|_| heads.is_empty()) {
+        salvage.lacks_head = true;
+        if subject.may_lack_pins() {
+            salvage.borrowed = borrowed_by(store, row.id, head).await?;
+        }
+        // The head that its log follows on from may be put back. But it mustn't wait for disks that are given up.
+        salvage.is_cut_short &= !row.segments.iter().flat_map(|segment| &segment.members).all(is_read);
+        if !salvage.is_cut_short {
+            return Ok(salvage);
+        }
     }
     let row = &if salvage.is_cut_short { before_its_segments(row) } else { row.clone() };
 
@@ -180,7 +190,7 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
         && holdings.bridges(row, Position(0), tip);
     let chosen = chosen.filter(|_| !from_nothing);
 
-    let uploaded = chosen.map_or(Position(0), |head| head.end().position);
+    let uploaded = chosen.map_or(row.uploaded(), |head| head.end().position);
     let chain =
         holdings.chain(row, uploaded, tip, &[&census.log_nodes[..], &census.silent_log_nodes].concat());
     if chain.ends_at_damage {
@@ -194,6 +204,7 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
         heads.iter().any(|other| other.is_intact && chosen.is_none_or(|head| !head.follows(other)));
     if let Some(chosen) = chosen {
         salvage.head = Some((chosen.head.reference().clone(), chosen.head.page_size()));
+        salvage.lacks_objects = !chosen.is_intact;
         if subject.may_lack_pins() {
             salvage.borrowed = chosen.borrowed().await?;
         }

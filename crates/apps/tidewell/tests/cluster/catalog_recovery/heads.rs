@@ -4,10 +4,10 @@ use object_store::ObjectStoreExt;
 use serde_json::json;
 use tidewell_testkit::eventually;
 
-use super::{backup, flip, head_of, id_of, idle_piece, lose_and_rebuild, rebuild, reports};
+use super::{backup, fail_writes, flip, head_of, id_of, idle_piece, lose_and_rebuild, rebuild, reports};
 use crate::catalog::{keys, lose_the_catalog, upload_a_forgetful_head};
-use crate::rebuilds::{STAY_AWAKE, add, create, holds, recovered_name, restart_all};
-use crate::start;
+use crate::rebuilds::{STAY_AWAKE, add, create, holds, kill_all, recovered_name, restart_all};
+use crate::{sqlite_file, start};
 
 #[tokio::test]
 async fn a_copy_keeps_the_commits_that_it_uploaded_after_the_backup() {
@@ -162,6 +162,68 @@ async fn a_rebuild_takes_the_heads_that_follow_a_damaged_ledger() {
     for name in names {
         holds(&api, name, 2).await;
     }
+}
+
+#[tokio::test]
+async fn the_log_is_followed_from_a_recorded_head_whose_ledger_is_damaged() {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let api = cluster.api();
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    let (head, backup) = (head_of(&api, "shop").await, backup(&cluster).await);
+    flip(&cluster, &head, 30).await;
+    fail_writes(&cluster, Some("db/")).await;
+    add(&api, "shop", 2).await;
+
+    let _members = lose_and_rebuild(&mut cluster, &backup).await;
+    holds(&api, "shop", 2).await;
+}
+
+#[tokio::test]
+async fn a_database_without_its_head_waits_for_no_log_disk_that_is_given_up() {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    let head = head_of(&api, "shop").await;
+    fail_writes(&cluster, Some("db/")).await;
+    add(&api, "shop", 2).await;
+    lose_the_catalog(&cluster, &backup(&cluster).await).await;
+    kill_all(&cluster, "page").await;
+    for name in cluster.names("log") {
+        cluster.wipe(&name).await;
+    }
+    restart_all(&mut cluster, "log").await;
+    let bytes = bucket.get(&head).await.unwrap().bytes().await.unwrap();
+    bucket.delete(&head).await.unwrap();
+
+    let lost = cluster.names("log").join(",");
+    let _members = rebuild(&mut cluster, &["--rebuild-without", &lost]).await;
+    api.wait_until_healthy().await;
+    assert_eq!(api.database("shop").execute("SELECT x FROM t", &[]).await.unwrap_err().code, "DAMAGED");
+    reports(&cluster, "shop can't be read: its head is missing");
+    reports(&cluster, "shop may have lost commits after position 2");
+    bucket.put(&head, bytes.into()).await.unwrap();
+    restart_all(&mut cluster, "page").await;
+    api.wait_until_healthy().await;
+    holds(&api, "shop", 1).await;
+}
+
+#[tokio::test]
+async fn a_copy_that_lacks_its_packs_is_reported() {
+    let mut cluster = start(&[]).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    api.import("source", sqlite_file("CREATE TABLE t AS SELECT randomblob(2000000) AS x")).await.unwrap();
+    let backup = backup(&cluster).await;
+    api.post("databases", json!({"name": "copy", "from": {"database": "source", "copy": true}})).await;
+    let (id, head) = (id_of(&api, "copy").await, head_of(&api, "copy").await);
+    // As if they had not yet been copied.
+    for key in keys(&bucket, &format!("db/{id}")).await.iter().filter(|key| **key != head) {
+        bucket.delete(key).await.unwrap();
+    }
+
+    let _members = lose_and_rebuild(&mut cluster, &backup).await;
+    reports(&cluster, &format!("Database recovered-{id} lacks objects"));
 }
 
 #[tokio::test]

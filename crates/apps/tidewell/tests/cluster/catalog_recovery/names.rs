@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 use tidewell_testkit::eventually;
 use tokio::time::{sleep, timeout};
@@ -119,6 +120,27 @@ async fn settings_and_teams_are_acknowledged_only_once_they_are_backed_up() {
 }
 
 #[tokio::test]
+async fn the_record_of_a_new_token_is_backed_up_though_no_row_changes() {
+    let mut cluster = start(&[]).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    api.post("teams", json!({"name": "acme"})).await;
+    backup(&cluster).await;
+    api.post("teams/acme/tokens", json!({})).await;
+    eventually("a piece of the backup has the call", async || {
+        let mut has_it = false;
+        for key in keys(&bucket, BACKUP).await {
+            let bytes = bucket.get(&key).await.unwrap().bytes().await.unwrap();
+            has_it |= String::from_utf8_lossy(&bytes).contains("acme/tokens");
+        }
+        has_it
+    })
+    .await;
+    let backup = keys(&bucket, BACKUP).await;
+    let _members = lose_and_rebuild(&mut cluster, &backup).await;
+    assert!(api.get("audit").await.to_string().contains("acme/tokens"));
+}
+
+#[tokio::test]
 async fn a_database_that_was_just_created_keeps_its_name_and_team() {
     let mut cluster = start(&[]).await;
     let team = with_new_token(&cluster.api(), "teams", json!({"name": "acme"})).await;
@@ -146,6 +168,38 @@ async fn a_database_that_was_created_while_the_store_took_no_writes_survives_a_r
         String::from_utf8_lossy(&file).contains("unwritten")
     };
     eventually("the log nodes drop it", async || !cluster.names("log").iter().any(keeps_it)).await;
+}
+
+#[tokio::test]
+async fn a_name_goes_to_the_last_database_that_was_created_under_it_while_the_store_took_no_writes() {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let api = cluster.api();
+    create(&api, "backed-up").await;
+    let backup = backup(&cluster).await;
+    fail_writes(&cluster, Some(BACKUP)).await;
+    let replace = async |name| {
+        let (old, path) = (recovered_name(&api, name).await, format!("databases/{name}"));
+        assert!(api.call("DELETE", &path, Value::Null).await.unwrap_err().outcome_unknown());
+        eventually("its name is free", async || {
+            api.call("GET", &path, Value::Null).await.is_err_and(|it| it.status == 404)
+        })
+        .await;
+        create(&api, name).await;
+        add(&api, name, 2).await;
+        (name, old)
+    };
+    let twice = async {
+        create(&api, "new").await;
+        replace("new").await
+    };
+    let replaced: [_; 2] = tokio::join!(replace("backed-up"), twice).into();
+
+    let _members = lose_and_rebuild(&mut cluster, &backup).await;
+    for (name, old) in replaced {
+        holds(&api, name, 2).await;
+        holds(&api, &old, 1).await;
+        reports(&cluster, &format!("Database {old} was last named {name}"));
+    }
 }
 
 #[tokio::test]
