@@ -323,6 +323,16 @@ async fn a_view_that_writes_makes_only_its_own_readers_wait_for_the_lock() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_batch_never_conflicts_behind_a_commit_that_a_temporary_key_refuses() {
+    let keys = "CREATE TEMP TABLE p (id PRIMARY KEY); CREATE TEMP TABLE c (p REFERENCES p DEFERRABLE INITIALLY DEFERRED)";
+    for end in ["COMMIT", "RELEASE s"] {
+        let steps =
+            ["SAVEPOINT s", "SELECT count(*) FROM seen", "INSERT INTO c VALUES (1)", end, "DELETE FROM docs"];
+        assert!(!conflicts(keys, batch(&steps)).await, "{end}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_batch_never_conflicts_for_a_step_that_a_failure_skips() {
     for skipped in ["COMMIT", "RELEASE s", "PRAGMA query_only = 1"] {
         let steps = ["SAVEPOINT s", "SELECT count(*) FROM seen", "SELECT stop", skipped, "DELETE FROM docs"];

@@ -129,9 +129,10 @@ impl Foresight<'_> {
             let kind = Kind::of(sql);
             last_was_end = matches!(kind, Kind::Commit | Kind::Rollback)
                 || kind == Kind::Savepoint && savepoints.commit_at(sql);
+            let may_go_on = judge.may_break_keys && kind != Kind::Rollback && place < self.chain_start;
             match kind {
-                _ if last_was_end && is_sure => return Ok(Some((place, Event::End))),
-                Kind::Savepoint if is_sure => savepoints.follow(sql, false),
+                _ if last_was_end && is_sure && !may_go_on => return Ok(Some((place, Event::End))),
+                Kind::Savepoint if is_sure && !last_was_end => savepoints.follow(sql, false),
                 Kind::Commit | Kind::Rollback | Kind::Savepoint => savepoints = Savepoints::default(),
                 Kind::Pragma { .. } if let Some(is_on) = sets_query_only(sql) => {
                     is_query_only = is_on && is_sure

@@ -26,6 +26,8 @@ pub(super) struct Judge<'a> {
     has_new_temps: bool,
     /// Or created a trigger, which can write anywhere.
     has_new_trigger: bool,
+    /// Or broken a temporary table's deferred key, so that a commit fails and leaves the transaction open.
+    pub may_break_keys: bool,
 }
 
 impl<'a> Judge<'a> {
@@ -38,6 +40,7 @@ impl<'a> Judge<'a> {
             is_locking,
             has_new_temps: false,
             has_new_trigger: false,
+            may_break_keys: false,
         }
     }
 
@@ -50,6 +53,7 @@ impl<'a> Judge<'a> {
     /// Takes in a statement that may run before the next.
     pub fn pass(&mut self, kind: Kind, sql: &str) {
         self.is_locking |= kind.needs_lock() && !self.has_temps() || optimizers::are_named_in(sql);
+        self.may_break_keys |= kind.may_write() && self.has_temps();
         if kind == Kind::Other && (self.has_temps() || Subject::of(kind, sql).is_some_and(|it| it.in_temp)) {
             self.has_new_temps = true;
             self.has_new_trigger |= tokens(sql).take(3).any(|word| word.is("TRIGGER"));
