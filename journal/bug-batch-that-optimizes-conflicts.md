@@ -5,9 +5,11 @@ writer, if X was a query of `pragma_optimize`, or had FTS4's `optimize()` in a v
 
 **Cause.** These write from inside a query, so SQLite's program for the statement shows no write. The look ahead went by the bare word, and only in a query.
 
-**Fix.** Any statement whose text names one of the two counts as a write. If the look ahead finds no write, it checks whether a view or a trigger names one, which a connection
-remembers until the schema changes. Only then is each statement prepared, and SQLite's authorizer says whether it uses one. Where SQLite can't say (behind a
-temporary object that is still to come, or a full-text index with outside content) the lock is taken.
+**Fix.** If the look ahead finds no write, it checks whether a statement, a view or a trigger names one of the two. A connection remembers that of its schema.
+Only then is each statement prepared, and SQLite's authorizer says whether it uses one. Where SQLite can't say, the lock is taken: behind a
+temporary object that is still to come, and for a query of a virtual table where some full-text index has a view for its content.
+
+The first version took a name in a statement for a use, and any `content` in a virtual table for outside content. An independent test of it found reading batches that waited for the lock over a string or a column's name.
 
 Preparing every query ahead would need no such check. But a query that can't be prepared yet, as of a temporary table, would then take the lock in any database, and one that runs out of memory would end its transaction.
 

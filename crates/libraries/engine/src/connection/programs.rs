@@ -4,6 +4,8 @@
 //! even if it is never run, `defer_foreign_keys` goes off by itself, and a program that reads no table never checks the
 //! schema. So whatever may change either one forgets every program.
 
+use std::collections::BTreeSet;
+
 use tidewell_hrana::{Error, Stmt, Value};
 
 use super::Connection;
@@ -69,18 +71,24 @@ impl Connection {
         if let Some(known) = self.programs.optimizers {
             return Ok(known);
         }
-        let mut definitions = "SELECT type, sql FROM main.sqlite_schema WHERE rootpage = 0".to_owned();
+        let mut definitions =
+            "SELECT type, lower(name), sql FROM main.sqlite_schema WHERE rootpage = 0".to_owned();
         if self.hooks().policy.touched_temp.get() {
-            definitions += " UNION ALL SELECT type, sql FROM temp.sqlite_schema WHERE rootpage = 0";
+            definitions +=
+                " UNION ALL SELECT type, lower(name), sql FROM temp.sqlite_schema WHERE rootpage = 0";
         }
-        let (mut is_named, mut has_content) = (false, false);
+        let (mut is_named, mut views, mut options) = (false, BTreeSet::new(), BTreeSet::new());
         self.for_each_row(&definitions, &[], |row| {
-            let sql = row[1].as_text().unwrap_or_default();
+            let [kind, name, sql] = [0, 1, 2].map(|at| row[at].as_text().unwrap_or_default());
             is_named |= optimizers::are_named_in(sql);
-            has_content |= row[0] == "table".into() && sql.to_ascii_lowercase().contains("content");
+            match kind {
+                "view" => _ = views.insert(name.to_owned()),
+                "table" => options.extend(optimizers::options(sql)),
+                _ => {}
+            }
             Ok(())
         })?;
-        Ok(*self.programs.optimizers.insert(match (is_named, has_content) {
+        Ok(*self.programs.optimizers.insert(match (is_named, !views.is_disjoint(&options)) {
             (false, _) => Reach::None,
             (true, false) => Reach::Shown,
             (true, true) => Reach::Hidden,

@@ -288,12 +288,13 @@ async fn a_batch_never_conflicts_over_a_query_that_writes() {
     const STATS: &str = "CREATE VIEW stats AS SELECT * FROM pragma_optimize(0x10002)";
     const MINE: &str = "CREATE TEMP TABLE mine (x)";
     const TEMP_VIEW: &str = "CREATE TEMP VIEW tidy AS SELECT optimize(old) FROM old LIMIT 1";
-    let cases: [(&str, &[&str]); 12] = [
+    let cases: [(&str, &[&str]); 13] = [
         ("", &["SELECT * FROM pragma_optimize(0x10002)"]),
         ("", &["SELECT count(*) FROM main.'PRAGMA_optimize'(0x10002)"]),
         ("", &["SELECT [Optimize] /* ! */ (old) FROM old LIMIT 1"]),
         (MINE, &["INSERT INTO mine SELECT count(*) FROM pragma_optimize(0x10002)"]),
         ("", &[TEMP_VIEW, "SELECT * FROM tidy"]),
+        ("", &[MINE, "INSERT INTO mine SELECT count(*) FROM pragma_optimize(0x10002)"]),
         (TEMP_VIEW, &["SELECT * FROM tidy"]),
         (&format!("BEGIN; SELECT 1 FROM seen; SELECT 2 FROM seen; END; {VIEW}"), &["SELECT * FROM tidy"]),
         (&format!("{STATS}; {MINE}"), &["SELECT * FROM seen", "INSERT INTO mine SELECT count(*) FROM stats"]),
@@ -311,15 +312,32 @@ async fn a_batch_never_conflicts_over_a_query_that_writes() {
 
 #[tokio::test(start_paused = true)]
 async fn a_view_that_writes_makes_only_its_own_readers_wait_for_the_lock() {
-    let db = TestDb::new(
-        "CREATE TABLE seen (optimize); CREATE VIEW plain AS SELECT optimize FROM seen;
-        CREATE VIRTUAL TABLE old USING fts4 (v); CREATE VIEW tidy AS SELECT optimize(old) FROM old",
-    )
-    .await;
-    let (mut stream, mut writer) = (db.stream(), db.stream());
-    writer.ok("BEGIN IMMEDIATE").await;
-    let script = "BEGIN; SELECT * FROM seen; SELECT optimize FROM plain; SELECT * FROM old; COMMIT";
-    timeout(Duration::from_secs(1), stream.script(script)).await.unwrap();
+    const TIDY: &str = "CREATE VIEW tidy AS SELECT optimize(old) FROM old";
+    let mut waited = Vec::new();
+    for (schema, query) in [
+        (TIDY, "SELECT optimize FROM plain"),
+        (TIDY, "SELECT * FROM old"),
+        (
+            &format!("{TIDY}; CREATE VIRTUAL TABLE near USING fts5 (optimize, content=seen)"),
+            "SELECT * FROM near",
+        ),
+        (&format!("{TIDY}; CREATE VIRTUAL TABLE far USING fts4 (v, content=tidy)"), "SELECT * FROM plain"),
+        ("", "SELECT * FROM seen WHERE optimize = 'pragma_optimize'"),
+        ("", "WITH optimize (x) AS (SELECT 1) SELECT * FROM optimize"),
+    ] {
+        let db = TestDb::new(&format!(
+            "CREATE TABLE seen (optimize); CREATE VIEW plain AS SELECT optimize FROM seen;
+            CREATE VIRTUAL TABLE old USING fts4 (content); {schema}"
+        ))
+        .await;
+        let (mut stream, mut writer) = (db.stream(), db.stream());
+        writer.ok("BEGIN IMMEDIATE").await;
+        let script = format!("BEGIN; {query}; {query}; COMMIT");
+        if timeout(Duration::from_secs(1), stream.script(&script)).await.is_err() {
+            waited.push(format!("{schema}: {query}"));
+        }
+    }
+    assert!(waited.is_empty(), "{waited:#?}");
 }
 
 #[tokio::test(start_paused = true)]

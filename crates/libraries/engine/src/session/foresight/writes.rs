@@ -3,8 +3,8 @@
 //! Temporary objects need no lock, and nor does a statement that finds nothing to do. SQLite's own program tells, for as
 //! long as the schema will be as it is now. After a change to a temporary object there are only names to go by.
 //!
-//! No program shows the writes of the [`optimizers`]. Few schemas lead to one, and only in those is SQLite asked about
-//! each query, in a second reading.
+//! No program shows the writes of the [`optimizers`]. Few requests or schemas name one, and only for those is SQLite asked
+//! about each statement, in a second reading.
 
 use tidewell_hrana::{Error, Value};
 
@@ -16,10 +16,12 @@ use crate::sql::{Kind, TableName, Token, Tokens, tokens};
 /// Is shown a transaction's statements in order, up to its first write.
 pub(super) struct Judge<'a> {
     pub connection: &'a mut Connection,
-    /// Absent in the first reading, which goes by each statement's own text.
+    /// Absent in the first reading.
     optimizers: Option<Reach>,
     /// That has passed a statement which could use a view or a trigger.
     has_doubt: bool,
+    /// A statement has named one.
+    has_name: bool,
     /// The lock is held, or is about to be taken anyway.
     is_locking: bool,
     /// One of them may have created, altered or dropped a temporary object.
@@ -37,6 +39,7 @@ impl<'a> Judge<'a> {
             connection,
             optimizers: None,
             has_doubt: false,
+            has_name: false,
             is_locking,
             has_new_temps: false,
             has_new_trigger: false,
@@ -46,13 +49,18 @@ impl<'a> Judge<'a> {
 
     /// One that must be shown the same statements again, if this one may have missed a write.
     pub fn second(mut self) -> Result<Option<Self>, Error> {
-        let reach = if self.has_doubt { self.look(Connection::optimizers)? } else { Reach::None };
-        Ok((reach != Reach::None).then(|| Self { optimizers: Some(reach), ..Self::new(self.connection) }))
+        if !self.has_doubt {
+            return Ok(None);
+        }
+        let reach = self.look(Connection::optimizers)?;
+        Ok((self.has_name || reach != Reach::None)
+            .then(|| Self { optimizers: Some(reach), ..Self::new(self.connection) }))
     }
 
     /// Takes in a statement that may run before the next.
     pub fn pass(&mut self, kind: Kind, sql: &str) {
-        self.is_locking |= kind.needs_lock() && !self.has_temps() || optimizers::are_named_in(sql);
+        self.is_locking |= kind.needs_lock() && !self.has_temps();
+        self.has_name |= optimizers::are_named_in(sql);
         self.may_break_keys |= kind.may_write() && self.has_temps();
         if kind == Kind::Other && (self.has_temps() || Subject::of(kind, sql).is_some_and(|it| it.in_temp)) {
             self.has_new_temps = true;
@@ -74,17 +82,19 @@ impl<'a> Judge<'a> {
         {
             return Ok(false);
         }
-        if self.is_locking || optimizers::are_named_in(sql) {
+        if self.is_locking {
             return Ok(true);
         }
         self.has_doubt = true;
         match self.optimizers {
             None => Ok(false),
-            Some(Reach::Shown) if !self.has_new_temps => match self.look(|it| optimizes(it, sql)) {
+            Some(reach) if self.has_new_temps => {
+                Ok(reach != Reach::None || self.has_name || optimizers::are_named_in(sql))
+            }
+            Some(reach) => match self.look(|it| optimizes(it, sql, reach)) {
                 Err(error) if !is_circumstantial(&error) => Ok(false),
                 found => found,
             },
-            Some(_) => Ok(true),
         }
     }
 
@@ -132,10 +142,12 @@ fn begins_to_write(connection: &Connection, sql: &str) -> Result<bool, Error> {
     connection.has_instruction(sql, |name, operands| (name, operands) == ("Transaction", [0, 1]))
 }
 
-fn optimizes(connection: &Connection, sql: &str) -> Result<bool, Error> {
+fn optimizes(connection: &Connection, sql: &str, reach: Reach) -> Result<bool, Error> {
     let optimizes = &connection.hooks().policy.optimizes;
     optimizes.set(false);
-    connection.examine(sql).map(|_| optimizes.get())
+    let is_explain = connection.examine(sql)?.1.is_explain();
+    let reads_an_index = || connection.has_instruction(sql, |name, _| name == "VOpen");
+    Ok(!is_explain && (optimizes.get() || reach == Reach::Hidden && reads_an_index()?))
 }
 
 /// What a statement changes. For an index or a trigger that doesn't say that it is temporary, that is its table.
