@@ -137,6 +137,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [An awake database was unreachable without the catalog](bug-awake-database-unreachable-without-catalog.md)
 - [A batch that committed and waited again held up the next writer](bug-batch-after-a-commit-holds-up-the-next-writer.md)
 - [A batch committed half after its BEGIN had failed](bug-batch-commits-half-after-its-begin-times-out.md)
+- [A batch could conflict behind a `COMMIT` that failed](bug-batch-conflicts-behind-a-refused-commit.md)
 - [A deferred batch could still conflict](bug-batch-that-names-a-virtual-table-conflicts.md)
 - [A batch that optimized could conflict](bug-batch-that-optimizes-conflicts.md)
 - [A batch with a stored COMMIT conflicted](bug-batch-with-a-stored-commit-conflicts.md)
