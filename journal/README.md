@@ -186,6 +186,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [defer_foreign_keys was forgotten before BEGIN](bug-deferral-of-keys-is-forgotten-before-begin.md)
 - [Deferred batches conflicted](bug-deferred-batches-conflict.md)
 - [Deleting one database erased another](bug-deletion-erases-another-database.md)
+- [A deletion erased a database that had just been given a window](bug-deletion-erases-what-was-just-given-a-window.md)
 - [A drain called a running `COMMIT` aborted](bug-drain-calls-a-running-commit-aborted.md)
 - [A drain failed long requests](bug-drain-fails-long-requests.md)
 - [A drain gave a database's place in the `awake` quota away](bug-drain-gives-away-an-awake-slot.md)
@@ -372,6 +373,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [`ROLLBACK` failed on a forfeited stream](bug-rollback-fails-on-a-forfeited-stream.md)
 - [A temporary trigger fired after it was rolled back](bug-rolled-back-trigger-still-fires.md)
 - [A running log node could be retired without `--force`](bug-running-log-node-is-retired-without-force.md)
+- [One task's time-out aborted another's transaction](bug-rust-time-out-aborts-another-transaction.md)
 - [A change of schema traded one orphan for another](bug-schema-change-trades-one-orphan-for-another.md)
 - [An error from the schema did not bind its transaction](bug-schema-error-escapes-the-snapshot.md)
 - [A script conflicted over what it was not told](bug-script-conflicts-over-what-it-was-not-told.md)
@@ -382,15 +384,14 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A second rebuild recovered too little](bug-second-rebuild-recovers-too-little.md)
 - [A second restore to one position skipped its rehearsal](bug-second-restore-skips-its-rehearsal.md)
 - [A SELECT that writes was never replayed](bug-select-that-writes-is-never-replayed.md)
-- [One task's time-out aborted another's transaction](bug-rust-time-out-aborts-another-transaction.md)
 - [The serverless client committed its second orphan](bug-serverless-commits-its-second-orphan.md)
-- [The serverless client's savepoint committed alone](bug-serverless-savepoint-commits-alone.md)
 - [The serverless client committed the rest of a Promise.all alone](bug-serverless-commits-the-rest-after-sqlite-rolls-back.md)
 - [An HTTP error took away PRAGMAs and temporary tables](bug-serverless-deletes-rows-after-an-http-error.md)
 - [A cancelled BEGIN left its connection failing for ever](bug-serverless-fails-for-ever-after-a-cancelled-begin.md)
 - [A second error hid that a COMMIT was aborted](bug-serverless-hides-that-a-commit-was-aborted.md)
 - [The serverless client was sent to a wrong URL](bug-serverless-is-sent-to-a-wrong-url.md)
 - [The serverless client got no mark after a large request](bug-serverless-is-unmarked-after-a-large-request.md)
+- [The serverless client's savepoint committed alone](bug-serverless-savepoint-commits-alone.md)
 - [The shell dropped lines that were typed ahead](bug-shell-drops-lines-typed-ahead.md)
 - [The shell dropped tabs, and the ends of long lines, from what was pasted](bug-shell-drops-tabs-from-a-paste.md)
 - [The shell failed after its idle connection closed](bug-shell-fails-after-its-idle-connection-closes.md)

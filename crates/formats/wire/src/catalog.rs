@@ -219,7 +219,7 @@ pub enum Command {
         name: String,
     },
     Audit(Box<AuditEntry>),
-    /// As `Delete`, for a database in the trash. Superseded if it has been brought back since the row's `version`.
+    /// As `Delete`, but superseded if the database has been configured, or brought back, since the row's `version`.
     Erase {
         database: DatabaseId,
         version: u64,

@@ -27,3 +27,23 @@ fn a_deletion_that_outlasts_its_time_in_the_trash_still_waits_for_the_compute() 
         tokio::join!(replace, mend);
     });
 }
+
+#[test]
+fn a_deletion_erases_nothing_that_has_just_been_given_a_window() {
+    play(async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.post("databases", json!({"name": "shop", "history_ms": 0})).await;
+        api.database("shop").run("CREATE TABLE t (n)").await;
+        // The deletion reads the row, and then waits for the compute's meters.
+        lab.pause(lab.named(&api.compute_of("shop").await).unwrap());
+        let lengthen = async {
+            sleep_ms(100).await;
+            api.call("PATCH", "databases/shop", json!({"history_ms": 3_600_000})).await
+        };
+        let (deleted, lengthened) = tokio::join!(api.call("DELETE", "databases/shop", json!(null)), lengthen);
+        lab.heal().await;
+        lengthened.unwrap();
+        assert_eq!(deleted.expect_err("it is erased").status, 409);
+        assert_eq!(api.database("shop").value("SELECT count(*) FROM t").await, 0);
+    });
+}

@@ -47,8 +47,11 @@ pub async fn delete(
             Err(absent) if absent.status == StatusCode::NOT_FOUND => return Ok(Err(absent)),
             row => row?,
         };
-        if erase == Some(true) || row.settings.history_ms == 0 {
+        if erase == Some(true) {
             gateway.erase(Command::Delete { database: row.id }, row).await?;
+        } else if row.settings.history_ms == 0 {
+            // Refused if it has been given a window meanwhile.
+            gateway.erase(Command::Erase { database: row.id, version: row.version }, row).await?;
         } else {
             gateway.trash(row).await?;
         }
