@@ -53,3 +53,14 @@ for (const code of [undefined, undefined, "TOO_LARGE", "TRANSACTION_ABORTED", "T
 }
 assert.equal(await count(), "1");
 socket.close();
+
+// So does a statement that is too large to read. A batch might begin a transaction, and closes its socket.
+const [sender, huge] = [await ready(), { sql: `${credit} -- ${"x".repeat(33 << 20)}` }];
+for (const stmt of [{ sql: "BEGIN" }, { sql: credit }, huge, { sql: "COMMIT" }, huge, huge, { sql: credit }]) sender.tell("execute", { stmt });
+for (const code of [undefined, undefined, "TOO_LARGE", "TRANSACTION_ABORTED", "TOO_LARGE", "TOO_LARGE", undefined]) {
+  assert.equal((await Promise.race([sender.hear(), sender.ended.then((code) => ({ error: { code } }))])).error?.code, code);
+}
+sender.tell("batch", { batch: { steps: [{ stmt: { sql: "BEGIN" } }, { stmt: huge }] } });
+sender.tell("execute", { stmt: { sql: credit } });
+assert.match(await sender.ended, /^1009/);
+assert.equal(await count(), "2");

@@ -3,6 +3,8 @@
 //! The library's buffers grow to the largest message and never shrink. So the library's end is made afresh, on the same
 //! connection, once it has nothing left to write and has handed over every whole message. It may have read the start of
 //! the next one, which the new end must be given. [`Tracked`] keeps that.
+//!
+//! A text that is over the limit is read past, and only its start is handed over, as a [`Message::Frame`].
 
 use std::io::{self, Cursor};
 use std::pin::Pin;
@@ -13,11 +15,13 @@ use std::task::{Context, Poll, ready};
 use futures::{FutureExt, Sink, SinkExt, Stream, StreamExt};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::error::CapacityError;
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::OpCode;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{Error, Message};
 
+use super::oversized;
 use crate::body::{SMALL_BYTES, SQL_BYTES_MAX};
 
 const BUFFER_BYTES: usize = 4096;
@@ -58,6 +62,8 @@ pub struct Channel<S> {
     is_drained: bool,
     is_closing: bool,
     pongs_owed: usize,
+    /// The start of the message that is being read past.
+    skipped: Option<Vec<u8>>,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Channel<S> {
@@ -71,6 +77,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Channel<S> {
             is_drained: false,
             is_closing: false,
             pongs_owed: 0,
+            skipped: None,
         }
     }
 
@@ -90,6 +97,32 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Channel<S> {
         self.end.as_mut().expect("it has been replaced")
     }
 
+    fn renew(&mut self) {
+        self.end = self.end.take().map(|end| Self::open(end.into_inner()));
+        (self.wear_bytes, self.is_drained) = (0, false);
+    }
+
+    /// The library has given up on reading, but still writes.
+    fn poll_skip(&mut self, task: &mut Context<'_>) -> Poll<Result<Message, Error>> {
+        let (end, start) = self.end.as_mut().zip(self.skipped.as_mut()).expect("it is skipping");
+        let (tracked, mut scratch) = (end.get_mut(), [0; BUFFER_BYTES]);
+        while tracked.frames.payload_left > 0 {
+            if start.len() < HEADER_BYTES_MAX + oversized::START_BYTES {
+                start.clone_from(&tracked.frames.unfinished);
+            }
+            let mut buffer =
+                ReadBuf::new(&mut scratch[..tracked.frames.payload_left.min(BUFFER_BYTES as u64) as usize]);
+            ready!(Pin::new(&mut *tracked).poll_read(task, &mut buffer))?;
+            if buffer.filled().is_empty() {
+                return Poll::Ready(Err(Error::ConnectionClosed));
+            }
+        }
+        ready!(end.poll_flush_unpin(task))?;
+        self.renew();
+        let start = self.skipped.take().and_then(|start| oversized::start_of(&start));
+        Poll::Ready(start.map(|(start, _)| Message::Frame(start)).ok_or(Error::ConnectionClosed))
+    }
+
     fn renew_if_due(&mut self, task: &mut Context<'_>) {
         let is_quiet = self.is_drained && self.unflushed_bytes.is_none() && !self.is_closing;
         if self.wear_bytes > WEAR_BYTES_MAX
@@ -98,8 +131,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Channel<S> {
             // A pong may be waiting.
             && matches!(self.end().poll_flush_unpin(task), Poll::Ready(Ok(())))
         {
-            self.end = self.end.take().map(|end| Self::open(end.into_inner()));
-            (self.wear_bytes, self.is_drained) = (0, false);
+            self.renew();
             // The reader shares this task, and must wait on the new end.
             task.waker().wake_by_ref();
         }
@@ -110,6 +142,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream for Channel<S> {
     type Item = Result<Message, Error>;
 
     fn poll_next(mut self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        if self.skipped.is_some() {
+            return self.poll_skip(task).map(Some);
+        }
         if self.pongs_owed >= PONGS_OWED_MAX {
             ready!(self.end().poll_flush_unpin(task))?;
             self.pongs_owed = 0;
@@ -121,6 +156,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream for Channel<S> {
             Poll::Ready(Some(Ok(message))) if !message.is_close() => {
                 self.pongs_owed += usize::from(message.is_ping());
                 self.wear_bytes = self.wear_bytes.max(message.len())
+            }
+            Poll::Ready(Some(Err(Error::Capacity(CapacityError::MessageTooLong { size, .. }))))
+                if oversized::start_of(&self.end().get_ref().frames.unfinished)
+                    .is_some_and(|(_, length)| length == *size as u64) =>
+            {
+                self.skipped = Some(Vec::new());
+                return self.poll_skip(task).map(Some);
             }
             Poll::Ready(_) => self.is_closing = true,
         }

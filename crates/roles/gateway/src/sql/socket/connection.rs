@@ -5,7 +5,9 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_hrana::{ClientMessage, Error, ServerMessage, SocketRequest, SocketResponse, StreamResponse};
+use tidewell_hrana::{
+    ClientMessage, Error, ServerMessage, SocketRequest, SocketResponse, Stmt, StreamRequest, StreamResponse,
+};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::Message;
@@ -15,8 +17,8 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use super::intake::Intake;
 use super::stored::StoredSql;
 use super::stream::{Job, Stream, Work, no_cursor};
-use super::{Share, Socket};
-use crate::body::{Charge, Payer, SLIGHT_BYTES, SMALL_BYTES};
+use super::{Share, Socket, oversized};
+use crate::body::{Charge, Payer, SLIGHT_BYTES, SMALL_BYTES, SQL_BYTES_MAX};
 use crate::failure::Failure;
 use crate::routing::Meant;
 
@@ -147,10 +149,13 @@ impl Connection {
             if let Message::Pong(number) = &message {
                 self.pong = self.pong.max(number[..].try_into().map_or(0, u64::from_be_bytes));
             }
+            if let Message::Frame(start) = &message {
+                self.refuse_oversized(start.payload()).await?;
+            }
             match self.socket.decode(message, payer.unwrap_or_default())? {
                 Some((ClientMessage::Hello { jwt }, _)) => self.hello(jwt.unwrap_or_default()).await?,
                 Some((ClientMessage::Request { request_id, request }, bytes)) => {
-                    self.request(request_id, request, bytes).await?;
+                    self.request(request_id, bytes, |it, payer| it.sort(request, payer)).await?;
                 }
                 None => {}
             }
@@ -185,16 +190,24 @@ impl Connection {
         Ok(())
     }
 
+    async fn refuse_oversized(&mut self, start: &[u8]) -> Result<(), Closing> {
+        let failure = Failure::too_large(format_args!("the message is over {SQL_BYTES_MAX} bytes"));
+        let (request_id, stream_id) =
+            oversized::ids(start).ok_or_else(|| Closing::new(CloseCode::Size, &failure.message))?;
+        let write = Work::Run(StreamRequest::Execute { stmt: Stmt::default() });
+        self.request(request_id, 0, |it, _| it.queue(stream_id, write, Err(failure.into()))).await
+    }
+
     async fn request(
         &mut self,
         request_id: i32,
-        request: SocketRequest,
         bytes: usize,
+        sort: impl FnOnce(&mut Self, Payer) -> Result<Sorted, Closing>,
     ) -> Result<(), Closing> {
         let (token, payer) =
             self.token.clone().ok_or_else(|| Closing::violation("a request came before hello"))?;
         let meant = Meant::now();
-        match self.sort(request, payer)? {
+        match sort(self, payer)? {
             Sorted::Answered(result) => self.answer(request_id, result).await,
             Sorted::Queued { stream, work, inlined_bytes } => {
                 let bytes = bytes + inlined_bytes;

@@ -56,7 +56,7 @@ impl Intake {
                 Progress::Whole(None | Some(Ok(Message::Close(_)))) => return Ok(None),
                 Progress::Whole(Some(message)) => {
                     let message = message.map_err(|error| Closing::new(CloseCode::Protocol, error))?;
-                    if message.is_text() || message.is_binary() {
+                    if matches!(message, Message::Text(_) | Message::Binary(_) | Message::Frame(_)) {
                         self.large = None;
                         self.gauge.allow(SMALL_BYTES);
                     }

@@ -7,6 +7,7 @@
 mod channel;
 mod connection;
 mod intake;
+mod oversized;
 mod stored;
 mod stream;
 

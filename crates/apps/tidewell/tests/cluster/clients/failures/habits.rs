@@ -28,3 +28,13 @@ async fn python_hears_that_its_script_was_lost_before_the_rest_can_commit() {
     assert_eq!(total, 0, "the credit has committed alone");
     assert!(said.contains("it left a SAVEPOINT open"), "{said}");
 }
+
+/// Its driver never reconnects.
+#[tokio::test]
+async fn knex_keeps_its_socket_after_a_statement_that_is_too_large() {
+    let mut matrix = Matrix::start(|name| name == "knex-websocket").await;
+    let tenant = &mut matrix.tenants[0];
+    let refusal = tenant.order(&format!("write INSERT INTO hits VALUES ('{}')", "x".repeat(33 << 20))).await;
+    assert_eq!(tenant.order("write INSERT INTO hits VALUES (1)").await, "ok");
+    assert!(refusal.contains("the message is over"));
+}
