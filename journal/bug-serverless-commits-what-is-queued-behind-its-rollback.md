@@ -10,7 +10,7 @@ next statement is queued behind it, and arrives in autocommit on the same stream
 turn, so a straggler and the `close` come under the same baton. If a stream was opened for the transaction, a request that follows its `ROLLBACK` waits up
 to 2 s for that `close`, and fails if it comes. A `BEGIN` doesn't wait.
 
-**Cost.** A connection whose first statement was `BEGIN`, and that goes on after rolling back, waits those 2 s once. A `close` that is lost, or later than
+**Cost.** A connection that [began in the same way](bug-serverless-times-out-after-its-first-rollback.md), and that writes after rolling back, waits those 2 s once. A `close` that is lost, or later than
 that, lets the straggler through.
 
 **Open for the deprecated `transaction()`.** It shares its stream, and closes nothing. [Recorded side by side](twin-programs.md#serverless-in-its-deprecated-transaction), it sends the same bytes as a correct program

@@ -52,9 +52,9 @@ impl Baton {
         self.stream & 1 == 1 && self.standing != Standing::Autocommit
     }
 
-    /// Makes a stream's id from a random number. Its lowest bit is set until the stream is used in autocommit.
-    pub fn next_stream(last: Option<&Self>, random: u64) -> u64 {
-        random << 1 | u64::from(last.is_none_or(Self::is_for_one_transaction))
+    /// Makes a stream's id from a random number. Its lowest bit says whether the stream is for one transaction.
+    pub fn next_stream(is_for_one_transaction: bool, random: u64) -> u64 {
+        random << 1 | u64::from(is_for_one_transaction)
     }
 
     /// The baton to hand back when a request failed as a whole, and so left its stream at `standing`. It leads to the

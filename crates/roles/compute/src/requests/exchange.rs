@@ -14,8 +14,10 @@ use tidewell_wire::compute::{ComputeError, Sql};
 use tokio::time::timeout;
 
 use super::DURABLE_WAIT_MAX;
+use super::notes::Notes;
 use super::resume::{Resumed, resume};
 use super::sent::Sent;
+use super::stragglers::dismissed_as;
 use super::suspicion::Suspicion;
 use crate::database::{Side, Visit};
 use crate::failure;
@@ -40,6 +42,7 @@ pub struct Exchange {
     writable: bool,
     /// Its client may forget its baton, and would then look like a new one.
     is_forgetful: bool,
+    dismissed_as: Option<u64>,
     /// For the baton of this request's answer.
     pub ticket: Ticket,
     /// The stream is in the database's table, as running.
@@ -78,6 +81,11 @@ impl Exchange {
             Some(baton) => Some(Box::pin(context.stragglers.judge(baton, sent)).await),
             None => None,
         };
+        // Its client may have sent later writes while it waited.
+        if judged.is_some() && !sent.is_close() && host.abandoned.has(sql.id) {
+            return Err(failure::unavailable("the client has gone"));
+        }
+        let dismissed_as = baton.as_ref().filter(|_| judged == Some(Standing::Dismissed)).map(dismissed_as);
         let held = baton.as_ref().filter(|baton| baton.held_by.as_ref() == Some(context.node.process()));
         let mut visit = host.visit(&sql.target, held.map(|baton| baton.stream)).await?;
         visit.buffer(sql.body.len());
@@ -97,7 +105,7 @@ impl Exchange {
         if let Some(baton) = baton.as_ref().filter(|_| sql.manner.has_hung_up && !sql.read_only) {
             visit.streams.note_hang_up(baton.stream);
         }
-        let resumed = resume(&visit, sql, baton.as_ref(), &gateway).await;
+        let resumed = resume(&visit, sql, (baton.as_ref(), sent), &gateway).await;
         if let Some(baton) = baton.as_ref().filter(|_| is_forgetful) {
             visit.streams.note_return(baton.stream);
         }
@@ -139,6 +147,7 @@ impl Exchange {
             access,
             writable,
             is_forgetful,
+            dismissed_as,
             ticket,
             listed,
             transaction_at,
@@ -303,7 +312,7 @@ impl Exchange {
             standing,
             temporary: state.has_temp_objects(),
             writable: self.writable,
-            session: Suspicion::append(suspicion, state).into(),
+            session: Notes { suspicion, dismissed_as: self.dismissed_as }.after(state).into(),
         })
     }
 

@@ -9,6 +9,7 @@ mod bulk;
 mod cursor;
 mod exchange;
 mod guess;
+mod notes;
 mod parts;
 mod pipeline;
 mod resume;

@@ -6,6 +6,7 @@ use tidewell_net::Link;
 use tidewell_wire::baton::{Baton, REPLAYED};
 use tidewell_wire::compute::{ComputeError, Sql};
 
+use super::sent::Sent;
 use crate::database::Database;
 use crate::streams::{Fate, Replayed, Ticket};
 use crate::{failure, permit};
@@ -21,12 +22,14 @@ pub struct Resumed {
 pub async fn resume(
     database: &Database,
     sql: &Sql,
-    baton: Option<&Baton>,
+    (baton, sent): (Option<&Baton>, Sent<'_>),
     gateway: &Link,
 ) -> Result<Resumed, ComputeError> {
     // A stream that carries on from its baton gets a new id, so that no older baton can reach its connection.
     let fresh = |session| {
-        let ticket = Ticket { stream: Baton::next_stream(baton, rand::random()), sequence: 1 };
+        let is_for_one_transaction = baton.map_or(sent.begins_async(), Baton::is_for_one_transaction);
+        let ticket =
+            Ticket { stream: Baton::next_stream(is_for_one_transaction, rand::random()), sequence: 1 };
         Resumed { session, ticket, listed: false }
     };
     let Some(baton) = baton else { return Ok(fresh(database.engine.session(SessionState::default()))) };

@@ -36,6 +36,25 @@ impl Sent<'_> {
             if script_verb(sql) == meaning)
     }
 
+    /// Whether it is a `BEGIN` just as `transactionAsync` writes it.
+    pub fn begins_async(self) -> bool {
+        const MODES: [&str; 5] = ["", "DEFERRED", "CONCURRENT", "IMMEDIATE", "EXCLUSIVE"];
+        matches!(self, Self::Pipeline([StreamRequest::Sequence { sql: Some(sql), .. }, StreamRequest::GetAutocommit])
+            if sql.strip_prefix("BEGIN ").is_some_and(|mode| MODES.contains(&mode)))
+    }
+
+    /// Whether it is how that client sends a query, or asks a question.
+    pub fn only_reads(self) -> bool {
+        match self {
+            Self::Pipeline(requests) => requests
+                .iter()
+                .all(|it| matches!(it, StreamRequest::Describe { .. } | StreamRequest::GetAutocommit)),
+            Self::Cursor(batch) => {
+                batch.steps.iter().all(|step| step.stmt.sql.as_deref().map(verb) == Some(Verb::Read))
+            }
+        }
+    }
+
     /// Whether it starts with `BEGIN`, and so is no part of an earlier transaction.
     pub fn begins(self) -> bool {
         let (Self::Pipeline([StreamRequest::Batch { batch }, ..]) | Self::Cursor(batch)) = self else {

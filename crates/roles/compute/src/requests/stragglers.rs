@@ -3,7 +3,8 @@
 //! When one task of a `Promise.all` fails, `@tursodatabase/serverless` queues its `ROLLBACK`, and other tasks' statements
 //! can land behind that. They look like any that follow a transaction. But `transactionAsync` has a stream to itself,
 //! and closes it as soon as the `ROLLBACK` is answered, without waiting its turn. So a straggler and that `close` come
-//! under the same baton, and a request that might be one waits a moment to see.
+//! under the same baton, and a write that might be one waits a moment to see. A query goes ahead, and leaves the
+//! question to whatever follows it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use tidewell_wire::baton::Baton;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use super::notes::Notes;
 use super::sent::Sent;
 
 /// The `close` is sent at the same moment, but may need a new connection.
@@ -27,22 +29,31 @@ pub struct Stragglers {
     changed: Notify,
 }
 
+/// The id that the stream of a [`Standing::Dismissed`] baton had at its `ROLLBACK`.
+pub fn dismissed_as(baton: &Baton) -> u64 {
+    Notes::of(baton).dismissed_as.unwrap_or(baton.stream)
+}
+
 impl Stragglers {
     /// The standing that a request under a [`Standing::Dismissed`] baton is to find.
     pub async fn judge(&self, baton: &Baton, sent: Sent<'_>) -> Standing {
         if !baton.is_for_one_transaction() || sent.begins() {
             return Standing::Autocommit;
         }
+        if sent.only_reads() {
+            return Standing::Dismissed;
+        }
+        let stream = dismissed_as(baton);
         if sent.is_close() {
             let mut closed = self.closed.lock();
             closed.truncate(REMEMBERED - 1);
-            closed.push_front(baton.stream);
+            closed.push_front(stream);
             self.changed.notify_waiters();
             return Standing::Autocommit;
         }
         let is_closed = async {
             while let changed = self.changed.notified()
-                && !self.closed.lock().contains(&baton.stream)
+                && !self.closed.lock().contains(&stream)
             {
                 changed.await;
             }

@@ -7,6 +7,7 @@ mod orphans;
 mod refusals;
 mod repeats;
 mod room;
+mod stragglers;
 mod tokens;
 
 use serde_json::{Value, json};

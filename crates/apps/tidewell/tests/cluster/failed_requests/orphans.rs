@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use super::*;
 
 /// As `@tursodatabase/serverless` sends it.
-async fn exec(client: &mut Client, sql: &str) -> String {
+pub(super) async fn exec(client: &mut Client, sql: &str) -> String {
     codes(&client.send(json!([{"type": "sequence", "sql": sql}, {"type": "get_autocommit"}])).await).remove(0)
 }
 
