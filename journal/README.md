@@ -330,6 +330,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild renamed a database without saying so](bug-rebuild-renames-a-database-unreported.md)
 - [A rebuild skipped log disks that had changed their name](bug-rebuild-skips-log-disks-that-changed-their-name.md)
 - [A rebuild swept packs that no chosen head had](bug-rebuild-sweeps-packs-that-no-chosen-head-has.md)
+- [A rebuild swept the packs of a branch that the backup had](bug-rebuild-sweeps-the-packs-of-a-recorded-branch.md)
 - [A rebuild took a first head whose packs were gone](bug-rebuild-takes-a-head-without-its-packs.md)
 - [A rebuild vouched for half a copy](bug-rebuild-vouches-for-half-a-copy.md)
 - [A rebuild waited for log nodes that were removed from an idle cluster](bug-rebuild-waits-for-log-nodes-removed-while-idle.md)

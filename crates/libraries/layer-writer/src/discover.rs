@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use tidewell_core::{
-    DatabaseId, Format, FormatError, Generation, HeadRef, ObjectRef, Position, Record, Term, checksum,
+    DatabaseId, Format, FormatError, Generation, HeadRef, Lent, ObjectRef, Position, Record, Signposts, Term,
+    checksum,
 };
 use tidewell_layer_format::{
     Chunk, Epoch, Error, Extent, Ledger, Manifest, ObjectId, ObjectName, Point, Result, Root, in_object,
-    prefix, word,
+    prefix, signposts, word,
 };
 use tidewell_layer_reader::{Head, Store};
 
@@ -221,6 +222,12 @@ fn add_borrowed(borrowed: &mut BTreeMap<DatabaseId, Packs>, snapshot: &Manifest)
 pub struct Packs(BTreeSet<ObjectId>);
 
 impl Packs {
+    /// A loan lists the branch's signposts too, which no pin holds.
+    pub fn of_loan(lent: &Lent, signposts: Option<Signposts>) -> Self {
+        let objects = lent.keys().map(|&(generation, nonce)| ObjectId { generation, nonce });
+        Self(objects.filter(|id| Some(*id) != signposts.as_ref().map(signposts::object)).collect())
+    }
+
     pub async fn are_in(&self, store: &Store, owner: DatabaseId) -> Result<bool> {
         let keys = BTreeSet::from_iter(store.list(&prefix(owner)).await?);
         Ok(self.0.iter().all(|pack| keys.contains(&pack.key(owner))))

@@ -13,6 +13,7 @@
 //!
 //! A new base replaces the older objects of its own era. The backups that rebuilds started from are never deleted.
 
+mod branches;
 pub mod census;
 mod listing;
 pub mod marker;

@@ -9,17 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, stream};
 use tidewell_catalog_state::backup::{
     Doubt, Holdings, Recovered, adopt, bring_back, doubt, drop_intentions, free_name, ids, is_about_a_team,
-    pin_ancestor, recovered_name, renew_window, replay, revive, revoke_all, unfound,
+    recovered_name, renew_window, replay, revive, revoke_all, unfound,
 };
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
-use tidewell_core::{DatabaseId, Generation, Timestamp};
-use tidewell_layer_format::Error;
-use tidewell_layer_writer::{Candidate, Packs};
+use tidewell_core::{DatabaseId, Timestamp};
+use tidewell_layer_writer::Packs;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tokio::time::sleep;
 
+use super::branches::{pin_again, pin_packs};
 use super::census::{self, Census};
 use super::listing::{Objects, each_key, list_objects};
 use super::read::{Restored, place, restore};
@@ -105,9 +105,12 @@ impl Rebuild<'_> {
             self.keep_if_trashed(id, deleted_late.contains(&id));
             revive(&mut self.table, self.now, self.era, id, seen.take(id), &compute);
         }
+        for (ancestor, _) in seen.salvaged.iter().filter(|(_, salvage)| salvage.may_break_pins) {
+            pin_again(&self.member.store, &mut self.table, self.now, *ancestor).await;
+        }
         for (child, salvage) in seen.salvaged {
             for (ancestor, packs) in &salvage.borrowed {
-                self.pin_packs(child, *ancestor, packs).await;
+                self.pin_new_branch(child, *ancestor, packs).await;
             }
         }
         if self.has_gap {
@@ -304,27 +307,8 @@ impl Rebuild<'_> {
         self.findings.extend(seen.salvaged.get(&id).into_iter().flat_map(|it| report::losses(&row.name, it)));
     }
 
-    /// Holds the packs whichever head the ancestor has been given, and even if some are gone.
-    async fn pin_packs(&mut self, child: DatabaseId, ancestor: DatabaseId, packs: &Packs) {
-        let (store, what) = (&self.member.store, "read a branch's ancestor");
-        let mut has_all = false;
-        if let Some(row) = read::row(&self.table, ancestor) {
-            // A deleted one may have been trimmed of its head.
-            let head = row.head.as_ref().filter(|_| !row.deleted);
-            let place = || async {
-                let found = Candidate::find(store, ancestor, head, Generation(u64::MAX)).await?;
-                let (position, is_intact) = match found.heads.first() {
-                    Some(head) => (head.position_using(packs).await?, head.is_intact),
-                    None => (None, false),
-                };
-                let has_all = position.is_some() && is_intact || packs.are_in(store, ancestor).await?;
-                Ok::<_, Error>((position.unwrap_or(Pin::UNPLACED), has_all))
-            };
-            let position;
-            (position, has_all) = insist(what, place).await;
-            pin_ancestor(&mut self.table, self.now, child, ancestor, position);
-        }
-        if !has_all {
+    async fn pin_new_branch(&mut self, child: DatabaseId, ancestor: DatabaseId, packs: &Packs) {
+        if !pin_packs(&self.member.store, &mut self.table, self.now, [child, ancestor], packs).await {
             self.findings.push(format!(
                 "Database {} may lack pages: it is a branch, and its ancestor has given them up.",
                 self.name_of(child)

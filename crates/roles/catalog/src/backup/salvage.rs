@@ -30,6 +30,8 @@ pub struct Salvage {
     pub chain: Option<Chain>,
     /// The ancestors' packs that it uses. Only looked for if the backup may lack its pins.
     pub borrowed: BTreeMap<DatabaseId, Packs>,
+    /// Nothing shows that the chosen head keeps what the pins on the row's head held.
+    pub may_break_pins: bool,
     /// Another head may have been recorded after this one.
     pub passed_over: bool,
     /// The row's segments were left to lost disks, so it ends with what the others have.
@@ -205,6 +207,7 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
     if let Some(chosen) = chosen {
         salvage.head = Some((chosen.head.reference().clone(), chosen.head.page_size()));
         salvage.lacks_objects = !chosen.is_intact;
+        salvage.may_break_pins = !(chosen.descends && recorded_is_there);
         if subject.may_lack_pins() {
             salvage.borrowed = chosen.borrowed().await?;
         }

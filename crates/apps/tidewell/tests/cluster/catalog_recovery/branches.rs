@@ -1,10 +1,10 @@
-//! A branch that the backup lacks keeps its packs, whichever way a rebuild takes to its parent's state. Restarted log
+//! A branch keeps its packs, whichever way a rebuild takes to its parent's state. Restarted log
 //! nodes offer records that they had trimmed, and an older head may have more history.
 
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 use tidewell_core::Timestamp;
-use tidewell_testkit::eventually;
+use tidewell_testkit::{Api, eventually};
 
 use super::{backup, fail_writes, flip, head_of, id_of, rebuild, reports};
 use crate::catalog::{BACKUP, keys, lose_the_catalog};
@@ -32,6 +32,17 @@ enum Harm {
     PacksLost,
 }
 
+async fn expire_history(api: &Api) {
+    api.call("PATCH", "databases/parent", json!({"history_ms": 0})).await.unwrap();
+    eventually("the parent has deleted all that it will", async || {
+        let shown = api.show("parent").await;
+        let rests = shown["head"]["due"].as_u64().is_none_or(|due| due > Timestamp::now().0 + 600_000);
+        rests && shown["uploaded_position"] == shown["position"]
+    })
+    .await;
+}
+
+/// The backup lacks the branch.
 async fn branch_outlives_a_rebuild(parent: Parent, harm: Harm) {
     let flags = ["--log-nodes", "3", "--node-option", "page=--grace-ms=500"];
     let mut cluster = start(&[&STAY_AWAKE[..], &flags].concat()).await;
@@ -118,13 +129,7 @@ async fn branch_outlives_a_rebuild(parent: Parent, harm: Harm) {
         return reports(&cluster, "may lack pages");
     }
     rewrite().await;
-    api.call("PATCH", "databases/parent", json!({"history_ms": 0})).await.unwrap();
-    eventually("the parent has deleted all that it will", async || {
-        let shown = api.show("parent").await;
-        let rests = shown["head"]["due"].as_u64().is_none_or(|due| due > Timestamp::now().0 + 600_000);
-        rests && shown["uploaded_position"] == shown["position"]
-    })
-    .await;
+    expire_history(&api).await;
     let is_named = api.call("GET", "databases/branch", Value::Null).await.is_ok();
     let branch = if is_named { "branch" } else { &recovered };
     api.evict(branch).await;
@@ -187,4 +192,34 @@ async fn a_branch_whose_own_ledger_is_damaged_keeps_its_packs() {
 #[tokio::test]
 async fn a_parent_whose_packs_are_lost_comes_from_the_log_though_it_has_a_branch() {
     branch_outlives_a_rebuild(Parent::RowWithoutHead, Harm::PacksLost).await;
+}
+
+/// The parent's recorded head is away, and the one before has the same commits as records, and no pack.
+#[tokio::test]
+async fn a_branch_in_the_backup_keeps_its_packs_when_its_parent_gets_an_earlier_head() {
+    let mut cluster = start(&[&STAY_AWAKE[..], &["--node-option", "page=--grace-ms=500"]].concat()).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    let (parent, read) = (api.create("parent").await, "SELECT hex(substr(pad, -16)) FROM t");
+    parent.run("CREATE TABLE t AS SELECT 1 AS x, randomblob(300000) AS pad").await;
+    let written = parent.value(read).await;
+    api.export("parent").await.unwrap();
+    let earlier = head_of(&api, "parent").await;
+    let bytes = bucket.get(&earlier).await.unwrap().bytes().await.unwrap();
+    api.evict("parent").await;
+    api.post("databases", json!({"name": "branch", "from": {"database": "parent"}})).await;
+    kill_all(&cluster, "page").await;
+    let recorded = head_of(&api, "parent").await;
+    assert_ne!(recorded, earlier);
+    lose_the_catalog(&cluster, &backup(&cluster).await).await;
+    // As if its grace time had not yet passed.
+    bucket.put(&earlier, bytes.into()).await.unwrap();
+    bucket.delete(&recorded).await.unwrap();
+
+    let _members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    parent.run(REWRITE).await;
+    api.evict("parent").await;
+    expire_history(&api).await;
+    restart_all(&mut cluster, "page").await;
+    assert_eq!(api.database("branch").value(read).await, written);
 }
