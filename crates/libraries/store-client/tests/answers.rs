@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use md5::{Digest, Md5};
 use parking_lot::Mutex;
@@ -195,6 +196,21 @@ async fn bytes_that_are_sent_again_are_no_progress() {
     client.put("a", vec![vec![0; 300_000].into()]).await.unwrap_err();
     assert!(asked.lock().len() > 1);
     assert_eq!(client.counters().progress(), 300_000);
+}
+
+#[tokio::test]
+async fn reads_hide_no_stall_of_uploads() {
+    let client = store([of_length(1)]).await.0;
+    let read = async {
+        for _ in 0..1000 {
+            client.get_range("a", 0..1, Urgency::Background).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = client.counters().until_uploads_stall(Duration::from_millis(500)) => {}
+        () = read => panic!("the reads have been taken for progress"),
+    }
 }
 
 /// HTTP allows `*` in place of the length.

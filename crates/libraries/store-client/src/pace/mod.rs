@@ -42,16 +42,20 @@ pub struct Counters {
 impl Counters {
     /// Changes for as long as any transfer is getting on.
     pub fn progress(&self) -> u64 {
-        self.bytes_read.load(Relaxed) + self.bytes_sent.load(Relaxed) + self.bytes_written.load(Relaxed)
+        self.bytes_read.load(Relaxed) + self.upload_progress()
     }
 
-    /// Returns once no transfer has got on for about this long.
-    pub async fn until_still(&self, time: Duration) {
-        let (mut seen, mut since) = (self.progress(), Instant::now());
+    fn upload_progress(&self) -> u64 {
+        self.bytes_sent.load(Relaxed) + self.bytes_written.load(Relaxed)
+    }
+
+    /// Returns once no upload has got on for about this long.
+    pub async fn until_uploads_stall(&self, time: Duration) {
+        let (mut seen, mut since) = (self.upload_progress(), Instant::now());
         while since.elapsed() < time {
             tokio::time::sleep(time / 20).await;
-            if self.progress() != seen {
-                (seen, since) = (self.progress(), Instant::now());
+            if self.upload_progress() != seen {
+                (seen, since) = (self.upload_progress(), Instant::now());
             }
         }
     }

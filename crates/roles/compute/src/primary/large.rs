@@ -28,7 +28,8 @@ use crate::failure;
 use crate::pages::{Pages, Snapshot};
 use crate::requests::DURABLE_WAIT_MAX;
 
-/// An upload is stuck if no bytes move for this long.
+/// Uploads are stuck if none of this compute's moves for this long. One alone can seem still for longer on a slow store,
+/// since its bytes lie unseen in buffers.
 const STILL_TIME_MAX: Duration = Duration::from_secs(20);
 /// How long a large transaction waits for the catalog before it goes on without a pin.
 const PIN_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -132,7 +133,7 @@ async fn unless_stuck<T>(
             Ok(value) => return Ok(value),
             Err(error) => format!("which failed: {error}"),
         },
-        () = store.counters().until_still(STILL_TIME_MAX) => "and uploads are stuck".to_owned(),
+        () = store.counters().until_uploads_stall(STILL_TIME_MAX) => "and uploads are stuck".to_owned(),
     };
     Err(failure::unavailable(format_args!("a transaction this large goes to the store, {why}")))
 }
