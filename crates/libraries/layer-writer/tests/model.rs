@@ -483,6 +483,8 @@ impl World {
 
     /// Lets every database go idle, follows its due times to their end, and checks what is left.
     async fn drain(&mut self) {
+        // So many large transactions leave garbage that is worth a visit, and so an upload, after each grace time.
+        let visits_max = if self.damage == Damage::ToAnything { 2 * (HISTORY_MS / GRACE_MS + 3) } else { 12 };
         for at in 0..self.databases.len() {
             // What an expired, unread ledger listed is left to sweeps, and a copy's bears its source's generations.
             self.databases[at].generation.0 += if self.damage == Damage::None { 0 } else { 1000 };
@@ -491,7 +493,7 @@ impl World {
                 self.upload(at, Depth::Settle, true).await;
             }
             for visit in 0.. {
-                assert!(visit < 12, "the due work never ends");
+                assert!(visit < visits_max, "the due work never ends");
                 self.crash(at).await;
                 self.collect(at).await;
                 match self.databases[at].timeline.retimed(&self.retention(at)).await.unwrap() {
