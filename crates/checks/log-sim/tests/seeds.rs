@@ -15,6 +15,12 @@ fn slow_disks_slow_records_and_aimed_damage_break_no_promise() {
     assert_eq!(run_all(seeds, std::thread::available_parallelism().unwrap().get()).runs, 1500);
 }
 
+/// Three busy databases share three nodes whose syncs take 1.9 s, and whose queues are always full.
+#[test]
+fn writers_grow_patient_with_nodes_that_are_too_busy_to_take_their_records() {
+    assert_eq!(run(HARSH_SEEDS_FROM + 25_810, false).runs, 1);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in (0..20).chain(HARSH_SEEDS_FROM..HARSH_SEEDS_FROM + 10) {

@@ -79,7 +79,7 @@ struct Progress {
     silent_since: Option<Duration>,
     /// Since when it has owed a sync, and has neither finished one nor refused a record.
     syncing_since: Option<Duration>,
-    /// How long its last sync took to be answered.
+    /// How long its last sync took to be answered, with the time for which it refused those records.
     sync_time: Duration,
     /// How long it may take over what it owes.
     time_max: Duration,
@@ -143,8 +143,8 @@ impl Replication {
             Reply::Synced { synced, allowance_bytes } if (member.synced..=end).contains(&synced) => {
                 if synced > member.synced {
                     member.answered();
-                    member.sync_time = now - member.syncing_since.take().unwrap_or(now);
-                    member.refusing_since = None;
+                    let since = earliest([member.syncing_since.take(), member.refusing_since.take()]);
+                    member.sync_time = now - since.unwrap_or(now);
                     member.cut_off = false;
                 }
                 if allowance_bytes > member.allowance_bytes {
