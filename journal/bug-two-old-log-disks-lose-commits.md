@@ -14,11 +14,16 @@ which saves those commits. It costs such a take-over one call, or a second if th
 That was true only because nothing else wrote them down. Now, while a member misses commits, their compute keeps the commit point on its own disk. A take-over tells every compute where it has ended the segment, and one with
 a later receipt reports the loss, even if it starts hours later. The rows are gone either way, so it reports and doesn't refuse.
 
+A test of that fix restarted the compute that had taken over before the other was back, and [the report was lost](bug-receipt-is-never-asked-for-after-a-restart.md).
+
 A longer wait for a silent page server would save little: the catalog soon replaces it, and it can then upload nothing.
 
 **Cost.** Nothing while all three members keep up. Otherwise a compute writes and syncs one file up to 20 times a second, about 40 bytes for each such database, and asks the catalog about them once a minute. No commit or take-over waits for that.
 
 **Tests.** The scenes `lost_copies::commits_that_two_old_disks_*`, with `one_old_disk_in_a_power_cut_loses_nothing_and_reports_nothing` beside them. The log simulator requires that no receipt is ever past a take-over's end, which would be a false report.
+
+**An attempt on the last moments.** A receipt is written after the answer, up to 0.2 s later, so a power cut can take the first one. We [made every commit wait for its third copy](bug-take-over-waits-for-a-dead-log-node.md) instead, and commits then stopped beside one dead log node.
+To wait for the third copy or the receipt, whichever comes first, was not built. Every commit would wait for the slowest of three log disks, or for a compute's disk that is otherwise only scratch, and that would buy a report and save no row.
 
 **What can't be fixed.** If the compute's disk is lost too, and the page server has restarted, every disk and process that knew of the commits has forgotten them. The cluster then holds the same bytes as if they had never been sent, and no rule can tell the two apart.
 A further witness would only raise the number of disks that this takes. `known-issues/two_old_log_disks_lose_commits.py` shows it.

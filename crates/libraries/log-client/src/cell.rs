@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_core::DatabaseId;
@@ -135,7 +136,7 @@ impl<M: Watched> Cell<M> {
             Output::Propose { ticket, command } => self.shared.propose(Proposal { tag, ticket, command }),
             Output::Doubt { position, nodes } => self.shared.report_loss(database, position, None, &nodes),
             Output::Receipt { segment, commit } => self.shared.receipts.keep(database, segment, commit),
-            Output::UntrustedEnd(end) => self.shared.receipts.tell_of(end),
+            Output::UntrustedEnd(end) => self.shared.untrusted_ends.push(end, Duration::ZERO),
             Output::AskPageServer { ticket, to, question } => {
                 let (shared, reply) = (self.shared.clone(), self.shared.node.link(&to).call(&question));
                 tokio::spawn(async move {

@@ -11,7 +11,7 @@ use tidewell_net::{Link, Router};
 use tidewell_node::Node;
 use tidewell_node::metrics::Counter;
 use tidewell_wire::fleet::Role;
-use tidewell_wire::log::{CheckReceipts, FromLog};
+use tidewell_wire::log::{CheckReceipts, FromLog, UntrustedEnd};
 use tidewell_wire::row::Row;
 use tidewell_writer::{Input, Start};
 use tokio::sync::Notify;
@@ -20,6 +20,7 @@ use crate::cell::{Cell, Stepped};
 use crate::proposals::{COMMANDS_A_CALL_MAX, Proposal};
 use crate::receipts::Receipts;
 use crate::timers::Timers;
+use crate::untold::ENDS_A_CALL_MAX;
 use crate::{Batcher, Follower, Writer};
 
 /// News of broken links and of the fleet goes to every machine, so it is gathered for this long in between.
@@ -44,6 +45,7 @@ pub struct Shared {
     pub timers: Timers,
     doubts: Counter,
     pub receipts: Receipts,
+    pub untrusted_ends: Batcher<UntrustedEnd>,
     pub proposals: Batcher<Proposal>,
     down: Mutex<BTreeSet<NodeName>>,
     went_down: Notify,
@@ -60,8 +62,19 @@ impl LogClient {
             "Take-overs that may have lost a commit to two bad disks",
         );
         let receipts = Receipts::load(&node.args.data_dir);
-        let shared =
-            Arc::new(Shared { node, cells, machines, timers, doubts, receipts, proposals, down, went_down });
+        let untrusted_ends = Batcher::new(ENDS_A_CALL_MAX);
+        let shared = Arc::new(Shared {
+            node,
+            cells,
+            machines,
+            timers,
+            doubts,
+            receipts,
+            untrusted_ends,
+            proposals,
+            down,
+            went_down,
+        });
         shared.node.network.executor().spawn_patient(shared.clone().send_proposals());
         tokio::spawn(shared.clone().tick());
         tokio::spawn(shared.clone().sweep());

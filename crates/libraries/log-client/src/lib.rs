@@ -10,6 +10,7 @@ mod follower;
 mod proposals;
 mod receipts;
 mod timers;
+mod untold;
 mod writer;
 
 pub use batcher::Batcher;

@@ -6,7 +6,7 @@
 //!
 //! No commit and no take-over waits for any of this.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -15,22 +15,19 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, Format, NodeName, Position, SegmentId};
+use tidewell_core::{DatabaseId, Format, Position, SegmentId};
 use tidewell_node::read_label;
-use tidewell_wire::fleet::Role;
-use tidewell_wire::log::{CheckReceipts, PollRows, UntrustedEnd};
+use tidewell_wire::log::{PollRows, UntrustedEnd};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use crate::Batcher;
 use crate::client::Shared;
+use crate::untold::computes;
 
 const SAVE_PAUSE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Long enough for take-overs to reach a compute that has just started, before it drops what they ask about.
 const PRUNE_EVERY: Duration = Duration::from_secs(60);
-/// How long a compute that is down may take to hear of a take-over.
-const TELL_TIME_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 const SEGMENTS_A_CALL_MAX: usize = 256;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -68,23 +65,17 @@ pub struct Receipts {
     stored: Mutex<Stored>,
     changed: Notify,
     added: Notify,
-    to_tell: Batcher<UntrustedEnd>,
 }
 
 impl Receipts {
     pub fn load(folder: &Path) -> Self {
-        let (stored, to_tell) = (Stored::load(folder).into(), Batcher::new(SEGMENTS_A_CALL_MAX));
-        Self { stored, changed: Notify::new(), added: Notify::new(), to_tell }
+        Self { stored: Stored::load(folder).into(), changed: Notify::new(), added: Notify::new() }
     }
 
     pub fn keep(&self, database: DatabaseId, segment: SegmentId, commit: Position) {
         self.stored.lock().commits.insert(segment, (database, commit));
         self.changed.notify_one();
         self.added.notify_one();
-    }
-
-    pub fn tell_of(&self, end: UntrustedEnd) {
-        self.to_tell.push(end, Duration::ZERO);
     }
 
     fn take(&self, segment: SegmentId) -> Option<Position> {
@@ -125,14 +116,21 @@ impl Shared {
         }
     }
 
-    /// Drops the receipts of segments that are no longer open, since the row then has their ends.
+    /// Drops the receipts of segments that are no longer open, since the row then has their ends. An earlier process's stay
+    /// while any compute is down, since that may have a take-over to tell of.
     pub async fn prune_receipts(self: Arc<Self>) {
+        let inherited: BTreeSet<_> = self.receipts.stored.lock().commits.keys().copied().collect();
+        let are_all_up = || computes(&self.node.fleet()).map(|node| node.alive).min() == Some(true);
         loop {
             if self.receipts.stored.lock().commits.is_empty() {
                 self.receipts.added.notified().await;
             }
+            let were_all_up = are_all_up();
             sleep(PRUNE_EVERY).await;
-            let kept: Vec<_> = self.receipts.stored.lock().commits.clone().into_iter().collect();
+            let mut kept: Vec<_> = self.receipts.stored.lock().commits.clone().into_iter().collect();
+            if !(were_all_up && are_all_up()) {
+                kept.retain(|(segment, _)| !inherited.contains(segment));
+            }
             for chunk in kept.chunks(SEGMENTS_A_CALL_MAX) {
                 let poll = PollRows(chunk.iter().map(|(_, (database, _))| *database).collect());
                 let Ok(rows) = self.node.catalog.call(&poll).await else { break };
@@ -142,33 +140,6 @@ impl Shared {
                         self.receipts.take(*segment);
                     }
                 }
-            }
-        }
-    }
-
-    /// The row no longer says which compute wrote the segment, so all are told.
-    pub async fn tell_of_untrusted_ends(self: Arc<Self>) {
-        loop {
-            let ends = Arc::new(CheckReceipts(self.receipts.to_tell.next().await));
-            self.check_receipts(&ends.0);
-            for other in self.node.fleet().nodes.values().map(|node| &node.info) {
-                if other.role == Role::Compute && other.name != self.node.info.name {
-                    tokio::spawn(timeout(TELL_TIME_MAX, self.clone().tell(other.name.clone(), ends.clone())));
-                }
-            }
-            sleep(SAVE_PAUSE).await;
-        }
-    }
-
-    async fn tell(self: Arc<Self>, compute: NodeName, ends: Arc<CheckReceipts>) {
-        let mut fleet = self.node.watch_fleet();
-        loop {
-            let state = fleet.borrow_and_update().nodes.get(&compute).map(|it| (it.alive, it.is_removed()));
-            match state {
-                None | Some((_, true)) => return,
-                Some((false, _)) => fleet.changed().await.expect("the node keeps its fleet"),
-                Some(_) if self.node.link(&compute).call(&*ends).await.is_ok() => return,
-                Some(_) => sleep(RETRY_PAUSE).await,
             }
         }
     }

@@ -53,8 +53,9 @@ async fn the_others_restart_together_while_one_is_dead() {
     cluster.kill(&other).await;
     cluster.restart(&one).await;
     cluster.restart(&other).await;
+    let advice = format!("`tidewell nodes retire {dead} --force`");
     let serves = async || match api.call("GET", "databases", Value::Null).await {
-        Err(error) if error.message.contains("retire") => panic!("the two wait for the dead member"),
+        Err(error) if error.message.contains(&advice) => panic!("the two wait for the dead member"),
         answer => answer.is_ok(),
     };
     eventually("the catalog serves", serves).await;

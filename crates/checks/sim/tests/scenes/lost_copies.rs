@@ -81,7 +81,8 @@ fn commits_that_two_old_disks_have_lost_are_reported_and_saved_by_their_page_ser
     });
 }
 
-/// Cuts the power soon after those commits, and puts `old` of their disks back. Their compute is the last to return.
+/// Cuts the power soon after those commits, and puts `old` of their disks back. Their compute returns only when the
+/// others, which took over, have lost power again.
 /// Gives the rows that are left, and the reports of a loss.
 async fn cut_power(lab: &Lab, stop: fn(&Lab, NodeId), old: usize) -> (Value, f64) {
     let shop = create(lab, "shop").await;
@@ -93,8 +94,12 @@ async fn cut_power(lab: &Lab, stop: fn(&Lab, NodeId), old: usize) -> (Value, f64
     two[..old].iter().for_each(|node| lab.put_back_disk(*node));
     start(lab, &nodes.into_iter().filter(|node| *node != writer).collect::<Vec<_>>()).await;
     let rows = rows(&shop).await;
-    sleep_ms(100_000).await;
+    sleep_ms(5000).await;
+    let others: Vec<_> = lab.role("compute").into_iter().filter(|node| *node != writer).collect();
+    lab.cut_power(&others);
     lab.start_node(writer).await;
+    sleep_ms(70_000).await;
+    start(lab, &others).await;
     sleep_ms(5000).await;
     (rows, reports(lab).await)
 }
