@@ -12,6 +12,12 @@ An independent test put two disks back while the third member was only paused, a
 **Why it was undone.** The witnesses hear of an entry up to a second late. If both disks go back to just before the third member's return, they can hold pledges that have been withdrawn, and lack entries that the third has helped to commit,
 while no witness knows better. The two then go on without it, and the log forks. This was found by reading. The fault is far rarer than the wait, but it loses what was acknowledged, and the wait loses nothing.
 
-**Not tried.** Every withdrawal could raise the pledge's epoch in the store, which no member's old disk can undo. A member could then not rejoin while the store is down.
+**Is a safe fix left?** A pledge that outlives a power cut needs a withdrawal that outlives two old disks, so that must be recorded outside the members before the third is heard again. These were reasoned through, and not built:
+
+- Always raise the epoch in the store. That is safe, but no member could rejoin while the store is down. Nor could one restart then, since a new process doesn't know what it once pledged. So a store outage and two restarts in turn would stop the catalog, where today they don't.
+- Raise it if the store answers, and otherwise go by the holders. That leaves the same fork in an outage.
+- Record the epoch on most log nodes, of which half must answer after such a restart anyway. We see no loss in it. It needs a new stored format and a new part in the restart gate, and makes a member's return depend on the log nodes or the store.
+
+So the first trades this wait for another, the second for a loss, and the third is left to try.
 
 **Tests.** `catalog_absent::the_others_restart_together_while_one_is_dead` is expected to fail. `old_pledges_on_old_disks_lose_no_database` guards against the first version's fault.
