@@ -23,6 +23,7 @@ use tokio::sync::Semaphore;
 
 use crate::absentees::Absentees;
 use crate::database::Database;
+use crate::keeper::RETRY_PAUSE;
 use crate::lessons::{self, Lessons};
 use crate::memory::Memory;
 use crate::metrics::Metrics;
@@ -30,6 +31,8 @@ use crate::turns::Turns;
 use crate::{Options, pages, reads, schedule};
 
 const RELEASES_REMEMBERED: usize = 8192;
+/// Stands for the version of a row that has gone.
+const GONE: u64 = u64::MAX;
 /// Loads of heads that nobody waits for. A dead server leaves thousands, and all at once they would hold up wakes.
 const UNAWAITED_LOADS_AT_ONCE: usize = 16;
 const COUNT_FAILING_EVERY: Duration = Duration::from_secs(5);
@@ -202,9 +205,18 @@ impl Server {
                 self.node.catalog.uploads_ended(row.id);
             }
         }
-        // A tombstone can come back after its row has gone.
-        let is_back = |version| version == u64::MAX && row.deleted;
-        if self.released.peek(&row.id).is_some_and(|version| version >= row.version && !is_back(version)) {
+        // A tombstone can come back after its row has gone. So can a live row, by a rebuild, but this copy may be a late one.
+        let is_back = |version| version == GONE && row.deleted;
+        let released = self.released.peek(&row.id);
+        if released.is_some_and(|version| version >= row.version && !is_back(version)) {
+            if ours && released == Some(GONE) {
+                let server = self.clone();
+                tokio::spawn(async move {
+                    while server.reread(row.id).await.is_err() {
+                        tokio::time::sleep(RETRY_PAUSE).await;
+                    }
+                });
+            }
             return self.count(&mut databases);
         }
         if ours {
@@ -224,7 +236,7 @@ impl Server {
                 self.node.catalog.uploads_ended(id);
             }
         }
-        self.released.insert(id, u64::MAX);
+        self.released.insert(id, GONE);
         self.count(&mut databases);
     }
 
@@ -236,8 +248,14 @@ impl Server {
     }
 
     pub async fn reread(self: &Arc<Self>, id: DatabaseId) -> Result<(), PageError> {
+        let had_gone = self.released.peek(&id) == Some(GONE);
         match self.node.catalog.row(id).await.map_err(|error| PageError::Unavailable(error.to_string()))? {
-            Some(row) => self.learn(row),
+            Some(row) => {
+                if had_gone {
+                    self.released.remove_if(&id, |&version| version == GONE);
+                }
+                self.learn(row);
+            }
             None => self.forget(id),
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! A catalog is rebuilt from a store that lacks some of what was uploaded to it.
 
-use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutPayload};
 use serde_json::{Value, json};
 use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
@@ -27,6 +28,52 @@ async fn rebuild(lab: &Lab, nodes: &[NodeId]) {
     eventually("it serves", async || api(lab, 0).call("GET", "databases", Value::Null).await.is_ok()).await;
 }
 
+async fn copy_bucket(lab: &Lab) -> Vec<(Path, PutPayload)> {
+    let mut objects = Vec::new();
+    for key in keys(lab, "").await {
+        let bytes = lab.bucket().get(&key).await.unwrap().bytes().await.unwrap();
+        objects.push((key, bytes.into()));
+    }
+    objects
+}
+
+async fn put_back(lab: &Lab, old_bucket: Vec<(Path, PutPayload)>) {
+    for key in keys(lab, "").await {
+        lab.bucket().delete(&key).await.unwrap();
+    }
+    for (key, bytes) in old_bucket {
+        lab.bucket().put(&key, bytes).await.unwrap();
+    }
+}
+
+#[test]
+fn page_servers_that_have_erased_databases_serve_them_after_a_rebuild_on_an_old_copy() {
+    play_without_detours(&["page=--grace-ms=100"], async |scene| {
+        let (lab, api, members) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("catalog"));
+        let names = Vec::from_iter((0..8).map(|number| format!("shop-{number}")));
+        for name in &names {
+            api.create(name).await.run("CREATE TABLE t AS SELECT 7 AS x").await;
+            api.evict(name).await;
+        }
+        // Until nothing more is written or deleted.
+        sleep_ms(5000).await;
+        back_up(&api).await;
+        let old_bucket = copy_bucket(lab).await;
+        for name in &names {
+            api.erase(name).await;
+        }
+        // Until their last listings are over.
+        sleep_ms(20_000).await;
+        members.iter().for_each(|member| lab.kill(*member));
+        put_back(lab, old_bucket).await;
+        rebuild(lab, &members).await;
+        scene.heal().await;
+        for name in &names {
+            assert_eq!(api.database(name).value("SELECT x FROM t").await, 7);
+        }
+    });
+}
+
 #[test]
 fn a_log_node_that_misses_a_rebuild_keeps_the_commits_at_positions_that_are_given_out_again() {
     play_without_detours(
@@ -40,11 +87,7 @@ fn a_log_node_that_misses_a_rebuild_keeps_the_commits_at_positions_that_are_give
             shop.run("CREATE TABLE t (x)").await;
             api.evict("shop").await;
             back_up(&api).await;
-            let mut old_bucket = Vec::new();
-            for key in keys(lab, "").await {
-                let bytes = lab.bucket().get(&key).await.unwrap().bytes().await.unwrap();
-                old_bucket.push((key, bytes));
-            }
+            let old_bucket = copy_bucket(lab).await;
 
             for _ in 0..20 {
                 shop.run("INSERT INTO t VALUES ('lost with the bucket')").await;
@@ -56,12 +99,7 @@ fn a_log_node_that_misses_a_rebuild_keeps_the_commits_at_positions_that_are_give
             lab.pause(absent);
             let stopped = ["catalog", "page", "compute", "gateway"].map(|role| lab.role(role)).concat();
             stopped.iter().for_each(|node| lab.kill(*node));
-            for key in keys(lab, "").await {
-                lab.bucket().delete(&key).await.unwrap();
-            }
-            for (key, bytes) in old_bucket {
-                lab.bucket().put(&key, bytes.into()).await.unwrap();
-            }
+            put_back(lab, old_bucket).await;
             rebuild(lab, &stopped).await;
             scene.heal().await;
 
