@@ -19,6 +19,9 @@ therefore [succeed](bug-rollback-fails-on-a-forfeited-stream.md), where the scri
 which says just which statements must be refused, and every other answer must be SQLite's. It also gained FTS4, inserts of several rows beside full-text
 indexes, and turns that dwell on lost transactions. It then found [one more bug](bug-undone-schema-change-ends-a-deferral.md).
 
+A copy of the independent script that models the same rule was run on 133,000 statements from new seeds. One answer differed, and stock SQLite's was the wrong one: its integrity check
+called a sound FTS5 index damaged after another connection's commit.
+
 **Cost.** None.
 
 **Test.** `twins::streams_that_share_connections_agree_with_connections_of_their_own`, in the engine's tests. `DIFFERENTIAL_SEEDS=0..2000` passes too.

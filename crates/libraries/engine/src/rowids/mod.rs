@@ -135,7 +135,7 @@ pub(crate) struct Draw {
     table: Arc<str>,
     reserved: Reserved,
     is_replay: bool,
-    /// As for the user's own text. A call for a rowid can't fail, a reserved rowid is free, and [`Plan`] has seen to foreign keys.
+    /// As its [`Plan`] says. A call for a rowid can't fail, and a reserved rowid is free.
     pub has_journal: bool,
     /// The next rowid must be above this.
     floor: Option<i64>,

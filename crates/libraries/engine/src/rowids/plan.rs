@@ -17,7 +17,7 @@ const ROWID_NAMES: [&str; 3] = ["rowid", "_rowid_", "oid"];
 
 pub(crate) struct Plan {
     pub numbering: Numbering,
-    /// SQLite gives the user's own text a statement journal.
+    /// SQLite gives the user's own text a statement journal, or the rewritten one needs it.
     pub(super) has_journal: bool,
     /// The tables to which it may add rows without a reservation.
     pub(super) strays: Vec<Arc<str>>,
@@ -93,10 +93,10 @@ impl Plan {
         if let Some(plan) = connection.plans.by_text.get(text) {
             return Ok(plan.clone());
         }
-        let (mut writes, has_journal) =
+        let (mut writes, mut has_journal) =
             connection.examine(text).map(|(writes, it)| (writes, it.has_journal()))?;
         let numbering = match Insert::parse(text).filter(|_| kind == Kind::Insert) {
-            Some(insert) => numbering(connection, insert, text.len(), has_journal, &mut writes)?,
+            Some(insert) => numbering(connection, insert, text.len(), &mut has_journal, &mut writes)?,
             None => Numbering::Unseen,
         };
         writes.retain(|write| write.action == sys::SQLITE_INSERT && write.table.0 == "main");
@@ -112,7 +112,7 @@ fn numbering(
     connection: &mut Connection,
     insert: Insert<'_>,
     bytes: usize,
-    has_journal: bool,
+    has_journal: &mut bool,
     writes: &mut Vec<Write>,
 ) -> Result<Numbering, Error> {
     let name = insert.table.name.to_ascii_lowercase();
@@ -145,13 +145,18 @@ fn numbering(
         }
         Err(error) => return Err(error),
     };
-    let loses_journal = prepared.statement.has_journal() && !has_journal;
+    let loses_journal = prepared.statement.has_journal() && !*has_journal;
     connection.put_back(prepared);
     // Once it could replace or update a row, SQLite counts broken keys and fails at the end, which takes a journal.
     let counts_broken_key =
         |name: &str, [is_deferred, more]: [i64; 2]| name == "FkCounter" && is_deferred == 0 && more > 0;
     if loses_journal && connection.has_instruction(sql::only_statement(&rewritten)?, counts_broken_key)? {
-        return Ok(Numbering::Natural);
+        // Only a full-text index's counters would show the journal.
+        let indexes = "SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0 LIMIT 1";
+        if connection.hooks().policy.touched_temp.get() || !connection.run_own(indexes, &[])?.is_empty() {
+            return Ok(Numbering::Natural);
+        }
+        *has_journal = true;
     }
     writes.remove(own);
     Ok(Numbering::Reserved { table, rewritten })

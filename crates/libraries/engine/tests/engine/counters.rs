@@ -182,3 +182,19 @@ async fn an_insert_that_fails_leaves_no_row_while_rowids_are_reserved() {
     }
     assert!(kept.is_empty(), "{kept:#?}");
 }
+
+#[tokio::test]
+async fn a_replace_that_may_break_a_key_takes_no_lock_where_there_is_no_text_index() {
+    let db = TestDb::new(
+        "CREATE TABLE p (id PRIMARY KEY); INSERT INTO p VALUES (1); CREATE TABLE c (p REFERENCES p)",
+    )
+    .await;
+    let mut stream = db.stream();
+    stream.ok("BEGIN CONCURRENT").await;
+    assert_eq!(stream.fails("REPLACE INTO c VALUES (99)").await, "SQLITE_CONSTRAINT");
+    stream.ok("REPLACE INTO c VALUES (1)").await;
+    assert!(!stream.holds_write_lock());
+    db.stream().ok("REPLACE INTO c VALUES (NULL)").await;
+    stream.ok("COMMIT").await;
+    assert_eq!(stream.ok("SELECT rowid, p FROM c").await, "1|1;2|Null");
+}
