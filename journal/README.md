@@ -108,6 +108,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 
 - [The serverless client committed half after a network error](bug-serverless-commits-half-after-a-network-error.md)
 - [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
+- [The serverless client committed alone after a drain](bug-serverless-commits-alone-after-a-drain.md)
 - [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
@@ -386,6 +387,11 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A second restore to one position skipped its rehearsal](bug-second-restore-skips-its-rehearsal.md)
 - [A SELECT that writes was never replayed](bug-select-that-writes-is-never-replayed.md)
 - [The serverless client committed its second orphan](bug-serverless-commits-its-second-orphan.md)
+- [Knex failed for ever after a statement of over 32 MiB](bug-knex-fails-for-ever-after-a-large-message.md)
+- [The serverless client timed out after its first rollback](bug-serverless-times-out-after-its-first-rollback.md)
+- [A step of the clock revived the refusals](bug-clock-step-revives-the-refusals.md)
+- [A transaction that began after a PRAGMA was refused](bug-serverless-begin-after-a-pragma-is-refused.md)
+- [A time-out in an upload aborted another task's transaction](bug-rust-time-out-in-an-upload-aborts-another-transaction.md)
 - [The serverless client committed the rest of a Promise.all alone](bug-serverless-commits-the-rest-after-sqlite-rolls-back.md)
 - [An HTTP error took away PRAGMAs and temporary tables](bug-serverless-deletes-rows-after-an-http-error.md)
 - [A cancelled BEGIN left its connection failing for ever](bug-serverless-fails-for-ever-after-a-cancelled-begin.md)

@@ -44,6 +44,7 @@ db.transaction(() => db.run("bad").catch(async (error) => { await db.get("SELECT
 ```
 
 Both send `BEGIN `\*, `bad`, `get_autocommit`, `SELECT 2`, `ROLLBACK` and `credit`, back to back, and nothing after.
+Failing everything after `bad` would leave both with the right data. But a third program catches `bad`, reads, writes and commits, as SQLite allows, and has sent the same up to its `SELECT 2`.
 
 ## Python's first write
 
@@ -90,10 +91,14 @@ Both send the dialect's PRAGMA, `BEGIN`, `orphan`, `COMMIT` and the `describe` o
 
 ## Python's threads
 
+`pay` runs `debit`, and then reads that row. The thread and the process each run it in a transaction of their own.
+
 ```python
-with db: db.execute(debit); Thread(target=pay_credit).start(); sleep(0.1)
-with db: db.execute(debit); Popen(pay_credit); sleep(9)
+with db: pay(db); Thread(target=pay_too).start(); sleep(0.1)
+with db: pay(db); Popen(pay_too); sleep(9)
 ```
 
-Both send `BEGIN`\* and `debit`, then `BEGIN`\* and `credit` on another connection, and then nothing for 9 s. The first stalls until that `credit` is answered. In the second both
-transactions must commit, so an early error fails a correct program. So does an early success, if either transaction then reads the row that both change.
+Both send `BEGIN`\*, `debit` and the query, then `BEGIN`\* and `debit` on another connection, and then nothing for 9 s. The first stalls until that `debit` is answered. In the second both
+transactions must commit, so an early error fails a correct program. So does an early success: with `concurrent_transactions`, its first transaction conflicted.
+
+That shows only that the stall can't be avoided. The abort after it [might be](bug-sqlalchemy-threads-abort-each-other.md), for some programs.

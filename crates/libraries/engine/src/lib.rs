@@ -40,7 +40,7 @@ pub use prefetch::{
     key_parts, read_varint,
 };
 pub use session::{Access, CommitMark, CursorChunk, Outcome, Report, Session, script_verb, verb};
-pub use sql::{Token, quoted, tokens};
+pub use sql::{Token, quoted, statements, tokens};
 pub use state::SessionState;
 pub use storage::{Snapshot, Storage, WriteLock};
 use tidewell_core::TreeShape;

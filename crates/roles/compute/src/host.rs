@@ -277,8 +277,8 @@ impl Host {
                 return;
             }
         };
-        if !key.replica && placement.row.open_segment().is_some() {
-            database.streams.note_take_over();
+        if !key.replica {
+            database.streams.inherit_losses(key.database, placement.row.open_segment().is_some());
         }
         database.note_naming(&placement);
         drop(placement);

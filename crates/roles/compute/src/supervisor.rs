@@ -45,6 +45,9 @@ pub async fn supervise(database: &Database) -> bool {
     database.ownership().note(end);
     database.engine.stop();
     database.streams.discard_all();
+    if database.primary().is_some() && database.ownership().is(|phase| *phase == Phase::Leaving) {
+        Box::pin(database.streams.hand_on_losses(database.claim().database())).await;
+    }
     let suspended = Box::pin(give_up(database)).await;
     database.pages.versions().merge_all();
     suspended

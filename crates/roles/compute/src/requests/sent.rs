@@ -1,6 +1,6 @@
 //! Recognises the requests of `@tursodatabase/serverless` by their form.
 
-use tidewell_engine::{script_verb, verb};
+use tidewell_engine::{script_verb, statements, verb};
 use tidewell_hrana::{Batch, Condition, StreamRequest, Verb};
 
 #[derive(Clone, Copy)]
@@ -55,11 +55,21 @@ impl Sent<'_> {
         }
     }
 
-    /// Whether it starts with `BEGIN`, and so is no part of an earlier transaction.
+    /// Whether it has a `BEGIN` near its start, and so is no part of an earlier transaction.
     pub fn begins(self) -> bool {
-        let (Self::Pipeline([StreamRequest::Batch { batch }, ..]) | Self::Cursor(batch)) = self else {
-            return self.is_script(Verb::Begin);
-        };
-        batch.steps.first().and_then(|step| step.stmt.sql.as_deref()).map(verb) == Some(Verb::Begin)
+        const STATEMENTS_MAX: usize = 32;
+        let is_begin = |sql| verb(sql) == Verb::Begin;
+        match self {
+            Self::Pipeline([StreamRequest::Batch { batch }, ..]) | Self::Cursor(batch) => batch
+                .steps
+                .iter()
+                .take(STATEMENTS_MAX)
+                .filter_map(|step| step.stmt.sql.as_deref())
+                .any(is_begin),
+            Self::Pipeline(
+                [StreamRequest::Sequence { sql: Some(sql), .. }, StreamRequest::GetAutocommit],
+            ) => statements(sql).take(STATEMENTS_MAX).any(is_begin),
+            Self::Pipeline(_) => false,
+        }
     }
 }

@@ -11,6 +11,7 @@ use tidewell_wire::baton::Baton;
 
 use super::notes::Notes;
 use super::sent::Sent;
+use crate::streams::uptime;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Suspicion(Timestamp);
@@ -24,10 +25,10 @@ impl Suspicion {
                 return Some(earlier);
             }
         }
-        (!sent.begins()).then(|| Self(Timestamp::now()))
+        (!sent.begins()).then(|| Self(uptime()))
     }
 
-    /// When the request arrived, or the first of its savepoint's.
+    /// When the request arrived, or the first of its savepoint's, as [`uptime`] on the compute that holds that.
     pub fn since(self) -> Timestamp {
         self.0
     }

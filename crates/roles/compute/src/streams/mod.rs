@@ -2,6 +2,7 @@
 
 mod carriers;
 mod endings;
+mod heirs;
 mod orphans;
 
 use std::sync::Arc;
@@ -21,7 +22,9 @@ use self::carriers::Carriers;
 pub use self::carriers::Gateways;
 use self::endings::Endings;
 pub use self::endings::Fate;
+pub use self::heirs::HandedLosses;
 use self::orphans::Losses;
+pub use self::orphans::uptime;
 use crate::context::Context;
 use crate::failure;
 use crate::lease::LEASE;
@@ -372,6 +375,7 @@ impl Streams {
     pub fn discard_all(&self) {
         let mut table = self.table.lock();
         let parked: Vec<_> = table.held.extract_if(|_, held| held.parked.is_some()).collect();
+        parked.iter().for_each(|(stream, held)| table.losses.note(*stream, held));
         table.held.values_mut().for_each(|running| running.given_up = true);
         drop(table);
         self.context.metrics.held_streams.dec_by(parked.len() as i64);

@@ -19,6 +19,11 @@ use crate::failure;
 const REFUSAL_TIME: Duration = Duration::from_secs(5);
 const REMEMBERED: usize = 64;
 
+/// The time since this machine booted, which no step of the cluster's clock moves.
+pub fn uptime() -> Timestamp {
+    Timestamp::if_booted_at(0)
+}
+
 /// The latest such streams whose clients haven't come back with their batons, and when each was lost. A take-over
 /// names none.
 #[derive(Default)]
@@ -32,9 +37,23 @@ impl Losses {
         }
     }
 
-    fn push(&mut self, stream: Option<u64>) {
+    pub(super) fn push(&mut self, stream: Option<u64>) {
         self.0.truncate(REMEMBERED - 1);
-        self.0.push_front((stream, Timestamp::now()));
+        self.0.push_front((stream, uptime()));
+    }
+
+    /// The streams whose refusals haven't ended, and how many milliseconds ago each was lost.
+    pub(super) fn ages(&self) -> Vec<(u64, u64)> {
+        let ages = self.0.iter().filter_map(|(stream, lost)| Some(((*stream)?, uptime().0 - lost.0)));
+        ages.filter(|(_, age)| Duration::from_millis(*age) < REFUSAL_TIME).collect()
+    }
+
+    pub(super) fn aged(ages: &[(u64, u64)]) -> Self {
+        Self(
+            ages.iter()
+                .map(|&(stream, age)| (Some(stream), Timestamp(uptime().0.saturating_sub(age))))
+                .collect(),
+        )
     }
 
     /// How long the refusals go on after `time`.
@@ -43,7 +62,7 @@ impl Losses {
         Duration::from_millis(end.saturating_sub(time.0))
     }
 
-    fn reach(&self, time: Timestamp) -> bool {
+    pub(super) fn reach(&self, time: Timestamp) -> bool {
         !self.time_left(time).is_zero()
     }
 }
@@ -67,10 +86,6 @@ impl Streams {
         self.table.lock().losses.0.retain(|(lost, _)| *lost != Some(stream));
     }
 
-    pub fn note_take_over(&self) {
-        self.table.lock().losses.push(None);
-    }
-
     /// Such a client has hung up in its transaction, which may have ended on another compute, or before a suspend.
     pub fn note_hang_up(&self, stream: u64) {
         let mut table = self.table.lock();
@@ -79,9 +94,9 @@ impl Streams {
         }
     }
 
-    /// A suspend before then would forget the losses.
+    /// An idle database stays for this long, so that it has nothing to hand on.
     pub fn refusal_time_left(&self) -> Duration {
-        self.table.lock().losses.time_left(Timestamp::now())
+        self.table.lock().losses.time_left(uptime())
     }
 
     /// Whether another stream's transaction was lost soon enough before `arrived`, or could yet be found to be.

@@ -166,8 +166,9 @@ pub async fn relay(
         Ok(to) => to,
         Err(failure) => return stranded::answer(gateway, None, (endpoint, manner), &body, failure),
     };
-    // From here on, the connection's end says something only about this request.
-    if reading.is_ok() {
+    // From here on, the connection's end says something only about this request. One that is cut short before its baton
+    // may be the watched transaction's.
+    if reading.is_ok() || stranded::starts_a_stream(&body) {
         place.at_end(None);
     }
     let mut answer = match reading {

@@ -113,6 +113,12 @@ pub fn leading_baton(gateway: &Gateway, start: &[u8]) -> Option<Baton> {
     gateway.batons.read(str::from_utf8(quoted.next()?).ok()?)
 }
 
+/// Whether a body that may be cut short says first that it has no baton.
+pub fn starts_a_stream(start: &[u8]) -> bool {
+    const NONE: &[u8] = br#"{"baton":null"#;
+    start.iter().take(4 * NONE.len()).filter(|byte| !byte.is_ascii_whitespace()).take(NONE.len()).eq(NONE)
+}
+
 fn cursor(baton: String, outcomes: Vec<(u32, Result<StmtResult, Error>)>) -> Vec<u8> {
     let mut body = Vec::new();
     write_json_line(&CursorResponse { baton: Some(baton), base_url: None }, &mut body);

@@ -84,8 +84,15 @@ async fn the_rust_clients_transaction_outlives_a_connection_that_another_request
     eventually("the other request runs", async || running(&api).await.len() == 2).await;
     drop(socket);
     eventually("it is stopped", async || running(&api).await.len() < 2).await;
+    // The same, while the other request is still being sent.
+    let mut socket = post(&client, RUST, CREDIT, 0).await;
+    client.baton = read_answer(&mut socket).await["baton"].take();
+    post_on(&mut socket, &Client::new(&api, "v3"), RUST, ENDLESS, 10).await;
+    socket.shutdown().await.unwrap();
+    socket.read_to_end(&mut Vec::new()).await.ok();
+    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     assert_eq!(client.run(&["COMMIT"]).await, [OK]);
-    assert_eq!(stored(&shop).await, "debit,credit");
+    assert_eq!(stored(&shop).await, "debit,credit,credit");
 }
 
 /// nginx would take one for the final answer.

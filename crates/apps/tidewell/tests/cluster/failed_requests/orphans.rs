@@ -26,6 +26,10 @@ async fn new_streams_commit_nothing_alone_for_a_moment_after_such_a_client_hangs
 
     // A transaction of its own goes ahead, and so does any other client.
     assert_eq!(exec(&mut Client::new(&api, "v3"), "BEGIN; INSERT INTO t VALUES ('own'); COMMIT").await, OK);
+    let mut migration = Client::new(&api, "v3");
+    for sql in ["PRAGMA foreign_keys = OFF; BEGIN", "INSERT INTO child VALUES (1)", "COMMIT"] {
+        assert_eq!(exec(&mut migration, sql).await, OK);
+    }
     shop.run("INSERT INTO t VALUES ('other')").await;
     eventually("the refusals end", async || exec(&mut orphan, CREDIT).await == OK).await;
     assert_eq!(stored(&shop).await, "own,other,credit");
@@ -152,12 +156,15 @@ async fn a_new_streams_write_fails_if_such_a_client_hangs_up_after_a_suspend() {
     let api = cluster.api();
     let lost = begun(&api).await;
     api.suspend("shop").await;
+    let write = async || exec(&mut Client::new(&api, "v3"), "INSERT INTO parent VALUES (NULL)").await;
+    eventually("the suspend's own refusals end", async || write().await == OK).await;
+    api.suspend("shop").await;
     eventually("the compute hears of it", async || {
         cluster.pause("compute-1");
         let request = lost.request("pipeline", "requests", &json!([execute(CREDIT)]));
         request.timeout(Duration::from_millis(300)).send().await.unwrap_err();
         cluster.resume("compute-1");
-        exec(&mut Client::new(&api, "v3"), "INSERT INTO parent VALUES (NULL)").await == ABORTED
+        write().await == ABORTED
     })
     .await;
     assert_eq!(stored(&shop).await, "");
@@ -174,4 +181,31 @@ async fn a_short_idle_timeout_does_not_end_the_refusals() {
     eventually("it sleeps", async || api.show("shop").await["state"] == "idle").await;
     assert!(before.elapsed() > Duration::from_millis(4_900), "{:?}", before.elapsed());
     assert_eq!(stored(&shop).await, "");
+}
+
+#[tokio::test]
+async fn a_new_streams_write_fails_after_a_drain_until_such_a_client_comes_back() {
+    let cluster = start(&["--computes", "2"]).await;
+    let (api, shop) = (cluster.api(), cluster.api().create("shop").await);
+    shop.run("CREATE TABLE t (v)").await;
+    let (compute, mut lost) = (api.compute_of("shop").await, begun(&api).await);
+    api.post(&format!("nodes/{compute}/drain"), json!({})).await;
+    eventually("it leaves", async || api.show("shop").await["compute"] != *compute).await;
+    assert_eq!(exec(&mut Client::new(&api, "v3"), CREDIT).await, ABORTED);
+    assert_eq!(exec(&mut lost, "ROLLBACK").await, OK);
+    assert_eq!(exec(&mut Client::new(&api, "v3"), CREDIT).await, OK);
+    assert_eq!(stored(&shop).await, "credit");
+}
+
+/// An open bug: a loss is handed on only to the computes that are running.
+#[tokio::test]
+#[should_panic(expected = "it has committed alone")]
+async fn a_new_streams_write_fails_after_the_only_compute_has_let_go_and_restarted() {
+    let (mut cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let _lost = begun(&api).await;
+    api.suspend("shop").await;
+    cluster.restart("compute-1").await;
+    eventually("it wakes", async || shop.script("SELECT 1").await.is_ok()).await;
+    assert_ne!(exec(&mut Client::new(&api, "v3"), CREDIT).await, OK, "it has committed alone");
 }

@@ -196,3 +196,35 @@ async fn the_fast_clock_of_one_machine_of_two_erases_nothing_though_the_store_sh
 async fn the_slow_clock_of_one_machine_of_two_dates_no_deletion() {
     two_machines_erase_nothing_early(-25).await;
 }
+
+/// The write is sent as `@tursodatabase/serverless` sends it through a proxy.
+#[tokio::test]
+async fn a_step_back_of_the_clusters_clock_does_not_prolong_the_refusals_after_a_take_over() {
+    let mut cluster = start(&["--computes", "1"]).await;
+    let (api, mut members) = (cluster.api(), Vec::new());
+    let library = clock_library(&cluster, -3600).await;
+    for name in cluster.names("catalog") {
+        cluster.kill(&name).await;
+        members.push(
+            command_of(&cluster, &name, &[])
+                .env("LD_PRELOAD", &library)
+                .stderr(std::process::Stdio::null())
+                .spawn()
+                .unwrap(),
+        );
+    }
+    api.wait_until_healthy().await;
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t (n)").await;
+    cluster.restart("compute-1").await;
+    eventually("it is taken over", async || shop.script("SELECT 1").await.is_ok()).await;
+    set_ahead(&cluster);
+    let requests =
+        json!([{"type": "sequence", "sql": "INSERT INTO t VALUES (1)"}, {"type": "get_autocommit"}]);
+    eventually("the refusals end", async || {
+        let request = api.request("POST", "/db/shop/v3/pipeline").json(&json!({"requests": requests}));
+        let Ok(response) = Api::send(request).await else { return false };
+        response.json::<Value>().await.unwrap()["results"][0]["type"] == "ok"
+    })
+    .await;
+}
