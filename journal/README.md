@@ -144,6 +144,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A batch with a stored COMMIT conflicted](bug-batch-with-a-stored-commit-conflicts.md)
 - [A branch whose gateway died held all of its parent](bug-branch-of-a-dead-gateway-holds-all-of-its-parent.md)
 - [Branches made at once passed a page server's budget](bug-branches-pass-the-page-servers-budget.md)
+- [Slow and busy log nodes kept their writers rolling over](bug-busy-log-nodes-keep-writers-rolling-over.md)
 - [A damaged ledger and a branch kept an idle database busy](bug-carried-ledger-keeps-an-idle-database-busy.md)
 - [changes() was wrong inside triggers](bug-changes-is-wrong-inside-triggers.md)
 - [changes() was zero after a wait for the lock](bug-changes-is-zero-after-a-wait-for-the-lock.md)
@@ -337,6 +338,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild waited for log nodes that were removed from an idle cluster](bug-rebuild-waits-for-log-nodes-removed-while-idle.md)
 - [A rebuild whose store lacked the last era gave out its terms again](bug-rebuild-without-a-backup-takes-terms-back.md)
 - [`--rebuild-without` stayed in force](bug-rebuild-without-stays-in-force.md)
+- [A receipt was never asked for after a restart](bug-receipt-is-never-asked-for-after-a-restart.md)
 - [The recovery drill failed as written](bug-recovery-drill-fails-as-written.md)
 - [A refusal left a transaction open](bug-refusal-leaves-a-transaction-open.md)
 - [A member that was refused kept its vote](bug-refused-catalog-member-keeps-its-vote.md)

@@ -10,7 +10,7 @@ Fixed, except on a machine that is short of CPU. Found by a review of the tests'
 
 **Cost.** A link that has mended counts as slow for up to 0.4 s longer.
 
-**Still open.** A node that waits for a core allows for four times that wait, or it would blame its links for its own delays. With waits of 20 ms, such a link passes for a sound one. In the scene, 5 of 80 seeds fail, and those are all
-seeds whose threads often lose their core for up to 20 ms. A seed alone decides that, and none of the scene's own four is among them. Dropping the allowance would drain computes that are merely busy.
+**Still open.** A node that waits for a core allows for four times that wait, or it would blame its links for its own delays. With waits of 20 ms, such a link passes for a sound one. In the scene's first 80 seeds, 10 have threads that often lose their core for up to 20 ms.
+Seven of those fail, and none of the other 70. A seed alone decides that, and none of the scene's own four is among them. Dropping the allowance would drain computes that are merely busy.
 
 **Tests.** The scene `links::a_compute_whose_packets_are_only_often_late_is_drained`, with the first fault and bound. In the node's library, `a_link_that_is_only_often_late_is_slow_on_a_busy_machine_too` is expected to fail.

@@ -133,3 +133,7 @@ The rule itself once went wrong, at seed 146,557 of 200,000: a take-over never e
 segment, which the promises exclude, and the take-over rightly refused. The catalog had never heard of the destroyed node's last process, and the rule took that for
 having declared the node dead. It now asks about the node. As many runs as before reach a second disk fault: 1,059 of the first 3,000.
 
+
+**The log simulator after the fixes of 0.2.0.** The first run of the slow range failed at seed 1000025810, where [writers kept rolling over](bug-busy-log-nodes-keep-writers-rolling-over.md).
+With that fixed, 100,000 seeds from 0 and 100,000 from 1,000,000,000 keep every promise. Each of the 47 weakenings that are tried on it is caught within 9,000 seeds.
+One of them, on trimming, had stopped compiling, which `teeth.py --check` doesn't see, and was mended. The nine that are tried on scenes and whole clusters were not run again.
