@@ -98,6 +98,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [The stand-in store: an index of shared blobs, served by `sendfile`](stand-in-store.md)
 - [Runs on many machines](many-machines.md)
 - [Stricter checks](stricter-checks.md)
+- [Can one database make a page server panic?](panics-in-checkpoints.md)
 
 ## Bugs
 
@@ -123,6 +124,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
+- [A hung large upload outlasts its 20 s beside other transfers](bug-hung-large-upload-outlasts-its-limit.md)
 - [A node that was killed just after a very late upload leaked an object](bug-late-upload-leaks-an-object.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
 
@@ -280,6 +282,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A node that missed a move uploaded to the old bucket](bug-node-that-misses-a-move-uploads-to-the-old-bucket.md)
 - [A statement under an old baton was told that its committed transaction was aborted](bug-old-baton-is-called-aborted.md)
 - [Old catalog disks trusted a stale backup](bug-old-catalog-disks-trust-a-stale-backup.md)
+- [A rebuild on an old copy left an erased database unavailable](bug-old-copy-leaves-an-erased-database-unavailable.md)
 - [One bad read kept a large transaction from becoming a record](bug-one-bad-read-ends-an-unpacking.md)
 - [One damaged byte in a member's table lost commits](bug-one-damaged-catalog-byte-loses-commits.md)
 - [One damaged database took all of a page server's memory for records](bug-one-damaged-database-stops-its-neighbours.md)
