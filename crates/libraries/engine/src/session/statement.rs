@@ -36,11 +36,11 @@ impl Request<'_> {
         let (lookout, cpu_before) = (self.stream.lookout.clone(), fiber::cpu_time_now());
         let watch = &lookout.watch;
         self.stream.tracker.begin(text);
-        if self.stream.has_live_transaction() && watch.take_cancellation() {
+        if self.stream.has_live_transaction() && self.take_cancellation() {
             self.stream.abort(CANCELLED);
         }
         let mut result = self.run_unwatched(text, stmt, cursor);
-        if watch.take_cancellation() && self.stream.has_live_transaction() {
+        if self.take_cancellation() && self.stream.has_live_transaction() {
             self.stream.abort(CANCELLED);
         }
         self.note_outcome(text, &result);
@@ -61,6 +61,13 @@ impl Request<'_> {
             ..Cost::default()
         });
         result
+    }
+
+    /// A second run of the request would undo the cancellation, so it no longer gives way.
+    fn take_cancellation(&mut self) -> bool {
+        let is_cancelled = self.stream.lookout.watch.take_cancellation();
+        self.held_up.take_if(|_| is_cancelled);
+        is_cancelled
     }
 
     fn run_unwatched(

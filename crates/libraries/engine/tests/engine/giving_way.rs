@@ -174,3 +174,26 @@ async fn a_transaction_that_gives_way_and_rolls_back_leaves_the_next_to_commit()
     db.stream().script(&format!("BEGIN; {write}; ROLLBACK; {OTHER}; BEGIN; {write}; COMMIT")).await;
     assert_eq!(db.stream().ok("SELECT * FROM seen").await, "1|0;2|100");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_is_cancelled_while_it_waits_for_pages_never_commits() {
+    let (doomed, write) = (
+        "INSERT INTO seen (x) SELECT -1 FROM t WHERE id = (SELECT next FROM t WHERE id = 2000)",
+        &*format!("INSERT INTO seen (x) {CHASE}"),
+    );
+    for (statements, kept) in [(&[doomed][..], ""), (&[doomed, "BEGIN", write, "COMMIT"], "100")] {
+        let db = cold().await;
+        let mut stream = db.stream();
+        stream.ok("SELECT * FROM seen, words").await;
+        let cancel = async {
+            sleep(TRIP / 2).await;
+            let monitor = db.database.monitor();
+            assert!(monitor.cancel(monitor.running()[0].id));
+            String::new()
+        };
+        let sent = send(&mut stream, Form::Batch, statements);
+        let answer = side_by_side([sent.boxed_local(), cancel.boxed_local()]).await.concat();
+        assert!(answer.contains("SQLITE_INTERRUPT"), "{answer}");
+        assert_eq!(stream.ok("SELECT x FROM seen").await, kept);
+    }
+}

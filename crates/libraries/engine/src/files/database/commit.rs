@@ -72,6 +72,7 @@ impl DatabaseFile {
             && self.changes_anything(&commit)?
         {
             self.check()?;
+            self.check_not_cancelled()?;
             if self.access == Access::Resent {
                 return Err(crate::session::maybe_committed());
             }

@@ -26,6 +26,7 @@ use super::{File, header};
 use crate::budget::Budget;
 use crate::ffi::fiber::{self, Cancelled};
 use crate::ffi::sys;
+use crate::monitor::cancellation;
 use crate::pool::Source;
 use crate::prefetch::{Lookout, Nearby, ReadAhead, Routes};
 use crate::{Access, Report, Snapshot, Storage, WriteLock};
@@ -155,6 +156,12 @@ impl DatabaseFile {
     /// Fails if anything has during this statement, whatever SQLite made of it.
     pub fn check(&self) -> Result<(), Error> {
         self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// The progress handler looks too, but a statement of few steps never calls that.
+    fn check_not_cancelled(&self) -> Result<(), Error> {
+        let is_cancelled = self.lookout.as_ref().is_some_and(|lookout| lookout.watch.is_cancelled());
+        if is_cancelled { Err(cancellation()) } else { Ok(()) }
     }
 
     /// Counts a statement, and gives whether it is likely to miss pages.

@@ -40,6 +40,7 @@ impl DatabaseFile {
                 if let Some(failure) = self.failure.as_ref().filter(is_unread) {
                     return Err(failure.clone());
                 }
+                self.check_not_cancelled()?;
                 if self.held_up >= Some(HOLD_UP_MAX) && self.keeps_writers_waiting() {
                     (self.write_lock, self.has_given_way) = (None, true);
                 }
