@@ -147,6 +147,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A branch whose gateway died held all of its parent](bug-branch-of-a-dead-gateway-holds-all-of-its-parent.md)
 - [Branches made at once passed a page server's budget](bug-branches-pass-the-page-servers-budget.md)
 - [Slow and busy log nodes kept their writers rolling over](bug-busy-log-nodes-keep-writers-rolling-over.md)
+- [A cancelled write could still commit](bug-cancelled-write-commits-when-its-request-gives-way.md)
 - [A damaged ledger and a branch kept an idle database busy](bug-carried-ledger-keeps-an-idle-database-busy.md)
 - [changes() was wrong inside triggers](bug-changes-is-wrong-inside-triggers.md)
 - [changes() was zero after a wait for the lock](bug-changes-is-zero-after-a-wait-for-the-lock.md)
