@@ -1,15 +1,17 @@
 //! Reads a large transaction in place, until a checkpoint has been made of it.
 
-use tidewell_core::{DatabaseId, Format, FormatError, ObjectRef, PageNo, checksum};
-use tidewell_layer_format::{Block, Entry, LargeManifest, Result, in_object};
+use tidewell_core::{DatabaseId, Format, FormatError, ObjectRef, PageNo};
+use tidewell_layer_format::{Block, Entry, LargeManifest, Result, in_object, upload_pin};
 
 use crate::pieces::transfer_piece;
 use crate::{CacheKey, Store};
 
 pub async fn load(store: &Store, database: DatabaseId, reference: &ObjectRef) -> Result<LargeManifest> {
     let bytes = store.get_range(&reference.key, 0..reference.length).await?;
-    let ours =
-        |manifest: &LargeManifest| checksum(&bytes) == reference.checksum && manifest.database == database;
+    // The reference's checksum can't tell: it is the same for all bytes that end in their own.
+    let ours = |manifest: &LargeManifest| {
+        manifest.database == database && upload_pin(database, &reference.key) == Some(manifest.pin)
+    };
     let other = FormatError::Magic("manifest of this transaction");
     LargeManifest::decode(&bytes)
         .and_then(|found| Some(found).filter(ours).ok_or(other))

@@ -169,3 +169,19 @@ async fn a_large_transaction_becomes_a_record_despite_one_bad_read() {
     story.upload(Depth::Log).await;
     story.assert_stored(DATABASE, story.timeline.head().unwrap().reference(), position, 7).await;
 }
+
+/// The two have the same length, and so the same checksum.
+#[tokio::test]
+async fn another_large_transactions_manifest_is_damage() {
+    let store = Story::begin(128).await.store;
+    let write = async |pin| {
+        let mut writer = LargeWriter::new(&store, DATABASE, PinId(pin), PageSize::DEFAULT);
+        writer.push(PageNo(1), image(pin as u8)).await.unwrap();
+        writer.finish().await.unwrap()
+    };
+    let (own, other) = (write(1).await, write(2).await);
+    large::load(&store, DATABASE, &own).await.unwrap();
+    store.put(&own.key, store.get(&other.key).await.unwrap()).await.unwrap();
+    let misplaced = ObjectRef { length: other.length, ..own };
+    assert!(large::load(&store, DATABASE, &misplaced).await.is_err_and(|error| error.is_damage()));
+}
