@@ -114,6 +114,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
+- [A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable (open in part)](bug-rebuild-pins-nothing-for-an-unreadable-branch.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
 - [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
@@ -256,6 +257,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The last listed member of the catalog never rejoined on an empty folder](bug-last-listed-member-never-rejoins.md)
 - [A table with no rowid left was blamed on temporary space](bug-last-rowid-is-blamed-on-temporary-space.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
+- [Another large transaction's manifest passed for the right one](bug-large-manifest-of-another-transaction-is-taken.md)
 - [A late `Trim` could drop records that a rebuild had found](bug-late-trim-drops-what-a-rebuild-found.md)
 - [A later rebuild took a head that had been given up](bug-later-rebuild-takes-a-head-that-was-given-up.md)
 - [A leader that was cut from the store kept leading](bug-leader-cut-from-the-store-keeps-leading.md)
@@ -331,6 +333,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild lost a database that had just been created](bug-rebuild-loses-a-new-database.md)
 - [A rebuild lost audit entries of any age](bug-rebuild-loses-old-audit-entries.md)
 - [A rebuild lost acknowledged teams and settings](bug-rebuild-loses-teams-and-settings.md)
+- [A rebuild overlooked an idle database's missing pack](bug-rebuild-overlooks-an-idle-databases-missing-pack.md)
 - [A rebuild passed over a damaged head silently](bug-rebuild-passes-over-a-damaged-head-silently.md)
 - [A rebuild preferred the log to a head, and lost a large commit](bug-rebuild-prefers-the-log-to-a-head-and-loses-a-large-commit.md)
 - [A rebuild renamed a database without saying so](bug-rebuild-renames-a-database-unreported.md)
@@ -338,6 +341,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild swept packs that no chosen head had](bug-rebuild-sweeps-packs-that-no-chosen-head-has.md)
 - [A rebuild swept the packs of a branch that the backup had](bug-rebuild-sweeps-the-packs-of-a-recorded-branch.md)
 - [A rebuild took a first head whose packs were gone](bug-rebuild-takes-a-head-without-its-packs.md)
+- [A rebuild took the name of an undeleted database](bug-rebuild-takes-the-name-of-an-undeleted-database.md)
 - [A rebuild vouched for half a copy](bug-rebuild-vouches-for-half-a-copy.md)
 - [A rebuild waited for log nodes that were removed from an idle cluster](bug-rebuild-waits-for-log-nodes-removed-while-idle.md)
 - [A rebuild whose store lacked the last era gave out its terms again](bug-rebuild-without-a-backup-takes-terms-back.md)

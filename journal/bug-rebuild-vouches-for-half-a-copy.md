@@ -6,7 +6,7 @@ An independent test of the operator's tools found it. 73f3dc6 has it too.
 
 **Cause.** A copy's head is stored beside its packs, and the report said nothing of a chosen head whose objects weren't all there.
 
-**Fix.** The report names every such database. It stays, since a real one whose pack the store has lost looks the same. The line about a lost name no longer speaks of commits.
+**Fix.** The report names each such database whose head the rebuild opens. It stays, since a real one whose pack the store has lost looks the same. The line about a lost name no longer speaks of commits.
 
 **Cost.** None.
 

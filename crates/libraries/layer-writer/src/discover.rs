@@ -191,22 +191,23 @@ impl Candidate {
     }
 }
 
-/// The same for the present snapshot of a head that is no candidate. It may well be served, or be mended.
+/// The same for the present snapshot of a head that is no candidate, if that can be read. It may well be served, or be
+/// mended.
 pub async fn borrowed_by(
     store: &Store,
     database: DatabaseId,
     head: &HeadRef,
-) -> Result<BTreeMap<DatabaseId, Packs>> {
+) -> Result<Option<BTreeMap<DatabaseId, Packs>>> {
     let read = || async {
         let head = Head::open(store, database, head).await?;
         head.shelf.lazy_reader(head.root.epoch.snapshot).await
     };
     let mut borrowed = BTreeMap::new();
     match reread(read).await {
-        Err(error) if error.is_damage() => {}
+        Err(error) if error.is_damage() => return Ok(None),
         reader => add_borrowed(&mut borrowed, &reader?.snapshot),
     }
-    Ok(borrowed)
+    Ok(Some(borrowed))
 }
 
 fn add_borrowed(borrowed: &mut BTreeMap<DatabaseId, Packs>, snapshot: &Manifest) {

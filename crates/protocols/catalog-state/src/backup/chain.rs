@@ -114,6 +114,11 @@ impl Holdings {
         self.0.values().map(|logged| logged.term).max().unwrap_or_default()
     }
 
+    /// When the last record was made.
+    pub fn last_time(&self) -> Timestamp {
+        self.stamps().map(|stamp| stamp.timestamp).max().unwrap_or_default()
+    }
+
     /// The highest term in which any record was made.
     pub fn last_written(&self) -> Term {
         self.stamps().map(|stamp| stamp.term).max().unwrap_or_default()

@@ -68,6 +68,10 @@ pub fn free_name(table: &mut impl TableMut, now: Timestamp, name: &str, created:
     // A creation that an earlier rebuild missed may be the older. A time past the backup's is that of a random id.
     let is_later = |holder: &Entry| (created..=now).contains(&read::named_at(table, holder.row.id));
     let holder = read::lookup(table, name).filter(|holder| !is_later(holder))?;
+    take_name(table, now, holder)
+}
+
+fn take_name(table: &mut impl TableMut, now: Timestamp, holder: Entry) -> Option<Row> {
     let mut freed = holder.clone();
     match &mut freed.grave {
         Some(Grave::Trashed { has_name, .. }) => *has_name = false,
@@ -76,6 +80,17 @@ pub fn free_name(table: &mut impl TableMut, now: Timestamp, name: &str, created:
     let renamed = (!holder.is_trashed()).then(|| holder.row.clone());
     Machine::new(table, now).save(Some(holder), Some(freed));
     renamed
+}
+
+/// Gives a database a name that another holds, unless it is deleted for good or has the name. Gives whether it did.
+pub fn rename(table: &mut impl TableMut, now: Timestamp, id: DatabaseId, name: &str) -> bool {
+    let entry = read::entry(table, id).filter(|entry| entry.require_live().is_ok());
+    let holder = read::lookup(table, name).filter(|holder| holder.row.id != id);
+    let Some((entry, holder)) = entry.zip(holder) else { return false };
+    take_name(table, now, holder);
+    let named = Entry { row: Row { name: name.into(), ..entry.row.clone() }, ..entry.clone() };
+    Machine::new(table, now).save(Some(entry), Some(named));
+    true
 }
 
 /// Takes in a copy of a row from outside the backup, and gives whether it was news. A known database keeps its name and

@@ -17,6 +17,7 @@ mod branches;
 pub mod census;
 mod listing;
 pub mod marker;
+mod names;
 pub mod reach;
 mod read;
 mod rebuild;

@@ -8,22 +8,22 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use tidewell_catalog_state::backup::{
-    Doubt, Holdings, Recovered, adopt, bring_back, doubt, drop_intentions, free_name, ids, is_about_a_team,
+    Doubt, Holdings, Recovered, adopt, bring_back, doubt, drop_intentions, ids, is_about_a_team,
     recovered_name, renew_window, replay, revive, revoke_all, unfound,
 };
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
 use tidewell_core::{DatabaseId, Timestamp};
-use tidewell_layer_writer::Packs;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tokio::time::sleep;
 
-use super::branches::{pin_again, pin_packs};
+use super::branches::{BLIND_PINS_MAX, pin_again, pin_all_older, pin_packs};
 use super::census::{self, Census};
 use super::listing::{Objects, each_key, list_objects};
+use super::names::{give_back_names, make_way_for_creations};
 use super::read::{Restored, place, restore};
-use super::salvage::{Salvage, Subject, salvage};
+use super::salvage::{Salvage, Subject, has_unknown_head, salvage, unknown_head};
 use super::{RETRY_PAUSE, insist, marker, report};
 use crate::member::Member;
 
@@ -73,6 +73,8 @@ struct Evidence {
     census: Census,
     /// The nodes' rows that were news, and those of the backup that have lost their names.
     rows: BTreeMap<DatabaseId, Row>,
+    /// The newest that the page servers have.
+    served: BTreeMap<DatabaseId, Row>,
     objects: BTreeMap<DatabaseId, Objects>,
     salvaged: BTreeMap<DatabaseId, Salvage>,
 }
@@ -89,12 +91,24 @@ impl Rebuild<'_> {
         let mut seen = self.gather(&nodes, &backed_up).await;
         self.findings.extend_from_slice(&seen.census.findings);
         self.record_nodes(&seen.census, &nodes);
-        for (id, salvage) in &seen.salvaged {
-            self.add_if_unknown(*id, salvage, seen.objects.contains_key(id));
+        let lenders: BTreeSet<_> =
+            seen.salvaged.values().flat_map(|it| it.borrowed.keys()).copied().collect();
+        for (id, salvage) in &mut seen.salvaged {
+            self.add_if_unknown(*id, salvage, seen.objects.contains_key(id), lenders.contains(id));
         }
         let deleted_late = self.replay(of_databases);
         trash.retain(|id, _| !deleted_late.contains(id));
 
+        let is_live = |id| {
+            read::trashed(&self.table, id).is_none() || trash.get(&id).is_some_and(|it| seen.has_woken(it))
+        };
+        let woken: Vec<_> =
+            seen.served.values().filter(|row| seen.is_of_last_commit(row) && is_live(row.id)).collect();
+        let written = |id| seen.salvaged.get(&id).map(|it| it.written).unwrap_or_default();
+        give_back_names(&mut self.table, self.now, woken.into_iter(), &backed_up, written);
+
+        let stored =
+            seen.objects.keys().copied().filter(|id| read::row(&self.table, *id).is_some()).collect();
         let compute = seen.census.in_role(Role::Compute).next();
         let compute = compute.map_or("compute".into(), |node| node.name.clone());
         for id in ids(&self.table) {
@@ -105,14 +119,7 @@ impl Rebuild<'_> {
             self.keep_if_trashed(id, deleted_late.contains(&id));
             revive(&mut self.table, self.now, self.era, id, seen.take(id), &compute);
         }
-        for (ancestor, _) in seen.salvaged.iter().filter(|(_, salvage)| salvage.may_break_pins) {
-            pin_again(&self.member.store, &mut self.table, self.now, *ancestor).await;
-        }
-        for (child, salvage) in seen.salvaged {
-            for (ancestor, packs) in &salvage.borrowed {
-                self.pin_new_branch(child, *ancestor, packs).await;
-            }
-        }
+        self.pin_branches(&seen.salvaged, &stored).await;
         if self.has_gap {
             revoke_all(&mut self.table, self.now, self.era);
         }
@@ -123,17 +130,20 @@ impl Rebuild<'_> {
     }
 
     async fn gather(&mut self, nodes: &[NodeState], backed_up: &BTreeSet<DatabaseId>) -> Evidence {
-        let mut rows = BTreeMap::new();
+        let (mut rows, mut served) = (BTreeMap::new(), BTreeMap::new());
         loop {
             let mut census = Census::take(self.member, &self.table, nodes).await;
             self.pass_the_era_heard(&census).await;
-            rows.extend(self.make_way_for_creations(&mut census).into_iter().map(|row| (row.id, row)));
+            census.rows.sort_by_key(|row| row.version);
+            served.extend(census.rows.iter().map(|row| (row.id, row.clone())));
+            let renamed = make_way_for_creations(&mut self.table, self.now, &mut census);
+            rows.extend(renamed.into_iter().map(|row| (row.id, row)));
             let news = census.rows.drain(..).filter(|row| adopt(&mut self.table, self.now, row.clone()));
             rows.extend(news.map(|row| (row.id, row)));
             let objects = list_objects(self.member, &self.table).await;
             let salvaged = self.salvage_all(&census, &objects, backed_up).await;
             if census.silent_page_servers.is_empty() || !salvaged.values().any(|it| it.passed_over) {
-                return Evidence { census, rows, objects, salvaged };
+                return Evidence { census, rows, served, objects, salvaged };
             }
             // If it knows that head to be recorded, it will delete what the chosen one needs.
             for node in &census.silent_page_servers {
@@ -143,21 +153,6 @@ impl Rebuild<'_> {
                 }
             }
         }
-    }
-
-    /// Sees that a name goes to the last database whose creation under it was acknowledged, though the backup lacks the
-    /// deletions before that. Gives the rows that have lost theirs, as they were.
-    fn make_way_for_creations(&mut self, census: &mut Census) -> Vec<Row> {
-        census.creations.sort_by_key(|row| row.id.time());
-        let mut last: BTreeMap<_, _> =
-            census.creations.iter().map(|row| (row.name.clone(), row.id)).collect();
-        last.retain(|_, id| read::entry(&self.table, *id).is_none() && !read::is_spent(&self.table, *id));
-        let free = |(name, id): (&String, &DatabaseId)| free_name(&mut self.table, self.now, name, id.time());
-        let renamed = last.iter().filter_map(free).collect();
-        let named: BTreeSet<_> = last.into_values().collect();
-        census.rows.append(&mut census.creations);
-        census.rows.sort_by_key(|row| !named.contains(&row.id));
-        renamed
     }
 
     /// The store may be an old copy, or have lost the last catalog's backup. That catalog's terms and tokens must not be given out again.
@@ -231,7 +226,9 @@ impl Rebuild<'_> {
                 objects.has_head && objects.generation <= row.generation && row.page_server.is_none()
             });
             let is_settled = as_recorded && row.segments.is_empty() && !holdings.has_records();
-            if is_settled && !is_new && doubt(table, id, Pin::ALL_HISTORY).is_none() {
+            // A store that is taken over is often a copy, which may have been cut short.
+            let is_trusted = !is_new && !self.member.takes_over_store();
+            if is_settled && is_trusted && doubt(table, id, Pin::ALL_HISTORY).is_none() {
                 return None;
             }
             // No deleted branch's pin matters, and any may have been given up in a gap.
@@ -258,14 +255,24 @@ impl Rebuild<'_> {
         looks.filter_map(std::future::ready).collect().await
     }
 
-    fn add_if_unknown(&mut self, id: DatabaseId, salvage: &Salvage, has_objects: bool) {
-        if read::row(&self.table, id).is_some() {
-            return;
-        }
-        if salvage.head.is_none() && salvage.chain.as_ref().is_none_or(|chain| chain.segments.is_empty()) {
-            return self.findings.extend(report::remnant(id, salvage, has_objects));
-        }
-        let mut row = Row { version: 1, ..Row::new(id, recovered_name(id)) };
+    /// One that can't be read gets a row too if it lends packs or may borrow them, since a pin needs a row at each end.
+    fn add_if_unknown(&mut self, id: DatabaseId, salvage: &mut Salvage, has_objects: bool, lends: bool) {
+        let known = read::row(&self.table, id);
+        let is_readable =
+            salvage.head.is_some() || salvage.chain.as_ref().is_some_and(|chain| !chain.segments.is_empty());
+        let mut row = match known {
+            Some(row) if has_unknown_head(&row) => row,
+            Some(_) => return,
+            None if is_readable => Row::new(id, recovered_name(id)),
+            None if salvage.may_borrow_from_any || lends && has_objects => {
+                self.findings.extend(report::remnant(id, salvage, false));
+                (salvage.lacks_head, salvage.chain) = (true, None);
+                let head = unknown_head(id);
+                Row { page_count: head.page_count, head: Some(head), ..Row::new(id, recovered_name(id)) }
+            }
+            None => return self.findings.extend(report::remnant(id, salvage, has_objects)),
+        };
+        row.version += 1;
         row.page_size = salvage.head.as_ref().map_or(row.page_size, |(_, size)| *size);
         adopt(&mut self.table, self.now, row);
     }
@@ -304,20 +311,43 @@ impl Rebuild<'_> {
     fn compare(&mut self, id: DatabaseId, seen: &Evidence, is_new: bool) {
         let row = read::row(&self.table, id).expect("the row was listed");
         self.findings.extend(report::renaming(&row, seen.rows.get(&id), is_new));
-        self.findings.extend(seen.salvaged.get(&id).into_iter().flat_map(|it| report::losses(&row.name, it)));
+        self.findings.extend(seen.salvaged.get(&id).into_iter().flat_map(|it| report::losses(&row, it)));
     }
 
-    async fn pin_new_branch(&mut self, child: DatabaseId, ancestor: DatabaseId, packs: &Packs) {
-        if !pin_packs(&self.member.store, &mut self.table, self.now, [child, ancestor], packs).await {
-            self.findings.push(format!(
-                "Database {} may lack pages: it is a branch, and its ancestor has given them up.",
-                self.name_of(child)
-            ));
+    /// `stored` are the databases that have a row and objects.
+    async fn pin_branches(
+        &mut self,
+        salvaged: &BTreeMap<DatabaseId, Salvage>,
+        stored: &BTreeSet<DatabaseId>,
+    ) {
+        let (store, mut room) = (&self.member.store, BLIND_PINS_MAX);
+        for (ancestor, _) in salvaged.iter().filter(|(_, salvage)| salvage.may_break_pins) {
+            pin_again(store, &mut self.table, self.now, *ancestor).await;
+        }
+        for (&child, salvage) in salvaged {
+            for (ancestor, packs) in &salvage.borrowed {
+                if !pin_packs(store, &mut self.table, self.now, [child, *ancestor], packs).await {
+                    self.findings.push(format!(
+                        "Database {} may lack pages: it is a branch, and its ancestor has given them up.",
+                        self.name_of(child)
+                    ));
+                }
+            }
+            if salvage.may_borrow_from_any && read::row(&self.table, child).is_some_and(|row| !row.deleted) {
+                let are_pinned = pin_all_older(&mut self.table, self.now, child, stored, &mut room);
+                self.findings.push(report::unknown_ancestors(&self.name_of(child), are_pinned));
+            }
         }
     }
 }
 
 impl Evidence {
+    /// Whether the row is no older than the wake of its database's last commit. A name stays the same through a wake.
+    fn is_of_last_commit(&self, row: &Row) -> bool {
+        self.census.holdings.get(&row.id).is_none_or(|held| held.last_written() <= row.term)
+            && self.objects.get(&row.id).is_none_or(|objects| objects.generation <= row.generation)
+    }
+
     /// Whether a database has committed in a later wake than this row knows of.
     fn has_woken(&self, row: &Row) -> bool {
         let id = row.id;

@@ -7,7 +7,7 @@ use tidewell_layer_format::ROOT;
 use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::row::Row;
 
-use super::salvage::Salvage;
+use super::salvage::{Salvage, has_unknown_head};
 use crate::member::Member;
 
 const FILE: &str = "rebuild-report.txt";
@@ -37,11 +37,12 @@ pub fn write(
 }
 
 /// What a database lacks, of all that was seen of it anywhere.
-pub fn losses(name: &str, salvage: &Salvage) -> Vec<String> {
+pub fn losses(row: &Row, salvage: &Salvage) -> Vec<String> {
     let mut losses: Vec<_> =
         salvage.damage.iter().map(|damage| format!("may have lost commits: {damage}")).collect();
     if salvage.lacks_head {
-        losses.push("can't be read: its head is missing. It may have been deleted".into());
+        let cure = if has_unknown_head(row) { ". If you put its head back, rebuild again" } else { "" };
+        losses.push(format!("can't be read: its head is missing or damaged. It may have been deleted{cure}"));
     }
     if salvage.lacks_objects {
         losses.push(
@@ -61,7 +62,18 @@ pub fn losses(name: &str, salvage: &Salvage) -> Vec<String> {
             "waits for missing log disks. If they are lost, rebuild again with --rebuild-without {nodes}"
         ));
     }
-    losses.iter().map(|loss| format!("Database {name} {loss}.")).collect()
+    losses.iter().map(|loss| format!("Database {} {loss}.", row.name)).collect()
+}
+
+/// For a database that may be a branch of any older one.
+pub fn unknown_ancestors(name: &str, are_pinned: bool) -> String {
+    let outcome = match are_pinned {
+        true => {
+            "So no older database, even an erased one, deletes an object from before this rebuild until it is readable or erased"
+        }
+        false => "There are too many such databases to keep its ancestors' pages, so put its head back soon",
+    };
+    format!("Database {name} may be a branch, and only its head can say of what. {outcome}.")
 }
 
 /// For an id that the backup lacks, and of which nothing can be read.

@@ -8,8 +8,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_catalog_state::backup::{Chain, Holdings, Tip};
-use tidewell_core::{DatabaseId, Generation, HeadRef, NodeName, PageSize, PinId, Position, Term};
-use tidewell_layer_format::{Point, Result, written_by};
+use tidewell_core::{
+    DatabaseId, Generation, HeadRef, NodeName, ObjectRef, PageSize, PinId, Position, Term, Timestamp,
+};
+use tidewell_layer_format::{ObjectId, Point, Result, written_by};
 use tidewell_layer_reader::Store;
 use tidewell_layer_writer::{Candidate, Packs, borrowed_by, is_undercut};
 use tidewell_wire::rebuild::{Need, lineage};
@@ -30,6 +32,8 @@ pub struct Salvage {
     pub chain: Option<Chain>,
     /// The ancestors' packs that it uses. Only looked for if the backup may lack its pins.
     pub borrowed: BTreeMap<DatabaseId, Packs>,
+    /// It may be a branch whose pins the backup lacks, and no head says of what.
+    pub may_borrow_from_any: bool,
     /// Nothing shows that the chosen head keeps what the pins on the row's head held.
     pub may_break_pins: bool,
     /// Another head may have been recorded after this one.
@@ -41,6 +45,28 @@ pub struct Salvage {
     pub damage: Vec<String>,
     /// The highest position of any head, chosen or not.
     pub furthest: Position,
+    /// When its last commit was made.
+    pub written: Timestamp,
+}
+
+/// Stands in the row of a database whose head no rebuild has found. It names no object, so the database gives `DAMAGED`.
+pub fn unknown_head(database: DatabaseId) -> HeadRef {
+    let key = ObjectId { generation: Generation(0), nonce: 0 }.key(database);
+    HeadRef {
+        object: ObjectRef { key, length: 1, checksum: 0 },
+        position: Position(0),
+        floor: Position(0),
+        // A compute reads nothing of a database with no pages, and would serve it as empty.
+        page_count: 1,
+        stored_bytes: 0,
+        due: None,
+        signposts: None,
+        hot_set: None,
+    }
+}
+
+pub fn has_unknown_head(row: &Row) -> bool {
+    row.head.as_ref().is_some_and(|head| head.object == unknown_head(row.id).object)
 }
 
 impl Salvage {
@@ -83,7 +109,7 @@ impl Subject<'_> {
 
     /// Whether the backup may lack its pins on its ancestors.
     fn may_lack_pins(&self) -> bool {
-        self.is_new || self.shuns_history
+        self.is_new || self.shuns_history || has_unknown_head(self.row)
     }
 
     /// The latest lineage that the head's last commit can be of.
@@ -148,6 +174,9 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
         None if row.head.is_some() => Tip { position: row.uploaded(), is_doubted, ..Tip::default() },
         None => Tip { term: Some(Term(0)), is_doubted, ..Tip::default() },
     };
+    salvage.written = tip.timestamp.max(subject.holdings.last_time());
+    salvage.may_borrow_from_any =
+        heads.is_empty() && !salvage.damage.is_empty() && (subject.is_unknown || has_unknown_head(row));
     let mut holdings = subject.holdings.clone();
     holdings.learn(row, &mut tip);
     subject.strike_unmet(&mut holdings, &heads, tip).await?;
@@ -161,7 +190,9 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
     if let Some(head) = row.head.as_ref().filter(|_| heads.is_empty()) {
         salvage.lacks_head = true;
         if subject.may_lack_pins() {
-            salvage.borrowed = borrowed_by(store, row.id, head).await?;
+            let borrowed = borrowed_by(store, row.id, head).await?;
+            salvage.may_borrow_from_any |= borrowed.is_none() && subject.is_new;
+            salvage.borrowed = borrowed.unwrap_or_default();
         }
         // The head that its log follows on from may be put back. But it mustn't wait for disks that are given up.
         salvage.is_cut_short &= !row.segments.iter().flat_map(|segment| &segment.members).all(is_read);

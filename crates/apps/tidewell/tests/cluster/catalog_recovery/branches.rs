@@ -32,10 +32,10 @@ enum Harm {
     PacksLost,
 }
 
-async fn expire_history(api: &Api) {
-    api.call("PATCH", "databases/parent", json!({"history_ms": 0})).await.unwrap();
+pub async fn expire_history(api: &Api, parent: &str) {
+    api.call("PATCH", &format!("databases/{parent}"), json!({"history_ms": 0})).await.unwrap();
     eventually("the parent has deleted all that it will", async || {
-        let shown = api.show("parent").await;
+        let shown = api.show(parent).await;
         let rests = shown["head"]["due"].as_u64().is_none_or(|due| due > Timestamp::now().0 + 600_000);
         rests && shown["uploaded_position"] == shown["position"]
     })
@@ -129,7 +129,7 @@ async fn branch_outlives_a_rebuild(parent: Parent, harm: Harm) {
         return reports(&cluster, "may lack pages");
     }
     rewrite().await;
-    expire_history(&api).await;
+    expire_history(&api, "parent").await;
     let is_named = api.call("GET", "databases/branch", Value::Null).await.is_ok();
     let branch = if is_named { "branch" } else { &recovered };
     api.evict(branch).await;
@@ -219,7 +219,7 @@ async fn a_branch_in_the_backup_keeps_its_packs_when_its_parent_gets_an_earlier_
     api.wait_until_healthy().await;
     parent.run(REWRITE).await;
     api.evict("parent").await;
-    expire_history(&api).await;
+    expire_history(&api, "parent").await;
     restart_all(&mut cluster, "page").await;
     assert_eq!(api.database("branch").value(read).await, written);
 }

@@ -177,6 +177,7 @@ async fn the_log_is_followed_from_a_recorded_head_whose_ledger_is_damaged() {
 
     let _members = lose_and_rebuild(&mut cluster, &backup).await;
     holds(&api, "shop", 2).await;
+    assert!(!crate::rebuilds::report(&cluster).contains("can't be read"));
 }
 
 #[tokio::test]
@@ -224,6 +225,28 @@ async fn a_copy_that_lacks_its_packs_is_reported() {
 
     let _members = lose_and_rebuild(&mut cluster, &backup).await;
     reports(&cluster, &format!("Database recovered-{id} lacks objects"));
+}
+
+#[tokio::test]
+async fn a_store_that_is_taken_over_is_searched_for_idle_databases_that_lack_objects() {
+    let mut cluster = start(&[]).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    for name in ["whole", "shop"] {
+        api.import(name, sqlite_file("CREATE TABLE t AS SELECT 1 AS x, randomblob(2000000) AS pad"))
+            .await
+            .unwrap();
+        eventually("it is idle", async || api.show(name).await["page_server"].is_null()).await;
+    }
+    let (folder, head) = (format!("db/{}", id_of(&api, "shop").await), head_of(&api, "shop").await);
+    lose_the_catalog(&cluster, &backup(&cluster).await).await;
+    for key in keys(&bucket, &folder).await.iter().filter(|key| **key != head) {
+        bucket.delete(key).await.unwrap();
+    }
+
+    let _members = rebuild(&mut cluster, &["--take-over-store"]).await;
+    reports(&cluster, "Database shop lacks objects");
+    reports(&cluster, "Findings: 1.");
+    holds(&api, "whole", 1).await;
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@ mod old_disks;
 mod other_stores;
 mod second_rebuilds;
 mod stories;
+mod unreadable_heads;
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path as Key;

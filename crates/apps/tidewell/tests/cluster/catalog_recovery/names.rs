@@ -203,6 +203,51 @@ async fn a_name_goes_to_the_last_database_that_was_created_under_it_while_the_st
 }
 
 #[tokio::test]
+async fn a_name_goes_back_to_a_database_that_was_undeleted_under_it_while_the_store_took_no_writes() {
+    let cluster = start(&STAY_AWAKE).await;
+    let api = cluster.api();
+    for name in ["undone", "kept"] {
+        create(&api, name).await;
+    }
+    let backup = backup(&cluster).await;
+    fail_writes(&cluster, Some(BACKUP)).await;
+    let delete = async |name: &str| {
+        let path = format!("databases/{name}");
+        assert!(api.call("DELETE", &path, Value::Null).await.unwrap_err().outcome_unknown());
+        eventually("its name is free", async || {
+            api.call("GET", &path, Value::Null).await.is_err_and(|it| it.status == 404)
+        })
+        .await;
+    };
+    let replace_and_undelete = async |name, back_as| {
+        let (old, path) = (recovered_name(&api, name).await, id_of(&api, name).await);
+        delete(name).await;
+        create(&api, name).await;
+        let new = recovered_name(&api, name).await;
+        if back_as == name {
+            delete(name).await;
+        }
+        let answer = api.call("POST", &format!("deleted/{path}/undelete"), json!({"name": back_as})).await;
+        assert!(answer.unwrap_err().outcome_unknown());
+        add(&api, back_as, 2).await;
+        // An export waits for the page server, which therefore has the row.
+        api.export(back_as).await.unwrap();
+        (old, new)
+    };
+    let ((_, abandoned), (aside, _)) =
+        tokio::join!(replace_and_undelete("undone", "undone"), replace_and_undelete("kept", "aside"));
+
+    lose_the_catalog(&cluster, &backup).await;
+    fail_writes(&cluster, None).await;
+    let _members = start_members(&cluster, &[]);
+    until_it_serves(&api).await;
+    for (name, last) in [("undone", 2), (&abandoned, 1), ("kept", 1), (&aside, 2)] {
+        holds(&api, name, last).await;
+    }
+    reports(&cluster, &format!("Database {abandoned} was last named undone"));
+}
+
+#[tokio::test]
 async fn a_creation_that_only_the_catalog_could_keep_is_not_acknowledged() {
     let cluster = start(&[]).await;
     fail_writes(&cluster, Some(BACKUP)).await;

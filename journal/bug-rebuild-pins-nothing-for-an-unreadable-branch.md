@@ -1,0 +1,26 @@
+# A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable (open in part)
+
+It was suspected from the code, and tests then showed it.
+
+**It showed** when the backup lacked a branch, and the store had lost or damaged a head at the time of the rebuild. The report named the database. The operator put the head back, and the branch still gave
+`DAMAGED`, for good, because its ancestor had deleted its packs.
+
+**Cause.** Only a branch's head says whose packs it uses, so one with no readable head got no pins. And a pin needs a row at each end. An ancestor with no readable head got no row, and when a second rebuild gave it one,
+the branch was in the backup and wasn't looked at again.
+
+**Fix.** A database that the backup lacks and that has no readable head pins every older database with `Pin::UNPLACED`. Its first visit with a head gives back the pins that it doesn't need, and erasing it gives back all.
+Only older ones are pinned, since two databases that pinned each other could never be erased. An id with no row gets one if it has a damaged object or if a branch uses its packs. That row names a head that doesn't exist,
+so it gives `DAMAGED` until a rebuild finds the real one.
+
+The first tests passed without the fix: their rewrite was too small to replace the parent's pack. The first such row had no pages, and a test found it served as an empty database.
+
+**Cost.** While such a database stays, older ones keep every object from before the rebuild, even if they are erased. Giving back its pins is one command that edits every older row, and its time on a large catalog wasn't measured.
+An ancestor that was erased after the backup is listed as an unreadable `recovered-ID`.
+
+**Still open.**
+
+- A branch with no row anywhere and no object in the store leaves nothing to notice. Its ancestor can't be told from one that has no branch, so only never deleting after a rebuild would keep its packs.
+- A missing head of an id with no row, beside packs of its own, looks like any unfinished import. It pins nothing, since otherwise every rebuild during an import would stop all deletion.
+- One rebuild makes at most a million such pins, since it holds them in memory. It reports the databases that get none.
+
+**Tests.** `catalog_recovery::unreadable_heads`. `a_branch_that_has_left_no_trace_keeps_its_packs` is expected to fail.
