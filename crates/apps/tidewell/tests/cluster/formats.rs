@@ -50,7 +50,7 @@ struct Expected {
 async fn every_stored_cluster_opens() {
     let archives = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored")).unwrap();
     let archives: Vec<_> = archives.map(|entry| entry.unwrap().path()).collect();
-    for release in ["0.1.0.tar.gz", "0.1.0-a34308e.tar.gz", "0.1.0-73f3dc6.tar.gz"] {
+    for release in ["0.1.0.tar.gz", "0.1.0-a34308e.tar.gz", "0.1.0-73f3dc6.tar.gz", "0.2.0.tar.gz"] {
         assert!(archives.iter().any(|archive| archive.ends_with(release)), "{release} is gone");
     }
     for archive in archives {
