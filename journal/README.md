@@ -110,12 +110,15 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The serverless client committed half after a network error](bug-serverless-commits-half-after-a-network-error.md)
 - [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
 - [The serverless client committed alone after a drain](bug-serverless-commits-alone-after-a-drain.md)
+- [The serverless client commits alone after a second move (open)](bug-serverless-commits-alone-after-a-second-move.md)
 - [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
 - [A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable (open in part)](bug-rebuild-pins-nothing-for-an-unreadable-branch.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
+- [After a power cut, a take-over refused for ever (open)](bug-take-over-refuses-after-a-power-cut.md)
+- [A rebuild's blind pins fill another team's quota (open)](bug-blind-pins-fill-another-teams-quota.md)
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
 - [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
@@ -165,6 +168,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A step of a page server's clock expired history](bug-clock-step-expires-history.md)
 - [A step of the clock made a live database seem new](bug-clock-step-hides-a-live-database.md)
 - [A step of a compute's clock misdated all later commits](bug-clock-step-misdates-later-commits.md)
+- [A step of the clock revived the refusals](bug-clock-step-revives-the-refusals.md)
 - [A cluster that was started on a drill's bucket served the drill's data](bug-cluster-on-a-drills-bucket-is-not-refused.md)
 - [A commit after a read-only token was called aborted](bug-commit-after-a-read-only-token-is-called-aborted.md)
 - [A committed transaction was called aborted after a move](bug-committed-transaction-is-called-aborted-after-a-move.md)
@@ -242,6 +246,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [An integrity check reported damage that was not there](bug-integrity-check-reports-false-damage.md)
 - [Kept streams held uncounted SQL](bug-kept-streams-hold-uncounted-sql.md)
 - [Knex failed for ever after a failed COMMIT](bug-knex-fails-for-ever-after-a-failed-commit.md)
+- [Knex failed for ever after a statement of over 32 MiB](bug-knex-fails-for-ever-after-a-large-message.md)
 - [Knex failed for ever after one HTTP error](bug-knex-fails-for-ever-after-an-http-error.md)
 - [Knex hangs on a large result over HTTP](bug-knex-hangs-on-a-large-result.md)
 - [Knex lost acknowledged writes after a failed COMMIT](bug-knex-loses-writes-after-a-failed-commit.md)
@@ -252,12 +257,12 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A large commit needed the catalog](bug-large-commit-needs-the-catalog.md)
 - [A large cursor forgot its temporary table](bug-large-cursor-forgets-its-temporary-table.md)
 - [A large cursor left a transaction that never was](bug-large-cursor-leaves-a-phantom-transaction.md)
+- [Another large transaction's manifest passed for the right one](bug-large-manifest-of-another-transaction-is-taken.md)
 - [Large WebSocket batches were refused](bug-large-socket-batches-are-refused.md)
 - [Large values skipped the teams' turns](bug-large-values-skip-the-teams-turns.md)
 - [The last listed member of the catalog never rejoined on an empty folder](bug-last-listed-member-never-rejoins.md)
 - [A table with no rowid left was blamed on temporary space](bug-last-rowid-is-blamed-on-temporary-space.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
-- [Another large transaction's manifest passed for the right one](bug-large-manifest-of-another-transaction-is-taken.md)
 - [A late `Trim` could drop records that a rebuild had found](bug-late-trim-drops-what-a-rebuild-found.md)
 - [A later rebuild took a head that had been given up](bug-later-rebuild-takes-a-head-that-was-given-up.md)
 - [A leader that was cut from the store kept leading](bug-leader-cut-from-the-store-keeps-leading.md)
@@ -386,6 +391,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A temporary trigger fired after it was rolled back](bug-rolled-back-trigger-still-fires.md)
 - [A running log node could be retired without `--force`](bug-running-log-node-is-retired-without-force.md)
 - [One task's time-out aborted another's transaction](bug-rust-time-out-aborts-another-transaction.md)
+- [A time-out in an upload aborted another task's transaction](bug-rust-time-out-in-an-upload-aborts-another-transaction.md)
 - [A change of schema traded one orphan for another](bug-schema-change-trades-one-orphan-for-another.md)
 - [An error from the schema did not bind its transaction](bug-schema-error-escapes-the-snapshot.md)
 - [A script conflicted over what it was not told](bug-script-conflicts-over-what-it-was-not-told.md)
@@ -396,12 +402,8 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A second rebuild recovered too little](bug-second-rebuild-recovers-too-little.md)
 - [A second restore to one position skipped its rehearsal](bug-second-restore-skips-its-rehearsal.md)
 - [A SELECT that writes was never replayed](bug-select-that-writes-is-never-replayed.md)
-- [The serverless client committed its second orphan](bug-serverless-commits-its-second-orphan.md)
-- [Knex failed for ever after a statement of over 32 MiB](bug-knex-fails-for-ever-after-a-large-message.md)
-- [The serverless client timed out after its first rollback](bug-serverless-times-out-after-its-first-rollback.md)
-- [A step of the clock revived the refusals](bug-clock-step-revives-the-refusals.md)
 - [A transaction that began after a PRAGMA was refused](bug-serverless-begin-after-a-pragma-is-refused.md)
-- [A time-out in an upload aborted another task's transaction](bug-rust-time-out-in-an-upload-aborts-another-transaction.md)
+- [The serverless client committed its second orphan](bug-serverless-commits-its-second-orphan.md)
 - [The serverless client committed the rest of a Promise.all alone](bug-serverless-commits-the-rest-after-sqlite-rolls-back.md)
 - [An HTTP error took away PRAGMAs and temporary tables](bug-serverless-deletes-rows-after-an-http-error.md)
 - [A cancelled BEGIN left its connection failing for ever](bug-serverless-fails-for-ever-after-a-cancelled-begin.md)
@@ -409,6 +411,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The serverless client was sent to a wrong URL](bug-serverless-is-sent-to-a-wrong-url.md)
 - [The serverless client got no mark after a large request](bug-serverless-is-unmarked-after-a-large-request.md)
 - [The serverless client's savepoint committed alone](bug-serverless-savepoint-commits-alone.md)
+- [The serverless client timed out after its first rollback](bug-serverless-times-out-after-its-first-rollback.md)
 - [The shell dropped lines that were typed ahead](bug-shell-drops-lines-typed-ahead.md)
 - [The shell dropped tabs, and the ends of long lines, from what was pasted](bug-shell-drops-tabs-from-a-paste.md)
 - [The shell failed after its idle connection closed](bug-shell-fails-after-its-idle-connection-closes.md)

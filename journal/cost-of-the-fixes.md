@@ -23,3 +23,10 @@ Wakes and first pages cost what they did, on databases of 32 MiB. Larger ones we
 
 **One busy database commits about a quarter less.** Which fixes cost that is unknown, and nothing was tuned. An earlier comparison, of 33f5194 on
 another machine of that kind, gave 31,900 (28,300 to 32,200) against 29,900 (27,400 to 33,100), so the base itself varies by a sixth between machines.
+
+21706f6, which has later fixes, was compared with 73f3dc6 in the same way. Its times of cold wakes and first pages weren't kept.
+
+| | 73f3dc6 | 21706f6 |
+| --- | --- | --- |
+| one client's commit, p50 in ms | 0.49 (0.45 to 0.54) | 0.56 (0.50 to 0.58) |
+| 256 clients, commits a second | 39,200 (29,900 to 41,600) | 28,700 (28,400 to 36,200) |

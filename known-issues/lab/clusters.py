@@ -8,6 +8,7 @@ import select
 import shutil
 import signal
 import socket
+import sqlite3
 import subprocess
 import tempfile
 import threading
@@ -259,6 +260,32 @@ class Cluster:
         self.do("POST", "databases", {"name": db, **settings})
         if sql:
             self.must(db, *sql)
+
+    def evict(self, db, **k):
+        return self.api("POST", f"databases/{db}/suspend", {"evict": True}, **k)[0]
+
+    def file(self, script):
+        """The bytes of a SQLite file that the script makes."""
+        db = sqlite3.connect(":memory:")
+        db.executescript(script)
+        return db.serialize()
+
+    def unhealthy(self):
+        st, _, b = self.api("GET", "nodes", timeout=25)
+        if st != 200:
+            return [f"listing: {st} {b}"]
+        ok = {n["name"] for n in b["nodes"] if n["healthy"]}
+        return [
+            n for n, v in self.nodes.items() if n not in ok and v["role"] != "store" and n not in self.down
+        ]
+
+    def wait_healthy(self, limit=120):
+        t = now()
+        while True:
+            bad = self.unhealthy()
+            if not bad or now() - t > limit:
+                return bad
+            time.sleep(0.2)
 
     def close(self, keep_logs=None, keep_folder=False):
         for n in self.nodes:

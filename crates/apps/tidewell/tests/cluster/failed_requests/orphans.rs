@@ -209,3 +209,17 @@ async fn a_new_streams_write_fails_after_the_only_compute_has_let_go_and_restart
     eventually("it wakes", async || shop.script("SELECT 1").await.is_ok()).await;
     assert_ne!(exec(&mut Client::new(&api, "v3"), CREDIT).await, OK, "it has committed alone");
 }
+
+/// A take-over names no stream, so its refusals aren't handed on.
+#[tokio::test]
+#[should_panic(expected = "it has committed alone")]
+async fn a_new_streams_write_fails_after_a_take_over_and_a_suspend() {
+    let (mut cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let _lost = begun(&api).await;
+    cluster.restart("compute-1").await;
+    eventually("it is taken over", async || shop.script("SELECT 1").await.is_ok()).await;
+    api.suspend("shop").await;
+    eventually("it wakes", async || shop.script("SELECT 1").await.is_ok()).await;
+    assert_ne!(exec(&mut Client::new(&api, "v3"), CREDIT).await, OK, "it has committed alone");
+}
