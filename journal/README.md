@@ -117,7 +117,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
 - [A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable (open in part)](bug-rebuild-pins-nothing-for-an-unreadable-branch.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
-- [After a power cut, a take-over refused for ever (open)](bug-take-over-refuses-after-a-power-cut.md)
+- [An evicted database still needed its log disks (open)](bug-evicted-database-needs-its-log-disks.md)
 - [A rebuild's blind pins fill another team's quota (open)](bug-blind-pins-fill-another-teams-quota.md)
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
 - [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)

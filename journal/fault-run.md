@@ -423,4 +423,4 @@ The log simulator's seeds 0 to 99,999 passed on the same commit, and so did the 
 | --- | --- |
 | 900 s, seed 206041379, with power loss, torn writes and rebuilds, by someone who didn't write the code: 32 episodes and 208,619 acknowledged writes | Every promise held |
 | eight records of clients, made independently too, and judged by separate checkers | Every promise that they check held. They leave out speed, wrong clocks and the published clients |
-| the simulator, from seed 712,791,000 | 1,134 seeds passed, and the run stopped at one that [**failed** `Progress`](bug-take-over-refuses-after-a-power-cut.md) |
+| the simulator, from seed 712,791,000 | 1,134 seeds passed, and the run stopped at one that [**failed** `Progress`](bug-evicted-database-needs-its-log-disks.md) |
