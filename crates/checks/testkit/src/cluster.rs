@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
+use std::io::Read;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -17,6 +18,7 @@ use crate::{Api, Store, eventually};
 
 const TEST_FLAGS: [&str; 6] = ["--port", "0", "--store-latency-ms", "0..2", "--store-error-rate", "0"];
 const LOG_TAIL_LINES: usize = 12;
+const PROC_FILE_BYTES_MAX: usize = 16 << 10;
 
 /// A cluster is a dozen processes, so on a large machine fewer run at once than the harness has threads.
 /// Most tests wait on timers, so even a small machine runs a few.
@@ -301,7 +303,12 @@ impl Cluster {
 
 /// Whether a process still holds its files. Its first thread can be a zombie before the others have ended.
 fn runs(node: &Node) -> bool {
-    let read = |file| fs::read_to_string(format!("/proc/{}/{file}", node.pid)).unwrap_or_default();
+    // In one read: a process that is ending can lose its words between two, and their start would look like another's.
+    let read = |file| {
+        let mut bytes = [0; PROC_FILE_BYTES_MAX];
+        let length = File::open(format!("/proc/{}/{file}", node.pid)).and_then(|mut it| it.read(&mut bytes));
+        String::from_utf8_lossy(&bytes[..length.unwrap_or(0)]).into_owned()
+    };
     let (status, words) = (read("status"), read("cmdline"));
     // A dead node's id may have gone to another process. One that is starting or ending shows no words.
     let is_another = !words.is_empty() && !words.contains(&*node.data_dir.to_string_lossy());
@@ -329,5 +336,23 @@ impl Drop for Cluster {
             eprintln!("--- {}\n{}", log.path().display(), tail.join("\n"));
         }
         self.dir.disable_cleanup(std::env::var_os("TIDEWELL_TEST_KEEP").is_some());
+    }
+}
+
+#[test]
+fn a_killed_node_runs_until_its_process_has_ended() {
+    let last_word = "0.0625";
+    for _ in 0..200 {
+        let mut child = Command::new("sleep").args(["100", &"0".repeat(100), last_word]).spawn().unwrap();
+        let (name, role, address, metrics_url, command) = Default::default();
+        let pid = child.id() as i32;
+        let node = Node { name, role, pid, address, data_dir: last_word.into(), metrics_url, command };
+        while !fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap().contains(last_word) {}
+        assert!(runs(&node));
+        child.kill().unwrap();
+        while runs(&node) {}
+        let has_ended = child.try_wait().unwrap().is_some();
+        child.wait().unwrap();
+        assert!(has_ended);
     }
 }
