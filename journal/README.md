@@ -458,6 +458,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A take-over dropped a damaged commit without a word](bug-take-over-drops-a-damaged-commit-silently.md)
 - [A take-over missed a last frame whose salt was damaged](bug-take-over-misses-a-last-frames-lost-marker.md)
 - [The take-over of a large commit never ended](bug-take-over-of-a-large-commit-never-ends.md)
+- [The test kit took a dying node for a dead one](bug-test-kit-takes-a-dying-node-for-dead.md)
 - [Too many streams closed their whole socket](bug-too-many-streams-close-a-socket.md)
 - [Translated requests filled the gateway](bug-translated-requests-fill-the-gateway.md)
 - [Two damaged frame headers lost a commit with no report](bug-two-damaged-headers-lose-a-commit-unreported.md)
