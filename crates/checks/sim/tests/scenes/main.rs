@@ -2,6 +2,7 @@
 
 mod cut_off;
 mod deletions;
+mod departed_clients;
 mod detours;
 mod full_disks;
 mod hand_overs;

@@ -49,6 +49,16 @@ pub trait Errand: Sync {
         None
     }
 
+    /// If not, it fails as not found unless the database is awake.
+    fn may_wake(&self) -> bool {
+        true
+    }
+
+    /// Its client has gone, so it is held no longer.
+    fn is_withdrawn(&self) -> bool {
+        false
+    }
+
     /// The client went away after `call` was sent.
     fn abandoned(&self, _compute: &NodeName, _call: &Self::Call, _reply: Pending<Self::Call>) {}
 
@@ -134,21 +144,25 @@ impl Gateway {
                 if to.grant.team().is_some() {
                     self.authority.check(to.grant).await?;
                 }
-                self.routes.find(to).await
+                match errand.may_wake() {
+                    true => self.routes.find(to).await.map(Either::Left),
+                    false => Box::pin(self.routes.find_awake(to)).await.map(Either::Right),
+                }
             };
             let found = async {
                 tokio::select! {
                     biased;
-                    flight = find => flight.map(Either::Left),
-                    route = Box::pin(self.routes.find_without_catalog(to)) => Ok(Either::Right(route)),
+                    found = find => found,
+                    route = Box::pin(self.routes.find_without_catalog(to)) => {
+                        self.routes.remember(to, route.clone());
+                        Ok(Either::Right(route))
+                    }
                 }
             };
             let attempt = match timeout_at(backoff.deadline, found).await {
+                _ if errand.is_withdrawn() => break Failure::unavailable("the request's client has gone"),
                 Ok(Ok(Either::Left(flight))) => self.try_flight(to, errand, &flight, in_doubt).await,
-                Ok(Ok(Either::Right(route))) => {
-                    self.routes.remember(to, route.clone());
-                    self.try_route(to, errand, &route, in_doubt).await
-                }
+                Ok(Ok(Either::Right(route))) => self.try_route(to, errand, &route, in_doubt).await,
                 Ok(Err(failure)) => Err(Miss::Unsent(failure)),
                 Err(_) => {
                     // The last try was cut short, so the one before it says more.

@@ -165,6 +165,16 @@ impl Routes {
         }
     }
 
+    /// The live computes that have the database now. Unlike a placement, such a route can start nothing.
+    pub async fn find_awake(&self, to: Destination<'_>) -> Result<Arc<Route>> {
+        let ((row, tenure), fleet) = (self.resolve(to).await?, self.node.fleet());
+        let is_alive = |node: &&NodeName| fleet.nodes.get(*node).is_some_and(|node| node.alive);
+        let owner = row.owner.iter().filter(|_| !to.replica).map(|owner| &owner.process.node);
+        let replicas = row.replicas.iter().filter(|_| to.replica).map(|replica| &replica.process.node);
+        let route = Route::new(&row, tenure, owner.chain(replicas).filter(is_alive), Duration::ZERO);
+        (route.breadth() > 0).then_some(route).ok_or_else(|| Failure::not_found("the database isn't awake"))
+    }
+
     /// Resolves if the catalog is silent, and a compute says that it has the database awake. The route is only a guess,
     /// like any other.
     pub async fn find_without_catalog(&self, to: Destination<'_>) -> Arc<Route> {
@@ -269,11 +279,16 @@ impl Routes {
 
     /// Reads the row, if the grant opens it.
     pub async fn row(&self, to: Destination<'_>) -> Result<Row> {
+        Ok(self.resolve(to).await?.0)
+    }
+
+    async fn resolve(&self, to: Destination<'_>) -> Result<(Row, Tenure)> {
         let asked = Instant::now();
         let found = self.node.catalog.call(&Resolve(to.name.to_owned())).await?;
         let (row, naming) = found.ok_or_else(|| Failure::no_database(to.name))?;
-        to.check(&(&row).into(), &Tenure::new(naming, asked))?;
-        Ok(row)
+        let tenure = Tenure::new(naming, asked);
+        to.check(&(&row).into(), &tenure)?;
+        Ok((row, tenure))
     }
 
     /// For a placement that has just come, and was `asked` for then.

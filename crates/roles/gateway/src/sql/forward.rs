@@ -12,6 +12,7 @@ use tidewell_hrana::{Manner, PipelineRequest, StreamRequest, to_json};
 use tidewell_wire::baton::Baton;
 use tidewell_wire::compute::{Abandon, ComputeError, Endpoint, Sql, SqlAnswer, SqlMore, Target, Token};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::stranded;
 use crate::auth::Grant;
@@ -34,6 +35,17 @@ pub struct Query<'a> {
     pub manner: Manner,
     pub body: Bytes,
     pub min_position: Option<Position>,
+    pub sender: Sender<'a>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Sender<'a> {
+    /// Its request is dropped if it hangs up.
+    Http,
+    /// The token is cancelled when the socket closes.
+    Socket(&'a CancellationToken),
+    /// It is closing a stream on a client's behalf.
+    Gateway,
 }
 
 struct Forwarding<'a> {
@@ -108,7 +120,20 @@ impl Gateway {
         baton.in_transaction() && baton.held_by.as_ref().is_some_and(|it| self.peers.is_alive(&it.node))
     }
 
+    /// Closes a stream whose client is done with it.
+    pub async fn close(self: &Arc<Self>, to: Destination<'_>, baton: &Baton) {
+        if self.send_close(to, baton, Manner::default()).await.is_err_and(|it| stranded::has_say(&it)) {
+            self.give_up(to, baton);
+        }
+    }
+
     /// This is an ordinary request, so it needs the same authority as the client's own `close`.
+    async fn send_close(self: &Arc<Self>, to: Destination<'_>, baton: &Baton, manner: Manner) -> Result<()> {
+        let (id, body, sender) = (Default::default(), self.closing(baton), Sender::Gateway);
+        let query = &Query { id, to, endpoint: Endpoint::Pipeline, manner, body, min_position: None, sender };
+        self.deliver(to, &Forwarding { gateway: self, query, baton: OnceLock::new() }).await.map(drop)
+    }
+
     fn close_later(
         self: &Arc<Self>,
         to: Destination,
@@ -120,12 +145,7 @@ impl Gateway {
         move || {
             tokio::spawn(timeout(GIVE_UP_TIME_MAX, async move {
                 let to = Destination { grant: &grant, name: &name, meant, replica };
-                let (id, body) = (Default::default(), gateway.closing(&baton));
-                let query = &Query { id, to, endpoint: Endpoint::Pipeline, manner, body, min_position: None };
-                gateway
-                    .deliver(to, &Forwarding { gateway: &gateway, query, baton: OnceLock::new() })
-                    .await
-                    .ok();
+                gateway.send_close(to, &baton, manner).await.ok();
             }));
         }
     }
@@ -144,7 +164,7 @@ impl Errand for Forwarding<'_> {
     type Call = Sql;
 
     fn call(&self, target: Target, resent: bool) -> Sql {
-        let Query { id: request, to, endpoint, manner, ref body, min_position } = *self.query;
+        let Query { id: request, to, endpoint, manner, ref body, min_position, .. } = *self.query;
         let read_only = matches!(to.grant, Grant::Database { read_only: true, .. });
         let token = self.gateway.authority.token(to.grant);
         Sql {
@@ -167,6 +187,15 @@ impl Errand for Forwarding<'_> {
 
     fn baton(&self) -> Option<&Baton> {
         self.baton.get_or_init(|| stranded::baton_in(self.gateway, &self.query.body)).as_ref()
+    }
+
+    /// An idle database holds no stream to close. It must still hear of a client that may have forgotten its baton.
+    fn may_wake(&self) -> bool {
+        !matches!(self.query.sender, Sender::Gateway) || self.query.manner.has_hung_up
+    }
+
+    fn is_withdrawn(&self) -> bool {
+        matches!(self.query.sender, Sender::Socket(closed) if closed.is_cancelled())
     }
 
     /// Nobody will get the answer's baton, so a transaction that it leaves open would hold the write lock for nothing.

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 
 use super::address::{Address, Endpoint};
 use super::caller::{self, Caller};
-use super::forward::{Answer, Query};
+use super::forward::{Answer, Query, Sender};
 use super::translate::Translator;
 use super::{protobuf, socket, stranded};
 use crate::auth::{Grant, bearer};
@@ -117,6 +117,7 @@ async fn post(
             manner: address.manner,
             min_position: reading?,
             allowance,
+            sender: Sender::Http,
         };
         match address.endpoint {
             Endpoint::ProtobufPipeline => protobuf::pipeline(translator, &body).await,
@@ -172,7 +173,11 @@ pub async fn relay(
         place.at_end(None);
     }
     let mut answer = match reading {
-        Ok(min_position) => gateway.forward(Query { id, to, endpoint, manner, body, min_position }).await?,
+        Ok(min_position) => {
+            gateway
+                .forward(Query { id, to, endpoint, manner, body, min_position, sender: Sender::Http })
+                .await?
+        }
         Err(failure) => stranded::answer(gateway, Some(to), (endpoint, manner), &body, failure)?,
     };
     if let Some(root) = root {

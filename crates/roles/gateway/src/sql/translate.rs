@@ -18,7 +18,7 @@ use tidewell_hrana::{
 };
 use tidewell_wire::compute::Endpoint;
 
-use super::forward::{Answer, Query};
+use super::forward::{Answer, Query, Sender};
 use super::http::{JSON, respond};
 use super::stranded;
 use crate::body::{Allowance, Charge, Payer, chew};
@@ -41,6 +41,7 @@ pub struct Translator<'a> {
     pub manner: Manner,
     pub min_position: Option<Position>,
     pub allowance: &'a Allowance,
+    pub sender: Sender<'a>,
 }
 
 /// A cursor's lines, which the compute's parts may split anywhere.
@@ -89,7 +90,7 @@ impl Translator<'_> {
         request: impl Serialize,
         parsed: &mut Charge,
     ) -> Result<Answer> {
-        let Self { id, gateway, to, manner, min_position, .. } = self;
+        let Self { id, gateway, to, manner, min_position, sender, .. } = self;
         let bytes = json_bytes(&request);
         if bytes > JSON_BYTES_MAX {
             let why = format_args!("the request is too large: as JSON it is over {JSON_BYTES_MAX} bytes");
@@ -98,7 +99,7 @@ impl Translator<'_> {
         parsed.shrink_to_outline();
         let charge = gateway.bodies.charge_if_large(gateway.bodies.payer(to), bytes)?;
         let body = charge.attach(chew(bytes, move || to_json(&request)));
-        gateway.forward(Query { id, to, endpoint, manner, body, min_position }).await
+        gateway.forward(Query { id, to, endpoint, manner, body, min_position, sender }).await
     }
 
     /// `charge` is the request's, and then the answer's.

@@ -114,6 +114,7 @@ impl Connection {
             closing = self.read(&mut intake) => closing.err(),
             () = outbox.closed() => None,
         };
+        self.socket.closed.cancel();
         outbox.send((Message::Close(closing.map(|closing| closing.0)), Share::default())).await.ok();
         drop(self);
         // Unread requests would turn the close into a reset, and the client would never see its reason.

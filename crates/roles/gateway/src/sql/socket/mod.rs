@@ -30,6 +30,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
+use tokio_util::sync::CancellationToken;
 
 use self::channel::Channel;
 use self::connection::{Closing, Connection};
@@ -64,6 +65,8 @@ struct Socket {
     allowance: Allowance,
     /// Has room for a few, so a client that doesn't read stops its own streams.
     outbox: mpsc::Sender<Outgoing>,
+    /// Cancelled once no further answer can reach the client.
+    closed: CancellationToken,
 }
 
 /// What a request holds of its socket's room and of the gateway's budget, until its response is written.
@@ -98,6 +101,7 @@ pub async fn upgrade(
         pings: AtomicU64::new(0),
         allowance: Allowance::default(),
         outbox,
+        closed: CancellationToken::new(),
     });
     let (upgraded, running) = (hyper::upgrade::on(request), gateway.tasks.token());
     gateway.node.network.executor().spawn(async move {

@@ -14,6 +14,7 @@ use crate::auth::Grant;
 use crate::body::Charge;
 use crate::failure::{Failure, Result};
 use crate::routing::{Destination, Meant};
+use crate::sql::forward::Sender;
 use crate::sql::outline::{self, Walk};
 use crate::sql::stranded;
 use crate::sql::translate::{Cursor, Translator};
@@ -256,13 +257,13 @@ impl Stream {
         self.socket.gateway.batons.read(self.baton.as_ref()?)
     }
 
-    /// Only a stream that a compute holds needs telling, so closing one never wakes a database for nothing.
+    /// Only a stream that a compute holds needs telling.
     async fn close(&mut self) {
         self.cursor = None;
-        let is_held = self.read_baton().is_some_and(|baton| baton.held_by.is_some());
-        let request = PipelineRequest { baton: self.baton.take(), requests: vec![StreamRequest::Close] };
-        if let Some(translator) = self.last_translator().filter(|_| is_held) {
-            translator.pipeline(request, &mut Charge::default()).await.ok();
+        let held = self.read_baton().filter(|baton| baton.held_by.is_some());
+        self.baton = None;
+        if let Some((translator, baton)) = self.last_translator().zip(held) {
+            self.socket.gateway.close(translator.to, &baton).await;
         }
     }
 }
@@ -281,5 +282,6 @@ fn translator<'a>(
         manner,
         min_position: socket.min_position,
         allowance: &socket.allowance,
+        sender: Sender::Socket(&socket.closed),
     })
 }
