@@ -7,16 +7,16 @@
 //! No commit and no take-over waits for any of this.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use nix::fcntl::{FallocateFlags, fallocate};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, Position, SegmentId};
-use tidewell_node::read_label;
 use tidewell_wire::log::{PollRows, UntrustedEnd};
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -29,6 +29,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Long enough for take-overs to reach a compute that has just started, before it drops what they ask about.
 const PRUNE_EVERY: Duration = Duration::from_secs(60);
 const SEGMENTS_A_CALL_MAX: usize = 256;
+/// Each file keeps this much of the disk, which holds about 6,000 receipts, and is written in place.
+const RESERVED_BYTES: i64 = 256 << 10;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Stored {
@@ -47,14 +49,21 @@ fn path_of(folder: &Path, serial: u64) -> PathBuf {
     folder.join(format!("receipts.{}", serial % 2))
 }
 
+fn open(folder: &Path, serial: u64) -> io::Result<File> {
+    let file = File::options().write(true).create(true).truncate(false).open(path_of(folder, serial))?;
+    // Without it, a write may still succeed.
+    fallocate(&file, FallocateFlags::empty(), 0, RESERVED_BYTES).ok();
+    Ok(file)
+}
+
 impl Stored {
     fn load(folder: &Path) -> Self {
-        let read = |serial| read_label::<Self>(&path_of(folder, serial)).ok().flatten();
+        let read = |serial| Some(Self::decode_first(&fs::read(path_of(folder, serial)).ok()?).ok()?.0);
         [0, 1].into_iter().filter_map(read).max_by_key(|stored| stored.serial).unwrap_or_default()
     }
 
     fn save(&self, folder: &Path) -> io::Result<()> {
-        let mut file = File::create(path_of(folder, self.serial))?;
+        let mut file = open(folder, self.serial)?;
         file.write_all(&self.encode())?;
         file.sync_data()?;
         File::open(folder)?.sync_all()
@@ -101,6 +110,9 @@ impl Shared {
     }
 
     pub async fn save_receipts(self: Arc<Self>) {
+        let folder = self.node.args.data_dir.clone();
+        let reserve = move || [0, 1].map(|serial| open(&folder, serial));
+        tokio::task::spawn_blocking(reserve).await.ok();
         loop {
             self.receipts.changed.notified().await;
             let (mut next, folder) = (self.receipts.stored.lock().clone(), self.node.args.data_dir.clone());

@@ -81,14 +81,28 @@ fn commits_that_two_old_disks_have_lost_are_reported_and_saved_by_their_page_ser
     });
 }
 
-/// Cuts the power soon after those commits, and puts `old` of their disks back. Their compute returns only when the
+struct Cut {
+    /// What keeps the commits from the third member.
+    stop: fn(&Lab, NodeId),
+    is_writers_disk_full: bool,
+    after_ms: u64,
+    /// How many of the two disks go back.
+    old: usize,
+}
+
+const CUT: Cut = Cut { stop: Lab::kill, is_writers_disk_full: false, after_ms: 500, old: 2 };
+
+/// Cuts the power soon after those commits, and puts their disks back. Their compute returns only when the
 /// others, which took over, have lost power again.
 /// Gives the rows that are left, and the reports of a loss.
-async fn cut_power(lab: &Lab, stop: fn(&Lab, NodeId), old: usize) -> (Value, f64) {
+async fn cut_power(lab: &Lab, Cut { stop, is_writers_disk_full, after_ms, old }: Cut) -> (Value, f64) {
     let shop = create(lab, "shop").await;
     let writer = lab.named(&api(lab, 0).compute_of("shop").await).unwrap();
+    if is_writers_disk_full {
+        lab.fill_disk(writer);
+    }
     let two = commit_to_two(lab, &shop, stop).await;
-    sleep_ms(500).await;
+    sleep_ms(after_ms).await;
     let nodes = ["log", "page", "compute"].map(|role| lab.role(role)).concat();
     lab.cut_power(&nodes);
     two[..old].iter().for_each(|node| lab.put_back_disk(*node));
@@ -106,20 +120,37 @@ async fn cut_power(lab: &Lab, stop: fn(&Lab, NodeId), old: usize) -> (Value, f64
 
 #[test]
 fn commits_that_two_old_disks_lose_in_a_power_cut_are_reported() {
-    play_with(&[AWAKE], async |scene| assert_eq!(cut_power(&scene.lab, Lab::kill, 2).await, (json!(0), 1.0)));
+    play_with(&[AWAKE], async |scene| assert_eq!(cut_power(&scene.lab, CUT).await, (json!(0), 1.0)));
 }
 
 #[test]
 fn commits_that_two_old_disks_lose_beside_a_silent_third_are_reported() {
     play_with(&[AWAKE], async |scene| {
-        assert_eq!(cut_power(&scene.lab, Lab::pause, 2).await, (json!(0), 1.0))
+        assert_eq!(cut_power(&scene.lab, Cut { stop: Lab::pause, ..CUT }).await, (json!(0), 1.0))
+    });
+}
+
+/// An open bug. No answer waits for a receipt.
+#[test]
+#[should_panic(expected = "commits are lost with no report")]
+fn commits_that_two_old_disks_lose_in_a_power_cut_right_after_them_are_reported() {
+    play_with(&[AWAKE], async |scene| {
+        let (rows, reports) = cut_power(&scene.lab, Cut { stop: Lab::pause, after_ms: 0, ..CUT }).await;
+        assert!(rows == 10 || reports > 0.0, "commits are lost with no report");
+    });
+}
+
+#[test]
+fn commits_that_two_old_disks_lose_are_reported_though_their_computes_disk_is_full() {
+    play_with(&[AWAKE], async |scene| {
+        assert_eq!(cut_power(&scene.lab, Cut { is_writers_disk_full: true, ..CUT }).await, (json!(0), 1.0));
     });
 }
 
 #[test]
 fn one_old_disk_in_a_power_cut_loses_nothing_and_reports_nothing() {
     play_with(&[AWAKE], async |scene| {
-        assert_eq!(cut_power(&scene.lab, Lab::kill, 1).await, (json!(10), 0.0));
+        assert_eq!(cut_power(&scene.lab, Cut { old: 1, ..CUT }).await, (json!(10), 0.0));
     });
 }
 
@@ -130,9 +161,13 @@ fn a_receipt_lasts_as_long_as_its_segment_is_open() {
         let writer = lab.named(&api(lab, 0).compute_of("shop").await).unwrap();
         let node = &lab.nodes[writer].name;
         let folder = lab.dir.join(format!("{node}.volume/{node}"));
-        let length = |name| Some(folder.join(name).metadata().ok()?.len());
+        let length = |name| {
+            let envelope = std::fs::read(folder.join(name)).unwrap();
+            u32::from_le_bytes(envelope[6..10].try_into().unwrap())
+        };
         // One receipt takes more than this, and an empty list less.
-        let is_kept = || ["receipts.0", "receipts.1"].into_iter().filter_map(length).min().unwrap() > 32;
+        let is_kept =
+            || ["receipts.0", "receipts.1"].map(length).into_iter().filter(|it| *it > 0).min().unwrap() > 18;
         let two = commit_to_two(lab, &shop, Lab::kill).await;
         sleep_ms(130_000).await;
         assert!(is_kept());
