@@ -159,6 +159,26 @@ fn one_stalled_disk_with_a_long_queue_holds_up_no_commit_and_is_not_healthy() {
     });
 }
 
+/// An operator who has seen a drained node empty may stop it, or wipe it, at any moment.
+#[test]
+fn a_drained_log_node_stays_empty_beside_a_dead_one_until_its_drain_is_lifted() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.post("nodes/log-1/drain", json!({})).await;
+        sleep_ms(2000).await;
+        let (awake, idle) = (create(lab, "awake").await, create(lab, "idle").await);
+        api.suspend("idle").await;
+        lab.kill(lab.named("log-2").unwrap());
+        sleep_ms(5000).await;
+        awake.run(SMALL).await;
+        let refusal = idle.execute(SMALL, &[]).await.expect_err("it woke on too few log nodes");
+        assert!(refusal.message.contains("three log nodes"), "{refusal:?}");
+        assert_eq!(lab.metric(lab.named("log-1").unwrap(), "tidewell_log_live_bytes").await, Some(0.0));
+        api.call("DELETE", "nodes/log-1/drain", Value::Null).await.unwrap();
+        idle.run(SMALL).await;
+    });
+}
+
 #[test]
 fn a_segment_returns_to_a_zone_whose_only_disk_had_stalled() {
     const ZONES: &[&str] = &[AWAKE, "log-1=--zone=a", "log-2=--zone=a", "log-3=--zone=b", "log-4=--zone=c"];
