@@ -4,6 +4,7 @@
 //! the ends stay on disk until all have heard. A repeat does no harm, so who has heard is kept only in memory.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::client::Shared;
 
-/// A few megabytes, for a compute that is down for good and was neither drained nor retired.
+/// A few megabytes, for a compute that is down for good and wasn't retired.
 const ENDS_MAX: usize = 1 << 16;
 pub const ENDS_A_CALL_MAX: usize = 4096;
 const ANSWER_TIME: Duration = Duration::from_secs(2);
@@ -34,10 +35,17 @@ impl Format for Untold {
     const VERSION: u16 = 1;
 }
 
-/// The computes that run, or may come back with something on their disks.
+impl Untold {
+    async fn save(&self, path: &Path) -> bool {
+        let (path, bytes) = (path.to_owned(), self.encode());
+        matches!(tokio::task::spawn_blocking(move || write_atomically(&path, &bytes)).await, Ok(Ok(())))
+    }
+}
+
+/// The computes that run, or may come back with something on their disks. One that is told to end drains itself, so a
+/// drain doesn't show that it has left.
 pub fn computes(fleet: &Fleet) -> impl Iterator<Item = &NodeState> {
-    let has_left = |node: &NodeState| !node.alive && (node.draining || node.is_retired());
-    fleet.nodes.values().filter(move |node| node.info.role == Role::Compute && !has_left(node))
+    fleet.nodes.values().filter(|node| node.info.role == Role::Compute && !node.is_removed())
 }
 
 impl Shared {
@@ -60,18 +68,15 @@ impl Shared {
             let dropped = by_all.max(untold.0.len().saturating_sub(ENDS_MAX));
             untold.0.drain(..dropped);
             heard.values_mut().for_each(|heard| *heard = heard.saturating_sub(dropped));
-            is_saved = (is_saved && dropped == 0) || {
-                let (path, bytes) = (path.clone(), untold.encode());
-                let saved = tokio::task::spawn_blocking(move || write_atomically(&path, &bytes)).await;
-                matches!(saved, Ok(Ok(())))
-            };
+            is_saved = (is_saved && dropped == 0) || untold.save(&path).await;
 
             sleep(PAUSE).await;
             tokio::select! {
                 ends = self.untrusted_ends.next() => {
                     self.check_receipts(&ends);
                     untold.0.extend(ends);
-                    is_saved = false;
+                    // A silent compute holds the next round up for seconds.
+                    is_saved = untold.save(&path).await;
                 }
                 _ = fleets.changed(), if !untold.0.is_empty() => {}
                 () = sleep(RETRY_PAUSE), if has_told.contains(&false) || !is_saved => {}

@@ -147,6 +147,56 @@ fn commits_that_two_old_disks_lose_are_reported_though_their_computes_disk_is_fu
     });
 }
 
+/// A compute drains itself when it is told to end, and so looks like one that an operator has removed.
+#[test]
+fn commits_that_two_old_disks_lose_are_reported_though_their_compute_was_stopped_in_order() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, writer) = lose_commits(lab, Lab::terminate).await;
+        start(lab, &lab.except(&[writer])).await;
+        assert_eq!(rows(&shop).await, 0);
+        sleep_ms(5000).await;
+        lab.start_node(writer).await;
+        sleep_ms(5000).await;
+        assert_eq!(reports(lab).await, 1.0);
+    });
+}
+
+#[test]
+fn commits_that_two_old_disks_lose_are_reported_though_their_take_over_dies_beside_a_silent_compute() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, writer) = lose_commits(lab, Lab::kill).await;
+        let heir = lab.named(&api(lab, 0).compute_of("shop").await).unwrap();
+        let third = lab.role("compute").into_iter().find(|node| ![writer, heir].contains(node)).unwrap();
+        start(lab, &lab.role("page")).await;
+        sleep_ms(3000).await;
+        lab.network.slow_links(&[heir], &[third], 0, Some(1));
+        start(lab, &lab.role("log")).await;
+        assert_eq!(rows(&shop).await, 0);
+        sleep_ms(100).await;
+        lab.cut_power(&[heir]);
+        lab.heal().await;
+        sleep_ms(5000).await;
+        assert_eq!(reports(lab).await, 1.0);
+    });
+}
+
+/// Stops the log nodes and page servers after those commits, and then their compute, which it gives. Puts the disks back.
+async fn lose_commits(lab: &Lab, stop: fn(&Lab, NodeId)) -> (Database, NodeId) {
+    let shop = create(lab, "shop").await;
+    let writer = lab.named(&api(lab, 0).compute_of("shop").await).unwrap();
+    let two = commit_to_two(lab, &shop, Lab::kill).await;
+    sleep_ms(500).await;
+    [lab.role("log"), lab.role("page")].concat().into_iter().for_each(|node| lab.kill(node));
+    // By then it waits for them to confirm its handles, and so can't suspend the database.
+    sleep_ms(300).await;
+    stop(lab, writer);
+    sleep_ms(10_000).await;
+    two.iter().for_each(|node| lab.put_back_disk(*node));
+    (shop, writer)
+}
+
 #[test]
 fn one_old_disk_in_a_power_cut_loses_nothing_and_reports_nothing() {
     play_with(&[AWAKE], async |scene| {
