@@ -18,6 +18,7 @@ mod rebuilds;
 mod slow_logs;
 mod snapshots;
 mod stalled_storage;
+mod storms;
 mod zombies;
 
 use std::ops::Range;
