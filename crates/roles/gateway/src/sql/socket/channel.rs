@@ -287,6 +287,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Tracked<S> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
     use tokio::io::AsyncWriteExt;
     use tokio_tungstenite::tungstenite::protocol::frame::Frame;
     use tokio_tungstenite::tungstenite::protocol::frame::coding::Data;
@@ -310,6 +311,8 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
         #[test]
         fn messages_arrive_whole_wherever_reads_end_and_no_large_buffer_stays(
             sizes in prop::collection::vec((prop_oneof![0..200usize, 0..100_000usize], 0..100_000usize), 1..6),
