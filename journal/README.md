@@ -463,6 +463,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Translated requests filled the gateway](bug-translated-requests-fill-the-gateway.md)
 - [Two damaged frame headers lost a commit with no report](bug-two-damaged-headers-lose-a-commit-unreported.md)
 - [Two full log disks stopped their databases](bug-two-full-log-disks-stop-their-databases.md)
+- [Two local clusters could share a port](bug-two-local-clusters-share-a-port.md)
 - [Unchanged pages raised the position](bug-unchanged-pages-raise-the-position.md)
 - [An unclosed comment swallowed the rest of a script](bug-unclosed-comment-swallows-a-script.md)
 - [An undelete by id named the wrong database](bug-undelete-by-id-reports-another-database.md)

@@ -2,11 +2,14 @@
 //!
 //! Each port is held by a socket that is bound but doesn't listen. With `SO_REUSEADDR` on both, the node can
 //! listen there, while another cluster that looks for a free port finds it taken even when the node is down.
+//! A cluster that comes back to its old port binds as a node does, so each port also has a lock.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self as unix, UnixDatagram};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -20,7 +23,7 @@ const DRAWS_MAX: usize = 10_000;
 pub struct Ports {
     path: PathBuf,
     remembered: BTreeMap<String, u16>,
-    held: Vec<TcpSocket>,
+    held: Vec<(TcpSocket, UnixDatagram)>,
 }
 
 impl Ports {
@@ -61,11 +64,28 @@ impl Ports {
     /// With `reuse`, connections that linger from an earlier run don't count as using the port.
     fn hold(&mut self, port: u16, reuse: bool) -> io::Result<SocketAddr> {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-        let socket = TcpSocket::new_v4()?;
+        let (lock, socket) = (lock(&format!("tidewell-{address}"))?, TcpSocket::new_v4()?);
         socket.set_reuseaddr(reuse)?;
         socket.bind(address)?;
         socket.set_reuseaddr(true)?;
-        self.held.push(socket);
+        self.held.push((socket, lock));
         Ok(address)
     }
+}
+
+/// Fails with `AddrInUse` if it is held. It is a socket's name, so it covers as much as loopback does, holds while its
+/// process is paused, and ends with it.
+pub fn lock(name: &str) -> io::Result<UnixDatagram> {
+    UnixDatagram::bind_addr(&unix::SocketAddr::from_abstract_name(name)?)
+}
+
+#[test]
+fn a_cluster_does_not_go_back_to_a_port_that_another_holds_for_a_node_that_is_down() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut holder = Ports::load(dir.path());
+    let held = holder.any("log-1").unwrap();
+    holder.save().unwrap();
+    let mut other = Ports::load(dir.path());
+    assert_ne!(other.any("log-1").unwrap(), held);
+    assert!(other.exactly(held.port()).is_err());
 }

@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{self as unix, UnixDatagram};
+use std::os::unix::net::UnixDatagram;
 
 use anyhow::{Context, Result, bail};
 use tidewell_core::checksum;
 
-/// Locks that say "a cluster with this secret has a node at this address". Each is a socket's name, so it covers as much
-/// as loopback does, holds while its process is paused, and ends with it.
+use super::ports::lock;
+
+/// Locks that say "a cluster with this secret has a node at this address".
 #[derive(Default)]
 pub struct Claims(BTreeMap<SocketAddr, UnixDatagram>);
 
@@ -23,7 +23,7 @@ impl Claims {
         for address in addresses {
             let Entry::Vacant(claim) = self.0.entry(address) else { continue };
             let name = format!("tidewell-{:08x}-{address}", checksum(secret.as_bytes()));
-            match UnixDatagram::bind_addr(&unix::SocketAddr::from_abstract_name(name)?) {
+            match lock(&name) {
                 Err(error) if error.kind() == ErrorKind::AddrInUse => bail!(
                     "this cluster is already running, from another copy of its folder, with its catalog at {address}. \
                      Two copies would mix up their commits, so stop that one first"
