@@ -13,9 +13,15 @@ use serde::de::DeserializeOwned;
 const HEADER_BYTES: usize = 10;
 const CHECKSUM_BYTES: usize = 4;
 
-/// CRC-32C, the one checksum that Tidewell uses.
+/// CRC-32C, which shows damage. It doesn't show that one envelope has taken the place of another as long, since all
+/// bytes that end in their own checksum have the same one.
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
+}
+
+/// Half of a CRC-64/NVME, which tells apart bytes that may hold their own [`checksum`].
+pub fn fingerprint(bytes: &[u8]) -> u32 {
+    crc_fast::crc64_nvme(bytes) as u32
 }
 
 /// Spreads a number's bits, as SplitMix64 does. Stored signposts depend on it.

@@ -14,7 +14,7 @@ mod read_class;
 mod record;
 mod shape;
 
-pub use format::{Format, FormatError, checksum, mix};
+pub use format::{Format, FormatError, checksum, fingerprint, mix};
 pub use hot_set::{Habit, HotObject, HotSet, Reads, Stretch};
 pub use ids::*;
 pub use loans::{Lent, Loans};

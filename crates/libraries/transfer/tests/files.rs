@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use rand::prelude::*;
 use rusqlite::Connection;
-use tidewell_core::{DatabaseId, Position};
+use tidewell_core::{DatabaseId, Position, checksum};
 use tidewell_layer_reader::Store;
 use tidewell_transfer::{Error, check, export, import};
 
@@ -112,6 +112,16 @@ async fn sound_indexes_of_every_kind_are_accepted() {
             .await
             .unwrap_or_else(|error| panic!("{pragmas}: {error}"));
     }
+}
+
+#[tokio::test]
+async fn long_keys_that_end_in_their_own_checksums_are_no_duplicates() {
+    let [first, second] = [1, 2].map(|last| {
+        let key = [&[0; 2000][..], &[last]].concat();
+        key.iter().chain(&checksum(&key).to_le_bytes()).map(|byte| format!("{byte:02x}")).collect::<String>()
+    });
+    let content = format!("CREATE TABLE t (key UNIQUE); INSERT INTO t VALUES (x'{first}'), (x'{second}')");
+    round_trip(&build("", &content), u64::MAX).await.unwrap();
 }
 
 #[tokio::test]

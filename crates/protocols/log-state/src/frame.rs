@@ -2,19 +2,29 @@
 //!
 //! ```text
 //! | salt: 8 | version: 2 | database: 16 | segment: 16 | term: 8 | position: 8 | commit: 8 |
-//! | record length: 4 | record CRC-32C: 4 | CRC-32C of the header so far: 4 | record |
+//! | record length: 4 | its fingerprint: 4 | CRC-32C of the header so far: 4 | record |
 //! ```
 //!
 //! Integers are little-endian. A file is frames end to end, with no header of its own: its salt is in its name.
 //! The salt is random and new for each use of a file, so neither a user's bytes nor what a recycled file held
 //! before can pass for a frame. It also marks where frames start, which lets [`scan`] step over damage.
+//!
+//! A record ends in its own CRC-32C, so another of those wouldn't tell it from the older record that a torn write leaves
+//! behind a new header. Version 1 has that in place of the fingerprint.
 
 use bytes::{Buf, BufMut, Bytes};
-use tidewell_core::{DatabaseId, FormatError, Position, SegmentId, Term, checksum};
+use tidewell_core::{DatabaseId, FormatError, Position, SegmentId, Term, checksum, fingerprint};
 
 pub const HEADER_BYTES: usize = 78;
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 const NAME: &str = "log frame";
+
+/// What a header says of its record.
+struct Expected {
+    length: usize,
+    sum: u32,
+    sum_of: fn(&[u8]) -> u32,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame {
@@ -46,16 +56,16 @@ impl Frame {
         fields.put_u64_le(self.position.0);
         fields.put_u64_le(self.commit.0);
         fields.put_u32_le(self.record.len() as u32);
-        fields.put_u32_le(checksum(&self.record));
+        fields.put_u32_le(fingerprint(&self.record));
         stored.copy_from_slice(&checksum(covered).to_le_bytes());
         header
     }
 
     /// Decodes the frame at the start of `bytes`. Its record shares their memory.
     pub fn decode(bytes: &Bytes, salt: u64) -> Result<Self, FormatError> {
-        let (frame, length, sum) = Self::decode_header(bytes, salt)?;
+        let (frame, Expected { length, sum, sum_of }) = Self::decode_header(bytes, salt)?;
         let span = HEADER_BYTES..HEADER_BYTES + length;
-        if checksum(bytes.get(span.clone()).ok_or(FormatError::Length(NAME))?) != sum {
+        if sum_of(bytes.get(span.clone()).ok_or(FormatError::Length(NAME))?) != sum {
             return Err(FormatError::Checksum(NAME));
         }
         Ok(Self { record: bytes.slice(span), ..frame })
@@ -70,11 +80,11 @@ impl Frame {
             header
         });
         let sound = [header].into_iter().chain(flipped).find_map(|it| Self::decode_header(&it, salt).ok());
-        sound.map(|(frame, length, _)| (frame, length))
+        sound.map(|(frame, record)| (frame, record.length))
     }
 
-    /// Gives the frame without its record, and the record's length and checksum.
-    fn decode_header(bytes: &[u8], salt: u64) -> Result<(Self, usize, u32), FormatError> {
+    /// Gives the frame without its record.
+    fn decode_header(bytes: &[u8], salt: u64) -> Result<(Self, Expected), FormatError> {
         let header = bytes.get(..HEADER_BYTES).ok_or(FormatError::Length(NAME))?;
         let (mut fields, mut stored) = header.split_at(HEADER_BYTES - 4);
         if checksum(fields) != stored.get_u32_le() {
@@ -83,15 +93,16 @@ impl Frame {
         if fields.get_u64_le() != salt {
             return Err(FormatError::Magic(NAME));
         }
-        match fields.get_u16_le() {
-            VERSION => {}
+        let sum_of = match fields.get_u16_le() {
+            1 => checksum,
+            VERSION => fingerprint,
             version => return Err(FormatError::Version(NAME, version)),
-        }
+        };
         let (database, segment) = (DatabaseId(fields.get_u128_le()), SegmentId(fields.get_u128_le()));
         let term = Term(fields.get_u64_le());
         let (position, commit) = (Position(fields.get_u64_le()), Position(fields.get_u64_le()));
         let frame = Self { database, segment, term, position, commit, record: Bytes::new() };
-        Ok((frame, fields.get_u32_le() as usize, fields.get_u32_le()))
+        Ok((frame, Expected { length: fields.get_u32_le() as usize, sum: fields.get_u32_le(), sum_of }))
     }
 }
 
@@ -163,6 +174,7 @@ pub fn scan(file: &Bytes, salt: u64) -> Result<Scan, FormatError> {
 mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
+    use tidewell_core::{Body, Record, Timestamp};
 
     use super::*;
 
@@ -255,11 +267,34 @@ mod tests {
     }
 
     #[test]
-    fn a_later_version_is_refused_rather_than_skipped() {
-        let mut file = encode(&frame(1, vec![7]), SALT);
-        file[8] = 2;
+    fn a_write_that_is_torn_after_its_header_does_not_adopt_a_recycled_files_record() {
+        let [old, new] = [1, 2].map(|at| {
+            let (position, timestamp, body) = (Position(at), Timestamp(1), Body::Pages(Vec::new()));
+            let record =
+                Record { database: DatabaseId(1), term: Term(3), position, timestamp, page_count: 0, body };
+            frame(at, record.encode().into())
+        });
+        assert_eq!(old.bytes(), new.bytes());
+        let mut file = encode(&old, SALT + 1);
+        file[..HEADER_BYTES].copy_from_slice(&new.header(SALT));
+        let found = scan(&file.into(), SALT).unwrap();
+        assert_eq!((found.frames, found.unreadable), (Vec::new(), vec![frame(2, Vec::new())]));
+    }
+
+    /// A frame with the header that version 1 wrote, but for its number.
+    fn of_version(version: u8, frame: &Frame) -> Bytes {
+        let mut file = encode(frame, SALT);
+        file[8] = version;
+        file[HEADER_BYTES - 8..][..4].copy_from_slice(&checksum(&frame.record).to_le_bytes());
         let sum = checksum(&file[..HEADER_BYTES - 4]);
-        file[HEADER_BYTES - 4..HEADER_BYTES].copy_from_slice(&sum.to_le_bytes());
-        assert_eq!(scan(&file.into(), SALT).unwrap_err(), FormatError::Version(NAME, 2));
+        file[HEADER_BYTES - 4..][..4].copy_from_slice(&sum.to_le_bytes());
+        file.into()
+    }
+
+    #[test]
+    fn the_first_version_is_read_and_a_later_one_is_refused_rather_than_skipped() {
+        let frame = frame(1, vec![7]);
+        assert_eq!(scan(&of_version(3, &frame), SALT).unwrap_err(), FormatError::Version(NAME, 3));
+        assert_eq!(scan(&of_version(1, &frame), SALT).unwrap().frames, [(0, frame)]);
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use tidewell_core::checksum;
+use tidewell_core::fingerprint;
 
 use crate::budget::Budget;
 
@@ -60,7 +60,7 @@ impl SpillFile {
                 continue;
             };
             self.file.read_exact_at(bytes, u64::from(block) * BLOCK_BYTES as u64)?;
-            if checksum(bytes) != expected {
+            if fingerprint(bytes) != expected {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "the disk gave back other bytes"));
             }
         }
@@ -69,7 +69,7 @@ impl SpillFile {
 
     fn write_blocks(&mut self, first: u32, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(bytes, u64::from(first) * BLOCK_BYTES as u64)?;
-        self.checksums.extend((first..).zip(bytes.chunks(BLOCK_BYTES).map(checksum)));
+        self.checksums.extend((first..).zip(bytes.chunks(BLOCK_BYTES).map(fingerprint)));
         Ok(())
     }
 
@@ -121,5 +121,24 @@ impl SpillFile {
 impl Drop for SpillFile {
     fn drop(&mut self) {
         self.budget.return_spill(self.counted_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_core::checksum;
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_block_that_goes_back_is_noticed_though_only_a_value_that_ends_in_its_checksum_differs() {
+        let [old, new] = [b"old", b"new"].map(|value| [&value[..], &checksum(value).to_le_bytes()].concat());
+        let budget = Arc::new(Budget::new(Config::new(std::env::temp_dir()).into()));
+        let mut spill = SpillFile::new(&budget).unwrap();
+        spill.write(0, &new, 0).unwrap();
+        spill.read(0, &mut [0]).unwrap();
+        spill.file.write_all_at(&old, 0).unwrap();
+        assert!(spill.read(0, &mut [0]).is_err_and(|error| is_damage(&error)));
     }
 }

@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
+use tidewell_core::fingerprint;
 use tidewell_engine::fields;
 
 use super::{damaged, take_varint};
@@ -30,7 +31,7 @@ pub enum Value<'a> {
 pub struct Clipped<'a> {
     start: Cow<'a, [u8]>,
     bytes: usize,
-    /// Of all its bytes, if they are more than `start`.
+    /// The [`fingerprint`] of all its bytes, if they are more than `start`.
     checksum: Option<u32>,
 }
 
@@ -77,7 +78,7 @@ impl<'a> Value<'a> {
 
     pub fn hash(&self) -> u64 {
         let of = |Clipped { start, bytes, checksum }: &Clipped| {
-            u64::from(checksum.unwrap_or_else(|| tidewell_core::checksum(start))) << 32 | *bytes as u64
+            u64::from(checksum.unwrap_or_else(|| fingerprint(start))) << 32 | *bytes as u64
         };
         match self {
             Self::Null => 0x6e75_6c6c_0000_0001,
@@ -113,7 +114,7 @@ impl<'a> Value<'a> {
 impl<'a> From<&'a [u8]> for Clipped<'a> {
     fn from(whole: &'a [u8]) -> Self {
         let (start, rest) = whole.split_at(whole.len().min(KEPT_BYTES_MAX));
-        let checksum = (!rest.is_empty()).then(|| tidewell_core::checksum(whole));
+        let checksum = (!rest.is_empty()).then(|| fingerprint(whole));
         Self { start: start.into(), bytes: whole.len(), checksum }
     }
 }
@@ -169,7 +170,7 @@ pub fn spilled_values(
     let mut piece = Bytes::copy_from_slice(local);
     let mut take = |bytes: usize, kept_bytes: usize| {
         let (mut kept, mut left) = (Vec::new(), bytes);
-        let mut digest = (bytes > kept_bytes).then(|| Digest::new(CrcAlgorithm::Crc32Iscsi));
+        let mut digest = (bytes > kept_bytes).then(|| Digest::new(CrcAlgorithm::Crc64Nvme));
         while left > 0 {
             if piece.is_empty() {
                 piece = rest.next().ok_or_else(malformed)??;

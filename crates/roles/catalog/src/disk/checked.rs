@@ -7,7 +7,7 @@ use std::io;
 
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
-use tidewell_core::checksum;
+use tidewell_core::fingerprint;
 
 const PAGE_BYTES: usize = 4096;
 
@@ -21,7 +21,7 @@ pub struct CheckedFile<F> {
 fn pages(offset: u64, bytes: &[u8]) -> Vec<(usize, Option<u32>)> {
     let (start, end) = (offset as usize, offset as usize + bytes.len());
     let whole = |page: usize| bytes.get((page * PAGE_BYTES).checked_sub(start)?..)?.get(..PAGE_BYTES);
-    (start / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).map(|page| (page, whole(page).map(checksum))).collect()
+    (start / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).map(|page| (page, whole(page).map(fingerprint))).collect()
 }
 
 fn slot(checksums: &mut Vec<Option<u32>>, page: usize) -> &mut Option<u32> {
@@ -67,5 +67,28 @@ impl<F: StorageBackend> StorageBackend for CheckedFile<F> {
         let (written, mut checksums) = (pages(offset, data), self.checksums.lock());
         written.into_iter().for_each(|(page, sum)| *slot(&mut checksums, page) = sum);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use redb::backends::InMemoryBackend;
+    use tidewell_core::checksum;
+
+    use super::*;
+
+    #[test]
+    fn a_page_that_goes_back_is_noticed_though_only_a_value_that_ends_in_its_checksum_differs() {
+        let [old, new] = [b"old", b"new"].map(|value| {
+            let mut page = [&b"key"[..], value, &checksum(value).to_le_bytes()].concat();
+            page.resize(PAGE_BYTES, 0);
+            page
+        });
+        let (checked, out) = (CheckedFile::new(InMemoryBackend::new()), &mut [0; PAGE_BYTES]);
+        checked.set_len(PAGE_BYTES as u64).unwrap();
+        checked.write(0, &new).unwrap();
+        checked.read(0, out).unwrap();
+        checked.file.write(0, &old).unwrap();
+        assert!(checked.read(0, out).is_err());
     }
 }
