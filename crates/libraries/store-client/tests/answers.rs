@@ -208,7 +208,7 @@ async fn reads_hide_no_stall_of_uploads() {
         }
     };
     tokio::select! {
-        () = client.counters().until_uploads_stall(Duration::from_millis(500)) => {}
+        () = client.until_uploads_stall("", Duration::from_millis(500)) => {}
         () = read => panic!("the reads have been taken for progress"),
     }
 }

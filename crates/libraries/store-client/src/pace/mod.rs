@@ -3,16 +3,16 @@
 mod budget;
 mod congestion;
 mod latency;
+mod uploads;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::time::Instant;
-
 use self::budget::{Budget, Held};
 use self::congestion::Congestion;
 use self::latency::Latencies;
+use self::uploads::Uploads;
 use crate::backend::{Attempt, Fault};
 
 /// Attempts that were held back count too, so a call on a store that fails at once ends after about a second.
@@ -48,26 +48,6 @@ impl Counters {
     fn upload_progress(&self) -> u64 {
         self.bytes_sent.load(Relaxed) + self.bytes_written.load(Relaxed)
     }
-
-    /// Returns once no upload has got on for about this long.
-    pub async fn until_uploads_stall(&self, time: Duration) {
-        let (mut seen, mut since) = (self.upload_progress(), Instant::now());
-        while since.elapsed() < time {
-            tokio::time::sleep(time / 20).await;
-            if self.upload_progress() != seen {
-                (seen, since) = (self.upload_progress(), Instant::now());
-            }
-        }
-    }
-}
-
-/// An upload's part of [`Pace::owed_bytes`].
-pub(crate) struct Owed<'a>(&'a Pace, u64);
-
-impl Drop for Owed<'_> {
-    fn drop(&mut self) {
-        self.0.owed_bytes.fetch_sub(self.1, Relaxed);
-    }
 }
 
 /// Stores limit reads and writes apart, and often fail only one of the two.
@@ -84,16 +64,10 @@ pub(crate) struct Pace {
     pub latencies: Latencies,
     pub congestion: Congestion,
     budgets: [Budget; 2],
-    /// The size of the uploads under way.
-    owed_bytes: AtomicU64,
+    pub uploads: Uploads,
 }
 
 impl Pace {
-    pub fn owe(&self, bytes: u64) -> Owed<'_> {
-        self.owed_bytes.fetch_add(bytes, Relaxed);
-        Owed(self, bytes)
-    }
-
     /// When to send the second copy of a read that somebody waits for, if at all.
     pub fn hedge_delay(&self) -> Option<Duration> {
         self.latencies.timing().hedge.filter(|_| !self.is_strained())
@@ -153,7 +127,7 @@ impl<'a> Tries<'a> {
             (false, _) => first,
             (true, Access::Read) => 2 * first,
             (true, Access::Write) => {
-                2 * first + Duration::from_secs(self.pace.owed_bytes.load(Relaxed) / SLOWEST_BYTES_PER_S)
+                2 * first + Duration::from_secs(self.pace.uploads.bytes() / SLOWEST_BYTES_PER_S)
             }
         }
     }

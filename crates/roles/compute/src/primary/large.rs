@@ -14,6 +14,7 @@ use futures::future::BoxFuture;
 use tidewell_core::{Body, ObjectRef, PageNo, PinId, Position, ReadClass, Record};
 use tidewell_engine::{ChangedPage, Commit};
 use tidewell_hrana::Error;
+use tidewell_layer_format::upload_prefix;
 use tidewell_layer_reader::Store;
 use tidewell_layer_writer::LargeWriter;
 use tidewell_wire::catalog::{Command, Refusal};
@@ -28,8 +29,7 @@ use crate::failure;
 use crate::pages::{Pages, Snapshot};
 use crate::requests::DURABLE_WAIT_MAX;
 
-/// Uploads are stuck if none of this compute's moves for this long. One alone can seem still for longer on a slow store,
-/// since its bytes lie unseen in buffers.
+/// A transaction's uploads are stuck if they don't move for this long, and the compute's others aren't the cause.
 const STILL_TIME_MAX: Duration = Duration::from_secs(20);
 /// How long a large transaction waits for the catalog before it goes on without a pin.
 const PIN_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -48,9 +48,10 @@ impl Turn {
         let pin = Pinned::for_upload(&pages.claim, &record).await?;
         let _uploading = context.node.catalog.uploading(record.database);
         let writer = LargeWriter::new(&context.store, record.database, pin.id, pages.page_size);
+        let prefix = upload_prefix(record.database, pin.id);
         let mut changed = (bytes <= context.cache.budget().bytes_max() as u64 / 2).then(Vec::new);
         let (manifest, commit) = tokio::select! {
-            uploaded = upload(&context.store, writer, commit, changed.as_mut()) => uploaded?,
+            uploaded = upload(&context.store, &prefix, writer, commit, changed.as_mut()) => uploaded?,
             () = pages.claim.ended() => return Err(ComputeError::NotHere),
         };
         record.body = Body::Stored { manifest, pin: pin.id };
@@ -96,6 +97,7 @@ impl Turn {
 /// Gives the manifest, and adds the pages' numbers to `changed`.
 async fn upload(
     store: &Store,
+    prefix: &str,
     mut writer: LargeWriter,
     mut commit: Commit,
     mut changed: Option<&mut Vec<PageNo>>,
@@ -106,13 +108,13 @@ async fn upload(
             off_thread(move || Ok((commit.by_ref().take(BATCH_PAGES).collect::<io::Result<_>>()?, commit)))
                 .await?;
         if batch.is_empty() {
-            return Ok((unless_stuck(store, writer.finish()).await?, commit));
+            return Ok((unless_stuck(store, prefix, writer.finish()).await?, commit));
         }
         if let Some(changed) = &mut changed {
             changed.extend(batch.iter().map(|it| it.page));
         }
         for ChangedPage { page, new, .. } in batch {
-            unless_stuck(store, writer.push(page, new)).await?;
+            unless_stuck(store, prefix, writer.push(page, new)).await?;
         }
     }
 }
@@ -125,6 +127,7 @@ fn keep(pages: &Pages, position: Position, mut commit: Commit) -> io::Result<()>
 
 async fn unless_stuck<T>(
     store: &Store,
+    prefix: &str,
     step: impl Future<Output = tidewell_layer_format::Result<T>>,
 ) -> Result<T, ComputeError> {
     let why = tokio::select! {
@@ -133,7 +136,7 @@ async fn unless_stuck<T>(
             Ok(value) => return Ok(value),
             Err(error) => format!("which failed: {error}"),
         },
-        () = store.counters().until_uploads_stall(STILL_TIME_MAX) => "and uploads are stuck".to_owned(),
+        () = store.client().until_uploads_stall(prefix, STILL_TIME_MAX) => "and uploads are stuck".to_owned(),
     };
     Err(failure::unavailable(format_args!("a transaction this large goes to the store, {why}")))
 }

@@ -1,0 +1,155 @@
+//! The uploads under way, and whether some of them have hung.
+//!
+//! Megabytes of each lie unseen in buffers, so on a slow store one can seem still for long while the others move. They
+//! excuse it only while they are there to share the bandwidth, and only until they have shown that there is enough.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::Counters;
+use crate::backend::Payload;
+
+/// Three requests' worth. The first may have begun long before, and the others show that one had time to finish.
+const OVERTAKING_BYTES: u64 = 24 << 20;
+/// How many looks make up the time after which uploads count as stalled.
+const LOOKS: u32 = 20;
+
+#[derive(Default)]
+pub(crate) struct Uploads {
+    under_way: Mutex<BTreeMap<u64, (String, Arc<Payload>)>>,
+    begun: AtomicU64,
+    /// The most bytes in any series of finished uploads, of which each began after the last had ended.
+    series_bytes: AtomicU64,
+}
+
+/// An upload is under way until this is dropped.
+pub(crate) struct UnderWay<'a> {
+    uploads: &'a Uploads,
+    number: u64,
+    series_bytes: u64,
+}
+
+impl UnderWay<'_> {
+    pub fn succeed(self) {
+        self.uploads.series_bytes.fetch_max(self.series_bytes, Relaxed);
+    }
+}
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.uploads.under_way.lock().remove(&self.number);
+    }
+}
+
+impl Uploads {
+    pub fn begin(&self, key: &str, payload: &Arc<Payload>) -> UnderWay<'_> {
+        let number = self.begun.fetch_add(1, Relaxed);
+        self.under_way.lock().insert(number, (key.into(), payload.clone()));
+        UnderWay { uploads: self, number, series_bytes: self.series_bytes.load(Relaxed) + payload.length() }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.under_way.lock().values().map(|(_, payload)| payload.length()).sum()
+    }
+
+    /// How far each upload under a prefix has come, and whether there are such uploads and no others.
+    fn look(&self, prefix: &str) -> (Vec<(u64, u64)>, bool) {
+        let all = self.under_way.lock();
+        let own = all.iter().filter(|(_, (key, _))| key.starts_with(prefix));
+        let own: Vec<_> =
+            own.map(|(&number, (_, payload))| (number, payload.furthest.load(Relaxed))).collect();
+        let are_alone = !own.is_empty() && own.len() == all.len();
+        (own, are_alone)
+    }
+
+    pub async fn until_stalled(&self, counters: &Counters, prefix: &str, time: Duration) {
+        let (mut all_seen, mut all_still) = (counters.upload_progress(), 0);
+        let (mut own_seen, mut own_still, mut alone) = (self.look(prefix).0, 0, 0);
+        let mut series_seen = self.series_bytes.load(Relaxed);
+        loop {
+            tokio::time::sleep(time / LOOKS).await;
+            let all = counters.upload_progress();
+            all_still = if std::mem::replace(&mut all_seen, all) == all { all_still + 1 } else { 0 };
+            let ((own, are_alone), series) = (self.look(prefix), self.series_bytes.load(Relaxed));
+            if own.is_empty() || own != own_seen {
+                (own_seen, own_still, alone, series_seen) = (own, 0, 0, series);
+            } else {
+                (own_still, alone) = (own_still + 1, alone + u32::from(are_alone));
+            }
+            let is_overtaken = series - series_seen >= OVERTAKING_BYTES;
+            if all_still >= LOOKS || alone >= LOOKS || own_still >= LOOKS && is_overtaken {
+                return;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    const TIME: Duration = Duration::from_secs(20);
+    const PACK_BYTES: usize = 9 << 20;
+
+    /// Other uploads: how many at once, their size, and the milliseconds that each takes and that follow it.
+    struct Others(usize, usize, u64, u64);
+
+    /// Whether an upload that takes a byte each `step` is found to have stalled in one and a half times the limit.
+    async fn stalls(step: Duration, Others(lanes, bytes, take_ms, pause_ms): Others) -> bool {
+        let (uploads, counters) = (Uploads::default(), Counters::default());
+        let payload = |bytes| Arc::new(Payload::new(vec![vec![0; bytes].into()]));
+        let (own, other) = (payload(PACK_BYTES), payload(bytes));
+        let _own = uploads.begin("own/pack", &own);
+        let trickle = async {
+            loop {
+                sleep(step).await;
+                own.furthest.fetch_add(1, Relaxed);
+            }
+        };
+        let lane = async |_| {
+            loop {
+                let upload = uploads.begin("other/pack", &other);
+                sleep(Duration::from_millis(take_ms)).await;
+                counters.bytes_written.fetch_add(other.length(), Relaxed);
+                upload.succeed();
+                if pause_ms > 0 {
+                    sleep(Duration::from_millis(pause_ms)).await;
+                }
+            }
+        };
+        tokio::select! {
+            found = timeout(TIME * 3 / 2, uploads.until_stalled(&counters, "own/", TIME)) => found.is_ok(),
+            _ = join_all((0..lanes).map(lane)) => unreachable!(),
+            _ = trickle => unreachable!(),
+        }
+    }
+
+    const NEVER: Duration = Duration::from_secs(3600);
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hung_upload_is_found_beside_others_that_come_now_and_then() {
+        assert!(stalls(NEVER, Others(1, 1000, 130, 5000)).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hung_upload_is_found_beside_others_that_never_pause() {
+        assert!(stalls(NEVER, Others(2, PACK_BYTES, 1300, 0)).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_still_upload_is_waited_for_while_many_others_are_slow() {
+        assert!(!stalls(NEVER, Others(10, PACK_BYTES, 14_000, 0)).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_upload_is_waited_for_however_quick_the_others_are() {
+        assert!(!stalls(TIME / 2, Others(1, PACK_BYTES, 130, 1000)).await);
+    }
+}
