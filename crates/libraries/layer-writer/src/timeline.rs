@@ -9,65 +9,33 @@
 //!
 //! A checkpoint may be made beside uploads of records, which then run past it. It waits until an upload takes it in.
 
+mod checkpoints;
+mod garbage;
 mod restores;
 mod strays;
 mod unpack;
+mod uploads;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_core::{
-    Body, DatabaseId, Generation, HeadRef, PageSize, PinId, Position, ReadClass, Record, Term, Timestamp,
-    TreeShape,
+    Body, DatabaseId, HeadRef, PageSize, PinId, Position, ReadClass, Record, Term, Timestamp,
 };
-use tidewell_layer_format::{Block, Chunk, Error, GroupKey, Point, Records, Result, Retention, Sheet};
-use tidewell_layer_reader::{CacheKey, Head, Reader, Shelf, Snapshot, Span, Store, View, large};
+use tidewell_layer_format::{Block, Error, Point, Records, Result};
+use tidewell_layer_reader::{CacheKey, Head, Shelf, Snapshot, Span, Store, View, large};
 
 use self::strays::Strays;
-use crate::checkpoint::{Changes, Checkpoint};
-use crate::draft::{Draft, INLINE_LOG_BYTES};
-use crate::expiry::Expiring;
-use crate::lesson::Lesson;
-use crate::merge::{BLOCKS_ACTIVE, BLOCKS_AT_REST};
+pub use self::uploads::{CHUNKS_MAX, Depth, Upload};
 
 /// A span of records is closed at this size in memory, which bounds a checkpoint and a read of history.
 const SPAN_BYTES_MAX: usize = 128 << 20;
-const CHUNK_BYTES_MAX: usize = 8 << 20;
-/// Opening a head that isn't settled takes a request for each chunk, so a settled one has no more than this.
-pub const CHUNKS_MAX: usize = 32;
 const RECORD_OVERHEAD_BYTES: usize = 64;
-/// Nor do a settled head's records expand to more than this, however well they compress.
-const SETTLED_MEMORY_BYTES_MAX: usize = 1 << 20;
 /// A database that has lost a quarter of its pages gets a checkpoint for that alone, if they come to this much.
 const SHRUNK_BYTES_MIN: usize = 1 << 20;
-
-/// How much an upload does beyond storing the records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Depth {
-    /// The least that lets the log be trimmed. It takes in a checkpoint that is ready, and makes none.
-    Log,
-    /// Also a checkpoint, which frees memory.
-    Checkpoint,
-    /// Whatever makes the next wake quick.
-    Settle,
-}
-
-pub struct Upload<'a> {
-    pub depth: Depth,
-    /// At [`Depth::Log`], it stops after about this many bytes of records. It should follow the store's pace.
-    pub log_bytes_max: usize,
-    pub generation: Generation,
-    pub retention: &'a Retention,
-    /// For a database whose snapshot has none yet, or one that says nothing of overflow.
-    pub shape: Option<TreeShape>,
-    /// What this wake has read, for the hot set.
-    pub lesson: Option<Arc<Lesson>>,
-    pub scratch: &'a Path,
-}
 
 /// What a timeline holds that its recorded head's snapshot doesn't.
 #[derive(Clone, Copy, Debug, Default)]
@@ -151,29 +119,6 @@ impl State {
         barrier.map_or(self.open.end().position, |span| span.first().previous())
     }
 
-    /// The next records to upload, up to `last` and to about `bytes_max`. No chunk crosses the end of a span, so
-    /// that a checkpoint falls between two.
-    fn chunks(&self, author: DatabaseId, last: Position, bytes_max: usize) -> Vec<(Point, Chunk)> {
-        let (mut chunks, mut total, mut room) = (Vec::<(Point, Chunk)>::new(), 0, 0);
-        let mut ends = self.closed.iter().map(|span| span.end().position).peekable();
-        for Unuploaded { point, encoded, .. } in &self.unuploaded {
-            if point.position > last || total >= bytes_max {
-                break;
-            }
-            while ends.next_if(|&end| end < point.position).is_some() {
-                room = 0;
-            }
-            if room == 0 {
-                chunks.push((*point, Chunk { author, first: point.position, records: Vec::new() }));
-                room = CHUNK_BYTES_MAX;
-            }
-            let (end, chunk) = chunks.last_mut().expect("there is a chunk");
-            chunk.records.push(encoded.clone());
-            (*end, total, room) = (*point, total + encoded.len(), room.saturating_sub(encoded.len()));
-        }
-        chunks
-    }
-
     fn has_shrunk(&self, size: PageSize) -> bool {
         let stored = self.start().page_count as usize;
         let lost = stored.saturating_sub(self.open.end().page_count as usize);
@@ -183,13 +128,6 @@ impl State {
     fn start(&self) -> Point {
         self.head.as_ref().map_or(Point::default(), |head| head.root.epoch.start)
     }
-}
-
-async fn finish(mut draft: Draft, upload: Upload<'_>) -> Result<Head> {
-    if upload.lesson.is_some() || upload.depth == Depth::Settle && draft.hot_set.is_some() {
-        draft.learn(upload.lesson).await?;
-    }
-    draft.finish(upload.retention).await
 }
 
 impl Timeline {
@@ -325,183 +263,11 @@ impl Timeline {
         })
     }
 
-    /// Uploads a successor to the recorded head. It may stop short of the applied position.
-    pub async fn upload(&self, upload: Upload<'_>) -> Result<Head> {
-        let (store, written) = self.attempt();
-        let mut key = None;
-        let head = self.upload_to(store, upload, &mut key).await;
-        if head.is_err() {
-            self.state.lock().strays.extend(Strays::of(&written, key));
-        }
-        head.map(|head| Head { shelf: self.shelf.clone(), ..head })
-    }
-
-    async fn upload_to(&self, store: Store, upload: Upload<'_>, key: &mut Option<String>) -> Result<Head> {
-        let (head, deleted_through) = {
-            let state = self.state.lock();
-            (state.head.clone(), state.deleted_through)
-        };
-        let epoch = head.as_ref().map(|head| head.root.epoch.clone()).unwrap_or_default();
-        let shelf = Shelf { store: store.clone(), ..self.shelf };
-        let mut draft = match head {
-            Some(head) => Draft::after(&Head { shelf, ..head }, upload.generation, deleted_through).await?,
-            None => Draft::first(shelf, upload.generation, Point::default(), Position(0)),
-        };
-        *key = Some(draft.key());
-        let base = self.base(&store).await?;
-        let run = {
-            let state = self.state.lock();
-            let may_fold = upload.depth != Depth::Log && state.ready.is_none();
-            restores::run(state.closed.iter().filter(|_| may_fold), epoch.end().position)
-        };
-        if !run.is_empty() {
-            self.add_restores(&mut draft, base, &run, &upload).await?;
-            return finish(draft, upload).await;
-        }
-
-        let (open, unuploaded_bytes) = {
-            let state = self.state.lock();
-            (state.open.clone(), state.unuploaded_bytes as u64)
-        };
-        let is_scattered = upload.depth == Depth::Settle
-            && epoch.log_bytes() + unuploaded_bytes <= INLINE_LOG_BYTES
-            && borrow_across_groups(&open, &base).await?;
-
-        let (span, ready, chunks) = {
-            let mut state = self.state.lock();
-            let wanted = match upload.depth {
-                Depth::Log => false,
-                Depth::Checkpoint => true,
-                Depth::Settle => {
-                    epoch.log.len() >= CHUNKS_MAX
-                        || epoch.log_bytes() + state.unuploaded_bytes as u64 > INLINE_LOG_BYTES
-                        || base.snapshot.table.deeper_than(BLOCKS_AT_REST)
-                        || state.open.memory_bytes() > SETTLED_MEMORY_BYTES_MAX
-                        || state.has_shrunk(self.shelf.page_size)
-                        || is_scattered
-                }
-            };
-            if wanted && state.closed.is_empty() {
-                state.close_records();
-            }
-            // With no records to fold, a checkpoint still merges stacks.
-            let nothing = || wanted.then(|| Span::Records(Arc::new(Records::new(state.open.after))));
-            let span = state.closed.front().cloned().or_else(nothing);
-            let (last, bytes_max) = match (upload.depth, &span) {
-                (Depth::Log, _) => (state.uploadable(), upload.log_bytes_max),
-                (_, Some(span)) => (span.end().position, usize::MAX),
-                (_, None) => (state.open.end().position, usize::MAX),
-            };
-            (span, state.ready.clone(), state.chunks(self.shelf.database, last, bytes_max))
-        };
-
-        let reached = chunks.last().map_or(epoch.end(), |&(end, _)| end).position;
-        // A restore or a large transaction needs no records of its own.
-        let covered = |span: &Span| !matches!(span, Span::Records(_)) || span.end().position <= reached;
-        let span = span.filter(|span| upload.depth != Depth::Log || ready.is_some() && covered(span));
-        let mut chunks = chunks.into_iter().map(|(end, chunk)| (end, chunk.encode_with_room())).peekable();
-        if let Some(span) = span {
-            while let Some((end, chunk)) = chunks.next_if(|(end, _)| end.position <= span.end().position) {
-                draft.push_chunk(end, chunk);
-            }
-            let snapshot = match ready {
-                Some(snapshot) => snapshot,
-                None => tokio::try_join!(Box::pin(self.fold(base, &span, &upload)), draft.upload_chunks())?.0,
-            };
-            if matches!(span, Span::Restore(..)) {
-                draft.unbind_all().await?;
-            }
-            draft.begin_epoch(span.end(), snapshot);
-        } else if upload.depth == Depth::Settle {
-            draft.restate(base.snapshot);
-            draft.gather_log().await?;
-            chunks.by_ref().for_each(|(end, chunk)| draft.push_inline(end, chunk.into()));
-        }
-        chunks.for_each(|(end, chunk)| draft.push_chunk(end, chunk));
-        finish(draft, upload).await
-    }
-
-    async fn base(&self, store: &Store) -> Result<Reader> {
-        let snapshot = self.head().and_then(|head| head.root.epoch.snapshot);
-        Ok(Reader { store: store.background(), ..self.shelf.reader(snapshot).await? })
-    }
-
-    /// Ends the span that the next checkpoint is of, unless one is waiting already.
-    pub fn close_span(&self) {
-        let mut state = self.state.lock();
-        if state.closed.is_empty() {
-            state.close_records();
-        }
-    }
-
-    /// Makes the checkpoint that is waiting and uploads its packs, for a later upload to take in. Uploads at
-    /// [`Depth::Log`] may run meanwhile.
-    pub async fn checkpoint(&self, upload: Upload<'_>) -> Result<()> {
-        let span = {
-            let state = self.state.lock();
-            state.closed.front().cloned().filter(|_| state.ready.is_none())
-        };
-        let Some(span) = span else { return Ok(()) };
-        let (store, written) = self.attempt();
-        let mut base = self.base(&store).await?;
-        if matches!(span, Span::Records(_)) {
-            // A slow store shares itself among requests, and the records beside this must get their part.
-            base.store = base.store.with_packs_in_flight(upload.log_bytes_max / (CHUNK_BYTES_MAX / 4));
-        }
-        let snapshot = self.fold(base, &span, &upload).await;
-        let mut state = self.state.lock();
-        let snapshot = snapshot.inspect_err(|_| state.strays.extend(Strays::of(&written, None)))?;
-        assert!(state.start().position < span.end().position, "one checkpoint is made at a time");
-        state.ready = Some(snapshot);
-        Ok(())
-    }
-
     /// The pins of the restores that the recorded head now holds. Each is given once.
     pub fn spent_pins(&self) -> Vec<PinId> {
         let mut state = self.state.lock();
         let start = state.start().position;
         state.restores.extract_if(.., |(position, _)| *position <= start).map(|(_, pin)| pin).collect()
-    }
-
-    async fn fold(&self, mut base: Reader, span: &Span, upload: &Upload<'_>) -> Result<Arc<Snapshot>> {
-        let size = self.shelf.page_size;
-        let shape = base.snapshot.outline.shape.filter(|shape| shape.overflow.is_some()).or(upload.shape);
-        let changes = match span {
-            Span::Records(records) => {
-                Changes::of_records(records.clone(), records.end(), size, shape).await?
-            }
-            Span::Large(_, manifest) => Changes::Spool(
-                crate::large::to_spool(manifest, &base.store, upload.scratch, size, shape).await?,
-            ),
-            Span::Restore(_, target) => {
-                // Everything before the restore is recorded by now, so the target is one snapshot and its records.
-                let records = match self.head() {
-                    Some(head) => {
-                        let stored = head.view(target.point.position).await?;
-                        base.snapshot = stored.reader.snapshot.clone();
-                        stored.records()
-                    }
-                    None => Arc::new(Records::new(target.point)),
-                };
-                Changes::of_records(records, target.point, size, shape).await?
-            }
-        };
-        let blocks_max = if upload.depth == Depth::Settle { BLOCKS_AT_REST } else { BLOCKS_ACTIVE };
-        let (page_count, generation) = (span.end().page_count, upload.generation);
-        let checkpoint = Checkpoint {
-            base,
-            changes,
-            page_count,
-            shape,
-            generation,
-            blocks_max,
-            roots: None,
-            is_makeshift: false,
-        };
-        match span {
-            Span::Restore(..) => checkpoint.run().await.map(Arc::new),
-            _ => self.run_despite_damage(checkpoint).await.map(Arc::new),
-        }
     }
 
     /// Adopts the head from the last upload, or from [`Self::retimed`], once the catalog has recorded it. Gives
@@ -546,62 +312,4 @@ impl Timeline {
         state.unuploaded.shrink_to_fit();
         (state.head.replace(head), unuploaded_bytes - state.unuploaded_bytes)
     }
-
-    /// Deletes the recorded head's garbage whose grace has ended, and gives how many objects that was. That of generations
-    /// before `from` is left to later sweeps.
-    pub async fn delete_garbage(&self, now: Timestamp, from: Generation) -> Result<usize> {
-        let Some(head) = self.head() else { return Ok(0) };
-        let since = self.state.lock().deleted_through;
-        let ledger = head.ledger().await?;
-        if head.is_stood_in_for(&ledger) {
-            return Ok(0);
-        }
-        let mut ripe = ledger.deletable(since, now);
-        ripe.retain(|id| id.generation >= from);
-        self.shelf
-            .store
-            .background()
-            .delete(ripe.iter().map(|id| id.key(self.shelf.database)).collect())
-            .await?;
-        self.state.lock().deleted_through = now.max(since);
-        Ok(ripe.len())
-    }
-
-    /// The recorded head with its next due time, or `None` if history has expired, which takes a new head.
-    pub async fn retimed(&self, retention: &Retention) -> Result<Option<Head>> {
-        let Some(mut head) = self.head() else { return Ok(None) };
-        let ledger = head.ledger().await?;
-        let has_expired = |expiries: Option<_>| expiries.is_some_and(|(first, _)| first <= retention.now);
-        let mut expiries = ledger.expiries(retention);
-        if has_expired(expiries) {
-            let expiring = Expiring::of(&head.shelf, &ledger, &head.root.epoch, retention).await?;
-            expiries = expiring.postponed(retention).or(expiries);
-        }
-        head.reference.due = ledger.due(expiries, self.state.lock().deleted_through, retention);
-        Ok((!has_expired(expiries)).then_some(head))
-    }
-}
-
-/// Whether some page of these records is made from several groups, which would cost a wake more than its own.
-async fn borrow_across_groups(records: &Records, base: &Reader) -> Result<bool> {
-    let (end, size) = (records.end(), base.size());
-    for page in records.pages(end) {
-        let entry = records.entry(page, end.position, size)?.expect("it changed");
-        let sources = entry.sources(page, size).map_err(Error::in_page(page))?;
-        if sources.iter().all(|&source| source == page) {
-            continue;
-        }
-        let mut homes = BTreeSet::new();
-        let is_stored = page.0 <= base.snapshot.outline.page_count;
-        for page in sources.into_iter().chain(is_stored.then_some(page)) {
-            homes.insert(match base.snapshot.sheet_extent(Sheet::number(page)) {
-                Some(extent) => base.sheet(extent).await?.home(page, size),
-                None => GroupKey::bucket_of(page, size),
-            });
-        }
-        if homes.len() > 1 {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }

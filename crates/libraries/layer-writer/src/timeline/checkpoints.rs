@@ -1,0 +1,95 @@
+//! Makes the checkpoint of a closed span, within an upload or beside those of records.
+
+use std::sync::Arc;
+
+use tidewell_layer_format::{Records, Result};
+use tidewell_layer_reader::{Reader, Snapshot, Span, Store};
+
+use super::strays::Strays;
+use super::uploads::CHUNK_BYTES_MAX;
+use super::{Depth, Timeline, Upload};
+use crate::checkpoint::{Changes, Checkpoint};
+use crate::merge::{BLOCKS_ACTIVE, BLOCKS_AT_REST};
+
+impl Timeline {
+    pub(super) async fn base(&self, store: &Store) -> Result<Reader> {
+        let snapshot = self.head().and_then(|head| head.root.epoch.snapshot);
+        Ok(Reader { store: store.background(), ..self.shelf.reader(snapshot).await? })
+    }
+
+    /// Ends the span that the next checkpoint is of, unless one is waiting already.
+    pub fn close_span(&self) {
+        let mut state = self.state.lock();
+        if state.closed.is_empty() {
+            state.close_records();
+        }
+    }
+
+    /// Makes the checkpoint that is waiting and uploads its packs, for a later upload to take in. Uploads at
+    /// [`Depth::Log`] may run meanwhile.
+    pub async fn checkpoint(&self, upload: Upload<'_>) -> Result<()> {
+        let span = {
+            let state = self.state.lock();
+            state.closed.front().cloned().filter(|_| state.ready.is_none())
+        };
+        let Some(span) = span else { return Ok(()) };
+        let (store, written) = self.attempt();
+        let mut base = self.base(&store).await?;
+        if matches!(span, Span::Records(_)) {
+            // A slow store shares itself among requests, and the records beside this must get their part.
+            base.store = base.store.with_packs_in_flight(upload.log_bytes_max / (CHUNK_BYTES_MAX / 4));
+        }
+        let snapshot = self.fold(base, &span, &upload).await;
+        let mut state = self.state.lock();
+        let snapshot = snapshot.inspect_err(|_| state.strays.extend(Strays::of(&written, None)))?;
+        assert!(state.start().position < span.end().position, "one checkpoint is made at a time");
+        state.ready = Some(snapshot);
+        Ok(())
+    }
+
+    pub(super) async fn fold(
+        &self,
+        mut base: Reader,
+        span: &Span,
+        upload: &Upload<'_>,
+    ) -> Result<Arc<Snapshot>> {
+        let size = self.shelf.page_size;
+        let shape = base.snapshot.outline.shape.filter(|shape| shape.overflow.is_some()).or(upload.shape);
+        let changes = match span {
+            Span::Records(records) => {
+                Changes::of_records(records.clone(), records.end(), size, shape).await?
+            }
+            Span::Large(_, manifest) => Changes::Spool(
+                crate::large::to_spool(manifest, &base.store, upload.scratch, size, shape).await?,
+            ),
+            Span::Restore(_, target) => {
+                // Everything before the restore is recorded by now, so the target is one snapshot and its records.
+                let records = match self.head() {
+                    Some(head) => {
+                        let stored = head.view(target.point.position).await?;
+                        base.snapshot = stored.reader.snapshot.clone();
+                        stored.records()
+                    }
+                    None => Arc::new(Records::new(target.point)),
+                };
+                Changes::of_records(records, target.point, size, shape).await?
+            }
+        };
+        let blocks_max = if upload.depth == Depth::Settle { BLOCKS_AT_REST } else { BLOCKS_ACTIVE };
+        let (page_count, generation) = (span.end().page_count, upload.generation);
+        let checkpoint = Checkpoint {
+            base,
+            changes,
+            page_count,
+            shape,
+            generation,
+            blocks_max,
+            roots: None,
+            is_makeshift: false,
+        };
+        match span {
+            Span::Restore(..) => checkpoint.run().await.map(Arc::new),
+            _ => self.run_despite_damage(checkpoint).await.map(Arc::new),
+        }
+    }
+}
