@@ -499,7 +499,10 @@ impl World {
                 match self.databases[at].timeline.retimed(&self.retention(at)).await.unwrap() {
                     None => self.upload(at, Depth::Settle, true).await,
                     Some(head) => match head.reference().due {
-                        Some(due) => self.now = due,
+                        Some(due) => {
+                            assert!(due > self.now, "a visit leaves work that is due already");
+                            self.now = due;
+                        }
                         None => break,
                     },
                 }
