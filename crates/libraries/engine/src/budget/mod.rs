@@ -52,6 +52,8 @@ pub(crate) struct Budget {
     spill_bytes: AtomicU64,
     /// How often a temporary file has been refused room.
     pub scratch_refusals: AtomicU64,
+    /// Spill space was last refused for this database's own limit, and not for the disk, of which its team has a share.
+    pub is_over_spill_limit: AtomicBool,
     database_bytes: AtomicU64,
 }
 
@@ -76,6 +78,7 @@ impl Budget {
             memory_bytes: 0.into(),
             spill_bytes: 0.into(),
             scratch_refusals: 0.into(),
+            is_over_spill_limit: false.into(),
             database_bytes: 0.into(),
         }
     }
@@ -131,11 +134,15 @@ impl Budget {
     pub fn take_spill(&self, bytes: u64) -> bool {
         let limit = self.config.spill_bytes_max + SPILL_PER_DATABASE_BYTE * self.database_bytes.load(Relaxed);
         let take = |held| Some(held + bytes).filter(|&sum| sum <= limit);
-        let Ok(held) = self.spill_bytes.fetch_update(Relaxed, Relaxed, take) else { return false };
+        let Ok(held) = self.spill_bytes.fetch_update(Relaxed, Relaxed, take) else {
+            self.is_over_spill_limit.store(true, Relaxed);
+            return false;
+        };
         let teams = self.share.spill_bytes.fetch_add(bytes, Relaxed);
         let is_refused = teams / SPILL_STEP_BYTES != (teams + bytes) / SPILL_STEP_BYTES
             && self.has_less_free(self.config.spill_reserve_bytes.saturating_add(teams.saturating_sub(held)));
         if is_refused {
+            self.is_over_spill_limit.store(false, Relaxed);
             self.return_spill(bytes);
         }
         !is_refused
@@ -195,5 +202,25 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.resize(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nothing is written, so a database can hold more than any disk has free.
+    #[test]
+    fn a_database_must_leave_as_much_of_the_disk_free_as_its_teams_others_hold() {
+        const HUGE: u64 = 1 << 60;
+        let config =
+            Config { spill_bytes_max: 2 * HUGE, spill_reserve_bytes: 0, ..Config::new(std::env::temp_dir()) };
+        let config = Arc::new(config);
+        let (first, stranger) = (Budget::new(config.clone()), Budget::new(config.clone()));
+        let second = Budget::within(first.share.clone(), config);
+        assert!(first.take_spill(HUGE) && first.take_spill(SPILL_STEP_BYTES));
+        assert!(!second.take_spill(SPILL_STEP_BYTES) && stranger.take_spill(SPILL_STEP_BYTES));
+        first.return_spill(HUGE + SPILL_STEP_BYTES);
+        assert!(second.take_spill(SPILL_STEP_BYTES));
     }
 }

@@ -205,7 +205,10 @@ impl Connection {
             sys::SQLITE_NOMEM => ": the statement passed this database's limit on memory or nesting",
             // SQLite has the same code for a table that has no rowid left.
             sys::SQLITE_FULL if self.scratch_refusals != self.budget.scratch_refusals.load(Relaxed) => {
-                ": the statement passed this database's limit on temporary space"
+                match self.budget.is_over_spill_limit.load(Relaxed) {
+                    true => ": the statement passed this database's limit on temporary space",
+                    false => ": the compute's temporary space, or the team's share of it, is used up",
+                }
             }
             _ => "",
         };

@@ -38,7 +38,8 @@ async fn a_teams_databases_share_one_part_of_the_end_of_the_disk() {
     let [mut first, mut second, mut other] = ["red", "red", "blue"]
         .map(|team| TestDb::sharing(&spares, Some(team), MemoryStorage::new(PageSize::DEFAULT)).stream());
     first.ok(&fill).await;
-    assert_eq!(second.fails(&fill).await, "SQLITE_FULL");
+    let refusal = second.request(execute(&fill)).await.unwrap_err();
+    assert!(refusal.code == "SQLITE_FULL" && refusal.message.contains("the team's share"), "{refusal:?}");
     other.ok(&fill).await;
     drop(first);
     second.ok(&fill).await;
