@@ -85,7 +85,7 @@ async fn outcome(stream: &mut Session) -> Vec<String> {
         "SELECT count(*) FROM words ('seen')",
         "SELECT name FROM sqlite_schema UNION ALL SELECT name FROM temp.sqlite_schema",
         "PRAGMA recursive_triggers",
-        "PRAGMA integrity_check(seen)",
+        "PRAGMA integrity_check",
     ] {
         found.push(stream.ok(query).await);
     }
@@ -94,6 +94,11 @@ async fn outcome(stream: &mut Session) -> Vec<String> {
 
 /// Sends a request to a cold database with a writer behind it. All must be as if they had run in turn.
 async fn assert_serial(form: Form, statements: &[&str], other_is_first: bool) {
+    assert_serial_after(10 * TRIP, form, statements, other_is_first).await;
+}
+
+/// The same, with a writer that comes after this delay.
+async fn assert_serial_after(delay: Duration, form: Form, statements: &[&str], other_is_first: bool) {
     let in_turn = filled().await;
     let mut stream = in_turn.stream();
     if other_is_first {
@@ -117,7 +122,7 @@ async fn assert_serial(form: Form, statements: &[&str], other_is_first: bool) {
         answer
     };
     let behind = async {
-        sleep(10 * TRIP).await;
+        sleep(delay).await;
         db.stream().ok(OTHER).await;
         assert!(!other_is_first || began.elapsed() < 30 * TRIP, "{form:?} {statements:?} kept the lock");
         String::new()
@@ -128,7 +133,11 @@ async fn assert_serial(form: Form, statements: &[&str], other_is_first: bool) {
 
 #[tokio::test(start_paused = true)]
 async fn a_cold_write_lets_others_commit_and_then_takes_effect_once_as_if_it_came_after_them() {
-    assert_serial(Form::Pipeline, &[&format!("INSERT INTO seen (x) {CHASE} RETURNING id")], true).await;
+    let write = format!("INSERT INTO seen (x) {CHASE} RETURNING id");
+    // After one trip the other is in line before the lock is given up.
+    for delay in [TRIP, 10 * TRIP] {
+        assert_serial_after(delay, Form::Pipeline, &[&write], true).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -155,6 +164,40 @@ async fn a_cold_transaction_that_has_told_nothing_lets_others_commit_and_then_ta
 async fn a_request_that_has_committed_is_not_run_again() {
     let write = format!("INSERT INTO seen (x) {CHASE}");
     assert_serial(Form::Batch, &["INSERT INTO seen (x) VALUES (7)", "BEGIN", &write, "COMMIT"], false).await;
+}
+
+/// Sends two requests on one stream of a cold database, with a writer behind the second.
+async fn assert_lets_by(earlier: &str, statements: &[&str]) {
+    let db = cold().await;
+    let mut stream = db.stream();
+    stream.ok(earlier).await;
+    let behind = async {
+        sleep(10 * TRIP).await;
+        let began = Instant::now();
+        db.stream().ok(OTHER).await;
+        assert!(began.elapsed() < 20 * TRIP, "another writer is locked out");
+        String::new()
+    };
+    side_by_side([send(&mut stream, Form::Batch, statements).boxed_local(), behind.boxed_local()]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_write_lets_others_commit_though_its_request_has_committed() {
+    assert_lets_by("SELECT 1", &[OTHER, &format!("INSERT INTO seen (x) {CHASE}")]).await;
+}
+
+/// An open bug. Only a whole request can be run again, and that would repeat its commit.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another writer is locked out")]
+async fn a_cold_transaction_lets_others_commit_though_its_request_has_committed() {
+    assert_lets_by("SELECT 1", &[OTHER, "BEGIN", &format!("INSERT INTO seen (x) {CHASE}"), "COMMIT"]).await;
+}
+
+/// An open bug. What the first run did to them might not be undone.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another writer is locked out")]
+async fn a_cold_write_lets_others_commit_though_its_stream_has_temporary_objects() {
+    assert_lets_by("CREATE TEMP TABLE mine (x)", &[&format!("INSERT INTO seen (x) {CHASE}")]).await;
 }
 
 #[tokio::test(start_paused = true)]
