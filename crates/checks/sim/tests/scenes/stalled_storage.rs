@@ -62,6 +62,27 @@ fn a_commit_that_is_lost_before_it_is_acknowledged_is_not_in_the_usage() {
 }
 
 #[test]
+fn a_past_time_means_one_commit_though_a_large_one_is_waiting_for_the_log() {
+    play_without_detours(&["log=--log-disk-limit-mb=16"], async |scene| {
+        let (lab, api, record) = (&scene.lab, api(&scene.lab, 0), &scene.near.record);
+        let shop = api.create("shop").await;
+        shop.run("CREATE TABLE t (x)").await;
+        let compute = lab.named(&api.compute_of("shop").await).unwrap();
+        let queued = async || lab.metric(compute, "tidewell_compute_commits_total").await;
+        let before = queued().await;
+        lab.network.slow_links(&lab.role("log"), &[compute], 1000, None);
+        let ask = async {
+            eventually("it is queued", async || queued().await > before).await;
+            sleep_ms(10).await;
+            api.get(&format!("databases/shop/commit?timestamp={}", record.timestamp(record.now()))).await
+        };
+        let (position, commit) = tokio::join!(shop.run("INSERT INTO t VALUES (randomblob(2500000))"), ask);
+        assert_eq!(lab.metric(compute, "tidewell_compute_large_commits_total").await, Some(1.0));
+        assert_eq!(commit["position"], position);
+    });
+}
+
+#[test]
 fn a_store_that_is_slow_takes_a_large_commit_and_then_its_checkpoint() {
     play(async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));

@@ -55,6 +55,8 @@ pub struct Primary {
 /// What has been queued for the log. It is locked before the writer and the versions.
 struct Tail {
     page_count: u32,
+    /// The last record that has been given its time, which is done just before it is queued.
+    dated: Snapshot,
     timestamp: Timestamp,
     tally: Tally,
     /// A pointer record that the versions don't have yet, and the pages that it changes if they are known.
@@ -71,7 +73,7 @@ enum Effect {
 
 impl Primary {
     pub fn new(pages: Arc<Pages>, writer: Writer, timestamp: Timestamp) -> Arc<Self> {
-        let page_count = pages.versions().tip().page_count;
+        let dated @ Snapshot { page_count, .. } = pages.versions().tip();
         Arc::new(Self {
             pages,
             term: writer.term(),
@@ -79,7 +81,7 @@ impl Primary {
             line: Line::new(),
             quota: quota::Quota::default(),
             overdue: AtomicU64::new(0),
-            tail: Mutex::new(Tail { page_count, timestamp, tally: Tally::default(), pointer: None }),
+            tail: Mutex::new(Tail { page_count, dated, timestamp, tally: Tally::default(), pointer: None }),
         })
     }
 
@@ -95,6 +97,11 @@ impl Primary {
     pub async fn durable(&self, position: Position) -> Result<(), ComputeError> {
         self.writer.committed(position).await.map_err(|_| ComputeError::NotHere)?;
         if self.catch_up() >= position { Ok(()) } else { Err(ComputeError::NotHere) }
+    }
+
+    /// No later commit will have an earlier time than now. The versions may not have this one yet.
+    pub fn dated_tip(&self) -> Snapshot {
+        self.tail.lock().dated
     }
 
     /// Brings the versions and the tally up to the log's commit point.
@@ -212,12 +219,17 @@ impl Turn {
     fn queue(&self, record: UndatedRecord, effect: Effect) -> Result<Snapshot, ComputeError> {
         let Primary { pages, writer, tail, .. } = &*self.primary;
         let tip = Snapshot { position: record.position(), page_count: record.page_count() };
-        let timestamp = Timestamp::now().max(tail.lock().timestamp);
+        let timestamp = {
+            let mut tail = tail.lock();
+            (tail.dated, tail.timestamp) = (tip, Timestamp::now().max(tail.timestamp));
+            tail.timestamp
+        };
         let encoded = record.dated(timestamp);
         let mut bytes = encoded.len() as u64;
         // Held until the versions know of the record, which may commit at once.
         let mut tail = tail.lock();
         if pages.claim.has_ended() || writer.append(tip.position, encoded).is_err() {
+            tail.dated = pages.versions().tip();
             return Err(ComputeError::NotHere);
         }
         match effect {
@@ -229,7 +241,7 @@ impl Turn {
                 bytes += stored_bytes;
             }
         }
-        (tail.page_count, tail.timestamp) = (tip.page_count, timestamp);
+        tail.page_count = tip.page_count;
         tail.tally.queue(tip.position, bytes);
         pages.claim.context.metrics.commits.inc();
         Ok(tip)

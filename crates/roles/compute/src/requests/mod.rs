@@ -102,18 +102,15 @@ pub async fn vouch(host: Arc<Host>, database: DatabaseId) -> Result<(Position, R
 }
 
 pub async fn confirmed_tip(database: &Database) -> Result<Snapshot, ComputeError> {
-    database.primary().inspect(|primary| _ = primary.catch_up());
-    let tip = database.pages.versions().tip();
-    if let Some(primary) = database.primary() {
-        let confirmed = primary.writer.confirm();
-        let released = async {
-            primary.durable(tip.position).await?;
-            confirmed.await.map_err(|_| ComputeError::NotHere)
-        };
-        timeout(DURABLE_WAIT_MAX, released)
-            .await
-            .map_err(|_| failure::unavailable(primary.writer.waiting_for()))??;
-    }
+    let Some(primary) = database.primary() else { return Ok(database.pages.versions().tip()) };
+    let (tip, confirmed) = (primary.dated_tip(), primary.writer.confirm());
+    let released = async {
+        primary.durable(tip.position).await?;
+        confirmed.await.map_err(|_| ComputeError::NotHere)
+    };
+    timeout(DURABLE_WAIT_MAX, released)
+        .await
+        .map_err(|_| failure::unavailable(primary.writer.waiting_for()))??;
     Ok(tip)
 }
 
