@@ -24,7 +24,6 @@ impl Request<'_> {
         mut cursor: Option<&mut Cursor<'_>>,
     ) -> Outcome {
         let is_lone_write = matches!(kind, Kind::Insert | Kind::UpdateOrDelete)
-            && !self.stream.state.has_temp_objects
             && self.stream.held().handle().is_autocommit();
         if !is_lone_write {
             let mut held_up = self.held_up.filter(|_| self.has_left_no_trace());

@@ -193,11 +193,40 @@ async fn a_cold_transaction_lets_others_commit_though_its_request_has_committed(
     assert_lets_by("SELECT 1", &[OTHER, "BEGIN", &format!("INSERT INTO seen (x) {CHASE}"), "COMMIT"]).await;
 }
 
-/// An open bug. What the first run did to them might not be undone.
+/// An open bug. A request is undone by closing its connection, which would lose them.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "another writer is locked out")]
-async fn a_cold_write_lets_others_commit_though_its_stream_has_temporary_objects() {
-    assert_lets_by("CREATE TEMP TABLE mine (x)", &[&format!("INSERT INTO seen (x) {CHASE}")]).await;
+async fn a_cold_transaction_lets_others_commit_though_its_stream_has_temporary_objects() {
+    assert_lets_by(
+        "CREATE TEMP TABLE mine (x)",
+        &["BEGIN", &format!("INSERT INTO seen (x) {CHASE}"), "COMMIT"],
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_write_that_gives_way_changes_its_temporary_tables_once() {
+    let db = cold().await;
+    let mut stream = db.stream();
+    stream
+        .script(
+            "CREATE TEMP TABLE mine (id INTEGER PRIMARY KEY AUTOINCREMENT, seen, pad);
+             CREATE VIRTUAL TABLE temp.notes USING fts5 (x);
+             CREATE TEMP TRIGGER copy AFTER INSERT ON seen BEGIN
+                 INSERT INTO mine (seen, pad) VALUES (new.id, zeroblob(20000000)); INSERT INTO notes VALUES ('mine');
+             END",
+        )
+        .await;
+    let write = format!("INSERT INTO seen (x) {CHASE} RETURNING id");
+    let behind = async {
+        sleep(10 * TRIP).await;
+        db.stream().ok(OTHER).await
+    };
+    assert_eq!(side_by_side([stream.ok(&write).boxed_local(), behind.boxed_local()]).await, ["", "2"]);
+    assert_eq!(stream.ok("SELECT * FROM seen").await, "1|0;2|100");
+    assert_eq!(stream.ok("SELECT id, seen FROM mine").await, "1|2");
+    assert_eq!(stream.ok("SELECT rowid FROM notes ('mine')").await, "1");
+    assert_eq!(stream.ok("PRAGMA integrity_check").await, "ok");
 }
 
 #[tokio::test(start_paused = true)]
