@@ -128,7 +128,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
-- [A hung large upload outlasts its 20 s beside other transfers](bug-hung-large-upload-outlasts-its-limit.md)
 - [A node that was killed just after a very late upload leaked an object](bug-late-upload-leaks-an-object.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
 
@@ -151,6 +150,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A branch whose gateway died held all of its parent](bug-branch-of-a-dead-gateway-holds-all-of-its-parent.md)
 - [Branches made at once passed a page server's budget](bug-branches-pass-the-page-servers-budget.md)
 - [Slow and busy log nodes kept their writers rolling over](bug-busy-log-nodes-keep-writers-rolling-over.md)
+- [Bytes that end in their own checksum passed for one another](bug-bytes-with-their-own-checksum-pass-for-others.md)
 - [A cancelled write could still commit](bug-cancelled-write-commits-when-its-request-gives-way.md)
 - [A damaged ledger and a branch kept an idle database busy](bug-carried-ledger-keeps-an-idle-database-busy.md)
 - [changes() was wrong inside triggers](bug-changes-is-wrong-inside-triggers.md)
@@ -232,6 +232,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A database without its head waited for log disks that were given up](bug-headless-database-waits-for-given-up-log-nodes.md)
 - [A held request reached an undeleted namesake](bug-held-request-reaches-an-undeleted-namesake.md)
 - [A hung cache disk stopped reads](bug-hung-cache-disk-stops-reads.md)
+- [A hung large upload outlasted its 20 s beside other transfers](bug-hung-large-upload-outlasts-its-limit.md)
 - [Uploads that hung raised no alert](bug-hung-uploads-raise-no-alert.md)
 - [Idle sockets held memory that no team paid for](bug-idle-sockets-hold-memory-that-no-team-pays-for.md)
 - [An import called a broken NOT NULL damage](bug-import-calls-a-broken-not-null-damage.md)
@@ -303,6 +304,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Values that were overwritten with zeros stayed in the store](bug-overwritten-pages-stay-stored.md)
 - [The catalog dropped a whole table for a damaged backup](bug-own-rebuild-drops-a-whole-table-for-a-damaged-backup.md)
 - [A flipped bit in a spool was stored](bug-page-server-scratch-damage-is-stored.md)
+- [A past time meant two commits while a large one waited for the log](bug-past-time-means-two-commits.md)
 - [A paused compute served lost commits after a rebuild](bug-paused-compute-serves-lost-commits-after-a-rebuild.md)
 - [A piped import left the newest commits behind](bug-piped-import-leaves-its-wal-behind.md)
 - [A probe hung Python behind nginx](bug-probe-hangs-python-behind-nginx.md)

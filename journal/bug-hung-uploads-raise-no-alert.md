@@ -12,4 +12,5 @@ A first attempt showed only whether the page server's probe of the store fails. 
 
 **Cost.** A page server looks over its databases every 5 s. One database that can't upload for ten minutes now raises the alert.
 
-**Test.** The scene `a_page_server_whose_uploads_hang_counts_the_databases_that_wait`.
+**Test.** The scene `a_page_server_whose_uploads_hang_counts_the_databases_that_wait`. The rule was tried once with `promtool` 2.42 on made-up series: it fires ten minutes after the gauge rises, ends when it falls,
+and doesn't fire without its new half. CI doesn't run that.

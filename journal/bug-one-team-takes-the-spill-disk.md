@@ -6,8 +6,8 @@ So a team with enough databases could fill the disk, and other teams' sorts and 
 **Cause.** Spilled bytes were counted by database, and not by team.
 
 **Fix.** They are counted by team too. The 128 MiB of the disk's end is now for a whole team, and a database must leave as much free as its team's others hold.
-One database alone may still take all but the end, since a `VACUUM` can need that.
+One database alone may still take all but the end, since a `VACUUM` can need that. The refusal names the team's share, where at first it blamed the database's own limit.
 
 **Cost.** A team's databases that spill much at once are refused sooner.
 
-**Test.** The engine's `shares::a_teams_databases_share_one_part_of_the_end_of_the_disk`. No test has a disk that is small enough to show the second rule.
+**Tests.** The engine's `shares::a_teams_databases_share_one_part_of_the_end_of_the_disk` and `a_database_must_leave_as_much_of_the_disk_free_as_its_teams_others_hold`.
