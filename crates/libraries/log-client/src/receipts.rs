@@ -156,3 +156,11 @@ impl Shared {
         }
     }
 }
+
+#[test]
+fn the_first_version_is_read() {
+    let bytes = b"TWrp\x01\0\x24\0\0\0\x03\x01\x02\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\0\0\
+        \0\0\0\0\0\0\xac\x02\x1d\x77\x32\xd9";
+    let Stored { serial, commits } = Stored::decode(bytes).unwrap();
+    assert_eq!((serial, commits), (3, [(SegmentId(2), (DatabaseId(1), Position(300)))].into()));
+}

@@ -95,3 +95,12 @@ impl Shared {
         true
     }
 }
+
+#[test]
+fn the_first_version_is_read() {
+    let bytes = b"TWut\x01\0\x28\0\0\0\x01\x01\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0\0\0\0\
+        \0\0\0\0\xac\x02\x01\x03log\xbd\x95\xd3\xbf";
+    let Untold(ends) = Untold::decode(bytes).unwrap();
+    let ends = Vec::from_iter(ends.into_iter().map(|it| (it.database.0, it.segment.0, it.end.0, it.nodes)));
+    assert_eq!(ends, [(1, 2, 300, vec![NodeName::from("log")])]);
+}

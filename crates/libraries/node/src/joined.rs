@@ -57,3 +57,9 @@ impl Node {
         written.inspect_err(|error| tracing::warn!(%error, "can't record the {}", T::NAME)).is_ok()
     }
 }
+
+#[test]
+fn the_first_version_is_read() {
+    let bytes = b"TWme\x01\0\x0b\0\0\0\x01\x09catalog:\x37\x54\x65\x1f\x39";
+    assert_eq!(Joined::decode(bytes).unwrap().0, ["catalog:7"]);
+}

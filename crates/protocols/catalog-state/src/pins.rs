@@ -162,3 +162,14 @@ impl<T: TableMut> Machine<'_, T> {
 pub(crate) fn ancestors(table: &impl Table, branch: DatabaseId) -> Vec<DatabaseId> {
     collect(table, &keys::ancestors_of(branch), |key, _| keys::last_id(key))
 }
+
+#[test]
+fn the_first_versions_of_a_rebuilds_pins_are_read() {
+    let purpose = |bytes: &[u8]| StoredPin::decode(bytes).unwrap().0.purpose;
+    let unplaced = b"TWpi\x01\0\x3b\0\0\0\x02\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\0\0\0\0\0\
+        \0\0\0\x01\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x02\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x31\xcb\x33\xbb";
+    assert_eq!(purpose(unplaced), PinPurpose::Branch { position: Pin::UNPLACED, child: DatabaseId(2) });
+    let doubt = b"TWpi\x01\0\x24\0\0\0\x01\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\0\0\0\0\0\0\
+        \0\0\x04\xac\x02\x07\xae\x50\xae\x70";
+    assert_eq!(purpose(doubt), PinPurpose::Doubt { position: Position(300), term: tidewell_core::Term(7) });
+}
