@@ -8,7 +8,7 @@ use serde::Serialize;
 use tidewell_core::NodeName;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, RowsChanged};
-use tidewell_wire::compute::{Inspect, Inspection, Target};
+use tidewell_wire::compute::{ComputeError, Inspect, Inspection, Target};
 use tidewell_wire::names::{READ_LEASE, ReadOusted};
 use tidewell_wire::row::{Row, Usage};
 use tokio::time::{timeout, timeout_at};
@@ -82,28 +82,45 @@ impl Gateway {
     }
 
     /// Asks a compute once, and doesn't wait for a hand-over.
-    async fn ask(&self, row: &Row, compute: &NodeName, replica: bool) -> Option<Inspection> {
+    async fn ask(
+        &self,
+        row: &Row,
+        compute: &NodeName,
+        replica: bool,
+    ) -> Option<Result<Inspection, ComputeError>> {
         let inspect = Inspect(Target::awake(row.id, replica));
-        timeout(ASKING_TIME, self.peers.call(compute, &inspect)).await.ok()?.ok()?.ok()
+        timeout(ASKING_TIME, self.peers.call(compute, &inspect)).await.ok()?.ok()
     }
 
     /// Has the catalog count what the database's computes have used so far, and gives the row after that. Only the
     /// catalog knows how much of a compute's total it has counted already.
     pub(super) async fn read_meters(&self, mut row: Row) -> Result<Row> {
-        let asked =
-            join_all(computes_of(&row).map(|(compute, replica)| self.ask(&row, compute, replica))).await;
-        for Inspection { claim, usage, .. } in asked.into_iter().flatten() {
-            let applied = self.node.catalog.call(&Command::Meter { database: row.id, claim, usage }).await?;
-            row = applied.row.unwrap_or(row);
+        let backoff = Backoff::new(GLANCE_TIME);
+        loop {
+            let asked =
+                join_all(computes_of(&row).map(|(compute, replica)| self.ask(&row, compute, replica))).await;
+            // One that is suspending reports its total as it leaves the row.
+            let is_leaving = asked.iter().any(|it| matches!(it, Some(Err(ComputeError::NotHere))));
+            for Inspection { claim, usage, .. } in asked.into_iter().flatten().flatten() {
+                let applied =
+                    self.node.catalog.call(&Command::Meter { database: row.id, claim, usage }).await?;
+                row = applied.row.unwrap_or(row);
+            }
+            if !is_leaving || !backoff.pause().await {
+                return Ok(row);
+            }
+            row = self.node.catalog.row(row.id).await?.unwrap_or(row);
         }
-        Ok(row)
     }
 
     pub(super) async fn page_count(&self, row: &Row) -> u32 {
         let Some(owner) = row.owner.as_ref().filter(|owner| !owner.taking_over) else {
             return row.page_count;
         };
-        self.ask(row, &owner.process.node, false).await.map_or(row.page_count, |seen| seen.page_count)
+        self.ask(row, &owner.process.node, false)
+            .await
+            .and_then(Result::ok)
+            .map_or(row.page_count, |seen| seen.page_count)
     }
 
     /// Covers every commit acknowledged before the row was read. It waits out a take-over, or is refused.

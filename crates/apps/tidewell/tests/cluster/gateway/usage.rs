@@ -1,6 +1,6 @@
 //! What a database and its team are billed for.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 use tidewell_testkit::{Api, eventually};
@@ -57,18 +57,39 @@ async fn usage_counts_once_however_often_it_is_read_and_outlives_a_deletion() {
     let team = with_new_token(&cluster.api(), "teams", json!({"name": "red"})).await;
     team.post("databases", json!({"name": "shop", "idle_timeout_ms": 600_000})).await;
     let shop = team.database("shop");
-    let billed = async || {
-        let hours = team.get("usage").await["hours"].take();
-        hours.as_array().unwrap().iter().map(|hour| hour["commits"].as_u64().unwrap()).sum::<u64>()
-    };
     shop.run("CREATE TABLE t (n)").await;
     for commits in 2..5 {
         shop.run("INSERT INTO t VALUES (1)").await;
         let is_counted = async || team.get("databases/shop/usage").await["commits"] == commits;
         eventually("an awake database's totals are current", is_counted).await;
-        assert_eq!(billed().await, commits);
+        assert_eq!(billed_commits(&team).await, commits);
     }
     shop.run("INSERT INTO t VALUES (1)").await;
     team.delete("shop").await;
-    assert_eq!(billed().await, 5);
+    assert_eq!(billed_commits(&team).await, 5);
+}
+
+#[tokio::test]
+async fn an_erasure_that_meets_a_suspend_drops_no_usage() {
+    let cluster = start(&[]).await;
+    let team = with_new_token(&cluster.api(), "teams", json!({"name": "red"})).await;
+    for round in 0..20 {
+        let (name, before) = (format!("db-{round}"), billed_commits(&team).await);
+        team.create(&name).await.run("CREATE TABLE t (n)").await;
+        let (path, began) = (format!("databases/{name}/suspend"), Instant::now());
+        let erase = async {
+            tokio::time::sleep(Duration::from_millis(round % 4)).await;
+            team.erase(&name).await;
+        };
+        _ = tokio::join!(team.call("POST", &path, json!({})), erase);
+        // An erasure gives up on a compute that takes longer to answer.
+        if began.elapsed() < Duration::from_millis(500) {
+            assert_eq!(billed_commits(&team).await, before + 1, "in round {round}");
+        }
+    }
+}
+
+async fn billed_commits(team: &Api) -> u64 {
+    let hours = team.get("usage").await["hours"].take();
+    hours.as_array().unwrap().iter().map(|hour| hour["commits"].as_u64().unwrap()).sum()
 }
