@@ -8,7 +8,7 @@ It was suspected from the code, and tests then showed it.
 **Cause.** Only a branch's head says whose packs it uses, so one with no readable head got no pins. And a pin needs a row at each end. An ancestor with no readable head got no row, and when a second rebuild gave it one,
 the branch was in the backup and wasn't looked at again.
 
-**Fix.** A database that the backup lacks and that has no readable head pins every older database with `Pin::UNPLACED`. Its first visit with a head gives back the pins that it doesn't need, and erasing it gives back all.
+**Fix.** A database that the backup lacks and that has no readable head pins every older database with `Pin::UNPLACED`. Once its head is there, a page server gives back the pins that it doesn't need, and erasing it gives back all.
 Only older ones are pinned, since two databases that pinned each other could never be erased. An id with no row gets one if it has a damaged object or if a branch uses its packs. That row names a head that doesn't exist,
 so it gives `DAMAGED` until a rebuild finds the real one.
 
@@ -17,10 +17,16 @@ The first tests passed without the fix: their rewrite was too small to replace t
 **Cost.** While such a database stays, older ones keep every object from before the rebuild, even if they are erased. Giving back its pins is one command that edits every older row, and its time on a large catalog wasn't measured.
 An ancestor that was erased after the backup is listed as an unreadable `recovered-ID`.
 
+**A second attempt** used every other trace that a branch leaves. An id with no row and no head is now treated in the same way if the log shows commits of it, or if [the backup has it beyond a gap](bug-gap-drops-a-headless-branch.md).
+
+**Why no fix is left for a branch with no trace.** Take two histories. In one, the parent never had a branch. In the other it had, but every catalog disk is lost, the store has lost both the piece of the backup that acknowledged the branch and the branch's head,
+and no node has its row or a record of it. The store and all disks hold the same in both. In the first, the parent's erased and expired objects must go, as promised. So they go in the second.
+A further object for each branch, in its parent's folder say, would be a third one for the store to lose, and leave the same two histories.
+
 **Still open.**
 
-- A branch with no row anywhere and no object in the store leaves nothing to notice. Its ancestor can't be told from one that has no branch, so only never deleting after a rebuild would keep its packs.
-- A missing head of an id with no row, beside packs of its own, looks like any unfinished import. It pins nothing, since otherwise every rebuild during an import would stop all deletion.
+- That branch.
+- A missing head of an id with no row and no record, beside packs of its own, looks like any unfinished import or copy. It pins nothing, and the report names its folder. A row for it would take the place of the one that the import is about to make.
 - One rebuild makes at most a million such pins, since it holds them in memory. It reports the databases that get none.
 
 **Tests.** `catalog_recovery::unreadable_heads`. `a_branch_that_has_left_no_trace_keeps_its_packs` is expected to fail.

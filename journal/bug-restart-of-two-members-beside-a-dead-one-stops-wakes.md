@@ -16,8 +16,12 @@ while no witness knows better. The two then go on without it, and the log forks.
 
 - Always raise the epoch in the store. That is safe, but no member could rejoin while the store is down. Nor could one restart then, since a new process doesn't know what it once pledged. So a store outage and two restarts in turn would stop the catalog, where today they don't.
 - Raise it if the store answers, and otherwise go by the holders. That leaves the same fork in an outage.
-- Record the epoch on most log nodes, of which half must answer after such a restart anyway. We see no loss in it. It needs a new stored format and a new part in the restart gate, and makes a member's return depend on the log nodes or the store.
+- Record the epoch on most log nodes, of which half must answer after such a restart anyway. That is safe only if the half that answers includes one that remembers, and the gate as it is doesn't ensure that:
+  - One log disk may be lost, and the gate counts an emptied node's "nothing" as an answer. Let an epoch be raised on A and B while the store and C are down. Empty B, and let A be down. B and C are over half, and know of no withdrawal.
+  - The gate takes its list of log nodes from the very disks that may be old. Most of a later list needn't overlap half of that one.
 
-So the first trades this wait for another, the second for a loss, and the third is left to try.
+So the first trades this wait for another, and the others trade it for a loss, behind more faults. To be safe, the third needs a log node to give no answer after a start until it has learned the epoch from a live catalog, or from enough of the others.
+But after a power cut every log node has just started, so all of them would have to answer, or their disks be trusted. And the pledge would have to name its own log nodes, and be withdrawn before any of those leaves.
+That is a quorum protocol of its own, with a stored format. It hasn't been built.
 
 **Tests.** `catalog_absent::the_others_restart_together_while_one_is_dead` is expected to fail. `old_pledges_on_old_disks_lose_no_database` guards against the first version's fault.

@@ -90,6 +90,8 @@ pub enum Need {
     Upload(PinId),
     /// The target of a restore.
     History(Position),
+    /// The head that the database was created with, since its first record doesn't make all of its pages.
+    FirstHead,
 }
 
 /// Asks a log node what a restarted catalog's rows must account for. Seals nothing.

@@ -13,7 +13,7 @@ use tidewell_wire::fleet::Role;
 pub use self::chain::{Chain, Holdings, Tip};
 pub use self::late::{is_about_a_team, is_replayed, replay};
 pub use self::restore::{
-    Doubt, Recovered, adopt, doubt, drop_intentions, first_token_epoch, free_name, pin_ancestor,
+    Doubt, Recovered, adopt, doubt, drop_intentions, first_token_epoch, free_name, make_due, pin_ancestor,
     recovered_name, rename, revive, revoke_all, unfound,
 };
 pub use self::trash::{bring_back, renew_window};

@@ -23,7 +23,7 @@ impl Format for StoredLoan {
     const VERSION: u16 = 1;
 }
 
-fn loan(table: &impl Table, owner: DatabaseId, pin: PinId) -> Option<Lent> {
+pub(crate) fn loan(table: &impl Table, owner: DatabaseId, pin: PinId) -> Option<Lent> {
     load(table, &keys::loan(owner, pin)).map(|StoredLoan(lent)| lent)
 }
 

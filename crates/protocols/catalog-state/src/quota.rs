@@ -7,11 +7,12 @@
 //! A table from a release that counted only stored bytes goes on doing so until [`crate::Op::CountSizes`], so that the
 //! commands in its log have the same verdicts when they are applied again.
 
-use tidewell_core::{DatabaseId, Term};
+use tidewell_core::{DatabaseId, Lent, Term};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tidewell_wire::team::Team;
 
 use crate::ledger::{self, stored_bytes, within};
+use crate::loans::loan;
 use crate::op::{Machine, Verdict, require};
 use crate::pins::ancestors;
 use crate::{Entry, Table, TableMut, backup, keys, read};
@@ -25,7 +26,8 @@ pub(crate) fn count_sizes(table: &mut impl TableMut) {
         return;
     }
     let mut added = std::collections::BTreeMap::<String, u64>::new();
-    for row in backup::ids(table).into_iter().filter_map(|id| read::row(table, id)) {
+    let entries = backup::ids(table).into_iter().filter_map(|id| read::entry(table, id));
+    for Entry { row, .. } in entries.filter(|entry| !entry.is_trashed()) {
         for team in row.team.iter().cloned().chain([String::new()]) {
             *added.entry(team).or_default() += unstored_bytes(&row);
         }
@@ -87,11 +89,31 @@ pub(crate) fn give_back(entry: &mut Entry, term: Term, version: u64, page_count:
 
 /// Frees the room that a database won't grow into, since it has stopped. An owner may use all that it was granted.
 pub(crate) fn release(table: &impl Table, before: &Entry, entry: &mut Entry) {
+    waive_precaution(table, entry);
     let has_shrunk = uploaded_page_count(&entry.row) < uploaded_page_count(&before.row);
     if entry.row.segments.is_empty() || has_shrunk && !counts_sizes(table) {
         entry.reserved_page_count = 0;
     } else if entry.row.owner.is_none() {
         entry.reserved_page_count = entry.reserved_page_count.min(entry.row.page_count);
+    }
+}
+
+/// A rebuild may keep all of an erased database's objects, for want of knowing which a branch uses, if any. Its team pays
+/// only for those that are known to be lent.
+fn waive_precaution(table: &impl Table, entry: &mut Entry) {
+    if !entry.pinned || !is_erased(entry) || stored_bytes(&entry.row) == 0 {
+        return;
+    }
+    let (mut has_precaution, mut lent) = (false, Lent::new());
+    for pin in read::pins(table, entry.row.id) {
+        match loan(table, pin.database, pin.id) {
+            None if pin.held() == Some(Pin::UNPLACED) => has_precaution = true,
+            None => return,
+            Some(loan) => lent.extend(loan),
+        }
+    }
+    if let Some(head) = entry.row.head.as_mut().filter(|_| has_precaution) {
+        head.stored_bytes = head.stored_bytes.min(lent.values().sum());
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewell_core::{Body, DatabaseId, Record};
+use tidewell_core::{Body, DatabaseId, PageChange, PageSize, Position, Record};
 use tidewell_net::Router;
 use tidewell_wire::rebuild::{
     HeldSegment, KeepCreation, ListWritten, Need, SealAll, Sealed, Stamp, Uploaded, Written,
@@ -98,9 +98,19 @@ impl Inventory {
 
 fn stamp_of(Record { position, term, timestamp, page_count, body, .. }: Record) -> Stamp {
     let need = match body {
+        Body::Pages(changes) if position == Position(1) && !make_every_page(&changes, page_count) => {
+            Some(Need::FirstHead)
+        }
         Body::Pages(_) => None,
         Body::Stored { pin, .. } => Some(Need::Upload(pin)),
         Body::Restore { target, .. } => Some(Need::History(target)),
     };
     Stamp { position, term, timestamp, page_count, need }
+}
+
+/// As the first changes of a database that was created empty do.
+fn make_every_page(changes: &[PageChange], page_count: u32) -> bool {
+    let needs_no_page =
+        |change: &PageChange| matches!(change.apply(PageSize::DEFAULT.bytes(), |_| None), Ok(Some(_)));
+    changes.len() == page_count as usize && changes.iter().all(needs_no_page)
 }

@@ -119,7 +119,8 @@ impl Database {
         }
         loop {
             let head = self.row().head.as_ref().map(|head| head.object.clone());
-            match Box::pin(self.load(&server)).await {
+            let mut is_awaited = false;
+            match Box::pin(self.load(&server, &mut is_awaited)).await {
                 Ok(loaded) => {
                     let ingest = ingest::run(server.clone(), self.clone(), loaded.clone());
                     let mut ingest = AbortOnDropHandle::new(tokio::spawn(ingest));
@@ -141,15 +142,21 @@ impl Database {
                     tracing::warn!(database = %self.id, %error, "can't load the head");
                     self.share.set(&Default::default());
                     let failure = damage::judge(&server, &self, head, error).await;
-                    self.progress.send_modify(|progress| progress.failure = Some(failure));
-                    sleep(RETRY_PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
+                    // The head may be put back before anyone asks, and a client that hears of damage doesn't try again.
+                    let is_told = is_awaited || !matches!(failure, PageError::Damaged(_));
+                    self.progress.send_modify(|progress| progress.failure = is_told.then_some(failure));
+                    tokio::select! {
+                        biased;
+                        () = self.load_is_awaited.notified(), if !is_told => self.hurry_load(),
+                        () = sleep(RETRY_PAUSE.mul_f64(rand::random_range(0.5..1.5))) => {}
+                    }
                     server.reread(self.id).await.ok();
                 }
             }
         }
     }
 
-    async fn load(&self, server: &Server) -> tidewell_layer_format::Result<Loaded> {
+    async fn load(&self, server: &Server, is_awaited: &mut bool) -> tidewell_layer_format::Result<Loaded> {
         let open = async |class| {
             let (row, _loading) = (self.row(), server.metrics.begin_load());
             let store = server.store_for(row.team.as_deref()).in_class(class);
@@ -165,7 +172,10 @@ impl Database {
         // Whatever the first has begun to fetch, the second joins or finds in the cache.
         let (row, timeline) = tokio::select! {
             biased;
-            () = self.load_is_awaited.notified() => open(ReadClass::Demand).await,
+            () = self.load_is_awaited.notified() => {
+                *is_awaited = true;
+                open(ReadClass::Demand).await
+            }
             opened = unawaited => opened,
         }?;
         let applied = timeline.applied().position;

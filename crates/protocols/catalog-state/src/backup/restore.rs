@@ -99,10 +99,12 @@ pub fn adopt(table: &mut impl TableMut, now: Timestamp, mut row: Row) -> bool {
     let before = read::entry(table, row.id);
     let entry = match before.clone() {
         Some(entry) if entry.row.version >= row.version || entry.row.deleted => return false,
+        // No object goes until the backup has the erasure.
+        Some(entry) if row.deleted && entry.is_trashed() && !entry.deleting => return false,
         Some(entry) => {
             let Row { name, team, .. } = entry.row.clone();
-            let deleting = entry.deleting && !row.deleted;
-            Entry { row: Row { name, team, ..row }, deleting, ..entry }
+            let (deleting, grave) = if row.deleted { (false, None) } else { (entry.deleting, entry.grave) };
+            Entry { row: Row { name, team, ..row }, deleting, grave, ..entry }
         }
         None if row.deleted || read::is_spent(table, row.id) => return false,
         None => {
@@ -182,6 +184,15 @@ pub fn pin_ancestor(
     at: Position,
 ) {
     Machine::new(table, now).pin_ancestor(child, ancestor, at);
+}
+
+/// Has a page server visit the database, as soon as its head can be read.
+pub fn make_due(table: &mut impl TableMut, now: Timestamp, id: DatabaseId) {
+    let made = Machine::new(table, now).edit(id, |_, entry| {
+        entry.make_due();
+        Ok(())
+    });
+    made.expect("the row exists");
 }
 
 /// Gives a restored row what was recovered, and puts it beyond every term, generation and version that the lost catalog

@@ -1,3 +1,4 @@
+use tidewell_catalog_state::backup::adopt;
 use tidewell_wire::catalog::List;
 
 use crate::*;
@@ -189,4 +190,17 @@ fn a_late_erasure_spares_a_database_that_has_been_undeleted() {
         catalog.ok(Command::Erase { database: DB, version: second.row.version });
         assert!(catalog.row(DB).deleted);
     }
+}
+
+#[test]
+fn a_rebuild_leaves_in_the_trash_what_only_a_node_knows_to_be_erased() {
+    let mut backup = Catalog::at(9);
+    backup.ok(Command::Trash { database: DB, version: backup.row(DB).version });
+    let mut lost = backup.clone();
+    lost.ok(Command::Delete { database: DB });
+
+    adopt(&mut backup.table, backup.now, lost.row(DB));
+    let trashed_at = read::trashed(&backup.table, DB).unwrap().at;
+    backup.ok(Command::Undelete { database: DB, trashed_at, name: "db".into() });
+    assert!(!backup.row(DB).deleted);
 }

@@ -1,4 +1,7 @@
+use tidewell_catalog_state::backup::pin_ancestor;
+use tidewell_core::Generation;
 use tidewell_wire::catalog::List;
+use tidewell_wire::row::Pin;
 use tidewell_wire::team::{Quota, ReadUsage, Scope, USAGE_DAYS};
 
 use crate::*;
@@ -133,6 +136,15 @@ fn databases_from_before_sizes_counted_are_counted_once() {
 }
 
 #[test]
+fn a_database_that_is_in_the_trash_when_sizes_begin_to_count_is_not_charged() {
+    let mut catalog = with_team(Quota::default());
+    catalog.ok(create_in_team(1));
+    catalog.ok(Command::Trash { database: DB, version: catalog.row(DB).version });
+    count_sizes(&mut catalog);
+    assert_eq!(charged_bytes(&catalog), 0);
+}
+
+#[test]
 fn only_its_owner_gives_an_awake_databases_room_back() {
     let mut catalog = with_team(Quota { stored_bytes: Some(100 * 4096), ..Quota::default() });
     count_sizes(&mut catalog);
@@ -151,4 +163,45 @@ fn only_its_owner_gives_an_awake_databases_room_back() {
     catalog.ok(reserve);
     assert_eq!(catalog.run(give_back), Err(Refusal::Superseded));
     assert_eq!(room_in_pages(&catalog), 10);
+}
+
+/// `DB` stores 100 bytes for its team, and a rebuild has pinned it for a stranger whose ancestors are unknown.
+fn pinned_as_a_precaution() -> Catalog {
+    let mut catalog = with_team(Quota::default());
+    catalog.ok(create_in_team(1));
+    catalog.ok(create(DatabaseId(9), "stranger"));
+    pin_ancestor(&mut catalog.table, catalog.now, DatabaseId(9), DB, Pin::UNPLACED);
+    catalog
+}
+
+fn charged_bytes(catalog: &Catalog) -> u64 {
+    read::team(&catalog.table, "red").unwrap().totals.charged_bytes()
+}
+
+#[test]
+fn a_rebuilds_precaution_keeps_an_erased_database_at_no_cost_to_its_team() {
+    let (mut erased, mut expired) = (pinned_as_a_precaution(), pinned_as_a_precaution());
+    assert_eq!(charged_bytes(&erased), 100);
+    erased.ok(Command::Delete { database: DB });
+    expired.ok(Command::Trash { database: DB, version: expired.row(DB).version });
+    expired.now = read::trashed(&expired.table, DB).unwrap().until;
+    expired.ok(Op::ExpirePins { database: DB });
+    for mut catalog in [erased, expired] {
+        assert_eq!(charged_bytes(&catalog), 0);
+        assert_eq!(read::remains(&catalog.table, DB).unwrap().lent, None, "it may lose no object");
+        assert_eq!(catalog.run(catalog.purge(DB)), Err(Refusal::Superseded));
+    }
+}
+
+#[test]
+fn beside_a_rebuilds_precaution_a_team_pays_for_what_is_known_to_be_used() {
+    let (mut catalog, branch) = (pinned_as_a_precaution(), DatabaseId(2));
+    let row = Box::new(Row::new(branch, "branch".into()));
+    catalog.ok(Command::Create { row, branch_of: Some((DB, Position(0))) });
+    catalog.ok(Command::Delete { database: DB });
+    assert_eq!(charged_bytes(&catalog), 100);
+    catalog.ok(Command::BorrowOnly { branch, loans: [(DB, [((Generation(1), 7), 30)].into())].into() });
+    assert_eq!(charged_bytes(&catalog), 30);
+    catalog.ok(Command::BorrowOnly { branch, loans: [].into() });
+    assert_eq!(charged_bytes(&catalog), 0);
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_catalog_state::backup::pin_ancestor;
+use tidewell_catalog_state::backup::{make_due, pin_ancestor};
 use tidewell_catalog_state::{MemoryTable, read};
 use tidewell_core::{DatabaseId, Generation, Timestamp};
 use tidewell_layer_format::Error;
@@ -14,6 +14,7 @@ use tidewell_layer_writer::{Candidate, Packs};
 use tidewell_wire::row::{Pin, PinPurpose};
 
 use super::insist;
+use super::salvage::has_unknown_head;
 
 /// The most pins that one rebuild makes for databases whose ancestors are unknown, since it holds them all in memory.
 pub const BLIND_PINS_MAX: usize = 1_000_000;
@@ -59,8 +60,8 @@ pub async fn pin_again(store: &Store, table: &mut MemoryTable, now: Timestamp, a
     }
 }
 
-/// Pins all that a database may be a branch of, among those that are `stored`, if there is `room` for so many pins. Its
-/// first visit with a head gives back those that it doesn't use.
+/// Pins all that a database may be a branch of, among those that are `stored`, if there is `room` for so many pins. A
+/// page server gives back those that it doesn't use, once it can read its head.
 pub fn pin_all_older(
     table: &mut MemoryTable,
     now: Timestamp,
@@ -77,5 +78,8 @@ pub fn pin_all_older(
     let Some(left) = room.checked_sub(older.len()) else { return false };
     *room = left;
     older.into_iter().for_each(|ancestor| pin_ancestor(table, now, child, ancestor, Pin::UNPLACED));
+    if read::row(table, child).is_some_and(|row| !has_unknown_head(&row)) {
+        make_due(table, now, child);
+    }
     true
 }

@@ -19,6 +19,8 @@ pub struct Objects {
     pub generation: Generation,
     /// The row's head is among them.
     pub has_head: bool,
+    /// Some are from before its creation, so it didn't begin empty.
+    pub has_first_generation: bool,
     /// The pins of large transactions' uploads.
     pub uploads: BTreeSet<PinId>,
     /// Those whose manifest is among them.
@@ -57,6 +59,7 @@ pub async fn list_objects(member: &Member, table: &MemoryTable) -> BTreeMap<Data
             let (_, row) = row.get_or_insert_with(|| (id, read::row(table, id)));
             let objects = found.entry(id).or_default();
             objects.generation = objects.generation.max(generation);
+            objects.has_first_generation |= generation == Generation(0);
             objects.has_head |= row.iter().flat_map(|row| &row.head).any(|head| head.object.key == key);
         }
     })

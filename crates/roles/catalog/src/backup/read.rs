@@ -1,12 +1,12 @@
 //! Reads the newest backup back into a table. It waits out the store's errors, and leaves out only what is damaged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_catalog_state::backup::is_replayed;
 use tidewell_catalog_state::{MemoryTable, Op, apply};
-use tidewell_core::{Format, FormatError, Timestamp};
+use tidewell_core::{DatabaseId, Format, FormatError, Position, Timestamp};
 use tidewell_layer_reader::Store;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::Progress;
@@ -30,7 +30,17 @@ pub struct Restored {
     pub has_gap: bool,
     /// What can still be used from beyond the gap, each with its time.
     pub late: Vec<(Timestamp, Command)>,
+    /// What else that shows of each database whose objects weren't deleted.
+    pub traces: BTreeMap<DatabaseId, Trace>,
     pub findings: Vec<String>,
+}
+
+/// What the commands beyond a gap show of a database, even if they were refused.
+#[derive(Clone, Copy, Default)]
+pub struct Trace {
+    pub is_branch: bool,
+    /// The highest position of any of its heads.
+    pub uploaded: Position,
 }
 
 /// The era and the index in a key of the backup.
@@ -82,7 +92,7 @@ pub async fn restore(store: &Store, keys: &[String]) -> anyhow::Result<Restored>
                     restored.changed = Some(now);
                     ops.into_iter().for_each(|op| drop(apply(&mut restored.table, now, op)));
                 }
-                None => drop(late.insert(Progress { era, index }, (now, replayed(ops)))),
+                None => drop(late.insert(Progress { era, index }, (now, commands(ops)))),
             }
         }
         restored.reached = reached.map(|_| Progress { era, index: last }).or(restored.reached);
@@ -91,8 +101,10 @@ pub async fn restore(store: &Store, keys: &[String]) -> anyhow::Result<Restored>
     // A later piece may have covered what an earlier one lacked.
     let reached = restored.reached;
     let late = late.into_iter().filter(|(place, _)| Some(*place) > reached);
-    restored.late =
+    let late: Vec<_> =
         late.flat_map(|(_, (at, commands))| commands.into_iter().map(move |it| (at, it))).collect();
+    restored.traces = traces(late.iter().map(|(_, command)| command));
+    restored.late = late.into_iter().filter_map(|(at, command)| Some((at, replayed(command)?))).collect();
     let lost = damaged.into_iter().filter(|key| place(key) > reached);
     restored.findings.extend(lost.map(|key| format!("{key} is damaged, so the changes in it are lost.")));
     restored.has_gap = keys.iter().filter_map(|key| reach_of(key)).max() > reached;
@@ -106,15 +118,40 @@ pub async fn restore(store: &Store, keys: &[String]) -> anyhow::Result<Restored>
     Ok(restored)
 }
 
-fn replayed(ops: Vec<Op>) -> Vec<Command> {
+fn commands(ops: Vec<Op>) -> Vec<Command> {
     let commands = ops.into_iter().filter_map(|op| match op {
-        Op::Christen(row) | Op::Command(Command::CreateBranch { row, .. }) => {
-            Some(Command::Create { row, branch_of: None })
-        }
+        Op::Christen(row) => Some(Command::Create { row, branch_of: None }),
         Op::Command(command) => Some(command),
         _ => None,
     });
-    commands.filter(is_replayed).collect()
+    let is_trace = |command: &Command| {
+        matches!(command, Command::CreateBranch { .. } | Command::SwapHead { .. } | Command::Purge { .. })
+    };
+    commands.filter(|command| is_replayed(command) || is_trace(command)).collect()
+}
+
+fn replayed(command: Command) -> Option<Command> {
+    match command {
+        Command::CreateBranch { row, .. } => Some(Command::Create { row, branch_of: None }),
+        command => Some(command).filter(is_replayed),
+    }
+}
+
+fn traces<'a>(commands: impl Iterator<Item = &'a Command>) -> BTreeMap<DatabaseId, Trace> {
+    let (mut traces, mut purged) = (BTreeMap::<_, Trace>::new(), BTreeSet::new());
+    for command in commands {
+        match command {
+            Command::CreateBranch { row, .. } => traces.entry(row.id).or_default().is_branch = true,
+            Command::SwapHead { database, head, .. } => {
+                let trace = traces.entry(*database).or_default();
+                trace.uploaded = trace.uploaded.max(head.position);
+            }
+            Command::Purge { database, .. } => _ = purged.insert(*database),
+            _ => {}
+        }
+    }
+    traces.retain(|id, _| !purged.contains(id));
+    traces
 }
 
 /// Reads a key that a listing gave. Nothing deletes it meanwhile, so even "not found" is the store's error.

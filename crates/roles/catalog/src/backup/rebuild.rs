@@ -16,13 +16,14 @@ use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
+use tidewell_wire::trash::Trashed;
 use tokio::time::sleep;
 
 use super::branches::{BLIND_PINS_MAX, pin_again, pin_all_older, pin_packs};
 use super::census::{self, Census};
 use super::listing::{Objects, each_key, list_objects};
 use super::names::{give_back_names, make_way_for_creations};
-use super::read::{Restored, place, restore};
+use super::read::{Restored, Trace, place, restore};
 use super::salvage::{Salvage, Subject, has_unknown_head, salvage, unknown_head};
 use super::{RETRY_PAUSE, insist, marker, report};
 use crate::member::Member;
@@ -40,11 +41,12 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
         return Ok(0);
     }
     let era = keys.iter().filter_map(|key| place(key)).max().map_or(0, |place| place.era) + 1;
-    let Restored { mut table, changed, has_gap, late, findings, .. } = restore(&member.store, keys).await?;
+    let Restored { mut table, changed, has_gap, late, traces, findings, .. } =
+        restore(&member.store, keys).await?;
     crate::identity::claim_store(member, &table).await;
     let now = changed.unwrap_or_else(Timestamp::now);
     drop_intentions(&mut table, now);
-    let mut rebuild = Rebuild { member, table, now, era, has_gap, findings };
+    let mut rebuild = Rebuild { member, table, now, era, has_gap, traces, findings };
     rebuild.recover(late).await;
     let Rebuild { mut table, era, findings, .. } = rebuild;
     report::write(member, &table, changed, &findings)?;
@@ -65,6 +67,7 @@ struct Rebuild<'a> {
     now: Timestamp,
     era: u64,
     has_gap: bool,
+    traces: BTreeMap<DatabaseId, Trace>,
     findings: Vec<String>,
 }
 
@@ -83,7 +86,7 @@ impl Rebuild<'_> {
     async fn recover(&mut self, late: Vec<(Timestamp, Command)>) {
         let nodes: Vec<_> = read::nodes(&self.table).into_iter().map(|record| record.state).collect();
         let backed_up: BTreeSet<_> = ids(&self.table).into_iter().collect();
-        let trash = backed_up.iter().filter_map(|id| Some((*id, read::trashed(&self.table, *id)?.row)));
+        let trash = backed_up.iter().filter_map(|id| Some((*id, read::trashed(&self.table, *id)?)));
         let mut trash: BTreeMap<_, _> = trash.collect();
         let (of_teams, of_databases): (Vec<_>, _) = late.into_iter().partition(|(_, it)| is_about_a_team(it));
         self.replay(of_teams);
@@ -97,11 +100,12 @@ impl Rebuild<'_> {
             self.add_if_unknown(*id, salvage, seen.objects.contains_key(id), lenders.contains(id));
         }
         let deleted_late = self.replay(of_databases);
-        trash.retain(|id, _| !deleted_late.contains(id));
+        trash.retain(|id, trashed| !deleted_late.contains(id) && seen.has_committed_since(trashed));
+        // A deletion is acknowledged only once the backup has its database asleep. But a gap may have held that.
+        let doubtful = trash.extract_if(.., |_, trashed| self.has_gap && trashed.row.owner.is_some());
+        let doubtful: BTreeSet<_> = doubtful.map(|(id, _)| id).chain(deleted_late).collect();
 
-        let is_live = |id| {
-            read::trashed(&self.table, id).is_none() || trash.get(&id).is_some_and(|it| seen.has_woken(it))
-        };
+        let is_live = |id| read::trashed(&self.table, id).is_none() || trash.contains_key(&id);
         let woken: Vec<_> =
             seen.served.values().filter(|row| seen.is_of_last_commit(row) && is_live(row.id)).collect();
         let written = |id| seen.salvaged.get(&id).map(|it| it.written).unwrap_or_default();
@@ -112,11 +116,11 @@ impl Rebuild<'_> {
         let compute = seen.census.in_role(Role::Compute).next();
         let compute = compute.map_or("compute".into(), |node| node.name.clone());
         for id in ids(&self.table) {
-            if trash.get(&id).is_some_and(|trashed| seen.has_woken(trashed)) {
+            if trash.contains_key(&id) {
                 self.undelete(id);
             }
             self.compare(id, &seen, !backed_up.contains(&id));
-            self.keep_if_trashed(id, deleted_late.contains(&id));
+            self.keep_if_trashed(id, doubtful.contains(&id));
             revive(&mut self.table, self.now, self.era, id, seen.take(id), &compute);
         }
         self.pin_branches(&seen.salvaged, &stored).await;
@@ -210,9 +214,14 @@ impl Rebuild<'_> {
         objects: &BTreeMap<DatabaseId, Objects>,
         backed_up: &BTreeSet<DatabaseId>,
     ) -> BTreeMap<DatabaseId, Salvage> {
-        let (table, nothing, no_uploads) = (&self.table, &Holdings::default(), &BTreeSet::new());
-        let all: BTreeSet<_> =
-            ids(table).iter().chain(objects.keys()).chain(census.holdings.keys()).copied().collect();
+        let (table, nothing, no_objects) = (&self.table, &Holdings::default(), &Objects::default());
+        let all: BTreeSet<_> = ids(table)
+            .iter()
+            .chain(objects.keys())
+            .chain(census.holdings.keys())
+            .chain(self.traces.keys())
+            .copied()
+            .collect();
         let look = |id: DatabaseId| async move {
             let holdings = census.holdings.get(&id).unwrap_or(nothing);
             let row = match read::entry(table, id) {
@@ -225,7 +234,11 @@ impl Rebuild<'_> {
             let as_recorded = objects.get(&id).map_or(row.head.is_none(), |objects| {
                 objects.has_head && objects.generation <= row.generation && row.page_server.is_none()
             });
-            let is_settled = as_recorded && row.segments.is_empty() && !holdings.has_records();
+            let trace = self.traces.get(&id).copied().unwrap_or_default();
+            let is_settled = as_recorded
+                && row.segments.is_empty()
+                && !holdings.has_records()
+                && trace.uploaded <= row.uploaded();
             // A store that is taken over is often a copy, which may have been cut short.
             let is_trusted = !is_new && !self.member.takes_over_store();
             if is_settled && is_trusted && doubt(table, id, Pin::ALL_HISTORY).is_none() {
@@ -238,15 +251,18 @@ impl Rebuild<'_> {
                 PinPurpose::Branch { position, child } if is_there(child) && !self.has_gap => Some(position),
                 _ => None,
             });
+            let is_branch = !read::borrowed(table, id).is_empty();
             let subject = Subject {
                 row: &row,
                 holdings,
                 branches: &branches.filter(|position| *position != Pin::UNPLACED).collect::<Vec<_>>(),
                 is_new,
                 is_unknown: read::entry(table, id).is_none(),
-                uploads: objects.get(&id).map_or(no_uploads, |objects| &objects.manifests),
+                objects: objects.get(&id).unwrap_or(no_objects),
                 doubt: doubt(table, id, Pin::STRAYS),
-                shuns_history: self.has_gap && !read::borrowed(table, id).is_empty(),
+                trace,
+                is_branch,
+                shuns_history: self.has_gap && is_branch,
             };
             let read = || salvage(self.member, census, &subject);
             Some((id, insist(&format!("read the heads of database {}", row.name), read).await))
@@ -286,7 +302,7 @@ impl Rebuild<'_> {
             let old = self.name_of(id);
             bring_back(&mut self.table, self.now, id);
             self.findings.push(format!(
-                "The deleted database {old} has taken commits since, so it was undeleted. It is back as {}.",
+                "The deleted database {old} has taken commits since, so it may have been undeleted. It is back as {}.",
                 self.name_of(id)
             ));
         }
@@ -345,19 +361,20 @@ impl Evidence {
     /// Whether the row is no older than the wake of its database's last commit. A name stays the same through a wake.
     fn is_of_last_commit(&self, row: &Row) -> bool {
         self.census.holdings.get(&row.id).is_none_or(|held| held.last_written() <= row.term)
-            && self.objects.get(&row.id).is_none_or(|objects| objects.generation <= row.generation)
+            && self.salvaged.get(&row.id).is_none_or(|salvage| salvage.generation <= row.generation)
     }
 
-    /// Whether a database has committed in a later wake than this row knows of.
-    fn has_woken(&self, row: &Row) -> bool {
+    /// Whether a database has committed since this deletion of it.
+    fn has_committed_since(&self, Trashed { row, at, .. }: &Trashed) -> bool {
         let id = row.id;
         let end = self.salvaged.get(&id).and_then(|it| Some(it.chain.as_ref()?.end.max(it.furthest)));
         let has_later_record = self.census.holdings.get(&id).is_some_and(|it| it.last_written() > row.term);
         let has_later_upload = self.objects.get(&id).is_some_and(|it| it.generation > row.generation);
-        // One that is deleted while awake may still be taken over, and commit until its compute has stopped.
-        row.owner.is_none()
-            && end > Some(row.position)
-            && (has_later_record || has_later_upload || self.rows.contains_key(&id))
+        let is_later = match row.owner {
+            Some(_) => self.salvaged.get(&id).is_some_and(|it| it.written > *at),
+            None => has_later_record || has_later_upload || self.rows.contains_key(&id),
+        };
+        end > Some(row.position) && is_later
     }
 
     fn take(&mut self, id: DatabaseId) -> Recovered {

@@ -41,8 +41,13 @@ pub fn losses(row: &Row, salvage: &Salvage) -> Vec<String> {
     let mut losses: Vec<_> =
         salvage.damage.iter().map(|damage| format!("may have lost commits: {damage}")).collect();
     if salvage.lacks_head {
-        let cure = if has_unknown_head(row) { ". If you put its head back, rebuild again" } else { "" };
-        losses.push(format!("can't be read: its head is missing or damaged. It may have been deleted{cure}"));
+        let head = match row.head.as_ref().filter(|_| !has_unknown_head(row)) {
+            Some(head) => format!("any head other than {}", head.object.key),
+            None => "its head".into(),
+        };
+        losses.push(format!(
+            "can't be read: its head is missing or damaged. It may have been deleted. If you put back {head}, rebuild again before it is written"
+        ));
     }
     if salvage.lacks_objects {
         losses.push(

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_catalog_state::backup::{Chain, Holdings, Tip};
 use tidewell_core::{
-    DatabaseId, Generation, HeadRef, NodeName, ObjectRef, PageSize, PinId, Position, Term, Timestamp,
+    DatabaseId, Generation, HeadRef, NodeName, ObjectRef, PageSize, Position, Term, Timestamp,
 };
 use tidewell_layer_format::{ObjectId, Point, Result, written_by};
 use tidewell_layer_reader::Store;
@@ -18,6 +18,8 @@ use tidewell_wire::rebuild::{Need, lineage};
 use tidewell_wire::row::{self, Row};
 
 use super::census::{Census, is_given_up};
+use super::listing::Objects;
+use super::read::Trace;
 use crate::member::Member;
 
 #[derive(Default)]
@@ -28,7 +30,7 @@ pub struct Salvage {
     pub lacks_head: bool,
     /// The store lacks some that the chosen head lists.
     pub lacks_objects: bool,
-    /// Absent if it lacks its head, and keeps the row's segments.
+    /// Absent if no rebuild has found where its log begins.
     pub chain: Option<Chain>,
     /// The ancestors' packs that it uses. Only looked for if the backup may lack its pins.
     pub borrowed: BTreeMap<DatabaseId, Packs>,
@@ -45,6 +47,8 @@ pub struct Salvage {
     pub damage: Vec<String>,
     /// The highest position of any head, chosen or not.
     pub furthest: Position,
+    /// The latest of its own that wrote a head.
+    pub generation: Generation,
     /// When its last commit was made.
     pub written: Timestamp,
 }
@@ -90,10 +94,12 @@ pub struct Subject<'a> {
     pub is_new: bool,
     /// No node has its row either, so nothing says that it began empty.
     pub is_unknown: bool,
-    /// The pins of the large transactions that the store has.
-    pub uploads: &'a BTreeSet<PinId>,
+    pub objects: &'a Objects,
+    pub trace: Trace,
     /// Where and in which term an earlier rebuild ended it, if that couldn't vouch for it.
     pub doubt: Option<(Position, Term)>,
+    /// The backup has it as a branch.
+    pub is_branch: bool,
     /// It is a branch whose ancestors may have given up what its older history uses, in a gap of the backup.
     pub shuns_history: bool,
 }
@@ -128,9 +134,15 @@ impl Subject<'_> {
 
     /// Leaves out the records that can't be replayed. A restarted log node offers even those that it had trimmed.
     async fn strike_unmet(&self, holdings: &mut Holdings, heads: &[Candidate], tip: Tip) -> Result<()> {
+        let is_baseless = self.is_unknown && heads.is_empty();
+        let began_with_a_head = self.objects.has_first_generation || self.trace.is_branch;
         'needs: for (position, need) in holdings.needs() {
             match need {
-                Need::Upload(pin) if self.uploads.contains(&pin) => continue,
+                Need::FirstHead if !is_baseless => continue,
+                Need::FirstHead => {}
+                // A large transaction's record doesn't say which pages it makes.
+                Need::Upload(_) if is_baseless && position == Position(1) && began_with_a_head => {}
+                Need::Upload(pin) if self.objects.manifests.contains(&pin) => continue,
                 Need::Upload(_) => {}
                 Need::History(target) if position <= tip.position || target >= tip.position => continue,
                 Need::History(target) => {
@@ -155,7 +167,9 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
         is_recorded || object.generation >= row.generation || subject.doubt.is_some()
     });
     let damage = damage.map(|(_, error)| error.to_string()).collect();
-    let mut salvage = Salvage { damage, furthest: found.furthest, ..Salvage::default() };
+    let furthest = found.furthest.max(subject.trace.uploaded);
+    let generation = found.heads.iter().map(Candidate::generation).max().unwrap_or_default();
+    let mut salvage = Salvage { damage, generation, furthest, ..Salvage::default() };
     let forsaken: Vec<_> = found.heads.iter().map(|head| subject.has_forsaken(head, &found.heads)).collect();
     let mut heads = Vec::new();
     for (candidate, is_forsaken) in found.heads.into_iter().zip(forsaken) {
@@ -194,9 +208,9 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
             salvage.may_borrow_from_any |= borrowed.is_none() && subject.is_new;
             salvage.borrowed = borrowed.unwrap_or_default();
         }
-        // The head that its log follows on from may be put back. But it mustn't wait for disks that are given up.
+        // Its head may be put back, so its log is followed from there. But it mustn't wait for disks that are given up.
         salvage.is_cut_short &= !row.segments.iter().flat_map(|segment| &segment.members).all(is_read);
-        if !salvage.is_cut_short {
+        if has_unknown_head(row) {
             return Ok(salvage);
         }
     }
@@ -232,6 +246,11 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
             "the log's record at position {position} is damaged or torn, and has no other copy"
         ));
     }
+    // Unlike an unfinished import, it was created, and has had a head.
+    let had_a_head =
+        chain.lost_through.is_some() || subject.trace.is_branch || subject.trace.uploaded > Position(0);
+    salvage.may_borrow_from_any |=
+        subject.is_unknown && heads.is_empty() && chain.segments.is_empty() && had_a_head;
     salvage.chain = Some(chain);
     salvage.passed_over =
         heads.iter().any(|other| other.is_intact && chosen.is_none_or(|head| !head.follows(other)));
@@ -241,6 +260,10 @@ pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) ->
         salvage.may_break_pins = !(chosen.descends && recorded_is_there);
         if subject.may_lack_pins() {
             salvage.borrowed = chosen.borrowed().await?;
+        } else if subject.is_branch && member.takes_over_store() {
+            for (ancestor, packs) in chosen.borrowed().await? {
+                salvage.lacks_objects |= !packs.are_in(store, ancestor).await?;
+            }
         }
     }
     Ok(salvage)

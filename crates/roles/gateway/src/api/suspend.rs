@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tidewell_core::{ObjectRef, Position};
 use tidewell_wire::catalog::EvictEverywhere;
 use tidewell_wire::compute::{Halt, Target};
-use tidewell_wire::page::{Flush, IsWorking, PageError};
+use tidewell_wire::page::{Flush, IsWorking, Newest, PageError};
 use tidewell_wire::row::Row;
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::ToSchema;
@@ -25,6 +25,7 @@ use crate::routing::Backoff;
 /// How many times over a call is held for a page server that is still at work.
 const HOLDS_MAX: u32 = 45;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(4);
+const USUAL_RELEASE_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -109,7 +110,15 @@ impl Gateway {
     /// Waits for the page server to finish with it, unless a client has woken it again.
     async fn release(&self, mut row: Row) -> Result<Row> {
         let mut watch = Watch::new(self, &row);
-        while row.page_server.is_some() && computes_of(&row).next().is_none() {
+        while let Some(server) = row.page_server.as_ref().filter(|_| computes_of(&row).next().is_none()) {
+            // It keeps a database whose head is due for as long as it can't read that.
+            if watch.backoff.elapsed() > USUAL_RELEASE_TIME {
+                let newest = Newest { database: row.id, at_least: row.uploaded() };
+                let answer = timeout(ANSWER_TIME_MAX, self.peers.call(server, &newest)).await;
+                if let Ok(Ok(Err(PageError::Damaged(cause)))) = answer {
+                    return Err(Failure::damaged(cause));
+                }
+            }
             if !watch.pause(&row).await {
                 return Err(Failure::unavailable("the database's page server is still storing its layers"));
             }

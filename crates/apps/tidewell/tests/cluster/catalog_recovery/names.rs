@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
-use tidewell_testkit::eventually;
+use tidewell_testkit::{Api, eventually};
 use tokio::time::{sleep, timeout};
 
 use super::{backup, fail_writes, id_of, lose_and_rebuild, rebuild, reports, with_new_token};
@@ -72,6 +72,72 @@ async fn a_database_that_has_committed_since_its_deletion_is_back_and_other_tras
     holds(&api, "back", 2).await;
     reports(&cluster, "The deleted database back has taken commits since");
     assert!(erased_at().await.as_str() > before.as_str());
+}
+
+#[tokio::test]
+async fn a_database_that_the_backup_has_awake_in_the_trash_is_back_only_if_it_has_committed_since() {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let (api, computes) = (cluster.api(), cluster.names("compute"));
+    for name in ["back", "deleted"] {
+        create(&api, name).await;
+    }
+    let id = id_of(&api, "back").await;
+    computes.iter().for_each(|name| cluster.pause(name));
+    let delete = async |name| api.call("DELETE", &format!("databases/{name}"), Value::Null).await.ok();
+    let back_up = async {
+        let both = async || api.get("deleted").await["deleted"].as_array().unwrap().len() == 2;
+        eventually("both are in the trash", both).await;
+        let backup = backup(&cluster).await;
+        computes.iter().for_each(|name| cluster.resume(name));
+        backup
+    };
+    let (backup, ..) = tokio::join!(back_up, delete("back"), delete("deleted"));
+    api.post(&format!("deleted/{id}/undelete"), json!({})).await;
+    add(&api, "back", 2).await;
+
+    let _members = lose_and_rebuild(&mut cluster, &backup).await;
+    holds(&api, "back", 2).await;
+    assert_eq!(api.get("deleted").await["deleted"][0]["name"], "deleted");
+}
+
+#[tokio::test]
+async fn a_name_goes_back_to_an_undeleted_copy_whose_objects_bear_its_sources_generation() {
+    let cluster = start(&STAY_AWAKE).await;
+    let api = cluster.api();
+    create(&api, "source").await;
+    for _ in 0..4 {
+        api.evict("source").await;
+        api.database("source").run("UPDATE t SET pad = randomblob(300000)").await;
+    }
+    api.evict("source").await;
+    api.post("databases", json!({"name": "shop", "from": {"database": "source", "copy": true}})).await;
+    let (id, backup) = (id_of(&api, "shop").await, backup(&cluster).await);
+    fail_writes(&cluster, Some(BACKUP)).await;
+    delete_unsaved(&api, "shop").await;
+    create(&api, "shop").await;
+    delete_unsaved(&api, "shop").await;
+    assert!(
+        api.call("POST", &format!("deleted/{id}/undelete"), json!({})).await.unwrap_err().outcome_unknown()
+    );
+    add(&api, "shop", 2).await;
+    // An export waits for the page server, which therefore has the row.
+    api.export("shop").await.unwrap();
+
+    lose_the_catalog(&cluster, &backup).await;
+    fail_writes(&cluster, None).await;
+    let _members = start_members(&cluster, &[]);
+    until_it_serves(&api).await;
+    holds(&api, "shop", 2).await;
+}
+
+/// Deletes a database while the backup takes no writes.
+async fn delete_unsaved(api: &Api, name: &str) {
+    let path = format!("databases/{name}");
+    assert!(api.call("DELETE", &path, Value::Null).await.unwrap_err().outcome_unknown());
+    eventually("its name is free", async || {
+        api.call("GET", &path, Value::Null).await.is_err_and(|it| it.status == 404)
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -178,12 +244,8 @@ async fn a_name_goes_to_the_last_database_that_was_created_under_it_while_the_st
     let backup = backup(&cluster).await;
     fail_writes(&cluster, Some(BACKUP)).await;
     let replace = async |name| {
-        let (old, path) = (recovered_name(&api, name).await, format!("databases/{name}"));
-        assert!(api.call("DELETE", &path, Value::Null).await.unwrap_err().outcome_unknown());
-        eventually("its name is free", async || {
-            api.call("GET", &path, Value::Null).await.is_err_and(|it| it.status == 404)
-        })
-        .await;
+        let old = recovered_name(&api, name).await;
+        delete_unsaved(&api, name).await;
         create(&api, name).await;
         add(&api, name, 2).await;
         (name, old)
@@ -211,21 +273,13 @@ async fn a_name_goes_back_to_a_database_that_was_undeleted_under_it_while_the_st
     }
     let backup = backup(&cluster).await;
     fail_writes(&cluster, Some(BACKUP)).await;
-    let delete = async |name: &str| {
-        let path = format!("databases/{name}");
-        assert!(api.call("DELETE", &path, Value::Null).await.unwrap_err().outcome_unknown());
-        eventually("its name is free", async || {
-            api.call("GET", &path, Value::Null).await.is_err_and(|it| it.status == 404)
-        })
-        .await;
-    };
     let replace_and_undelete = async |name, back_as| {
         let (old, path) = (recovered_name(&api, name).await, id_of(&api, name).await);
-        delete(name).await;
+        delete_unsaved(&api, name).await;
         create(&api, name).await;
         let new = recovered_name(&api, name).await;
         if back_as == name {
-            delete(name).await;
+            delete_unsaved(&api, name).await;
         }
         let answer = api.call("POST", &format!("deleted/{path}/undelete"), json!({"name": back_as})).await;
         assert!(answer.unwrap_err().outcome_unknown());

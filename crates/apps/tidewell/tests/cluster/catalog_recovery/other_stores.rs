@@ -2,15 +2,17 @@
 
 use std::fs;
 
+use object_store::ObjectStoreExt;
 use serde_json::json;
 use tempfile::TempDir;
 use tidewell_testkit::{PATIENCE, eventually};
 use tokio::time::{sleep, timeout};
 
-use super::backup;
-use crate::catalog::A_WHILE;
+use super::{backup, head_of, id_of};
+use crate::catalog::{A_WHILE, keys};
 use crate::identity::{COPY, TAKE_OVER, command, copy_bucket, second_cluster, spawn, with_a_row};
 use crate::rebuilds::{kill_all, restart_all, until_it_serves};
+use crate::{sqlite_file, start};
 
 #[tokio::test]
 async fn a_node_that_misses_a_move_to_another_bucket_ends() {
@@ -65,4 +67,26 @@ async fn a_cluster_that_has_gone_on_since_a_drill_is_refused_on_the_drills_bucke
 #[tokio::test]
 async fn an_idle_cluster_is_refused_on_a_drills_bucket() {
     a_drills_bucket_is_refused(false).await;
+}
+
+#[tokio::test]
+async fn a_drill_reports_a_branch_that_lacks_its_ancestors_packs() {
+    let (cluster, dir) = (start(&[]).await, TempDir::new().unwrap());
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    for name in ["sound", "harmed"] {
+        api.import(name, sqlite_file("CREATE TABLE t AS SELECT randomblob(2000000)")).await.unwrap();
+        api.post("databases", json!({"name": format!("of-{name}"), "from": {"database": name}})).await;
+    }
+    let (folder, head) = (format!("db/{}", id_of(&api, "harmed").await), head_of(&api, "harmed").await);
+    for key in keys(&bucket, &folder).await.iter().filter(|key| **key != head) {
+        bucket.delete(key).await.unwrap();
+    }
+    backup(&cluster).await;
+    copy_bucket(&cluster).await;
+
+    let _drill = second_cluster(&cluster, dir.path(), false, &[COPY, TAKE_OVER]).spawn().unwrap();
+    eventually("the drill answers", async || dir.path().join("cluster.json").exists()).await;
+    let read = |n| fs::read_to_string(dir.path().join(format!("catalog-{n}/rebuild-report.txt"))).ok();
+    let report = (1..=3).find_map(read).unwrap();
+    assert!(report.contains("Database of-harmed lacks objects") && !report.contains("sound"), "{report}");
 }

@@ -1,13 +1,15 @@
 //! A branch or its parent has no readable head at a rebuild whose backup lacks it. Putting the head back must still help.
 
+use std::fs;
+
 use object_store::ObjectStoreExt;
 use serde_json::json;
 use tidewell_testkit::eventually;
 
 use super::branches::expire_history;
-use super::{backup, fail_writes, head_of, id_of, rebuild, reports};
+use super::{backup, fail_writes, flip, head_of, id_of, idle_piece, rebuild, reports, with_new_token};
 use crate::catalog::{BACKUP, keys, lose_the_catalog};
-use crate::rebuilds::{create, end, holds, kill_all, recovered_name, restart_all};
+use crate::rebuilds::{STAY_AWAKE, add, create, end, holds, kill_all, recovered_name, restart_all};
 use crate::{sqlite_file, start};
 
 const REWRITE: &str = "DELETE FROM t; VACUUM; INSERT INTO t VALUES (1, randomblob(3000000))";
@@ -17,6 +19,9 @@ const READ: &str = "SELECT hex(substr(pad, -16)) FROM t";
 #[derive(Clone, Copy, PartialEq)]
 enum Known {
     BranchToLogNodes,
+    BranchBeyondAGap,
+    /// And the log has the branch's first commit.
+    ParentBesideLog,
     ParentOnly,
     Neither,
 }
@@ -44,13 +49,22 @@ async fn branch_is_whole_once_the_head_is_back(known: Known, whose: &str, harm: 
     if known == Known::BranchToLogNodes {
         fail_writes(&cluster, Some(BACKUP)).await;
     }
+    let gap = if known == Known::BranchBeyondAGap { Some(idle_piece(&cluster).await) } else { None };
     api.post("databases", json!({"name": "branch", "from": {"database": "parent"}})).await;
+    if let Some(piece) = gap {
+        saved = backup(&cluster).await;
+        flip(&cluster, &piece, 10).await;
+    }
     let name =
         async |name: &str, is_kept| if is_kept { name.into() } else { recovered_name(&api, name).await };
     let parent = name("parent", known != Known::Neither).await;
-    let branch = name("branch", known == Known::BranchToLogNodes).await;
+    let branch = name("branch", matches!(known, Known::BranchToLogNodes | Known::BranchBeyondAGap)).await;
     let folder = format!("db/{}", id_of(&api, whose).await);
     let last = head_of(&api, whose).await;
+    if known == Known::ParentBesideLog {
+        fail_writes(&cluster, Some("db/")).await;
+        api.database("branch").run("CREATE TABLE u (x)").await;
+    }
     lose_the_catalog(&cluster, &saved).await;
     kill_all(&cluster, "page").await;
     let mut heads = Vec::new();
@@ -92,6 +106,9 @@ async fn branch_is_whole_once_the_head_is_back(known: Known, whose: &str, harm: 
     let read = api.database(&branch).execute(READ, &[]).await;
     assert!(read.is_ok(), "the branch has lost its pages: {:?}", read.err());
     assert_eq!(api.database(&branch).value(READ).await, written);
+    if known == Known::ParentBesideLog {
+        assert_eq!(api.database(&branch).value("SELECT count(*) FROM u").await, 0);
+    }
     holds(&api, &branch, 1).await;
     holds(&api, &parent, 1).await;
 
@@ -119,6 +136,16 @@ async fn a_branch_keeps_the_packs_of_a_parent_that_only_a_second_rebuild_finds()
 #[tokio::test]
 async fn a_branch_keeps_the_packs_of_a_parent_with_no_row_and_a_damaged_head() {
     branch_is_whole_once_the_head_is_back(Known::Neither, "parent", Head::CutShort).await;
+}
+
+#[tokio::test]
+async fn a_branch_that_only_the_log_knows_keeps_its_packs_and_its_commit() {
+    branch_is_whole_once_the_head_is_back(Known::ParentBesideLog, "branch", Head::Missing).await;
+}
+
+#[tokio::test]
+async fn a_branch_whose_creation_lies_beyond_a_gap_keeps_its_packs() {
+    branch_is_whole_once_the_head_is_back(Known::BranchBeyondAGap, "branch", Head::Missing).await;
 }
 
 #[tokio::test]
@@ -155,4 +182,156 @@ async fn erasing_the_databases_with_unknown_ancestors_lets_the_others_objects_go
         api.erase(name).await;
     }
     eventually("nothing is left", async || keys(&bucket, "db").await.is_empty()).await;
+}
+
+#[tokio::test]
+async fn another_team_has_its_room_at_once_and_its_erased_objects_go_when_the_head_is_back() {
+    let mut cluster = start(&["--node-option", "page=--grace-ms=500"]).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    let quota = json!({"name": "other", "quota": {"stored_bytes": 1_500_000}});
+    let other = with_new_token(&api, "teams", quota).await;
+    let file = sqlite_file("CREATE TABLE t AS SELECT randomblob(1000000)");
+    other.import("first", file.clone()).await.unwrap();
+    let erased = format!("db/{}", id_of(&api, "first").await);
+    create(&api, "parent").await;
+    api.evict("parent").await;
+    let saved = backup(&cluster).await;
+    fail_writes(&cluster, Some(BACKUP)).await;
+    api.post("databases", json!({"name": "branch", "from": {"database": "parent"}})).await;
+    let head = head_of(&api, "branch").await;
+    lose_the_catalog(&cluster, &saved).await;
+    let bytes = bucket.get(&head).await.unwrap().bytes().await.unwrap();
+    bucket.delete(&head).await.unwrap();
+
+    let _members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    reports(&cluster, "Database branch may be a branch");
+    other.erase("first").await;
+    other.import("second", file).await.unwrap();
+    eventually("a suspend says why its page server can't finish", async || {
+        api.call("POST", "databases/branch/suspend", json!({})).await.is_err_and(|it| it.code == "DAMAGED")
+    })
+    .await;
+    assert!(!keys(&bucket, &erased).await.is_empty());
+
+    bucket.put(&head, bytes.into()).await.unwrap();
+    eventually("the erased objects have gone", async || keys(&bucket, &erased).await.is_empty()).await;
+    holds(&api, "branch", 1).await;
+}
+
+#[tokio::test]
+async fn commits_that_only_the_log_has_follow_a_head_that_is_put_back() {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    let (head, saved) = (head_of(&api, "shop").await, backup(&cluster).await);
+    fail_writes(&cluster, Some("db/")).await;
+    for x in 2..=4 {
+        add(&api, "shop", x).await;
+    }
+    lose_the_catalog(&cluster, &saved).await;
+    kill_all(&cluster, "page").await;
+    let bytes = bucket.get(&head).await.unwrap().bytes().await.unwrap();
+    bucket.delete(&head).await.unwrap();
+
+    let _members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    reports(&cluster, "Database shop can't be read");
+    bucket.put(&head, bytes.into()).await.unwrap();
+    eventually("it can be read", async || api.database("shop").execute("SELECT x FROM t", &[]).await.is_ok())
+        .await;
+    holds(&api, "shop", 4).await;
+}
+
+async fn an_import_with_no_row_and_no_head_is_not_taken_to_begin_empty(first_commit: &str) {
+    let mut cluster = start(&[&STAY_AWAKE[..], &["--log-disk-limit-mb", "16"]].concat()).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    let saved = backup(&cluster).await;
+    let file = "CREATE TABLE t AS SELECT 1 AS x, randomblob(5000000) AS pad";
+    api.import("shop", sqlite_file(file)).await.unwrap();
+    let (name, head) = (recovered_name(&api, "shop").await, head_of(&api, "shop").await);
+    let written = api.database("shop").value(READ).await;
+    kill_all(&cluster, "page").await;
+    api.database("shop").run(first_commit).await;
+    lose_the_catalog(&cluster, &saved).await;
+    let bytes = bucket.get(&head).await.unwrap().bytes().await.unwrap();
+    bucket.delete(&head).await.unwrap();
+
+    let members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    reports(&cluster, &format!("Database {name} can't be read"));
+    assert_eq!(api.database(&name).execute(READ, &[]).await.unwrap_err().code, "DAMAGED");
+    bucket.put(&head, bytes.into()).await.unwrap();
+    backup(&cluster).await;
+    end(&cluster, members).await;
+    let _members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    assert_eq!(api.database(&name).value(READ).await, written);
+    assert_eq!(api.database(&name).value("SELECT count(*) FROM u").await, 1);
+    holds(&api, &name, 1).await;
+}
+
+#[tokio::test]
+async fn an_imports_first_commit_waits_for_its_head() {
+    an_import_with_no_row_and_no_head_is_not_taken_to_begin_empty("CREATE TABLE u AS SELECT 1").await;
+}
+
+#[tokio::test]
+async fn an_imports_large_first_commit_waits_for_its_head() {
+    let large = "CREATE TABLE u AS SELECT randomblob(4000000)";
+    an_import_with_no_row_and_no_head_is_not_taken_to_begin_empty(large).await;
+}
+
+#[tokio::test]
+async fn a_branch_is_read_as_soon_as_its_head_is_back() {
+    let mut cluster = start(&[]).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    create(&api, "parent").await;
+    api.evict("parent").await;
+    let saved = backup(&cluster).await;
+    fail_writes(&cluster, Some(BACKUP)).await;
+    api.post("databases", json!({"name": "branch", "from": {"database": "parent"}})).await;
+    let head = head_of(&api, "branch").await;
+    lose_the_catalog(&cluster, &saved).await;
+    let bytes = bucket.get(&head).await.unwrap().bytes().await.unwrap();
+    bucket.delete(&head).await.unwrap();
+
+    let _members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    let has_looked = |name: &String| {
+        let log = fs::read_to_string(cluster.dir().join(format!("logs/{name}.log"))).unwrap();
+        log.contains("can't load the head")
+    };
+    eventually("a page server has looked", async || cluster.names("page").iter().any(has_looked)).await;
+    bucket.put(&head, bytes.into()).await.unwrap();
+    holds(&api, "branch", 1).await;
+}
+
+#[tokio::test]
+async fn a_missing_head_that_was_recorded_beyond_a_gap_is_reported() {
+    let mut cluster = start(&[]).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    let folder = format!("db/{}", id_of(&api, "shop").await);
+    let (earlier, piece) = (keys(&bucket, &folder).await, idle_piece(&cluster).await);
+    add(&api, "shop", 2).await;
+    api.evict("shop").await;
+    let last = api.show("shop").await["position"].take();
+    lose_the_catalog(&cluster, &backup(&cluster).await).await;
+    kill_all(&cluster, "page").await;
+    for name in cluster.names("log") {
+        cluster.wipe(&name).await;
+    }
+    restart_all(&mut cluster, "log").await;
+    flip(&cluster, &piece, 10).await;
+    for key in keys(&bucket, &folder).await.iter().filter(|key| !earlier.contains(key)) {
+        bucket.delete(key).await.unwrap();
+    }
+
+    let lost = cluster.names("log").join(",");
+    let _members = rebuild(&mut cluster, &["--rebuild-without", &lost]).await;
+    reports(&cluster, "Database shop has lost commits");
+    reports(&cluster, &format!("up to {last}."));
 }
