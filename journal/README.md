@@ -118,7 +118,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable (open in part)](bug-rebuild-pins-nothing-for-an-unreadable-branch.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
 - [An evicted database still needed its log disks (open)](bug-evicted-database-needs-its-log-disks.md)
-- [A rebuild's blind pins fill another team's quota (open)](bug-blind-pins-fill-another-teams-quota.md)
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
 - [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
@@ -147,6 +146,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A deferred batch could still conflict](bug-batch-that-names-a-virtual-table-conflicts.md)
 - [A batch that optimized could conflict](bug-batch-that-optimizes-conflicts.md)
 - [A batch with a stored COMMIT conflicted](bug-batch-with-a-stored-commit-conflicts.md)
+- [A rebuild's blind pins filled another team's quota](bug-blind-pins-fill-another-teams-quota.md)
 - [A branch whose gateway died held all of its parent](bug-branch-of-a-dead-gateway-holds-all-of-its-parent.md)
 - [Branches made at once passed a page server's budget](bug-branches-pass-the-page-servers-budget.md)
 - [Slow and busy log nodes kept their writers rolling over](bug-busy-log-nodes-keep-writers-rolling-over.md)
@@ -203,6 +203,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A drain never ended while kept streams were busy](bug-drain-never-ends-under-short-requests.md)
 - [A drained node showed no databases before it could be stopped](bug-drained-node-shows-no-databases-too-soon.md)
 - [A database on a draining compute needed the catalog](bug-draining-compute-needs-the-catalog.md)
+- [A drill didn't report a branch that lacked an ancestor's pack](bug-drill-misses-a-branchs-pack.md)
 - [DROP TABLE misjudged which rows have parents](bug-drop-misjudges-which-rows-have-parents.md)
 - [DROP TABLE missed a child whose name isn't UTF-8](bug-drop-misses-a-child-with-a-latin1-name.md)
 - [The drop of a missing table took the write lock](bug-drop-of-a-missing-table-takes-the-lock.md)
@@ -217,6 +218,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Endless calls stopped a compute](bug-endless-calls-stop-a-compute.md)
 - [An erased branch and its parent still filled the quota](bug-erased-branch-and-parent-still-fill-the-quota.md)
 - [An erased database still filled the quota](bug-erased-database-still-fills-the-quota.md)
+- [An erasure that met a suspend dropped that wake's usage](bug-erasure-beside-a-suspend-drops-usage.md)
 - [Escaped text filled a compute's memory](bug-escaped-text-fills-a-computes-memory.md)
 - [An export replaced a file without `--force`](bug-export-overwrites-a-file-without-force.md)
 - [An INSERT that failed its foreign key was committed](bug-failed-insert-is-committed.md)
@@ -227,9 +229,11 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A first start that was cut short never started again](bug-first-start-cut-short-never-starts-again.md)
 - [Damage that a log node had found was never repaired](bug-found-log-damage-is-not-repaired.md)
 - [Fragments between pongs escaped the limits](bug-fragments-between-pongs-escape-the-limits.md)
+- [A rebuild ignored what lay beyond the backup's gap about a missing head](bug-gap-drops-a-headless-branch.md)
 - [The first member of a grown catalog couldn't come back on an empty folder](bug-grown-catalog-refuses-its-first-member.md)
 - [A hang-up left the transaction open](bug-hang-up-leaves-the-transaction-open.md)
 - [A database without its head waited for log disks that were given up](bug-headless-database-waits-for-given-up-log-nodes.md)
+- [A rebuild that found a head missing dropped the commits that only the log had](bug-headless-rebuild-drops-the-log.md)
 - [A held request reached an undeleted namesake](bug-held-request-reaches-an-undeleted-namesake.md)
 - [A hung cache disk stopped reads](bug-hung-cache-disk-stops-reads.md)
 - [A hung large upload outlasted its 20 s beside other transfers](bug-hung-large-upload-outlasts-its-limit.md)
@@ -325,6 +329,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A read-only token turned off other streams' constraints](bug-read-only-token-turns-off-constraints.md)
 - [A reader was aborted because writers waited for each other](bug-reader-is-aborted-because-writers-wait-for-each-other.md)
 - [A transaction that only read took the write lock](bug-reading-transaction-takes-the-write-lock.md)
+- [After a rebuild without the backup's base, a team was charged for ever for its trash](bug-rebuild-charges-for-the-trash.md)
 - [A second rebuild committed a transaction that had been called aborted](bug-rebuild-commits-an-aborted-transaction.md)
 - [A rebuild dropped the commits of a copy](bug-rebuild-drops-the-commits-of-a-copy.md)
 - [A rebuild dropped the log that followed a head with a damaged ledger](bug-rebuild-drops-the-log-after-a-damaged-ledger.md)
@@ -337,9 +342,11 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild didn't report a damaged last record](bug-rebuild-ignores-damaged-log-frames.md)
 - [An old orphan stopped a rebuild](bug-rebuild-is-stopped-by-an-old-orphan.md)
 - [A rebuild kept a head without its pack](bug-rebuild-keeps-a-head-without-its-pack.md)
+- [After a rebuild a database was both erased and in the trash](bug-rebuild-leaves-a-database-erased-and-in-the-trash.md)
 - [A rebuild lost a database that had just been created](bug-rebuild-loses-a-new-database.md)
 - [A rebuild lost audit entries of any age](bug-rebuild-loses-old-audit-entries.md)
 - [A rebuild lost acknowledged teams and settings](bug-rebuild-loses-teams-and-settings.md)
+- [A rebuild missed an undeletion that commits showed](bug-rebuild-misses-an-undeletion.md)
 - [A rebuild overlooked an idle database's missing pack](bug-rebuild-overlooks-an-idle-databases-missing-pack.md)
 - [A rebuild passed over a damaged head silently](bug-rebuild-passes-over-a-damaged-head-silently.md)
 - [A rebuild preferred the log to a head, and lost a large commit](bug-rebuild-prefers-the-log-to-a-head-and-loses-a-large-commit.md)
@@ -348,6 +355,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild swept packs that no chosen head had](bug-rebuild-sweeps-packs-that-no-chosen-head-has.md)
 - [A rebuild swept the packs of a branch that the backup had](bug-rebuild-sweeps-the-packs-of-a-recorded-branch.md)
 - [A rebuild took a first head whose packs were gone](bug-rebuild-takes-a-head-without-its-packs.md)
+- [A rebuild replayed an import's log onto an empty database, and deleted its packs](bug-rebuild-takes-an-import-to-begin-empty.md)
 - [A rebuild took the name of an undeleted database](bug-rebuild-takes-the-name-of-an-undeleted-database.md)
 - [A rebuild vouched for half a copy](bug-rebuild-vouches-for-half-a-copy.md)
 - [A rebuild waited for log nodes that were removed from an idle cluster](bug-rebuild-waits-for-log-nodes-removed-while-idle.md)
@@ -455,6 +463,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A restore whose reads hung wasn't refused](bug-stuck-restore-is-not-refused.md)
 - [A take-over that had been superseded opened segments for ever](bug-superseded-take-over-never-ends.md)
 - [The checker took a documented error for a breach](bug-suspend-interrupt-is-called-a-breach.md)
+- [A suspend waited for a page server that couldn't read the head](bug-suspend-waits-for-an-unreadable-head.md)
 - [Under systemd, nodes never saw new keys for the store](bug-systemd-unit-never-sees-new-store-keys.md)
 - [On slow disks, a writer's tail outgrew a small log](bug-tail-outgrows-a-small-log.md)
 - [A take-over dropped a damaged commit without a word](bug-take-over-drops-a-damaged-commit-silently.md)
