@@ -6,7 +6,7 @@ use bytes::Bytes;
 use object_store::memory::InMemory;
 use rand::prelude::*;
 use tidewell_core::*;
-use tidewell_layer_format::{GroupKey, Retention};
+use tidewell_layer_format::{Extent, GroupKey, Retention};
 use tidewell_layer_reader::*;
 use tidewell_layer_writer::*;
 
@@ -23,6 +23,7 @@ struct Story {
     timeline: Timeline,
     rng: StdRng,
     pages: Vec<Bytes>,
+    shape: Option<TreeShape>,
 }
 
 impl Story {
@@ -57,8 +58,8 @@ impl Story {
     async fn checkpoint(&self) -> bool {
         let retention = &Retention { now: Timestamp(1), history_ms: 0, grace_ms: 0, hold: None, pins: None };
         let (depth, generation, scratch) = (Depth::Checkpoint, Generation(1), &std::env::temp_dir());
-        let upload =
-            Upload { depth, log_bytes_max: 0, generation, retention, shape: None, lesson: None, scratch };
+        let shape = self.shape;
+        let upload = Upload { depth, log_bytes_max: 0, generation, retention, shape, lesson: None, scratch };
         match self.timeline.upload(upload).await {
             Ok(head) => _ = self.timeline.recorded(head),
             Err(error) if error.is_damage() => return false,
@@ -68,20 +69,30 @@ impl Story {
     }
 }
 
+fn block(reader: &Reader) -> Extent {
+    reader.extents(GroupKey::bucket_of(PageNo(HURT), SIZE)).next().unwrap()
+}
+
 /// `split` gives a change that is committed after the damage, and before the large transaction.
-async fn get_past_damage(split: fn(&mut Story) -> Images) {
+async fn get_past_damage(
+    shape: Option<TreeShape>,
+    victim: fn(&Reader) -> Extent,
+    split: fn(&mut Story) -> Images,
+) {
     let store = Store::new(Arc::new(InMemory::new()), StoreOptions::default());
     let timeline = Timeline::open(&store, DATABASE, SIZE, None).await.unwrap();
     let mut story =
-        Story { store: store.clone(), timeline, rng: StdRng::seed_from_u64(1), pages: Vec::new() };
-    let all = (1..=PAGES).map(|page| (page, story.noise(SIZE.bytes()))).collect();
+        Story { store: store.clone(), timeline, rng: StdRng::seed_from_u64(1), pages: Vec::new(), shape };
+    let mut all: Images = (1..=PAGES).map(|page| (page, story.noise(SIZE.bytes()))).collect();
+    // With a shape, page 2 leads page 3, which takes a sheet to say.
+    all[1].1[..12].copy_from_slice(&[5, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 3]);
     story.write(all).await;
     assert!(story.checkpoint().await);
     let reader = story.timeline.view(Position(1)..=Position(1)).await.unwrap().reader;
-    let block = reader.extents(GroupKey::bucket_of(PageNo(HURT), SIZE)).next().unwrap();
-    let (key, sound) = (block.key(DATABASE), store.get(&block.key(DATABASE)).await.unwrap());
+    let piece = victim(&reader);
+    let (key, sound) = (piece.key(DATABASE), store.get(&piece.key(DATABASE)).await.unwrap());
     let mut damaged = sound.to_vec();
-    damaged[block.offset as usize + 100] ^= 1;
+    damaged[(piece.offset + piece.length / 2) as usize] ^= 1;
     store.put(&key, damaged.into()).await.unwrap();
     store.evict(DATABASE);
 
@@ -122,7 +133,7 @@ async fn get_past_damage(split: fn(&mut Story) -> Images) {
 
 #[tokio::test]
 async fn a_large_transaction_is_stored_though_a_damaged_page_has_been_split() {
-    get_past_damage(|story| {
+    get_past_damage(None, block, |story| {
         let [kept, moved] = [story.pages[HURT as usize - 1][..SIZE.bytes() / 2].to_vec(), story.half(HURT)];
         let empty = vec![0; SIZE.bytes() / 2];
         vec![(HURT, [kept, empty.clone()].concat()), (PAGES + 1, [moved, empty].concat())]
@@ -134,8 +145,16 @@ async fn a_large_transaction_is_stored_though_a_damaged_page_has_been_split() {
 #[tokio::test]
 #[should_panic(expected = "the large transaction is stuck")]
 async fn a_large_transaction_is_stored_though_a_page_is_made_from_a_damaged_group_and_another() {
-    get_past_damage(|story| {
+    get_past_damage(None, block, |story| {
         vec![(HURT, vec![0; SIZE.bytes()]), (PAGES, [story.half(HURT), story.half(PAGES)].concat())]
     })
     .await;
+}
+
+/// An open bug. Without the sheet, nothing says which group a page's new image must go to.
+#[tokio::test]
+#[should_panic(expected = "the large transaction is stuck")]
+async fn a_large_transaction_is_stored_though_a_sheet_is_damaged() {
+    let sheet = |reader: &Reader| reader.snapshot.sheet_extent(0).unwrap();
+    get_past_damage(Some(TreeShape::SQLITE), sheet, |story| vec![(PAGES, story.noise(SIZE.bytes()))]).await;
 }

@@ -171,14 +171,40 @@ async fn assert_lets_by(earlier: &str, statements: &[&str]) {
     let db = cold().await;
     let mut stream = db.stream();
     stream.ok(earlier).await;
-    let behind = async {
-        sleep(10 * TRIP).await;
-        let began = Instant::now();
-        db.stream().ok(OTHER).await;
-        assert!(began.elapsed() < 20 * TRIP, "another writer is locked out");
-        String::new()
+    side_by_side([send(&mut stream, Form::Batch, statements).boxed_local(), write_soon(&db).boxed_local()])
+        .await;
+}
+
+async fn write_soon(db: &TestDb) -> String {
+    sleep(10 * TRIP).await;
+    let began = Instant::now();
+    let answer = db.stream().ok(OTHER).await;
+    assert!(began.elapsed() < 20 * TRIP, "another writer is locked out");
+    answer
+}
+
+/// An open bug. Its second run keeps the lock, or it might never commit.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another writer is locked out")]
+async fn a_write_of_more_than_the_cache_holds_lets_others_commit() {
+    let (db, write) = (cold().await, format!("INSERT INTO seen (x) {CHASE}"));
+    let mut stream = db.stream();
+    let others = async {
+        for _ in 0..100 {
+            write_soon(&db).await;
+        }
     };
-    side_by_side([send(&mut stream, Form::Batch, statements).boxed_local(), behind.boxed_local()]).await;
+    let evict = async {
+        loop {
+            sleep(TRIP / 2).await;
+            db.conditions.lock().arrivals.clear();
+        }
+    };
+    tokio::select! {
+        _ = stream.ok(&write) => {}
+        () = others => panic!("it never commits"),
+        () = evict => unreachable!(),
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -218,11 +244,10 @@ async fn a_lone_write_that_gives_way_changes_its_temporary_tables_once() {
         )
         .await;
     let write = format!("INSERT INTO seen (x) {CHASE} RETURNING id");
-    let behind = async {
-        sleep(10 * TRIP).await;
-        db.stream().ok(OTHER).await
-    };
-    assert_eq!(side_by_side([stream.ok(&write).boxed_local(), behind.boxed_local()]).await, ["", "2"]);
+    assert_eq!(
+        side_by_side([stream.ok(&write).boxed_local(), write_soon(&db).boxed_local()]).await,
+        ["", "2"]
+    );
     assert_eq!(stream.ok("SELECT * FROM seen").await, "1|0;2|100");
     assert_eq!(stream.ok("SELECT id, seen FROM mine").await, "1|2");
     assert_eq!(stream.ok("SELECT rowid FROM notes ('mine')").await, "1");
