@@ -11,10 +11,14 @@ This can't delete a live object: the catalog makes the new tombstone only for an
 
 **Cost.** One more listing for each database that was erased while a node was away, and 16 bytes of memory until then, for at most 100,000 of them.
 
-**Still open** if that page server also restarts before the node is back, since it keeps nothing durable. The scene below shows the fix failing there. What leaks is the requests that were in flight. These ways to close it were weighed, and not built:
+**Still open** if that page server also restarts before the node is back, since it keeps nothing durable. The scene below shows the fix failing there. What leaks is the requests that were in flight.
+
+**An attempt that was undone** had the page server ask for a new tombstone after each last listing, for as long as any node was silent. The catalog then remembers, and that scene passed. But one dead compute that nobody retired
+kept every erased database in the catalog, to be listed again for ever. With `--grace-ms` 100, ten of them cost an idle cluster about 145 listings in each of five minutes. That grows with every erasure, after a single ordinary fault, and so is worse than the leak.
+
+These other ways were weighed, and not built:
 
 - A note on the uploader's disk puts that disk on the path of every upload, which a hung disk must not stop, and it goes with the disk.
-- Keeping tombstones in the catalog while any node is silent lets one machine that was never retired hold them all.
 - Listing `db/` at each start takes a request for each thousand objects.
 - A node could sign no upload after a long freeze until it has read its rows again. But it must tell a freeze from a step of its clock, and a mistake would stop large commits while the catalog is away.
 
