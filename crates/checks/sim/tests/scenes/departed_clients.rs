@@ -1,5 +1,6 @@
 //! What a gateway still does for a client that has gone must wake no database, and run no request of that client's.
 
+use serde_json::Value;
 use tidewell_faults::client::Transport::{Pipeline, Socket};
 use tidewell_faults::client::{Statement, Stream, Transport};
 use tidewell_faults::lab::Lab;
@@ -55,10 +56,8 @@ fn a_socket_that_closes_frees_its_lock_though_its_gateway_has_forgotten_the_rout
     play_with(&[AWAKE], async |scene| {
         let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
         let mut stream = begin(lab, Socket).await;
-        // A route to a drained compute is soon looked up again, and the transaction keeps the database there.
-        let compute = api(lab, 0).compute_of("shop").await;
-        api(lab, 0).post(&format!("nodes/{compute}/drain"), serde_json::json!({})).await;
-        sleep_ms(1500).await;
+        // That drops the route, and the stream's own token is the admin's.
+        api(lab, 0).call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
         stream.close().await;
         timeout(Duration::from_secs(1), shop.run(SMALL)).await.expect("the lock is free");
     });

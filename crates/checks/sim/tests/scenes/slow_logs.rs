@@ -159,6 +159,20 @@ fn one_stalled_disk_with_a_long_queue_holds_up_no_commit_and_is_not_healthy() {
     });
 }
 
+/// So no answer may wait for a receipt.
+#[test]
+fn commits_go_on_with_two_log_nodes_while_their_computes_disk_is_stalled() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        let two = members(lab, "shop").await[..2].to_vec();
+        lab.stall_disk(lab.named(&api(lab, 0).compute_of("shop").await).unwrap());
+        lab.role("log").into_iter().filter(|node| !two.contains(node)).for_each(|node| lab.kill(node));
+        for _ in 0..10 {
+            timeout(Duration::from_secs(1), shop.run(SMALL)).await.expect("it commits");
+        }
+    });
+}
+
 /// An operator who has seen a drained node empty may stop it, or wipe it, at any moment.
 #[test]
 fn a_drained_log_node_stays_empty_beside_a_dead_one_until_its_drain_is_lifted() {
