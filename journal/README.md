@@ -117,7 +117,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
 - [A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable (open in part)](bug-rebuild-pins-nothing-for-an-unreadable-branch.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
-- [An evicted database still needed its log disks (open)](bug-evicted-database-needs-its-log-disks.md)
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
 - [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
@@ -220,6 +219,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [An erased database still filled the quota](bug-erased-database-still-fills-the-quota.md)
 - [An erasure that met a suspend dropped that wake's usage](bug-erasure-beside-a-suspend-drops-usage.md)
 - [Escaped text filled a compute's memory](bug-escaped-text-fills-a-computes-memory.md)
+- [A gateway's own `close` woke an evicted database](bug-evicted-database-needs-its-log-disks.md)
 - [An export replaced a file without `--force`](bug-export-overwrites-a-file-without-force.md)
 - [An INSERT that failed its foreign key was committed](bug-failed-insert-is-committed.md)
 - [A `REPLACE` that failed left its orphan](bug-failed-replace-leaves-its-orphan.md)
@@ -362,6 +362,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild whose store lacked the last era gave out its terms again](bug-rebuild-without-a-backup-takes-terms-back.md)
 - [`--rebuild-without` stayed in force](bug-rebuild-without-stays-in-force.md)
 - [A receipt was never asked for after a restart](bug-receipt-is-never-asked-for-after-a-restart.md)
+- [An orderly stop silenced a receipt](bug-receipt-is-silenced-by-an-orderly-stop.md)
 - [The recovery drill failed as written](bug-recovery-drill-fails-as-written.md)
 - [A refusal left a transaction open](bug-refusal-leaves-a-transaction-open.md)
 - [A member that was refused kept its vote](bug-refused-catalog-member-keeps-its-vote.md)

@@ -1,11 +1,18 @@
-# An evicted database still needed its log disks (open)
+# A gateway's own `close` woke an evicted database
 
-Found by the simulator's seed 712792117, on a release build of 21706f6. The run's last step evicts every database, and then empties every log disk. One database had a take-over due after that,
+Found by the simulator's seed 712792117, on a release build of 21706f6. The run's last step evicts every database, and then empties every log disk. One database was awake again by then,
 and rightly gave 503 until the run ended, which broke `Progress`.
 
-**Cause.** Not established. A read on a WebSocket had ended with `OUTCOME_UNKNOWN` just before the eviction was sent. If that read was still held and woke the database again, the test emptied the disks of an awake database, and is wrong.
-Otherwise a suspend returned too early. The first guess, that the power cut earlier in the run had torn the logs, was wrong: they were recovered, and the database served after it.
+**Cause.** A read transaction had been ended by an earlier suspend, so its next statement got `OUTCOME_UNKNOWN`. After such a failure the gateway closes the stream in the background, to free its lock.
+That `close` went the way of any request. It met the eviction, was held, and woke the database after its client had been answered. Under a debugger, on the failing build, it is the only request between the eviction and the wake, and the seed passes if that one call is skipped.
 
-**What was tried.** Nothing yet, and the test is unchanged.
+The same mistake was in two more places. A socket that closed in a transaction woke its suspended database. And a request that was held for a socket was still sent, up to 20 s after the socket had closed, so a write could commit behind its client's next try.
 
-**Test.** None. `tidewell-sim --replay 712792117` repeats it on that build. On a debug build the seed passes.
+**Wrong guesses.** The power cut earlier in the run had not torn the logs. The read itself was not held, the suspend did not return early, and the test was right.
+
+**Fix.** A gateway's own `close` goes only to a compute that has the database awake. The exception is its report of a client that may have forgotten its baton, which the next owner must hear.
+A held request is dropped once its socket has closed, as on HTTP.
+
+**Cost.** A write that is sent to a cold database on a socket, which is then closed without waiting for the answer, may now not run. It was never promised to.
+
+**Tests.** The scenes `departed_clients::*`. The fault run is unchanged.

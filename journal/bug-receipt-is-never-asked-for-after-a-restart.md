@@ -6,7 +6,7 @@ Found by an independent test of the fix for [two old log disks](bug-two-old-log-
 
 **Cause.** What the take-over had to tell was only in memory. The receipt was then dropped unread, since its segment was closed.
 
-**Fix.** The untold ends stay on the teller's disk until every compute has heard, but for those that were drained or retired and have stopped. A restarted compute keeps its receipts while any other is down.
+**Fix.** The untold ends stay on the teller's disk until every compute has heard, but for those that were retired and have stopped. [Drained ones](bug-receipt-is-silenced-by-an-orderly-stop.md) were left out too at first. A restarted compute keeps its receipts while any other is down.
 
 **Cost.** A compute writes one more file after take-overs from restarted log nodes. It keeps the latest 65,536 for a compute that never returns.
 

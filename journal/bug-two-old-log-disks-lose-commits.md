@@ -23,7 +23,23 @@ A longer wait for a silent page server would save little: the catalog soon repla
 **Tests.** The scenes `lost_copies::commits_that_two_old_disks_*`, with `one_old_disk_in_a_power_cut_loses_nothing_and_reports_nothing` beside them. The log simulator requires that no receipt is ever past a take-over's end, which would be a false report.
 
 **An attempt on the last moments.** A receipt is written after the answer, up to 0.2 s later, so a power cut can take the first one. We [made every commit wait for its third copy](bug-take-over-waits-for-a-dead-log-node.md) instead, and commits then stopped beside one dead log node.
-To wait for the third copy or the receipt, whichever comes first, was not built. Every commit would wait for the slowest of three log disks, or for a compute's disk that is otherwise only scratch, and that would buy a report and save no row.
+
+**A second attempt: wait for the third copy or a synced receipt.** The writer asked for a receipt once a member was cut off or 40 ms behind, and answered when it had either. That closed the gap, and every other scene passed.
+But a commit then needs a third disk, where it is promised to need two. One insert took this long in the simulator, as the median of 50:
+
+| fault | as shipped | waiting |
+| --- | --- | --- |
+| none | 0.9 ms | 1.2 ms |
+| a log node is paused | 1.2 ms | 1.3 ms, and 44 ms at worst |
+| one log disk takes up to 30 ms | 1.1 ms | 23 ms |
+| a log node is dead with no spare, and the compute's disk takes up to 100 ms | 1.0 ms | 151 ms |
+| the same, with the compute's disk stalled | 1.0 ms | no answer in 10 s |
+
+So it was not kept: it stops commits, for a report that saves no row. A wait with a time limit would keep the other costs and narrow the gap, and was not built.
+`commits_that_two_old_disks_lose_in_a_power_cut_right_after_them_are_reported` is expected to fail, and `slow_logs::commits_go_on_with_two_log_nodes_while_their_computes_disk_is_stalled` guards the last row.
+
+**Third fix: room for receipts.** A compute whose disk was full saved none. Each of the two files now keeps 256 KiB from the compute's start, which holds about 6,000, and is written in place. Its scene is `..._though_their_computes_disk_is_full`.
+A compute that takes over still can't save its ends on a full disk, so the report is lost if it restarts before the writer's compute is back.
 
 **What can't be fixed.** If the compute's disk is lost too, and the page server has restarted, every disk and process that knew of the commits has forgotten them. The cluster then holds the same bytes as if they had never been sent, and no rule can tell the two apart.
 A further witness would only raise the number of disks that this takes. `known-issues/two_old_log_disks_lose_commits.py` shows it.

@@ -136,4 +136,4 @@ having declared the node dead. It now asks about the node. As many runs as befor
 
 **The log simulator after the fixes of 0.2.0.** The first run of the slow range failed at seed 1000025810, where [writers kept rolling over](bug-busy-log-nodes-keep-writers-rolling-over.md).
 With that fixed, 100,000 seeds from 0 and 100,000 from 1,000,000,000 keep every promise. Each of the 47 weakenings that are tried on it is caught within 9,000 seeds.
-One of them, on trimming, had stopped compiling, which `teeth.py --check` doesn't see, and was mended. The nine that are tried on scenes and whole clusters were not run again.
+One of them, on trimming, had stopped compiling, which `teeth.py --check` doesn't see, and was mended. The nine that are tried on scenes and whole clusters were run later, several to a build, and each was caught: six by their scene's first seed, and the rest within 44 seeds.
