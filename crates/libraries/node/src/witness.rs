@@ -79,3 +79,11 @@ impl Witness {
         });
     }
 }
+
+#[test]
+fn the_first_version_of_an_eras_file_is_read() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("heard.era"), b"TWhe\x01\0\x03\0\0\0\x02\xac\x02\xb7\x7f\x38\x81")
+        .unwrap();
+    assert_eq!(Witness::load(folder.path()).unwrap().heard(), Some(Progress { era: 2, index: 300 }));
+}

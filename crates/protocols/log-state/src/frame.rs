@@ -297,4 +297,14 @@ mod tests {
         assert_eq!(scan(&of_version(3, &frame), SALT).unwrap_err(), FormatError::Version(NAME, 3));
         assert_eq!(scan(&of_version(1, &frame), SALT).unwrap().frames, [(0, frame)]);
     }
+
+    #[test]
+    fn the_second_version_is_read() {
+        let file = b"\x76\x98\x34\x12\xde\xc0\x17\x5a\x02\0\
+            \x01\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\
+            \x03\0\0\0\0\0\0\0\x05\0\0\0\0\0\0\0\x04\0\0\0\0\0\0\0\
+            \x06\0\0\0\xdf\x11\x8c\x3a\x4d\x24\xd8\xc4record";
+        let found = scan(&Bytes::from_static(file), SALT).unwrap();
+        assert_eq!(found.frames, [(0, frame(5, b"record".into()))]);
+    }
 }

@@ -2,6 +2,7 @@
 
 mod chain;
 mod crashes;
+mod formats;
 mod leader;
 mod lineages;
 mod links;

@@ -1,0 +1,46 @@
+//! The bytes of commands and keys that a stored cluster may lack. Raft's logs and backups hold them, so they never change.
+
+use tidewell_core::Generation;
+use tidewell_core::format::append_postcard;
+
+use super::*;
+
+const DB_BYTES: &[u8] = b"\x01\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
+
+#[track_caller]
+fn is_stored_as(op: impl Into<Op>, parts: &[&[u8]]) {
+    assert_eq!(append_postcard(&op.into(), Vec::new()), parts.concat());
+}
+
+#[test]
+fn commands_keep_their_numbers_and_fields() {
+    let (database, trashed_at, name) = (DB, Timestamp(7), || "db".to_owned());
+    is_stored_as(Command::TrashAndEvict { database, version: 7 }, &[&[0, 28], DB_BYTES, &[7]]);
+    is_stored_as(
+        Command::UndeleteAsNew { database, trashed_at, name: name() },
+        &[&[0, 29], DB_BYTES, b"\x07\x02db"],
+    );
+    let settle = Command::Settle { database, term: Term(3), version: 7, page_count: 9 };
+    is_stored_as(settle, &[&[0, 32], DB_BYTES, &[3, 7, 9]]);
+    is_stored_as(Command::Discount { database }, &[&[0, 33], DB_BYTES]);
+    is_stored_as(
+        Command::Undelete { database, trashed_at, name: name() },
+        &[&[0, 34], DB_BYTES, b"\x07\x02db"],
+    );
+    is_stored_as(Command::Trash { database, version: 7 }, &[&[0, 36], DB_BYTES, &[7]]);
+
+    // Every stored cluster has rows.
+    let row = Box::new(Row::new(DatabaseId(2), name()));
+    let row_bytes = append_postcard(&row, Vec::new());
+    is_stored_as(Op::Christen(row.clone()), &[&[12], &row_bytes]);
+    let loans = [(DB, [((Generation(3), 4), 5)].into())].into();
+    let branch = Command::CreateBranch { row, parent: DB, position: Position(7), loans };
+    is_stored_as(branch, &[&[0, 35], &row_bytes, DB_BYTES, &[7, 1], DB_BYTES, &[1, 3, 4, 5]]);
+}
+
+#[test]
+fn the_time_of_an_undeletion_is_read() {
+    let key = b"w\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01";
+    let table = MemoryTable::from([(key.into(), b"\0\0\0\0\0\0\x01\x2c".into())]);
+    assert_eq!(read::named_at(&table, DB), Timestamp(300));
+}
