@@ -39,3 +39,21 @@ pub async fn remember(node: &Node) {
         }
     }
 }
+
+#[test]
+fn the_first_version_is_read() {
+    use tidewell_core::{DiskId, Incarnation};
+
+    let bytes = b"TWco\x01\0\x2c\0\0\0\x01\x07compute\x01\x06host:7\x04host\x01\x04zone\
+        \x02\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x30\xcc\xb4\x7a";
+    let compute = NodeInfo {
+        name: "compute".into(),
+        role: Role::Compute,
+        address: "host:7".into(),
+        machine: "host".into(),
+        zone: Some("zone".into()),
+        incarnation: Incarnation(2),
+        disk: DiskId(3),
+    };
+    assert_eq!(Computes::decode(bytes).unwrap().0, [compute]);
+}
