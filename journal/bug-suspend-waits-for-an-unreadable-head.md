@@ -1,9 +1,10 @@
 # A suspend waited for a page server that couldn't read the head
 
-A tester saw a suspend hang on a database whose head a rebuild hadn't found. Four scripted attempts didn't repeat that, and reading found this way to it.
+A tester saw a suspend hang on a database whose head a rebuild hadn't found. It repeats if that database was awake, and needs no rebuild: losing its compute beside a missing head is enough.
 
-**Cause.** A suspend waits until the page server lets go. That keeps a database whose head is due, for as long as it can't read the head. So the call was held for `--hold-ms`, and then gave a 503 that blamed uploads.
+**Cause.** A suspend waits until the row names no compute, and then no page server. But [no take-over ends](bug-deletion-waits-for-an-unreadable-head.md) while the head can't be read, and a page server keeps a database whose head is due.
+So the call was held for `--hold-ms`, and then gave a 503 that blamed the compute or the uploads.
 
 **Fix.** After 3 s the gateway asks the page server for the database's position, and passes on `DAMAGED`.
 
-**Test.** `catalog_recovery::unreadable_heads::another_team_has_its_room_*`.
+**Tests.** `catalog_recovery::unreadable_heads::*_says_so_to_a_suspend_*` and `another_team_has_its_room_*`.

@@ -25,7 +25,7 @@ use crate::routing::Backoff;
 /// How many times over a call is held for a page server that is still at work.
 const HOLDS_MAX: u32 = 45;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(4);
-const USUAL_RELEASE_TIME: Duration = Duration::from_secs(3);
+const USUAL_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -79,6 +79,7 @@ impl Gateway {
             if stopped {
                 break;
             }
+            self.give_up_on_damage(&row, &backoff).await?;
         }
         Ok(row)
     }
@@ -110,21 +111,26 @@ impl Gateway {
     /// Waits for the page server to finish with it, unless a client has woken it again.
     async fn release(&self, mut row: Row) -> Result<Row> {
         let mut watch = Watch::new(self, &row);
-        while let Some(server) = row.page_server.as_ref().filter(|_| computes_of(&row).next().is_none()) {
-            // It keeps a database whose head is due for as long as it can't read that.
-            if watch.backoff.elapsed() > USUAL_RELEASE_TIME {
-                let newest = Newest { database: row.id, at_least: row.uploaded() };
-                let answer = timeout(ANSWER_TIME_MAX, self.peers.call(server, &newest)).await;
-                if let Ok(Ok(Err(PageError::Damaged(cause)))) = answer {
-                    return Err(Failure::damaged(cause));
-                }
-            }
+        while row.page_server.is_some() && computes_of(&row).next().is_none() {
+            self.give_up_on_damage(&row, &watch.backoff).await?;
             if !watch.pause(&row).await {
                 return Err(Failure::unavailable("the database's page server is still storing its layers"));
             }
             row = self.reread(&row).await?;
         }
         Ok(row)
+    }
+
+    /// Neither a take-over nor a page server's visit can end while the head can't be read.
+    async fn give_up_on_damage(&self, row: &Row, backoff: &Backoff) -> Result<()> {
+        let Some(server) = row.page_server.as_ref().filter(|_| backoff.elapsed() > USUAL_WAIT) else {
+            return Ok(());
+        };
+        let newest = Newest { database: row.id, at_least: row.uploaded() };
+        match timeout(ANSWER_TIME_MAX, self.peers.call(server, &newest)).await {
+            Ok(Ok(Err(PageError::Damaged(cause)))) => Err(Failure::damaged(cause)),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -3,8 +3,8 @@
 use std::fs;
 
 use object_store::ObjectStoreExt;
-use serde_json::json;
-use tidewell_testkit::eventually;
+use serde_json::{Value, json};
+use tidewell_testkit::{Cluster, eventually};
 
 use super::branches::expire_history;
 use super::{backup, fail_writes, flip, head_of, id_of, idle_piece, rebuild, reports, with_new_token};
@@ -334,4 +334,45 @@ async fn a_missing_head_that_was_recorded_beyond_a_gap_is_reported() {
     let _members = rebuild(&mut cluster, &["--rebuild-without", &lost]).await;
     reports(&cluster, "Database shop has lost commits");
     reports(&cluster, &format!("up to {last}."));
+}
+
+/// `shop` has lost its compute and its head, so no take-over of it can end.
+async fn with_a_stuck_take_over() -> Cluster {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let api = cluster.api();
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    let head = head_of(&api, "shop").await;
+    fail_writes(&cluster, Some("db/")).await;
+    add(&api, "shop", 2).await;
+    for role in ["page", "compute"] {
+        kill_all(&cluster, role).await;
+    }
+    fail_writes(&cluster, None).await;
+    cluster.store().bucket().delete(&head).await.unwrap();
+    for role in ["page", "compute"] {
+        restart_all(&mut cluster, role).await;
+    }
+    api.wait_until_healthy().await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_database_whose_take_over_lacks_its_head_says_so_to_a_suspend_and_can_be_erased() {
+    let cluster = with_a_stuck_take_over().await;
+    let api = cluster.api();
+    eventually("a suspend names the damage", async || {
+        api.call("POST", "databases/shop/suspend", json!({})).await.is_err_and(|it| it.code == "DAMAGED")
+    })
+    .await;
+    api.erase("shop").await;
+}
+
+/// An open bug. A deletion waits for a suspend, which needs the page count.
+#[tokio::test]
+#[should_panic(expected = "the deletion waits for the head")]
+async fn a_database_whose_take_over_lacks_its_head_can_be_deleted() {
+    let cluster = with_a_stuck_take_over().await;
+    let deletion = cluster.api().call("DELETE", "databases/shop", Value::Null).await;
+    assert!(deletion.is_ok(), "the deletion waits for the head: {deletion:?}");
 }
