@@ -128,6 +128,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
 - [A node that was killed just after a very late upload leaked an object](bug-late-upload-leaks-an-object.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
+- [A deletion waits while a take-over lacks its head (open)](bug-deletion-waits-for-an-unreadable-head.md)
 
 ### Fixed
 
