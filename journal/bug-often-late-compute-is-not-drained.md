@@ -13,8 +13,8 @@ Fixed, except on a machine that is short of CPU. Found by a review of the tests'
 **Still open.** A node that waits for a core allows for four times that wait, or it would blame its links for its own delays. With waits of 20 ms, such a link passes for a sound one. In the scene's first 80 seeds, 10 have threads that often lose their core for up to 20 ms.
 Seven of those fail, and none of the other 70. A seed alone decides that, and none of the scene's own four is among them.
 
-**An attempt.** We took the allowance out of the two limits on a round trip. On a later build the scene then passed all 80 seeds, against 78 with it. We had expected it to drain computes that are merely busy, and couldn't show that:
-no database moved in six runs of 30 to 70 s, at load averages up to 125, on one core beside bursts of other work, and with a compute stopped for up to 80 ms in every 100.
-It was still not kept. Those runs had a light load of their own and were short, and [false verdicts](link-health.md#what-failed) have come at a load average of 390. It is the thing to try next, with a long run under a flood.
+**An attempt that failed.** We took the allowance out of the two limits on a round trip. On a later build the scene then passed all 80 seeds, against 78 with it. But a merely busy machine then blames its links.
+A real cluster with no fault ran for 50 s on one core, beside 30 processes that worked in bursts. In two runs its nodes called a link slow 143 and 134 times, against twice in each with the allowance. Slow links are what gets a compute drained, so it was not kept.
+Lighter shortages showed no difference.
 
 **Tests.** The scene `links::a_compute_whose_packets_are_only_often_late_is_drained`, with the first fault and bound. In the node's library, `a_link_that_is_only_often_late_is_slow_on_a_busy_machine_too` is expected to fail.
