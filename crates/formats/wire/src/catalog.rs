@@ -3,6 +3,7 @@
 //! Every command names what it expects to replace, so one whose reply was lost can be sent again unchanged.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
@@ -378,6 +379,25 @@ pub struct Placement {
     /// What is left of the team's quota of stored bytes, if it has one.
     pub storage_room: Option<u64>,
     pub naming: crate::names::Naming,
+    /// What is left of its last primary's [`LostStreams`].
+    pub losses: Vec<LostStream>,
+}
+
+/// A transaction that has ended without its client, which may send the rest of it on a new stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostStream {
+    /// A take-over can't name those that it ended.
+    pub stream: Option<u64>,
+    pub age: Duration,
+}
+
+/// From a primary that is giving its database up, for whichever compute wakes it. It replaces any earlier term's list.
+/// Every member keeps it, in memory only, though only the leader answers with success.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LostStreams {
+    pub database: DatabaseId,
+    pub term: Term,
+    pub losses: Vec<LostStream>,
 }
 
 /// Like a replica's [`Route`], for one that is busy: names a compute that has no replica of it yet, if any.
@@ -432,6 +452,7 @@ crate::calls! {
     0x0105: Route => Answer<Option<Placement>>;
     0x0106: Spread => Answer<Option<Placement>>;
     0x0111: Peek => Answer<Vec<Option<Row>>>;
+    0x0160: LostStreams => Answer<()>;
     0x0110: EvictEverywhere => Answer<()>;
     0x0002: RowsChanged => ();
 }

@@ -177,21 +177,12 @@ pub struct Survey {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PingWakes(pub Option<String>);
 
-/// From a compute that is giving a database up to all others: the streams whose transactions have just been lost,
-/// each with the milliseconds since.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LostStreams {
-    pub database: DatabaseId,
-    pub ages: Vec<(u64, u64)>,
-}
-
 crate::calls! {
     0x0420: PingWakes => ();
     0x0410: Survey => Result<Option<Signposts>, ComputeError>;
     0x0400: Sql => Result<SqlAnswer, ComputeError>;
     0x0401: SqlMore => Result<SqlAnswer, ComputeError>;
     0x0430: Abandon => ();
-    0x0431: LostStreams => ();
     0x0402: Inspect => Result<Inspection, ComputeError>;
     0x0406: Vouch => Result<(Position, Row), ComputeError>;
     0x0403: Suspend => Result<(), ComputeError>;

@@ -12,6 +12,7 @@ mod crowd;
 mod disk;
 mod identity;
 mod leader;
+mod losses;
 mod member;
 mod probe;
 mod proposer;
@@ -69,11 +70,11 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let slot = member::Slot::default();
     let router = service::routes(raft::peers::routes(Router::new(), &gate), &slot);
     let succession = Succession::new(gate.clone());
-    let router = succession.routes(slot.attendants.routes(router));
+    let router = succession.routes(slot.attendants.routes(losses::routes(router, &slot)));
     node.serve(identity::check_store(gate.callers.routes(router, &gate), &gate, &slot))?;
 
     let raft = gate.start_raft(identity::may_found(&gate, &options)).await?;
-    let member = Member::start(&gate, raft, options, slot.attendants.clone())?;
+    let member = Member::start(&gate, raft, options, &slot)?;
     slot.fill(member.clone());
     let gate_open = Arc::clone(&gate);
     node.report(move || Vitals { ready: gate_open.is_open(), ..Vitals::default() });

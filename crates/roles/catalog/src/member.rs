@@ -17,6 +17,7 @@ use crate::barrier::Barrier;
 use crate::disk::{LogStore, State};
 use crate::identity::Callers;
 use crate::leader::Leader;
+use crate::losses::Losses;
 use crate::proposer::Proposer;
 use crate::raft::Raft;
 use crate::raft::behind::Behind;
@@ -31,6 +32,7 @@ pub struct Member {
     pub behind: Behind,
     pub callers: Callers,
     pub attendants: Attendants,
+    pub losses: Losses,
     pub raft: Raft,
     pub log: LogStore,
     pub state: State,
@@ -56,12 +58,7 @@ pub struct Metrics {
 }
 
 impl Member {
-    pub fn start(
-        gate: &Gate,
-        raft: Raft,
-        options: Options,
-        attendants: Attendants,
-    ) -> anyhow::Result<Arc<Self>> {
+    pub fn start(gate: &Gate, raft: Raft, options: Options, slot: &Slot) -> anyhow::Result<Arc<Self>> {
         let node = gate.node.clone();
         let registry = &node.metrics;
         let metrics = Metrics {
@@ -90,7 +87,8 @@ impl Member {
             directory: gate.directory.clone(),
             behind: gate.behind.clone(),
             callers: gate.callers.clone(),
-            attendants,
+            attendants: slot.attendants.clone(),
+            losses: slot.losses.clone(),
             proposer: Proposer::start(raft.clone(), &node),
             barrier: Barrier::start(raft.clone(), node.clone()),
             saved: Saved::default(),
@@ -123,6 +121,7 @@ impl Member {
 pub struct Slot {
     member: Arc<OnceLock<Arc<Member>>>,
     pub attendants: Attendants,
+    pub losses: Losses,
 }
 
 impl Slot {

@@ -19,7 +19,7 @@ use crate::Options;
 use crate::batches::Batches;
 use crate::pages::{Cache, Lateness, Meter};
 use crate::requests::{Bulk, Parts, Stragglers};
-use crate::streams::{Gateways, HandedLosses};
+use crate::streams::Gateways;
 use crate::tally::Tally;
 
 const SURVEYS_AT_ONCE: usize = 4;
@@ -39,7 +39,6 @@ pub struct Context {
     pub spares: Arc<Spares>,
     pub batons: BatonKey,
     pub gateways: Gateways,
-    pub handed_losses: HandedLosses,
     /// Only for requests that outlast what their gateway could vouch for.
     pub teams: TeamEpochs,
     pub parts: Parts,
@@ -75,7 +74,6 @@ impl Context {
             spares: Spares::new(engine.with_threads(node.args.thread_count()?).into()),
             batons: BatonKey::new(node.credentials.secret.as_bytes()),
             gateways: Gateways::default(),
-            handed_losses: HandedLosses::default(),
             teams: TeamEpochs::new(node.catalog.clone()),
             parts: Parts::default(),
             bulk: Bulk::default(),

@@ -278,7 +278,7 @@ impl Host {
             }
         };
         if !key.replica {
-            database.streams.inherit_losses(key.database, placement.row.open_segment().is_some());
+            database.streams.inherit_losses(&placement);
         }
         database.note_naming(&placement);
         drop(placement);
@@ -400,8 +400,8 @@ impl Host {
             } else if let Some(page_server) = row.page_server.clone() {
                 // Clients may come before it leaves again, and its team may have a quota.
                 let storage_room = row.team.as_ref().map(|_| 0);
-                let (compute, naming) = (node.info.name.clone(), Default::default());
-                let placement = Placement { row, compute, page_server, storage_room, naming };
+                let (compute, (naming, losses)) = (node.info.name.clone(), Default::default());
+                let placement = Placement { row, compute, page_server, storage_room, naming, losses };
                 host.recover(placement).await.ok();
             }
         });

@@ -105,7 +105,6 @@ fn routes(host: &Arc<Host>) -> Router {
             move |sql, link| requests::sql(serving.clone(), sql, link.clone()),
         )
         .call(on(host, |host, Abandon(id)| async move { host.abandoned.note(id) }))
-        .call(on(host, |host, lost| async move { host.context.handed_losses.note(lost) }))
         .call(on(host, |host, more| async move { host.context.parts.more(more).await }))
         .call(on(host, |host, PingWakes(team)| async move {
             host.context.wakes.executor().run_in_group(wake::group(team.as_deref()), async {}).await

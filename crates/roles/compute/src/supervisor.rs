@@ -45,8 +45,11 @@ pub async fn supervise(database: &Database) -> bool {
     database.ownership().note(end);
     database.engine.stop();
     database.streams.discard_all();
-    if database.primary().is_some() && database.ownership().is(|phase| *phase == Phase::Leaving) {
-        Box::pin(database.streams.hand_on_losses(database.claim().database())).await;
+    if let Some(primary) = database.primary()
+        && database.ownership().is(|phase| *phase == Phase::Leaving)
+    {
+        let (id, closed_at) = (database.claim().database(), database.ownership().closed_at());
+        Box::pin(database.streams.hand_on_losses(id, primary.writer.term(), closed_at)).await;
     }
     let suspended = Box::pin(give_up(database)).await;
     database.pages.versions().merge_all();

@@ -240,7 +240,8 @@ impl Leader {
         let page_server = entry.row.page_server.clone().or_else(|| placer.page_server(fleet, &entry));
         let page_server = page_server.ok_or_else(|| none("page server"))?;
         let naming = self.naming(desk, entry.row.id);
-        Ok(Placement { row: entry.row, compute, page_server, storage_room, naming })
+        let losses = self.member.losses.of(entry.row.id, tokio::time::Instant::now());
+        Ok(Placement { row: entry.row, compute, page_server, storage_room, naming, losses })
     }
 
     pub fn resolve(&self, name: &str) -> Option<(Row, Naming)> {

@@ -77,6 +77,9 @@ impl Exchange {
             let why = "a read-only token can't continue a stream that a read-write token holds open";
             return Err(failure::invalid(403, "FORBIDDEN", why));
         }
+        let is_forgetful = sql.manner.is_unmarkable && !sql.read_only && sent.may_be_serverless();
+        // Dated before any wait, which may outlast the refusals.
+        let suspicion = is_forgetful.then(|| Suspicion::of(baton.as_ref(), sent)).flatten();
         let judged = match baton.as_ref().filter(|baton| baton.standing == Standing::Dismissed) {
             Some(baton) => Some(Box::pin(context.stragglers.judge(baton, sent)).await),
             None => None,
@@ -98,8 +101,7 @@ impl Exchange {
             permit.check_epoch().await?;
         }
 
-        let is_forgetful = sql.manner.is_unmarkable && !sql.read_only && sent.may_be_serverless();
-        if is_forgetful && let Some(suspicion) = Suspicion::of(baton.as_ref(), sent) {
+        if let Some(suspicion) = suspicion {
             permit.suspect(suspicion);
         }
         if let Some(baton) = baton.as_ref().filter(|_| sql.manner.has_hung_up && !sql.read_only) {

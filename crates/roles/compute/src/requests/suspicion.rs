@@ -17,7 +17,7 @@ use crate::streams::uptime;
 pub struct Suspicion(Timestamp);
 
 impl Suspicion {
-    /// That of a request which has just arrived from such a client.
+    /// That of a request from such a client, which has just reached this compute.
     pub(super) fn of(baton: Option<&Baton>, sent: Sent<'_>) -> Option<Self> {
         if let Some(baton) = baton {
             let earlier = Notes::of(baton).suspicion?;

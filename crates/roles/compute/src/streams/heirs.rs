@@ -1,56 +1,46 @@
 //! Hands a database's [losses](super::orphans) on when it is suspended or moved before their refusals have ended.
 //!
-//! Nobody knows yet where it will wake, so every compute is told, before the catalog is. Few databases leave with any.
+//! Nobody knows yet where it will wake, so the catalog keeps them for the next placement. Few databases leave with any.
+//! A request may be held for as long as the move takes, so the refusals begin anew at the wake.
 
 use std::time::Duration;
 
-use futures::future::join_all;
-use parking_lot::Mutex;
-use tidewell_core::DatabaseId;
-use tidewell_wire::compute::LostStreams;
+use tidewell_core::{DatabaseId, Term, Timestamp};
+use tidewell_wire::catalog::{LostStreams, Placement};
 use tidewell_wire::fleet::Role;
-use tokio::time::timeout;
 
 use super::Streams;
-use super::orphans::{Losses, uptime};
+use super::orphans::Losses;
 
-/// A compute that is silent for this long is unlikely to get the wake.
-const TELLING_TIME_MAX: Duration = Duration::from_millis(500);
-
-/// What this compute has lately been told.
-#[derive(Default)]
-pub struct HandedLosses(Mutex<Vec<(DatabaseId, Losses)>>);
-
-impl HandedLosses {
-    pub fn note(&self, LostStreams { database, ages }: LostStreams) {
-        let (now, mut all) = (uptime(), self.0.lock());
-        all.retain(|(other, losses)| *other != database && losses.reach(now));
-        all.push((database, Losses::aged(&ages)));
-    }
-}
+/// Long enough for an election.
+const TELLING_TIME_MAX: Duration = Duration::from_secs(3);
 
 impl Streams {
     /// For a primary that is starting.
-    pub fn inherit_losses(&self, database: DatabaseId, is_take_over: bool) {
-        let handed = self.context.handed_losses.0.lock().extract_if(.., |(it, _)| *it == database).next();
-        let losses = &mut self.table.lock().losses;
-        *losses = handed.map(|(_, losses)| losses).unwrap_or_default();
-        if is_take_over {
-            losses.push(None);
+    pub fn inherit_losses(&self, placement: &Placement) {
+        let mut table = self.table.lock();
+        table.losses = Losses::inherited(&placement.losses);
+        table.has_inherited = !placement.losses.is_empty();
+        if placement.row.open_segment().is_some() {
+            table.losses.push(None);
         }
     }
 
-    pub async fn hand_on_losses(&self, database: DatabaseId) {
-        let lost = LostStreams { database, ages: self.table.lock().losses.ages() };
-        if lost.ages.is_empty() {
-            return;
-        }
+    /// Requests that came after `closed_at` are held, to be judged by the next primary.
+    pub async fn hand_on_losses(&self, database: DatabaseId, term: Term, closed_at: Timestamp) {
+        let lost = {
+            let table = self.table.lock();
+            let losses = table.losses.reaching(closed_at);
+            if losses.is_empty() && !table.has_inherited {
+                return;
+            }
+            LostStreams { database, term, losses }
+        };
         let node = &self.context.node;
-        let calls: Vec<_> = (node.fleet().nodes.values())
-            .filter(|it| it.info.role == Role::Compute && it.info.name != node.info.name && it.takes_work())
-            .map(|it| node.link(&it.info.name).call(&lost))
-            .collect();
-        self.context.handed_losses.note(lost);
-        timeout(TELLING_TIME_MAX, join_all(calls)).await.ok();
+        // Any member may lead by the time of the wake. A call is queued at once.
+        for member in node.fleet().nodes.values().filter(|it| it.info.role == Role::Catalog && it.alive) {
+            drop(node.link(&member.info.name).call(&lost));
+        }
+        node.catalog.call_within(TELLING_TIME_MAX, &lost).await.ok();
     }
 }

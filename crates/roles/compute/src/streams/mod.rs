@@ -22,7 +22,6 @@ use self::carriers::Carriers;
 pub use self::carriers::Gateways;
 use self::endings::Endings;
 pub use self::endings::Fate;
-pub use self::heirs::HandedLosses;
 use self::orphans::Losses;
 pub use self::orphans::uptime;
 use crate::context::Context;
@@ -102,6 +101,8 @@ struct Table {
     held: FxHashMap<u64, Held>,
     endings: Endings,
     losses: Losses,
+    /// The catalog has losses from an earlier primary, which must not be inherited twice.
+    has_inherited: bool,
     /// [`Streams::expire`] will run again without being asked.
     watched: bool,
 }
@@ -128,6 +129,7 @@ impl Streams {
             held: FxHashMap::default(),
             endings: Endings::new(position),
             losses: Losses::default(),
+            has_inherited: false,
             watched: false,
         };
         Self {

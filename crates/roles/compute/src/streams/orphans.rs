@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use tidewell_core::Timestamp;
 use tidewell_hrana::code;
+use tidewell_wire::catalog::LostStream;
 use tidewell_wire::compute::ComputeError;
 
 use super::{Held, Streams};
@@ -24,10 +25,24 @@ pub fn uptime() -> Timestamp {
     Timestamp::if_booted_at(0)
 }
 
-/// The latest such streams whose clients haven't come back with their batons, and when each was lost. A take-over
-/// names none.
+struct Loss {
+    /// A take-over names none.
+    stream: Option<u64>,
+    /// When its refusals began here, and how old it was then.
+    noted: Timestamp,
+    age: Duration,
+}
+
+impl Loss {
+    /// How long its refusals go on after `time`.
+    fn time_left(&self, time: Timestamp) -> Duration {
+        Duration::from_millis((self.noted.0 + REFUSAL_TIME.as_millis() as u64).saturating_sub(time.0))
+    }
+}
+
+/// The latest such streams whose clients haven't come back with their batons, newest first.
 #[derive(Default)]
-pub struct Losses(VecDeque<(Option<u64>, Timestamp)>);
+pub struct Losses(VecDeque<Loss>);
 
 impl Losses {
     /// Call it before the transaction's lock is freed.
@@ -39,27 +54,25 @@ impl Losses {
 
     pub(super) fn push(&mut self, stream: Option<u64>) {
         self.0.truncate(REMEMBERED - 1);
-        self.0.push_front((stream, uptime()));
+        self.0.push_front(Loss { stream, noted: uptime(), age: Duration::ZERO });
     }
 
-    /// The streams whose refusals haven't ended, and how many milliseconds ago each was lost.
-    pub(super) fn ages(&self) -> Vec<(u64, u64)> {
-        let ages = self.0.iter().filter_map(|(stream, lost)| Some(((*stream)?, uptime().0 - lost.0)));
-        ages.filter(|(_, age)| Duration::from_millis(*age) < REFUSAL_TIME).collect()
+    /// Those whose refusals hadn't ended at `time`.
+    pub(super) fn reaching(&self, time: Timestamp) -> Vec<LostStream> {
+        let now = uptime();
+        let aged = |loss: &Loss| LostStream {
+            stream: loss.stream,
+            age: loss.age + Duration::from_millis(now.0 - loss.noted.0),
+        };
+        self.0.iter().filter(|loss| !loss.time_left(time).is_zero()).map(aged).collect()
     }
 
-    pub(super) fn aged(ages: &[(u64, u64)]) -> Self {
-        Self(
-            ages.iter()
-                .map(|&(stream, age)| (Some(stream), Timestamp(uptime().0.saturating_sub(age))))
-                .collect(),
-        )
+    pub(super) fn inherited(losses: &[LostStream]) -> Self {
+        Self(losses.iter().map(|&LostStream { stream, age }| Loss { stream, noted: uptime(), age }).collect())
     }
 
-    /// How long the refusals go on after `time`.
     fn time_left(&self, time: Timestamp) -> Duration {
-        let end = self.0.front().map_or(0, |(_, lost)| lost.0 + REFUSAL_TIME.as_millis() as u64);
-        Duration::from_millis(end.saturating_sub(time.0))
+        self.0.front().map_or(Duration::ZERO, |loss| loss.time_left(time))
     }
 
     pub(super) fn reach(&self, time: Timestamp) -> bool {
@@ -83,7 +96,7 @@ impl Held {
 impl Streams {
     /// The stream's client still has its baton.
     pub fn note_return(&self, stream: u64) {
-        self.table.lock().losses.0.retain(|(lost, _)| *lost != Some(stream));
+        self.table.lock().losses.0.retain(|loss| loss.stream != Some(stream));
     }
 
     /// Such a client has hung up in its transaction, which may have ended on another compute, or before a suspend.

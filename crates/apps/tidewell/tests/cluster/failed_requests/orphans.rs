@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 use super::*;
 
+const LONGER_THAN_THE_REFUSALS: Duration = Duration::from_secs(6);
+
 /// As `@tursodatabase/serverless` sends it.
 pub(super) async fn exec(client: &mut Client, sql: &str) -> String {
     codes(&client.send(json!([{"type": "sequence", "sql": sql}, {"type": "get_autocommit"}])).await).remove(0)
@@ -116,7 +118,7 @@ async fn a_new_streams_savepoint_fails_after_such_a_client_hangs_up() {
     assert_eq!(exec(&mut orphan, "SAVEPOINT nested").await, OK);
     write_through_a_hang_up(&api, &lost, &mut orphan).await;
     // It is judged by when it began, however long it takes.
-    tokio::time::sleep(Duration::from_secs(6)).await;
+    tokio::time::sleep(LONGER_THAN_THE_REFUSALS).await;
     assert_eq!(exec(&mut orphan, "RELEASE nested").await, ABORTED);
     assert_eq!(stored(&shop).await, "");
 
@@ -197,9 +199,12 @@ async fn a_new_streams_write_fails_after_a_drain_until_such_a_client_comes_back(
     assert_eq!(stored(&shop).await, "credit");
 }
 
-/// An open bug: a loss is handed on only to the computes that are running.
+/// Sends it as a new connection's first request, which is also the one that wakes the database.
+async fn write_anew(api: &Api) -> String {
+    exec(&mut Client::new(api, "v3"), CREDIT).await
+}
+
 #[tokio::test]
-#[should_panic(expected = "it has committed alone")]
 async fn a_new_streams_write_fails_after_the_only_compute_has_let_go_and_restarted() {
     let (mut cluster, shop) = shop(&[]).await;
     let api = cluster.api();
@@ -207,12 +212,10 @@ async fn a_new_streams_write_fails_after_the_only_compute_has_let_go_and_restart
     api.suspend("shop").await;
     cluster.restart("compute-1").await;
     eventually("it wakes", async || shop.script("SELECT 1").await.is_ok()).await;
-    assert_ne!(exec(&mut Client::new(&api, "v3"), CREDIT).await, OK, "it has committed alone");
+    assert_eq!(write_anew(&api).await, ABORTED);
 }
 
-/// A take-over names no stream, so its refusals aren't handed on.
 #[tokio::test]
-#[should_panic(expected = "it has committed alone")]
 async fn a_new_streams_write_fails_after_a_take_over_and_a_suspend() {
     let (mut cluster, shop) = shop(&[]).await;
     let api = cluster.api();
@@ -220,6 +223,67 @@ async fn a_new_streams_write_fails_after_a_take_over_and_a_suspend() {
     cluster.restart("compute-1").await;
     eventually("it is taken over", async || shop.script("SELECT 1").await.is_ok()).await;
     api.suspend("shop").await;
+    assert_eq!(write_anew(&api).await, ABORTED);
+
+    // Refusals that have run their course don't come back.
+    eventually("the refusals end", async || write_anew(&api).await == OK).await;
+    api.suspend("shop").await;
+    assert_eq!(write_anew(&api).await, OK);
+}
+
+#[tokio::test]
+async fn a_new_streams_write_fails_though_it_is_held_for_a_compute_that_starts_late() {
+    let (mut cluster, shop) = shop(&["--node-option", "gateway=--hold-ms=60000"]).await;
+    let api = cluster.api();
+    let _lost = begun(&api).await;
+    api.suspend("shop").await;
+    cluster.terminate("compute-1").await;
+    let starts_late = async {
+        tokio::time::sleep(LONGER_THAN_THE_REFUSALS).await;
+        cluster.add_node("compute-2", "compute-1").await;
+    };
+    assert_eq!(tokio::join!(write_anew(&api), starts_late).0, ABORTED);
+    assert_eq!(stored(&shop).await, "");
+}
+
+#[tokio::test]
+async fn a_new_streams_write_fails_though_a_long_query_holds_up_the_suspend() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let reader = Client::new(&api, "v3");
+    let _query = tokio::spawn(async move {
+        reader.request("pipeline", "requests", &json!([execute(ENDLESS)])).send().await
+    });
+    eventually("the query runs", async || running(&api).await.len() == 1).await;
+    drop(lost::post(&begun(&api).await, "", CREDIT, 10).await);
+    until_the_lock_is_free(&api).await;
+    api.suspend("shop").await;
+    assert_eq!(write_anew(&api).await, ABORTED);
+    assert_eq!(stored(&shop).await, "");
+}
+
+#[tokio::test]
+async fn a_new_streams_write_fails_after_a_suspend_and_the_death_of_the_catalogs_leader() {
+    let (cluster, _) = shop(&[]).await;
+    let api = cluster.api();
+    api.wait_until_healthy().await;
+    let _lost = begun(&api).await;
+    api.suspend("shop").await;
+    cluster.kill(&cluster.catalog_leader().await).await;
+    assert_eq!(write_anew(&api).await, ABORTED);
+}
+
+/// An open bug: the catalog keeps a loss only in memory.
+#[tokio::test]
+#[should_panic(expected = "it has committed alone")]
+async fn a_new_streams_write_fails_after_a_suspend_and_a_restart_of_the_whole_catalog() {
+    let (mut cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let _lost = begun(&api).await;
+    api.suspend("shop").await;
+    for member in cluster.names("catalog") {
+        cluster.restart(&member).await;
+    }
     eventually("it wakes", async || shop.script("SELECT 1").await.is_ok()).await;
-    assert_ne!(exec(&mut Client::new(&api, "v3"), CREDIT).await, OK, "it has committed alone");
+    assert_ne!(write_anew(&api).await, OK, "it has committed alone");
 }
