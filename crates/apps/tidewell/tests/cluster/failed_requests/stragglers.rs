@@ -30,6 +30,22 @@ async fn a_query_goes_ahead_and_the_write_behind_it_is_still_refused() {
     assert_eq!(stored(&shop).await, "");
 }
 
+/// The `ROLLBACK` takes the mark out of its URL, so nothing else would hold that write back.
+#[tokio::test]
+async fn a_write_is_refused_behind_the_rollback_of_a_client_that_has_lost_its_baton() {
+    let (cluster, shop) = shop(&["--node-option", "gateway=--public-url=http://127.0.0.1:1"]).await;
+    for statements in [&["SELECT 1", "ROLLBACK"][..], &["ROLLBACK"]] {
+        let mut client = Client::new(&cluster.api(), "in-transaction/v3");
+        for sql in statements {
+            assert_eq!(exec(&mut client, sql).await, OK);
+        }
+        client.path = "v3";
+        close(&client).await;
+        assert_eq!(exec(&mut client, CREDIT).await, ABORTED);
+    }
+    assert_eq!(stored(&shop).await, "");
+}
+
 #[tokio::test]
 async fn a_write_goes_ahead_if_the_program_wrote_its_own_begin() {
     let (cluster, _) = shop(&[]).await;
