@@ -118,6 +118,10 @@ impl Exchange {
         if let Some(standing) = judged {
             session.inherit(standing);
         }
+        // Its transaction was on the stream that it has forgotten, where an earlier `COMMIT` may have run.
+        if is_forgetful && baton.is_none() && sent.is_commit() {
+            session.inherit(Standing::Unsettled);
+        }
         session.begin_request(sql.request);
         session.expect(sql.manner);
         let was_in_transaction = session.state().in_transaction();
@@ -225,6 +229,9 @@ impl Exchange {
         let failure = if undecided.is_some() { ComputeError::OutcomeUnknown } else { failure };
         session.doubt_commits();
         session.abort("the database moved, or lost its log nodes");
+        if failure == ComputeError::OutcomeUnknown && session.standing() == Standing::Autocommit {
+            session.inherit(Standing::Unsettled);
+        }
         Err(Cut { kept, failure })
     }
 

@@ -36,6 +36,16 @@ impl Sent<'_> {
             if script_verb(sql) == meaning)
     }
 
+    /// Whether it is a lone `COMMIT`, in either way that this client sends one.
+    pub fn is_commit(self) -> bool {
+        match self {
+            Self::Pipeline(_) => self.is_script(Verb::Commit),
+            Self::Cursor(batch) => {
+                matches!(&batch.steps[..], [step, _] if step.stmt.sql.as_deref().map(verb) == Some(Verb::Commit))
+            }
+        }
+    }
+
     /// Whether it is a `BEGIN` just as `transactionAsync` writes it.
     pub fn begins_async(self) -> bool {
         const MODES: [&str; 5] = ["", "DEFERRED", "CONCURRENT", "IMMEDIATE", "EXCLUSIVE"];

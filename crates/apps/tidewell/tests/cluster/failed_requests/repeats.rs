@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::time::sleep;
 
+use super::orphans::exec;
 use super::*;
 
 #[tokio::test]
@@ -99,4 +100,42 @@ async fn a_repeated_commit_that_reaches_no_compute_is_not_called_refused() {
     cluster.kill("compute-1").await;
     assert_eq!(client.clone().run(&["COMMIT"]).await, [UNKNOWN]);
     assert_eq!(codes(&client.clone().send(leaving(&["COMMIT"])).await)[0], UNKNOWN);
+}
+
+/// `@tursodatabase/serverless` forgets its baton with the answer, and behind a proxy its URL has no mark.
+#[tokio::test]
+async fn a_commit_that_is_sent_again_without_its_baton_has_an_unknown_outcome() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    assert_eq!(exec(&mut Client::begun(&api, "v3").await, "COMMIT").await, OK);
+    let mut again = Client::new(&api, "v3");
+    for (sql, code) in [("COMMIT", UNKNOWN), ("COMMIT", UNKNOWN), ("ROLLBACK", OK), (CREDIT, OK)] {
+        assert_eq!(exec(&mut again, sql).await, code, "{sql}");
+    }
+    let probe = json!({"stmt": {"sql": "SELECT 1"}, "condition": {"type": "is_autocommit"}});
+    let entries =
+        Client::new(&api, "v3").cursor(json!({"steps": [{"stmt": {"sql": "COMMIT"}}, probe]})).await;
+    assert_eq!(entries[0]["error"]["code"], UNKNOWN);
+    assert_eq!(stored(&shop).await, "debit,credit");
+}
+
+#[tokio::test]
+async fn a_commit_stays_unknown_where_an_earlier_one_of_its_request_stands() {
+    let (cluster, _) = shop(&[]).await;
+    let api = cluster.api();
+    let (mut client, mut between) = (Client::begun(&api, "v3").await, Client::new(&api, "v3"));
+    let logs = cluster.names("log");
+    let twice = async {
+        eventually("the other waits for the lock", async || running(&api).await.len() == 2).await;
+        client.run(&["COMMIT", "BEGIN IMMEDIATE", CREDIT, "COMMIT"]).await
+    };
+    let loses_the_log = async {
+        assert_eq!(between.run(&["BEGIN IMMEDIATE"]).await, [OK]);
+        logs.iter().for_each(|log| cluster.pause(log));
+        tokio::spawn(between.request("pipeline", "requests", &json!([execute("ROLLBACK")])).send())
+    };
+    assert_eq!(tokio::join!(twice, loses_the_log).0, [OK, UNKNOWN, UNKNOWN, UNKNOWN]);
+    logs.iter().for_each(|log| cluster.resume(log));
+    eventually("it serves", async || api.database("shop").script("SELECT 1").await.is_ok()).await;
+    assert_eq!(client.run(&["COMMIT", "ROLLBACK"]).await, [UNKNOWN, OK]);
 }
