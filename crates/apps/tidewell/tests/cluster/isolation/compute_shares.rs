@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde_json::json;
-use tidewell_testkit::{Api, Cluster, eventually};
+use tidewell_testkit::{Api, Cluster, Database, Failure, eventually};
 
 use super::{peak_mib, series, team};
 use crate::{sqlite_file, start};
@@ -61,6 +61,27 @@ async fn a_teams_awake_databases_leave_room_for_another_team() {
     cluster.api().suspend("blue").await;
     cluster.api().suspend("red-0").await;
     last.run("SELECT 1").await;
+}
+
+#[tokio::test]
+async fn a_teams_kept_streams_leave_room_for_another_team() {
+    // Unlike a transaction, a temporary view keeps its stream however long this takes.
+    async fn keep(database: &Database, count: usize) -> Result<(), Failure> {
+        for _ in 0..count {
+            database.stream().execute("CREATE TEMP VIEW v AS SELECT 1", &[]).await?;
+        }
+        Ok(())
+    }
+    let cluster = one_compute(65_536).await;
+    let (red, blue) = (team(&cluster, "red").await, team(&cluster, "blue").await.create("blue").await);
+    // Half of the compute's.
+    let fill = async |number| keep(&red.create(&format!("red-{number}")).await, 512).await.unwrap();
+    join_all((0..16).map(fill)).await;
+    let last = red.create("red-last").await;
+    keep(&last, 8).await.unwrap();
+    let refusal = keep(&last, 1).await.unwrap_err();
+    assert!(refusal.code == "OVERLOADED" && refusal.message.contains("its team has no room"), "{refusal:?}");
+    keep(&blue, 100).await.unwrap();
 }
 
 #[tokio::test]
