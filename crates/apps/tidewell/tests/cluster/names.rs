@@ -52,6 +52,37 @@ async fn a_call_with_an_id_reaches_no_other_database() {
 }
 
 #[tokio::test]
+async fn sql_with_an_id_reaches_no_other_database() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await;
+    let old = api.show("shop").await["id"].take();
+    replace(&api).await;
+    let statuses = async |id: &Value| {
+        let insert = json!({"sql": "INSERT INTO t VALUES (1)"});
+        let pipeline = json!({"requests": [{"type": "execute", "stmt": insert}]});
+        let mut statuses = Vec::new();
+        for (path, body) in [
+            ("v3/pipeline", pipeline.to_string()),
+            // Too large for the gateway's quick path.
+            ("v2/pipeline", pipeline.to_string() + &" ".repeat(100_000)),
+            ("replica/v3/pipeline", pipeline.to_string()),
+            ("v3/cursor", json!({"batch": {"steps": [{"stmt": insert}]}}).to_string()),
+            ("v1/execute", json!({"stmt": insert}).to_string()),
+        ] {
+            let request = api.request("POST", &format!("/db/shop/{path}")).body(body);
+            let answer = request.header("Tidewell-Database-Id", id.as_str().unwrap()).send().await.unwrap();
+            statuses.push(answer.status().as_u16());
+        }
+        statuses
+    };
+    assert_eq!([statuses(&old).await, statuses(&"shop".into()).await], [[404; 5], [400; 5]]);
+    is_untouched(&api).await;
+    assert_eq!(statuses(&api.show("shop").await["id"]).await, [200; 5]);
+    assert_eq!(api.database("shop").value("SELECT count(*) FROM t").await, 4);
+}
+
+#[tokio::test]
 async fn a_request_whose_body_is_late_means_the_database_of_its_arrival() {
     let cluster = start(&["--node-option=gateway=--client-stall-ms=600000"]).await;
     let api = cluster.api();

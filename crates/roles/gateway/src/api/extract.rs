@@ -14,10 +14,8 @@ use crate::body::{Lingering, Payer};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::names::check_name;
-use crate::routing::{Destination, Meant};
+use crate::routing::{DATABASE_ID, Destination, Meant};
 
-/// Has the id of the database that the caller means.
-pub const DATABASE_ID: &str = "Tidewell-Database-Id";
 const BODY_BYTES_MAX: usize = 64 << 10;
 const PAGE_LENGTH: u32 = 100;
 pub const PAGE_LENGTH_MAX: u32 = 1000;
@@ -80,12 +78,8 @@ impl<S: Sync + Send> FromRequestParts<S> for Meant {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
-        let Some(given) = parts.headers.get(DATABASE_ID) else {
-            return Ok(parts.extensions.get().copied().unwrap_or_else(Self::now));
-        };
-        let id = given.to_str().ok().and_then(|text| text.parse().ok());
-        id.map(Self::Exactly)
-            .ok_or_else(|| Failure::bad_request(format_args!("{DATABASE_ID} must be a database's `id`")))
+        let on_arrival = parts.extensions.get().copied().unwrap_or_else(Self::now);
+        on_arrival.unless_given(parts.headers.get(DATABASE_ID).map(|id| id.as_bytes()))
     }
 }
 

@@ -105,7 +105,7 @@ fn describe_common_parts(description: &mut openapi::OpenApi) {
         .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorBody"))))
         .build();
     let meant = ParameterBuilder::new()
-        .name(extract::DATABASE_ID)
+        .name(crate::routing::DATABASE_ID)
         .parameter_in(ParameterIn::Header)
         .description(Some(
             "The `id` of the database that is meant, or of a new one's source. Any other gives 404.",

@@ -8,6 +8,8 @@ use tidewell_wire::names::Naming;
 use crate::auth::{Grant, Tenancy};
 use crate::failure::{Failure, Result};
 
+/// The header that has the id of the database that the caller means.
+pub const DATABASE_ID: &str = "Tidewell-Database-Id";
 /// How far two gateways' readings of the cluster's clock may differ.
 const CLOCK_MARGIN_MS: u64 = 100;
 
@@ -31,6 +33,14 @@ pub enum Meant {
 impl Meant {
     pub fn now() -> Self {
         Self::AsOf(Instant::now())
+    }
+
+    /// What a request means that has this value, or none, for [`DATABASE_ID`].
+    pub fn unless_given(self, id: Option<&[u8]>) -> Result<Self> {
+        let Some(id) = id else { return Ok(self) };
+        let id = str::from_utf8(id).ok().and_then(|text| text.parse().ok());
+        id.map(Self::Exactly)
+            .ok_or_else(|| Failure::bad_request(format_args!("{DATABASE_ID} must be a database's `id`")))
     }
 }
 

@@ -16,6 +16,6 @@ mod second_try;
 
 pub use backoff::Backoff;
 pub use deliver::Errand;
-pub use destination::{Destination, Meant};
+pub use destination::{DATABASE_ID, Destination, Meant};
 pub use peers::{Peers, Pending};
 pub use routes::Routes;

@@ -10,7 +10,7 @@ use super::caller::{Caller, Mark};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::names::{check_name, is_protocol_version};
-use crate::routing::{Destination, Meant};
+use crate::routing::{DATABASE_ID, Destination, Meant};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Endpoint {
@@ -51,6 +51,8 @@ pub struct Address {
     pub mark: Option<Mark>,
     /// As of when the request began to arrive.
     pub meant: Meant,
+    /// Its [`DATABASE_ID`], as it was sent.
+    id: Option<Vec<u8>>,
 }
 
 impl Address {
@@ -94,11 +96,12 @@ impl Address {
             caller: Caller::default(),
             mark,
             meant: Meant::now(),
+            id: None,
         }
     }
 
-    /// Fills in a name that the path left to the `x-namespace` header or the host, and the caller. `first` names
-    /// the first header.
+    /// Fills in a name that the path left to the `x-namespace` header or the host, the id and the caller. `first`
+    /// names the first header.
     pub fn complete<'a>(
         &mut self,
         header: impl Fn(&'static str) -> Option<&'a [u8]>,
@@ -108,6 +111,7 @@ impl Address {
         if !self.manner.is_blind && self.endpoint.forwarded().is_some() {
             self.caller = Caller::of(&header, first);
         }
+        self.id = header(DATABASE_ID).map(Vec::from);
         if self.name.is_none() {
             let text = |name| header(name).map(String::from_utf8_lossy);
             self.name = text("x-namespace").map(Into::into).or_else(|| name_in_host(&text("host")?, domain));
@@ -116,7 +120,13 @@ impl Address {
 
     /// The database that the request is for. A database's token fills in a missing name, and opens no other.
     pub fn destination<'a>(&'a self, grant: &'a Grant) -> Result<Destination<'a>> {
-        Ok(Destination { grant, name: self.database(grant)?, meant: self.meant, replica: self.replica })
+        self.destination_as_of(self.meant, grant)
+    }
+
+    /// The same for a request that came later, on a socket.
+    pub fn destination_as_of<'a>(&'a self, meant: Meant, grant: &'a Grant) -> Result<Destination<'a>> {
+        let meant = meant.unless_given(self.id.as_deref())?;
+        Ok(Destination { grant, name: self.database(grant)?, meant, replica: self.replica })
     }
 
     fn database<'a>(&'a self, grant: &'a Grant) -> Result<&'a str> {
