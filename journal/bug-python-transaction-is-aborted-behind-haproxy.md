@@ -17,8 +17,16 @@ this abort loses nothing, and the bug that it prevents commits half a transactio
   second request. That cured this bug, but [hung Python behind nginx](bug-probe-hangs-python-behind-nginx.md) and
   [let half a transaction commit](bug-python-script-is-unwatched-on-a-new-connection.md), so it was undone.
 
-**Left untried.** Probing each peer's address once with an answer in HTTP/1.0, and remembering that it is a proxy. It would rest on one version's order of headers,
-and one address can be both a proxy and a client.
+**A second failed attempt.** A relay before a real gateway gave each address one answer in HTTP/1.0, judged it by the order of its next headers, and from then on marked a proxy's requests as forwarded.
+The real client ran a transfer through it, three times for each cell. The probe knew HAProxy 2.6 every time.
+
+| the transaction | without the probe | with it |
+| --- | --- | --- |
+| pauses for 25 s behind HAProxy | aborted | commits |
+| loses a statement and its `ROLLBACK` as HAProxy restarts, and is tried again | commits once | **commits its debit twice** |
+| the same through a TCP relay, from the address that HAProxy had used | commits once | **commits its debit twice** |
+
+So any way of recognising the proxy trades this abort for half a transaction, and the probe was not put in.
 
 **Test.** In `clients::failures::proxies`, `pythons_transaction_outlives_a_proxys_idle_connection` is expected to fail, and its twin with `--public-url`
 passes.

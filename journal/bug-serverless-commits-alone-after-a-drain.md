@@ -10,9 +10,8 @@ A client that comes back with its baton ends that, as before.
 
 Staying for the 5 s instead would never drain a busy database, and a row has no room for the list.
 
-**What is left.** The list is only in memory. A compute that starts later doesn't have it, as when a cluster's only one restarts within the 5 s, and nor does one that was silent for half a second.
+A compute that started later didn't have the list, so it [now goes through the catalog](bug-serverless-commits-alone-after-a-second-move.md).
 
-**Cost.** Without the URL, innocent new connections' writes fail for up to 5 s after a move that ended such a transaction. That move takes one more round trip, to every compute.
+**Cost.** Without the URL, innocent new connections' writes fail for up to 5 s after a move that ended such a transaction. That move takes one more round trip.
 
-**Test.** `failed_requests::orphans::a_new_streams_write_fails_after_a_drain_until_such_a_client_comes_back`. Beside it,
-`a_new_streams_write_fails_after_the_only_compute_has_let_go_and_restarted` is expected to fail.
+**Test.** `failed_requests::orphans::a_new_streams_write_fails_after_a_drain_until_such_a_client_comes_back`.
