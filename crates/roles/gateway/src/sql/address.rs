@@ -52,7 +52,7 @@ pub struct Address {
     /// As of when the request began to arrive.
     pub meant: Meant,
     /// Its [`DATABASE_ID`], as it was sent.
-    id: Option<Vec<u8>>,
+    id: Option<Box<[u8]>>,
 }
 
 impl Address {
@@ -111,7 +111,7 @@ impl Address {
         if !self.manner.is_blind && self.endpoint.forwarded().is_some() {
             self.caller = Caller::of(&header, first);
         }
-        self.id = header(DATABASE_ID).map(Vec::from);
+        self.id = header(DATABASE_ID).map(Box::from);
         if self.name.is_none() {
             let text = |name| header(name).map(String::from_utf8_lossy);
             self.name = text("x-namespace").map(Into::into).or_else(|| name_in_host(&text("host")?, domain));

@@ -13,6 +13,14 @@ for (const [offered, chosen] of [[[], ""], [["hrana1"], "hrana1"], [["hrana1", "
   socket.close();
 }
 
+// An id that came with the upgrade holds for each of the socket's requests.
+const other = await call("POST", "/api/v1/databases", { name: "other" });
+for (const [{ id }, code] of [[other, "NOT_FOUND"], [await call("GET", "/api/v1/databases/shop"), undefined]]) {
+  const socket = await ready(TOKEN, ["hrana3"], "/db/shop/", { "tidewell-database-id": id });
+  assert.equal((await socket.run("CREATE TABLE meant (n)")).error?.code, code);
+  socket.close();
+}
+
 // Nothing that follows a failed hello runs.
 for (const [jwt, code] of [[null, "AUTH_JWT_MISSING"], ["guess", "AUTH_JWT_INVALID"]]) {
   const socket = await connect();

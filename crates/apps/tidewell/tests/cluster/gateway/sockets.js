@@ -11,8 +11,8 @@ export async function call(method, path, body) {
 }
 export const newToken = async (more) => (await call("POST", "/api/v1/databases/shop/tokens", { access: "read_write", ...more })).token;
 
-export async function connect(protocols = ["hrana3"], path = "/db/shop/") {
-  const socket = new WebSocket(GATEWAY.replace("http", "ws") + path, protocols);
+export async function connect(protocols = ["hrana3"], path = "/db/shop/", headers = {}) {
+  const socket = new WebSocket(GATEWAY.replace("http", "ws") + path, protocols, { headers });
   const messages = on(socket, "message");
   socket.ended = once(socket, "close").then(([code, reason]) => `${code} ${reason}`);
   socket.say = (message) => socket.send(JSON.stringify(message));

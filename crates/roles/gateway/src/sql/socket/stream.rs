@@ -13,7 +13,7 @@ use super::{Share, Socket};
 use crate::auth::Grant;
 use crate::body::Charge;
 use crate::failure::{Failure, Result};
-use crate::routing::{Destination, Meant};
+use crate::routing::Meant;
 use crate::sql::forward::Sender;
 use crate::sql::outline::{self, Walk};
 use crate::sql::stranded;
@@ -274,7 +274,7 @@ fn translator<'a>(
     meant: Meant,
     manner: Manner,
 ) -> Result<Translator<'a>> {
-    let to = Destination { meant, ..socket.address.destination(grant)? };
+    let to = socket.address.destination_as_of(meant, grant)?;
     Ok(Translator {
         id: tidewell_core::activity::RequestId(rand::random()),
         gateway: &socket.gateway,
