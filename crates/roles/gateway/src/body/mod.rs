@@ -1,6 +1,7 @@
 //! Reading request bodies within limits on their size, their pace, and the memory that all of them hold.
 
 mod budget;
+mod skeleton;
 
 use std::time::Duration;
 
@@ -37,6 +38,7 @@ pub struct Unread {
     pub failure: Failure,
     /// What arrived of it.
     pub start: Bytes,
+    pub rest: Lingering,
 }
 
 impl Bodies {
@@ -47,7 +49,7 @@ impl Bodies {
     pub async fn read(&self, payer: Payer, mut body: Lingering, bytes_max: usize) -> Result<Bytes, Unread> {
         let mut gathered = BytesMut::new();
         let whole = self.gather(payer, &mut body, bytes_max, &mut gathered).await;
-        whole.map_err(|failure| Unread { failure, start: gathered.freeze() })
+        whole.map_err(|failure| Unread { failure, start: gathered.freeze(), rest: body })
     }
 
     async fn gather(

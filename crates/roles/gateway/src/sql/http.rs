@@ -88,21 +88,30 @@ async fn post(
     head: &Parts,
     body: Lingering,
 ) -> Result<Response> {
-    let (grant, body) = match admit(gateway, place, bearer(&head.headers)).await {
+    let (grant, payer, body) = match admit(gateway, place, bearer(&head.headers)).await {
         Ok(grant) => {
             let to = grant.as_ref().ok().and_then(|grant| address.destination(grant).ok());
             let payer = to.map(|to| gateway.bodies.payer(to)).unwrap_or_default();
-            (grant, gateway.bodies.read(payer, body, SQL_BYTES_MAX).await)
+            (grant, Some(payer), gateway.bodies.read(payer, body, SQL_BYTES_MAX).await)
         }
         Err(failure) => {
             let start =
                 timeout(BATON_WAIT_MAX, gateway.bodies.read(Payer::default(), body, SMALL_BYTES)).await;
-            (Err(failure), start.unwrap_or(Ok(Bytes::new())))
+            (Err(failure), None, start.unwrap_or(Ok(Bytes::new())))
         }
     };
     let (body, reading) = match body {
         Ok(body) => (body, min_position(&head.headers)),
-        Err(Unread { failure, start }) => (start, Err(failure)),
+        Err(Unread { failure, start, rest })
+            if let Some(payer) = payer
+                && [StatusCode::PAYLOAD_TOO_LARGE, StatusCode::TOO_MANY_REQUESTS]
+                    .contains(&failure.status)
+                && address.endpoint.forwarded().is_some()
+                && stranded::leading_baton(gateway, &start).is_some() =>
+        {
+            (Box::pin(gateway.bodies.skeleton(payer, start, rest)).await, Err(failure))
+        }
+        Err(Unread { failure, start, .. }) => (start, Err(failure)),
     };
     if let Some(endpoint) = address.endpoint.forwarded() {
         return relay(gateway, (id, place), address, endpoint, grant, body, reading).await.map(pass_through);

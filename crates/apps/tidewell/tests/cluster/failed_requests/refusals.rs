@@ -75,3 +75,14 @@ async fn a_concurrent_transaction_reads_nothing_that_the_log_has_not_confirmed()
         () = tokio::time::sleep(std::time::Duration::from_secs(3)) => {}
     }
 }
+
+/// Knex packs a `Promise.all` into one pipeline, and fails for good if it gets too few results.
+#[tokio::test]
+async fn each_statement_of_a_pipeline_that_is_too_large_gets_its_error() {
+    let (cluster, shop) = shop(&[]).await;
+    let mut client = Client::begun(&cluster.api(), "v2").await;
+    let insert = format!("INSERT INTO t VALUES ('{}')", "x".repeat(1 << 20));
+    assert_eq!(client.run(&[insert.as_str(); 33]).await, ["TOO_LARGE"; 33]);
+    assert_eq!(client.run(&[CREDIT, "ROLLBACK", "SELECT 1"]).await, [ABORTED, OK, OK]);
+    assert_eq!(stored(&shop).await, "");
+}

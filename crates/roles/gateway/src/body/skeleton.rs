@@ -1,0 +1,92 @@
+//! Boils down a JSON body that has been refused for its size, so that each request in it can still be answered.
+//!
+//! A client that gets too few results takes that for a broken connection, and Knex never makes another.
+
+use bytes::Bytes;
+use tokio::time::timeout;
+
+use super::{Bodies, LINGER_TIME, Lingering, Payer, chew};
+
+const TEXT_BYTES_MAX: usize = 256;
+/// The baton's key, and the baton.
+const WHOLE_TEXTS: usize = 2;
+const BYTES_MAX: usize = 4 << 20;
+
+/// The JSON so far, in which each long text is empty.
+#[derive(Default)]
+struct Skeleton {
+    bytes: Vec<u8>,
+    ended_texts: usize,
+    text: Option<Text>,
+}
+
+struct Text {
+    start: usize,
+    is_long: bool,
+    is_in_escape: bool,
+}
+
+impl Skeleton {
+    fn push(&mut self, byte: u8) {
+        match &mut self.text {
+            None if byte == b'"' => {
+                self.text = Some(Text { start: self.bytes.len() + 1, is_long: false, is_in_escape: false });
+            }
+            None => {}
+            Some(text) if byte == b'"' && !text.is_in_escape => {
+                (self.text, self.ended_texts) = (None, self.ended_texts + 1);
+            }
+            Some(text) => {
+                text.is_in_escape = byte == b'\\' && !text.is_in_escape;
+                text.is_long |=
+                    self.ended_texts >= WHOLE_TEXTS && self.bytes.len() - text.start == TEXT_BYTES_MAX;
+                if text.is_long {
+                    return self.bytes.truncate(text.start);
+                }
+            }
+        }
+        self.bytes.push(byte);
+    }
+
+    /// Gives whether there is room for more.
+    fn extend(&mut self, chunk: Bytes) -> bool {
+        chew(chunk.len(), || {
+            chunk.iter().all(|byte| {
+                self.push(*byte);
+                self.bytes.len() < BYTES_MAX
+            })
+        })
+    }
+}
+
+impl Bodies {
+    /// For a body that begins with its baton. The result is cut short too if the rest is slow, or finds no room.
+    pub async fn skeleton(&self, payer: Payer, start: Bytes, mut rest: Lingering) -> Bytes {
+        let (mut skeleton, mut pace) = (Skeleton::default(), self.pace());
+        let reading = async {
+            let mut chunk = start;
+            while skeleton.extend(chunk) {
+                let _charge = self.charge_if_large(payer, skeleton.bytes.len()).ok()?;
+                chunk = pace.next(&mut rest).await.ok()??;
+            }
+            Some(())
+        };
+        timeout(LINGER_TIME, reading).await.ok();
+        skeleton.bytes.into()
+    }
+}
+
+#[test]
+fn long_texts_are_emptied_wherever_their_escapes_fall_but_the_baton_is_kept() {
+    use serde_json::json;
+
+    let baton = "b".repeat(1000);
+    for length in TEXT_BYTES_MAX - 8..TEXT_BYTES_MAX + 8 {
+        let long = "x".repeat(length) + "\"\\é]}\\\"\\";
+        let body =
+            |text: &str| format!(r#"{{"baton":"{baton}","requests":{}}}"#, json!([text, "a\"b", text]));
+        let mut skeleton = Skeleton::default();
+        assert!(skeleton.extend(body(&long).into()));
+        assert_eq!(skeleton.bytes, body("").as_bytes());
+    }
+}
