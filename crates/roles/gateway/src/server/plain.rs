@@ -29,6 +29,7 @@ pub struct Plain {
 }
 
 #[derive(Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost each request an allocation")]
 pub enum Sorted {
     Plain(Plain),
     /// It may yet turn out to be plain.
