@@ -132,7 +132,7 @@ async fn a_commit_stays_unknown_where_an_earlier_one_of_its_request_stands() {
     let loses_the_log = async {
         assert_eq!(between.run(&["BEGIN IMMEDIATE"]).await, [OK]);
         logs.iter().for_each(|log| cluster.pause(log));
-        tokio::spawn(between.request("pipeline", "requests", &json!([execute("ROLLBACK")])).send())
+        tokio::spawn(between.request("pipeline", "requests", &json!([execute("ROLLBACK")])).send());
     };
     assert_eq!(tokio::join!(twice, loses_the_log).0, [OK, UNKNOWN, UNKNOWN, UNKNOWN]);
     logs.iter().for_each(|log| cluster.resume(log));
