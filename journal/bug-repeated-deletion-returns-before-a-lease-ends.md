@@ -6,12 +6,12 @@ Found by comparing the promises with the code. A client that repeats an unanswer
 
 **Fix.** The catalog's leader remembers which databases have lately lost each name. Before a deletion gives 404, it tells the computes that have left those, and waits out the lease of any that doesn't answer.
 
-A leader that has led for under 10 s doesn't know the names that were lost before its time. The call then waits out every compute that doesn't answer, but has nothing to tell those that do.
-That seemed a gap, and a scene was written to show it. It didn't: a database loses its name only once its replicas have stopped or count as dead, and a gateway outwaits a dead compute.
-What is left is the moment between such a compute's next heartbeat and the news that the new leader has waiting for it.
+A leader that has led for under 10 s doesn't know the names that were lost before its time. At first the call then waited out every compute that didn't answer, but had nothing to tell those that did.
+A scene that was written to show that gap passed, and it was taken to be all but closed. Later the same scene showed it, in one seed of 40: a replica answered after the 404.
+So each suspected compute is now asked what it serves under the name, and is given that database's present row. Then 80 seeds passed, with that one.
 
 `DELETE deleted/ID` had the same mistake, and now waits in the same way before it gives 404.
 
 **Cost.** One more read of the catalog for a deletion that finds nothing, and up to 10 s if a compute is dead or cut off.
 
-**Test.** `isolation::tokens::a_repeated_deletion_outwaits_a_replica_that_it_cannot_tell`, and the scene `cut_off::an_erasure_that_is_repeated_outwaits_a_replica`.
+**Test.** `isolation::tokens::a_repeated_deletion_outwaits_a_replica_that_it_cannot_tell`, and in the scenes of `cut_off`, `a_deletion_that_is_repeated_under_a_new_leader_outwaits_a_replica` and `an_erasure_that_is_repeated_outwaits_a_replica`.

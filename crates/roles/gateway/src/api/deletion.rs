@@ -1,14 +1,18 @@
 //! Deleting databases, and bringing them back.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, Timestamp};
-use tidewell_wire::catalog::Command;
-use tidewell_wire::names::{ReadOusted, ReadUnnamed, Unnamed};
+use tidewell_core::{DatabaseId, NodeName, Timestamp};
+use tidewell_wire::catalog::{Command, RowsChanged};
+use tidewell_wire::names::{FindAwake, ReadOusted, ReadUnnamed, Unnamed};
 use tidewell_wire::row::Row;
 use tidewell_wire::trash::{ListTrash, ReadTrashed, Trashed};
+use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
@@ -58,14 +62,32 @@ pub async fn delete(
         Ok(Ok(()))
     };
     if let Err(absent) = gateway.durably(deletion).await? {
-        let Unnamed { rows, ousted } = gateway.node.catalog.call(&ReadUnnamed(name)).await?;
-        gateway.tell_or_outwait(rows, ousted).await;
+        let Unnamed { rows, ousted } = gateway.node.catalog.call(&ReadUnnamed(name.clone())).await?;
+        let searches = ousted.iter().flat_map(|(node, left)| {
+            [false, true]
+                .map(|replica| gateway.tell_by_name(node, *left, FindAwake { name: name.clone(), replica }))
+        });
+        let (searched, ()) =
+            tokio::join!(try_join_all(searches), gateway.tell_or_outwait(rows, ousted.clone()));
+        searched?;
         return Err(absent);
     }
     Ok(StatusCode::NO_CONTENT)
 }
 
 impl Gateway {
+    /// Gives a compute the present row of whatever it serves under a name, or outwaits its lease. A new leader doesn't
+    /// know which database that is.
+    async fn tell_by_name(&self, node: &NodeName, left: Duration, name: FindAwake) -> Result<()> {
+        let asked = Instant::now();
+        let Some(Some((Row { id, .. }, _))) = self.ask_or_outwait(node, left, &name).await else {
+            return Ok(());
+        };
+        let row = self.node.catalog.row(id).await?.unwrap_or_else(|| Row::tombstone(id, Timestamp::now()));
+        self.ask_or_outwait(node, left.saturating_sub(asked.elapsed()), &RowsChanged(vec![row])).await;
+        Ok(())
+    }
+
     async fn erase(&self, command: Command, row: Row) -> Result<()> {
         // Its computes can report nothing afterwards.
         let row = self.read_meters(row).await?;

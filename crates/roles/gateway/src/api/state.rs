@@ -192,14 +192,27 @@ impl Gateway {
             leases.entry(node).and_modify(|known| *known = left.max(*known)).or_insert(left);
         }
         let news = &RowsChanged(rows);
-        let tell = async |node: NodeName, left: Duration| {
-            // The margin is for clocks that run at different rates.
-            let backoff = Backoff::new(left + READ_LEASE / 50);
-            let told =
-                async { while self.peers.call(&node, news).await.is_err() && backoff.pause().await {} };
-            timeout_at(backoff.deadline, told).await.ok();
+        join_all(leases.iter().map(|(node, left)| self.ask_or_outwait(node, *left, news))).await;
+    }
+
+    /// Gives `None` once a lease that has this much `left` has run out.
+    pub(super) async fn ask_or_outwait<C: Call>(
+        &self,
+        node: &NodeName,
+        left: Duration,
+        call: &C,
+    ) -> Option<C::Reply> {
+        // The margin is for clocks that run at different rates.
+        let backoff = Backoff::new(left + READ_LEASE / 50);
+        let answered = async {
+            loop {
+                let reply = self.peers.call(node, call).await.ok();
+                if reply.is_some() || !backoff.pause().await {
+                    return reply;
+                }
+            }
         };
-        join_all(leases.into_iter().map(|(node, left)| tell(node, left))).await;
+        timeout_at(backoff.deadline, answered).await.ok()?
     }
 
     /// The catalog tells the computes too, but later. This makes a change hold there before its call returns.
