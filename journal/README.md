@@ -109,8 +109,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 
 - [The serverless client committed half after a network error](bug-serverless-commits-half-after-a-network-error.md)
 - [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
-- [The serverless client committed alone after a drain](bug-serverless-commits-alone-after-a-drain.md)
-- [The serverless client commits alone after a second move (open)](bug-serverless-commits-alone-after-a-second-move.md)
+- [The serverless client committed alone after a second move (open in part)](bug-serverless-commits-alone-after-a-second-move.md)
 - [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
@@ -251,6 +250,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [An integrity check ended its transaction unseen](bug-integrity-check-ends-a-transaction-unseen.md)
 - [An integrity check reported damage that was not there](bug-integrity-check-reports-false-damage.md)
 - [Kept streams held uncounted SQL](bug-kept-streams-hold-uncounted-sql.md)
+- [Knex failed for good after a large pipeline](bug-knex-dies-after-a-large-pipeline.md)
 - [Knex failed for ever after a failed COMMIT](bug-knex-fails-for-ever-after-a-failed-commit.md)
 - [Knex failed for ever after a statement of over 32 MiB](bug-knex-fails-for-ever-after-a-large-message.md)
 - [Knex failed for ever after one HTTP error](bug-knex-fails-for-ever-after-an-http-error.md)
@@ -373,6 +373,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Log nodes that had been removed stopped a rebuild](bug-removed-log-nodes-stop-a-rebuild.md)
 - [The repair of large records never ended](bug-repair-of-large-records-never-ends.md)
 - [A repeated request ran again behind its ROLLBACK](bug-repeated-baton-runs-again-after-a-rollback.md)
+- [A repeated COMMIT found no transaction](bug-repeated-commit-finds-no-transaction.md)
 - [A repeated COMMIT was called aborted](bug-repeated-commit-is-called-aborted.md)
 - [A repeated `COMMIT` was refused, though it had committed](bug-repeated-commit-is-refused-though-it-committed.md)
 - [A repeated deletion returned while a replica could still answer](bug-repeated-deletion-returns-before-a-lease-ends.md)
@@ -415,6 +416,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A second restore to one position skipped its rehearsal](bug-second-restore-skips-its-rehearsal.md)
 - [A SELECT that writes was never replayed](bug-select-that-writes-is-never-replayed.md)
 - [A transaction that began after a PRAGMA was refused](bug-serverless-begin-after-a-pragma-is-refused.md)
+- [The serverless client committed alone after a drain](bug-serverless-commits-alone-after-a-drain.md)
 - [The serverless client committed its second orphan](bug-serverless-commits-its-second-orphan.md)
 - [The serverless client committed the rest of a Promise.all alone](bug-serverless-commits-the-rest-after-sqlite-rolls-back.md)
 - [An HTTP error took away PRAGMAs and temporary tables](bug-serverless-deletes-rows-after-an-http-error.md)
@@ -423,6 +425,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The serverless client was sent to a wrong URL](bug-serverless-is-sent-to-a-wrong-url.md)
 - [The serverless client got no mark after a large request](bug-serverless-is-unmarked-after-a-large-request.md)
 - [The serverless client's savepoint committed alone](bug-serverless-savepoint-commits-alone.md)
+- [The serverless client's straggler committed after a network error](bug-serverless-straggler-commits-after-a-network-error.md)
 - [The serverless client timed out after its first rollback](bug-serverless-times-out-after-its-first-rollback.md)
 - [The shell dropped lines that were typed ahead](bug-shell-drops-lines-typed-ahead.md)
 - [The shell dropped tabs, and the ends of long lines, from what was pasted](bug-shell-drops-tabs-from-a-paste.md)
@@ -453,6 +456,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A segment never returned to a zone that had been slow](bug-slow-zone-is-never-returned-to.md)
 - [A snapshot outlived its transaction](bug-snapshot-outlives-its-transaction.md)
 - [A sound full-text table was called damaged](bug-sound-full-text-table-is-called-damaged.md)
+- [SQL ignored `Tidewell-Database-Id`](bug-sql-ignores-the-database-id.md)
 - [A savepoint's first write committed alone](bug-sqlalchemy-savepoint-commits-its-first-write-alone.md)
 - [A dump with one Latin-1 value was refused](bug-sqlite3-dump-with-latin1-is-refused.md)
 - [A used baton ran without a limit](bug-stale-baton-runs-without-a-limit.md)

@@ -10,4 +10,4 @@ Take-overs are never refused, and databases with no team keep the old limits.
 
 **Cost.** One team alone has 46,875 places of a compute's 50,000, and 8,192 kept streams before each database is held to 8.
 
-**Tests.** `isolation::compute_shares::a_teams_awake_databases_leave_room_for_another_team`. The streams' rule has only a unit test, `a_team_that_takes_every_stream_it_can_leaves_others_theirs`, since so many connections take gigabytes.
+**Tests.** `isolation::compute_shares::a_teams_awake_databases_leave_room_for_another_team` and `a_teams_kept_streams_leave_room_for_another_team`.
