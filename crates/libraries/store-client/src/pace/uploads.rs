@@ -152,4 +152,36 @@ mod tests {
     async fn a_slow_upload_is_waited_for_however_quick_the_others_are() {
         assert!(!stalls(TIME / 2, Others(1, PACK_BYTES, 130, 1000)).await);
     }
+
+    /// Whether six packs that share a sound store of 1 MiB/s are waited for, if so much of each fits in buffers.
+    async fn slow_store_is_waited_for(buffer_bytes: u64) -> bool {
+        const LANES: u64 = 6;
+        const PIECE_BYTES: u64 = 256 << 10;
+        let (uploads, counters) = (Uploads::default(), Counters::default());
+        let lane = async |number| {
+            let pack = Arc::new(Payload::new(vec![vec![0; PACK_BYTES].into()]));
+            let upload = uploads.begin(&format!("{number}/pack"), &pack);
+            for stored in (0..pack.length()).step_by(PIECE_BYTES as usize) {
+                let sent = pack.length().min(stored + buffer_bytes);
+                counters.bytes_sent.fetch_add(sent - pack.furthest.swap(sent, Relaxed), Relaxed);
+                sleep(Duration::from_millis(1000 * LANES * PIECE_BYTES / (1 << 20))).await;
+            }
+            upload.succeed();
+        };
+        tokio::select! {
+            _ = join_all((0..LANES).map(lane)) => true,
+            () = uploads.until_stalled(&counters, "0/", TIME) => false,
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_store_behind_shallow_buffers_is_waited_for() {
+        assert!(slow_store_is_waited_for(2 << 20).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a sound store counts as stalled")]
+    async fn a_slow_store_behind_deep_buffers_is_waited_for() {
+        assert!(slow_store_is_waited_for(4 << 20).await, "a sound store counts as stalled");
+    }
 }
