@@ -102,8 +102,12 @@ mod tests {
     struct Others(usize, usize, u64, u64);
 
     /// Whether an upload that takes a byte each `step` is found to have stalled in one and a half times the limit.
-    async fn stalls(step: Duration, Others(lanes, bytes, take_ms, pause_ms): Others) -> bool {
-        let (uploads, counters) = (Uploads::default(), Counters::default());
+    async fn stalls(step: Duration, others: Others) -> bool {
+        stalls_among(&Uploads::default(), step, others).await
+    }
+
+    async fn stalls_among(uploads: &Uploads, step: Duration, others: Others) -> bool {
+        let (Others(lanes, bytes, take_ms, pause_ms), counters) = (others, Counters::default());
         let payload = |bytes| Arc::new(Payload::new(vec![vec![0; bytes].into()]));
         let (own, other) = (payload(PACK_BYTES), payload(bytes));
         let _own = uploads.begin("own/pack", &own);
@@ -139,6 +143,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "one hung upload excuses another")]
+    async fn a_hung_upload_is_found_beside_another_that_has_hung() {
+        let uploads = Uploads::default();
+        let _hung = uploads.begin("hung/pack", &Arc::new(Payload::new(vec![vec![0; PACK_BYTES].into()])));
+        let is_found = stalls_among(&uploads, NEVER, Others(1, 1000, 130, 5000)).await;
+        assert!(is_found, "one hung upload excuses another");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_hung_upload_is_found_beside_others_that_never_pause() {
         assert!(stalls(NEVER, Others(2, PACK_BYTES, 1300, 0)).await);
     }
@@ -151,6 +164,24 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_slow_upload_is_waited_for_however_quick_the_others_are() {
         assert!(!stalls(TIME / 2, Others(1, PACK_BYTES, 130, 1000)).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn still_uploads_are_waited_for_while_the_store_finishes_them_in_turn() {
+        let (uploads, counters) = (Uploads::default(), Counters::default());
+        let pack = Arc::new(Payload::new(vec![vec![0; PACK_BYTES].into()]));
+        let buffered = ["a/pack", "b/pack", "c/pack", "own/pack"].map(|key| uploads.begin(key, &pack));
+        let store = async {
+            for upload in buffered {
+                sleep(Duration::from_millis(9100)).await;
+                counters.bytes_written.fetch_add(pack.length(), Relaxed);
+                upload.succeed();
+            }
+        };
+        tokio::select! {
+            () = store => {}
+            () = uploads.until_stalled(&counters, "own/", TIME) => panic!("it counts as stalled"),
+        }
     }
 
     /// Whether six packs that share a sound store of 1 MiB/s are waited for, if so much of each fits in buffers.
