@@ -121,6 +121,8 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
+- [Hung uploads excuse each other (open)](bug-hung-uploads-excuse-each-other.md)
+- [A slow store behind deep buffers counts as stalled (open)](bug-slow-store-behind-buffers-counts-as-stalled.md)
 - [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
