@@ -49,6 +49,8 @@ pub struct Sealed {
     pub has_nameless_damage: bool,
     /// From [`KeepCreation`].
     pub creations: Vec<Row>,
+    /// The latest uploads that it has trimmed for, since it started or was last sealed.
+    pub uploads: Vec<(DatabaseId, Uploaded)>,
 }
 
 /// Has a log node keep a new database's row on disk, until the catalog's backup has it.

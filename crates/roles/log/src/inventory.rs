@@ -56,7 +56,7 @@ impl Inventory {
     async fn seal_all(self: Arc<Self>) -> Result<Sealed, String> {
         let segments = self.server.update(|state, _| state.seal_all());
         // The rebuild may give those positions out again.
-        self.uploads.lock().clear();
+        let uploads = std::mem::take(&mut *self.uploads.lock()).into();
         self.server.durable().await;
         let stamped = stream::iter(segments).map(|segment| self.stamp(segment));
         let segments = stamped.buffer_unordered(SEGMENTS_IN_FLIGHT).try_collect().await?;
@@ -65,6 +65,7 @@ impl Inventory {
             segments,
             has_nameless_damage: self.server.apply(|state, _| state.has_nameless_damage()),
             creations: self.creations.rows(),
+            uploads,
         })
     }
 

@@ -27,7 +27,7 @@ pub async fn insert(database: &Database, rows: std::ops::Range<u64>) {
     }
 }
 
-fn log_files(folder: &Path) -> Vec<PathBuf> {
+pub fn log_files(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let mut files: Vec<_> =
         paths.filter(|path| path.extension().is_some_and(|end| end == "frames")).collect();

@@ -9,7 +9,7 @@ use tidewell_catalog_state::{Table, read};
 use tidewell_core::{ClusterId, DatabaseId, NodeName};
 use tidewell_net::CallError;
 use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, ReadProgress, Role};
-use tidewell_wire::rebuild::{ListRows, SealAll, Sealed};
+use tidewell_wire::rebuild::{ListRows, SealAll, Sealed, Uploaded};
 use tidewell_wire::row::Row;
 use tidewell_wire::{Call, Ping};
 use tokio::time::{Instant, sleep, timeout};
@@ -31,6 +31,8 @@ pub struct Census {
     /// Every node that the backup lists or that has called, at its present address.
     pub nodes: BTreeMap<NodeName, NodeInfo>,
     pub holdings: BTreeMap<DatabaseId, Holdings>,
+    /// The latest of each database that a log node remembers trimming for.
+    pub uploads: BTreeMap<DatabaseId, Uploaded>,
     /// The log nodes that answered.
     pub log_nodes: Vec<NodeInfo>,
     /// Those that didn't, and may yet.
@@ -190,10 +192,14 @@ impl Census {
         let mut silent = Vec::new();
         for (node, answer) in nodes.into_iter().zip(answers) {
             match answer {
-                Ok(Ok(Sealed { node: info, segments, has_nameless_damage, creations }))
+                Ok(Ok(Sealed { node: info, segments, has_nameless_damage, creations, uploads }))
                     if info.name == node.name =>
                 {
                     self.creations.extend(creations);
+                    for (database, uploaded) in uploads {
+                        let latest = self.uploads.entry(database).or_default();
+                        *latest = uploaded.max(*latest);
+                    }
                     self.damaged.extend(has_nameless_damage.then(|| info.name.clone()));
                     for segment in segments {
                         self.holdings.entry(segment.database).or_default().add(&info, segment);

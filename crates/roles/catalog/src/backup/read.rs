@@ -125,7 +125,8 @@ fn commands(ops: Vec<Op>) -> Vec<Command> {
         _ => None,
     });
     let is_trace = |command: &Command| {
-        matches!(command, Command::CreateBranch { .. } | Command::SwapHead { .. } | Command::Purge { .. })
+        use Command::{CreateBranch, Purge, SwapHead, Trimmed};
+        matches!(command, CreateBranch { .. } | SwapHead { .. } | Purge { .. } | Trimmed { .. })
     };
     commands.filter(|command| is_replayed(command) || is_trace(command)).collect()
 }
@@ -138,7 +139,7 @@ fn replayed(command: Command) -> Option<Command> {
 }
 
 fn traces<'a>(commands: impl Iterator<Item = &'a Command>) -> BTreeMap<DatabaseId, Trace> {
-    let (mut traces, mut purged) = (BTreeMap::<_, Trace>::new(), BTreeSet::new());
+    let (mut traces, mut erased) = (BTreeMap::<_, Trace>::new(), BTreeSet::new());
     for command in commands {
         match command {
             Command::CreateBranch { row, .. } => traces.entry(row.id).or_default().is_branch = true,
@@ -146,11 +147,14 @@ fn traces<'a>(commands: impl Iterator<Item = &'a Command>) -> BTreeMap<DatabaseI
                 let trace = traces.entry(*database).or_default();
                 trace.uploaded = trace.uploaded.max(head.position);
             }
-            Command::Purge { database, .. } => _ = purged.insert(*database),
+            // Only a tombstone's page server sends these, so its erasure wasn't refused.
+            Command::Purge { database, .. } | Command::Trimmed { database, .. } => {
+                _ = erased.insert(*database)
+            }
             _ => {}
         }
     }
-    traces.retain(|id, _| !purged.contains(id));
+    traces.retain(|id, _| !erased.contains(id));
     traces
 }
 

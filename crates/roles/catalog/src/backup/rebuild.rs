@@ -234,7 +234,12 @@ impl Rebuild<'_> {
             let as_recorded = objects.get(&id).map_or(row.head.is_none(), |objects| {
                 objects.has_head && objects.generation <= row.generation && row.page_server.is_none()
             });
-            let trace = self.traces.get(&id).copied().unwrap_or_default();
+            let is_unknown = read::entry(table, id).is_none();
+            let mut trace = self.traces.get(&id).copied().unwrap_or_default();
+            // An id with no row may have been erased since.
+            if let Some(heard) = census.uploads.get(&id).filter(|_| !is_unknown) {
+                trace.uploaded = trace.uploaded.max(heard.covers(row.term));
+            }
             let is_settled = as_recorded
                 && row.segments.is_empty()
                 && !holdings.has_records()
@@ -257,7 +262,7 @@ impl Rebuild<'_> {
                 holdings,
                 branches: &branches.filter(|position| *position != Pin::UNPLACED).collect::<Vec<_>>(),
                 is_new,
-                is_unknown: read::entry(table, id).is_none(),
+                is_unknown,
                 objects: objects.get(&id).unwrap_or(no_objects),
                 doubt: doubt(table, id, Pin::STRAYS),
                 trace,

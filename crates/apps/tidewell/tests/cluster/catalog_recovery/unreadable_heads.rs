@@ -2,14 +2,17 @@
 
 use std::fs;
 
-use object_store::ObjectStoreExt;
+use futures::future::join_all;
+use object_store::path::Path as Key;
+use object_store::{ObjectStoreExt, PutPayload};
 use serde_json::{Value, json};
 use tidewell_testkit::{Cluster, eventually};
 
 use super::branches::expire_history;
 use super::{backup, fail_writes, flip, head_of, id_of, idle_piece, rebuild, reports, with_new_token};
 use crate::catalog::{BACKUP, keys, lose_the_catalog};
-use crate::rebuilds::{STAY_AWAKE, add, create, end, holds, kill_all, recovered_name, restart_all};
+use crate::log_disks::log_files;
+use crate::rebuilds::{STAY_AWAKE, add, create, end, holds, kill_all, recovered_name, report, restart_all};
 use crate::{sqlite_file, start};
 
 const REWRITE: &str = "DELETE FROM t; VACUUM; INSERT INTO t VALUES (1, randomblob(3000000))";
@@ -334,6 +337,104 @@ async fn a_missing_head_that_was_recorded_beyond_a_gap_is_reported() {
     let _members = rebuild(&mut cluster, &["--rebuild-without", &lost]).await;
     reports(&cluster, "Database shop has lost commits");
     reports(&cluster, &format!("up to {last}."));
+}
+
+#[tokio::test]
+async fn a_parent_that_was_erased_beyond_a_gap_is_not_taken_to_lack_its_head() {
+    let mut cluster = start(&["--node-option", "page=--grace-ms=500"]).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    create(&api, "old").await;
+    api.evict("old").await;
+    let (old, piece) = (format!("db/{}", id_of(&api, "old").await), idle_piece(&cluster).await);
+    create(&api, "parent").await;
+    api.database("parent").run(REWRITE).await;
+    api.evict("parent").await;
+    api.post("databases", json!({"name": "branch", "from": {"database": "parent"}})).await;
+    let (parent, head) = (id_of(&api, "parent").await, head_of(&api, "parent").await);
+    api.erase("parent").await;
+    eventually("its head has gone", async || bucket.head(&head).await.is_err()).await;
+    eventually("its page server has said so and let go", async || {
+        are_zero(&cluster, "page", "tidewell_page_databases").await
+    })
+    .await;
+    lose_the_catalog(&cluster, &backup(&cluster).await).await;
+    flip(&cluster, &piece, 10).await;
+
+    let _members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    let report = report(&cluster);
+    assert!(
+        !report.contains("may be a branch") && !report.contains(&format!("{parent} has lost")),
+        "{report}"
+    );
+    api.erase("old").await;
+    eventually("the erased objects have gone", async || keys(&bucket, &old).await.is_empty()).await;
+    holds(&api, "branch", 1).await;
+}
+
+/// Whether every node of the role has this gauge at zero.
+async fn are_zero(cluster: &Cluster, role: &str, gauge: &str) -> bool {
+    let names = cluster.names(role);
+    join_all(names.iter().map(|name| cluster.metric(name, gauge))).await.iter().all(|it| *it == Some(0.0))
+}
+
+/// The catalog is lost, and so is the head with `shop`'s second row, which the backup never had. Gives what the store has lost.
+async fn with_an_unsaved_head_missing() -> (Cluster, Vec<(Key, PutPayload)>) {
+    let cluster = start(&STAY_AWAKE).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    let folder = format!("db/{}", id_of(&api, "shop").await);
+    let (earlier, saved) = (keys(&bucket, &folder).await, backup(&cluster).await);
+    fail_writes(&cluster, Some(BACKUP)).await;
+    let is_log_empty = async || are_zero(&cluster, "log", "tidewell_log_segments").await;
+    eventually("the log is empty", is_log_empty).await;
+    add(&api, "shop", 2).await;
+    eventually("the log has the commit", async || !is_log_empty().await).await;
+    api.evict("shop").await;
+    eventually("the log is trimmed", is_log_empty).await;
+    lose_the_catalog(&cluster, &saved).await;
+    kill_all(&cluster, "page").await;
+    let mut lost = Vec::new();
+    for key in keys(&bucket, &folder).await.into_iter().filter(|key| !earlier.contains(key)) {
+        let bytes = bucket.get(&key).await.unwrap().bytes().await.unwrap();
+        bucket.delete(&key).await.unwrap();
+        lost.push((key, bytes.into()));
+    }
+    (cluster, lost)
+}
+
+#[tokio::test]
+async fn a_missing_head_that_only_the_log_nodes_remember_is_reported_and_recovered_once_it_is_back() {
+    let (mut cluster, lost) = with_an_unsaved_head_missing().await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    let members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    reports(&cluster, "Database shop has lost commits");
+
+    for (key, bytes) in lost {
+        bucket.put(&key, bytes).await.unwrap();
+    }
+    backup(&cluster).await;
+    end(&cluster, members).await;
+    let _members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    holds(&api, "shop", 2).await;
+}
+
+/// An open bug. A log node keeps the uploads that it has trimmed for only in memory.
+#[tokio::test]
+#[should_panic(expected = "a commit is lost unreported")]
+async fn a_missing_head_that_the_backup_lacks_is_reported_after_the_log_nodes_restart() {
+    let (mut cluster, _) = with_an_unsaved_head_missing().await;
+    // Until then a restarted node finds the trimmed record again.
+    let has_no_files = |name: &String| log_files(&cluster.node(name).data_dir).is_empty();
+    eventually("the log's files have gone", async || cluster.names("log").iter().all(has_no_files)).await;
+    restart_all(&mut cluster, "log").await;
+    let _members = rebuild(&mut cluster, &[]).await;
+    cluster.api().wait_until_healthy().await;
+    let rows = cluster.api().database("shop").value("SELECT count(*) FROM t").await;
+    assert!(rows == 2 || report(&cluster).contains("Database shop"), "a commit is lost unreported");
 }
 
 /// `shop` has lost its compute and its head, so no take-over of it can end.
