@@ -441,7 +441,7 @@ async fn a_missing_head_that_the_backup_lacks_is_reported_after_the_log_nodes_re
 async fn with_a_stuck_take_over() -> Cluster {
     let mut cluster = start(&STAY_AWAKE).await;
     let api = cluster.api();
-    create(&api, "shop").await;
+    create(&with_new_token(&api, "teams", json!({"name": "red"})).await, "shop").await;
     api.evict("shop").await;
     let head = head_of(&api, "shop").await;
     fail_writes(&cluster, Some("db/")).await;
@@ -476,4 +476,20 @@ async fn a_database_whose_take_over_lacks_its_head_can_be_deleted() {
     let cluster = with_a_stuck_take_over().await;
     let deletion = cluster.api().call("DELETE", "databases/shop", Value::Null).await;
     assert!(deletion.is_ok(), "the deletion waits for the head: {deletion:?}");
+}
+
+/// An open bug. The take-over is tried for ever, and counts as awake meanwhile.
+#[tokio::test]
+#[should_panic(expected = "it holds its team's place")]
+async fn a_database_whose_take_over_lacks_its_head_lets_its_teams_others_wake() {
+    let cluster = with_a_stuck_take_over().await;
+    let api = cluster.api();
+    api.post("databases", json!({"name": "sound", "team": "red"})).await;
+    api.call("PUT", "teams/red/quota", json!({"awake": 1})).await.unwrap();
+    eventually("its take-over has met the damage", async || {
+        api.call("POST", "databases/shop/suspend", json!({})).await.is_err_and(|it| it.code == "DAMAGED")
+    })
+    .await;
+    let write = api.database("sound").execute("CREATE TABLE t (x)", &[]).await;
+    assert!(!write.is_err_and(|it| it.status == 429), "it holds its team's place");
 }
