@@ -1,5 +1,6 @@
 //! The store, the log's disks or the catalog's answers are slow for longer than any timer.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -92,6 +93,50 @@ fn a_store_that_is_slow_takes_a_large_commit_and_then_its_checkpoint() {
         let position = shop.run("INSERT INTO t VALUES (randomblob(50000000))").await;
         eventually("it is uploaded", async || api.show("shop").await["uploaded_position"] == position).await;
     });
+}
+
+#[test]
+fn a_large_commit_whose_upload_hangs_is_refused_in_time_while_a_neighbours_go_on() {
+    const LARGE: &str = "INSERT INTO t VALUES (randomblob(2500000))";
+    play_without_detours(
+        &["log=--log-disk-limit-mb=16", "compute=--idle-timeout-ms=600000"],
+        async |scene| {
+            let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+            let mut by_compute = HashMap::new();
+            let (hung, other, compute) = loop {
+                let name = format!("shop-{}", by_compute.len());
+                let database = api.create(&name).await;
+                database.run("CREATE TABLE t (x)").await;
+                let compute = api.compute_of(&name).await;
+                if let Some(other) = by_compute.remove(&compute) {
+                    break (database, other, lab.named(&compute).unwrap());
+                }
+                by_compute.insert(compute, database);
+            };
+            // A request keeps the latency that it began with.
+            lab.store_faults(json!({"latency_ms": [3_600_000, 3_600_000], "error_rate": 0.0})).await;
+            let neighbour = async {
+                sleep_ms(1000).await;
+                lab.store_faults(json!({"latency_ms": [0, 10]})).await;
+                loop {
+                    sleep_ms(5000).await;
+                    other.run(LARGE).await;
+                }
+            };
+            // The small commit keeps the gateway from trying again.
+            let (script, began) = (format!("INSERT INTO t VALUES (1); {LARGE}"), Instant::now());
+            let refusal = tokio::select! {
+                biased;
+                answer = hung.script(&script) => answer.expect_err("it has outlasted its limit"),
+                _ = neighbour => unreachable!(),
+            };
+            assert!(refusal.message.contains("uploads are stuck"), "{refusal:?}");
+            assert!(began.elapsed() < Duration::from_secs(25), "{:?}", began.elapsed());
+            assert!(lab.metric(compute, "tidewell_compute_large_commits_total").await >= Some(3.0));
+            hung.run("INSERT INTO t VALUES (2)").await;
+            assert_eq!(hung.value("SELECT count(*) FROM t").await, 2);
+        },
+    );
 }
 
 /// A request that hangs takes so long to fail that the rate of failures raises no alert.
