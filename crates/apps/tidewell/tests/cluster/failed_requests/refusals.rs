@@ -86,3 +86,16 @@ async fn each_statement_of_a_pipeline_that_is_too_large_gets_its_error() {
     assert_eq!(client.run(&[CREDIT, "ROLLBACK", "SELECT 1"]).await, [ABORTED, OK, OK]);
     assert_eq!(stored(&shop).await, "");
 }
+
+#[tokio::test]
+#[should_panic(expected = "too few results")]
+async fn each_statement_gets_its_error_if_the_pipeline_is_too_large_even_without_its_long_texts() {
+    let (cluster, _) = shop(&[]).await;
+    let mut client = Client::begun(&cluster.api(), "v2").await;
+    let insert = format!("INSERT INTO t VALUES ('{}')", "x".repeat(1 << 20));
+    let short = json!({"type": "text", "value": "x".repeat(200)});
+    let mut requests =
+        vec![json!({"type": "execute", "stmt": {"sql": "SELECT ?100", "args": vec![short; 100]}}); 200];
+    requests.extend(vec![execute(&insert); 28]);
+    assert_eq!(codes(&client.send(requests.into()).await).len(), 228, "too few results");
+}
