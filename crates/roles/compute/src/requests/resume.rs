@@ -27,9 +27,8 @@ pub async fn resume(
 ) -> Result<Resumed, ComputeError> {
     // A stream that carries on from its baton gets a new id, so that no older baton can reach its connection.
     let fresh = |session| {
-        // A client that has lost its baton in a transaction may have opened its stream for that.
         let is_for_one_transaction =
-            baton.map_or(sent.begins_async() || sql.manner.is_marked, Baton::is_for_one_transaction);
+            baton.map_or(sent.begins_async() || sql.manner.had_own_stream, Baton::is_for_one_transaction);
         let ticket =
             Ticket { stream: Baton::next_stream(is_for_one_transaction, rand::random()), sequence: 1 };
         Resumed { session, ticket, listed: false }

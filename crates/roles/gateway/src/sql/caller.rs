@@ -15,17 +15,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_core::Timestamp;
 use tidewell_hrana::{Standing, to_json};
+use tidewell_wire::baton::Baton;
 use tidewell_wire::compute::Endpoint;
 
 use super::address::Address;
 use super::forward::Answer;
-use super::stranded::leading_baton;
+use super::stranded::{leading_baton, starts_a_stream};
 use crate::gateway::Gateway;
 use crate::routing::Destination;
 use crate::server::Place;
 
 const PROXY_HEADERS: [&str; 6] =
     ["via", "forwarded", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto", "x-real-ip"];
+const OWN_STREAM: &str = "own-";
 const NO_BASE_URL: &[u8] = br#""base_url":null"#;
 const REFUSAL: &[u8] = br#""code":"OUTCOME_UNKNOWN""#;
 
@@ -37,34 +39,55 @@ const GAP_MS: u64 = 200;
 
 /// A segment of a `base_url`'s path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mark {
+pub struct Mark {
+    stage: Stage,
+    /// What the client's baton said, for the stream that it starts if it loses that.
+    pub is_for_one_transaction: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
     InTransaction,
     /// With the times of the first refusal and the latest answer since the client lost its baton.
     Orphaned(Timestamp, Timestamp),
+    /// Statements may be queued behind its `ROLLBACK`. A compute judges those that still have their baton.
+    Dismissed,
 }
 
 impl Mark {
     pub fn parse(segment: &str) -> Option<Self> {
-        let Some(times) = segment.strip_prefix("orphaned-") else {
-            return (segment == "in-transaction").then_some(Self::InTransaction);
+        let own = segment.strip_prefix(OWN_STREAM);
+        let stage = match own.unwrap_or(segment) {
+            "in-transaction" => Stage::InTransaction,
+            "rolled-back" => Stage::Dismissed,
+            other => {
+                let (first, latest) = other.strip_prefix("orphaned-")?.split_once('-')?;
+                Stage::Orphaned(Timestamp(first.parse().ok()?), Timestamp(latest.parse().ok()?))
+            }
         };
-        let (first, latest) = times.split_once('-')?;
-        Some(Self::Orphaned(Timestamp(first.parse().ok()?), Timestamp(latest.parse().ok()?)))
+        Some(Self { stage, is_for_one_transaction: own.is_some() })
     }
 
     /// Whether a request that arrives now is taken to belong to the client's transaction.
-    pub fn holds(self, now: Timestamp) -> bool {
-        let Self::Orphaned(first, latest) = self else { return true };
-        let [age, gap] = [first, latest].map(|time| now.0.saturating_sub(time.0));
-        age < REFUSAL_MS_MIN || age < REFUSAL_MS_MAX && gap < GAP_MS
+    pub fn holds(self, now: Timestamp, body: &[u8]) -> bool {
+        match self.stage {
+            Stage::InTransaction => true,
+            Stage::Dismissed => starts_a_stream(body),
+            Stage::Orphaned(first, latest) => {
+                let [age, gap] = [first, latest].map(|time| now.0.saturating_sub(time.0));
+                age < REFUSAL_MS_MIN || age < REFUSAL_MS_MAX && gap < GAP_MS
+            }
+        }
     }
 }
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::InTransaction => f.write_str("in-transaction"),
-            Self::Orphaned(first, latest) => write!(f, "orphaned-{}-{}", first.0, latest.0),
+        f.write_str(if self.is_for_one_transaction { OWN_STREAM } else { "" })?;
+        match self.stage {
+            Stage::InTransaction => f.write_str("in-transaction"),
+            Stage::Orphaned(first, latest) => write!(f, "orphaned-{}-{}", first.0, latest.0),
+            Stage::Dismissed => f.write_str("rolled-back"),
         }
     }
 }
@@ -123,18 +146,24 @@ pub fn direct(
     answer: &mut Answer,
 ) {
     let start = answer.start().unwrap_or_default();
-    let standing = leading_baton(gateway, &start).map(|baton| baton.standing).unwrap_or_default();
+    let baton = leading_baton(gateway, &start);
+    let is_for_one_transaction = baton.as_ref().is_some_and(Baton::is_for_one_transaction);
+    let standing = baton.map(|baton| baton.standing).unwrap_or_default();
     // A batch's errors follow its rows, and the URL goes out before both.
     let may_hide_refusal = endpoint == Endpoint::Pipeline && answer.has_later_parts();
-    let mark = match (standing, address.mark) {
-        (Standing::Orphaned, Some(Mark::Orphaned(first, _))) => Some(Mark::Orphaned(first, Timestamp::now())),
+    let stage = match (standing, address.mark.map(|mark| mark.stage)) {
+        (Standing::Orphaned, Some(Stage::Orphaned(first, _))) => {
+            Some(Stage::Orphaned(first, Timestamp::now()))
+        }
         (Standing::Orphaned, _) if may_hide_refusal || find(&start, REFUSAL).is_some() => {
-            Some(Mark::Orphaned(Timestamp::now(), Timestamp::now()))
+            Some(Stage::Orphaned(Timestamp::now(), Timestamp::now()))
         }
         // It has only read since, and so has been told nothing.
-        (Standing::Orphaned, mark) => mark,
-        _ => standing.in_transaction().then_some(Mark::InTransaction),
+        (Standing::Orphaned, stage) => stage.and(Some(Stage::InTransaction)),
+        (Standing::Dismissed, _) if is_for_one_transaction => Some(Stage::Dismissed),
+        _ => standing.in_transaction().then_some(Stage::InTransaction),
     };
+    let mark = stage.map(|stage| Mark { stage, is_for_one_transaction });
     if mark == address.mark {
         return;
     }
@@ -161,8 +190,9 @@ pub fn watch(gateway: &Arc<Gateway>, place: &Place, to: Destination, endpoint: E
 #[test]
 fn an_orphan_is_refused_for_a_while_and_for_longer_if_it_never_pauses() {
     let holds = |age: u64, gap: u64| {
-        let mark = Mark::Orphaned(Timestamp(100_000 - age), Timestamp(100_000 - gap));
-        Mark::parse(&mark.to_string()).unwrap().holds(Timestamp(100_000))
+        let stage = Stage::Orphaned(Timestamp(100_000 - age), Timestamp(100_000 - gap));
+        let mark = Mark { stage, is_for_one_transaction: true };
+        Mark::parse(&mark.to_string()).unwrap().holds(Timestamp(100_000), b"")
     };
     assert!(holds(4_000, 4_000) && holds(59_000, 100));
     assert!(!holds(6_000, 300) && !holds(61_000, 0));

@@ -169,9 +169,10 @@ pub async fn relay(
 ) -> Result<Answer> {
     let root = address.caller.root(gateway, address.mark.is_some());
     // A client that can't be given its plain URL again must not be held to the mark.
-    let is_marked = root.is_some() && address.mark.is_some_and(|mark| mark.holds(Timestamp::now()));
+    let mark = address.mark.filter(|mark| root.is_some() && mark.holds(Timestamp::now(), &body));
+    let had_own_stream = mark.is_some_and(|mark| mark.is_for_one_transaction);
     let is_unmarkable = root.is_none() && matches!(address.caller, Caller::Other { .. });
-    let manner = Manner { is_marked, is_unmarkable, ..address.manner };
+    let manner = Manner { is_marked: mark.is_some(), had_own_stream, is_unmarkable, ..address.manner };
     let to = match destination(address, &grant) {
         Ok(to) => to,
         Err(failure) => return stranded::answer(gateway, None, (endpoint, manner), &body, failure),

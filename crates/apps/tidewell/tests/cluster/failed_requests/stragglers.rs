@@ -30,20 +30,81 @@ async fn a_query_goes_ahead_and_the_write_behind_it_is_still_refused() {
     assert_eq!(stored(&shop).await, "");
 }
 
-/// The `ROLLBACK` takes the mark out of its URL, so nothing else would hold that write back.
+const KNOWN_URL: &[&str] = &["--node-option", "gateway=--public-url=http://127.0.0.1:1"];
+
+/// Like `exec`, but keeps the path of a new `base_url`.
+async fn follow(client: &mut Client, sql: &str) -> String {
+    let requests = json!([{"type": "sequence", "sql": sql}, {"type": "get_autocommit"}]);
+    let response = Api::send(client.request("pipeline", "requests", &requests)).await.unwrap();
+    let mut answer: Value = response.json().await.unwrap();
+    client.baton = answer["baton"].take();
+    if let Some(url) = answer["base_url"].as_str() {
+        client.path = format!("{}v3", url.split_once("/db/shop/").unwrap().1).leak();
+    }
+    codes(&answer["results"]).remove(0)
+}
+
+/// Runs `before`, forgets the baton as after a time-out, and runs `after`.
+async fn with_a_loss(api: &Api, before: &[&str], after: &[&str]) -> Client {
+    let mut client = Client::new(api, "v3");
+    for sql in before {
+        assert_eq!(follow(&mut client, sql).await, OK);
+    }
+    client.baton = Value::Null;
+    for sql in after {
+        assert_eq!(follow(&mut client, sql).await, OK);
+    }
+    client
+}
+
 #[tokio::test]
 async fn a_write_is_refused_behind_the_rollback_of_a_client_that_has_lost_its_baton() {
-    let (cluster, shop) = shop(&["--node-option", "gateway=--public-url=http://127.0.0.1:1"]).await;
-    for statements in [&["SELECT 1", "ROLLBACK"][..], &["ROLLBACK"]] {
-        let mut client = Client::new(&cluster.api(), "in-transaction/v3");
-        for sql in statements {
-            assert_eq!(exec(&mut client, sql).await, OK);
-        }
-        client.path = "v3";
+    let (cluster, shop) = shop(KNOWN_URL).await;
+    for after in [&["SELECT 1", "ROLLBACK"][..], &["ROLLBACK"]] {
+        let mut client = with_a_loss(&cluster.api(), &["BEGIN "], after).await;
         close(&client).await;
-        assert_eq!(exec(&mut client, CREDIT).await, ABORTED);
+        assert_eq!(follow(&mut client, CREDIT).await, ABORTED);
     }
     assert_eq!(stored(&shop).await, "");
+}
+
+#[tokio::test]
+async fn a_write_goes_ahead_after_a_lost_transaction_that_had_no_stream_of_its_own() {
+    let (cluster, _) = shop(KNOWN_URL).await;
+    for before in [&["BEGIN"][..], &["SELECT 1", "BEGIN "]] {
+        let mut client = with_a_loss(&cluster.api(), before, &["ROLLBACK"]).await;
+        close(&client).await;
+        assert_eq!(follow(&mut client, CREDIT).await, OK);
+    }
+}
+
+#[tokio::test]
+async fn a_write_is_refused_if_the_baton_is_lost_behind_the_rollback() {
+    let (cluster, shop) = shop(KNOWN_URL).await;
+    for after in [&[][..], &["SELECT 1"]] {
+        let mut client = with_a_loss(&cluster.api(), &["BEGIN ", DEBIT, "ROLLBACK"], after).await;
+        assert_eq!(follow(&mut client, CREDIT).await, UNKNOWN);
+    }
+    assert_eq!(stored(&shop).await, "");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the straggler committed")]
+async fn a_write_is_refused_if_the_baton_is_lost_behind_the_rollback_and_the_url_is_unknown() {
+    let (cluster, shop) = shop(&[]).await;
+    let mut client = with_a_loss(&cluster.api(), &["BEGIN ", DEBIT, "ROLLBACK"], &[]).await;
+    follow(&mut client, CREDIT).await;
+    assert_eq!(stored(&shop).await, "", "the straggler committed");
+}
+
+#[tokio::test]
+async fn a_client_that_keeps_its_baton_and_its_stream_after_the_rollback_writes_and_loses_its_mark() {
+    let (cluster, _) = shop(KNOWN_URL).await;
+    let mut client = Client::new(&cluster.api(), "v3");
+    for sql in ["BEGIN ", DEBIT, "ROLLBACK", CREDIT] {
+        assert_eq!(follow(&mut client, sql).await, OK);
+    }
+    assert_eq!(client.path, "v3");
 }
 
 #[tokio::test]
