@@ -111,6 +111,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
 - [The serverless client committed alone after a second move (open in part)](bug-serverless-commits-alone-after-a-second-move.md)
 - [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
+- [The serverless client's second straggler committed alone (open in part)](bug-serverless-second-straggler-commits-alone.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
@@ -126,6 +127,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A slow store behind deep buffers counts as stalled (open)](bug-slow-store-behind-buffers-counts-as-stalled.md)
 - [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
+- [Knex failed for good after a large pipeline (open in part)](bug-knex-dies-after-a-large-pipeline.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
 - [A node that was killed just after a very late upload leaked an object](bug-late-upload-leaks-an-object.md)
@@ -254,7 +256,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [An integrity check ended its transaction unseen](bug-integrity-check-ends-a-transaction-unseen.md)
 - [An integrity check reported damage that was not there](bug-integrity-check-reports-false-damage.md)
 - [Kept streams held uncounted SQL](bug-kept-streams-hold-uncounted-sql.md)
-- [Knex failed for good after a large pipeline](bug-knex-dies-after-a-large-pipeline.md)
 - [Knex failed for ever after a failed COMMIT](bug-knex-fails-for-ever-after-a-failed-commit.md)
 - [Knex failed for ever after a statement of over 32 MiB](bug-knex-fails-for-ever-after-a-large-message.md)
 - [Knex failed for ever after one HTTP error](bug-knex-fails-for-ever-after-an-http-error.md)
@@ -432,6 +433,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The serverless client's savepoint committed alone](bug-serverless-savepoint-commits-alone.md)
 - [The serverless client's straggler committed after a network error](bug-serverless-straggler-commits-after-a-network-error.md)
 - [The serverless client timed out after its first rollback](bug-serverless-times-out-after-its-first-rollback.md)
+- [The serverless client's write timed out after an earlier time-out](bug-serverless-write-times-out-after-a-time-out.md)
 - [The shell dropped lines that were typed ahead](bug-shell-drops-lines-typed-ahead.md)
 - [The shell dropped tabs, and the ends of long lines, from what was pasted](bug-shell-drops-tabs-from-a-paste.md)
 - [The shell failed after its idle connection closed](bug-shell-fails-after-its-idle-connection-closes.md)

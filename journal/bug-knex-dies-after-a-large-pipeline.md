@@ -6,6 +6,6 @@ An independent test of the real clients found it. Over HTTP, a `Promise.all` of 
 
 **Fix.** If a body that begins with a baton is refused for its size, or for lack of room, the gateway reads on and keeps it with its long texts emptied. That is enough to answer each request.
 
-**Cost.** The refusal waits for the rest of the body, for 10 s at most. There is still just one result if it takes longer, or if what is kept passes 4 MiB or finds no room. Knex then needs a new instance, as after a network error.
+**Cost.** The refusal waits for the rest of the body, for 10 s at most. There is still just one result if it takes longer, or if what is kept passes 4 MiB or finds no room. An instance's first request has no baton, and is refused by its status. Knex then needs a new instance, as after a network error. No fix for these was tried.
 
-**Test.** `failed_requests::refusals::each_statement_of_a_pipeline_that_is_too_large_gets_its_error`.
+**Test.** `failed_requests::refusals::each_statement_of_a_pipeline_that_is_too_large_gets_its_error`. Beside it, `each_statement_gets_its_error_if_the_pipeline_is_too_large_even_without_its_long_texts` is expected to fail.
