@@ -109,7 +109,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 
 - [The serverless client committed half after a network error](bug-serverless-commits-half-after-a-network-error.md)
 - [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
-- [The serverless client committed alone after a second move (open in part)](bug-serverless-commits-alone-after-a-second-move.md)
 - [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
 - [The serverless client's second straggler committed alone (open in part)](bug-serverless-second-straggler-commits-alone.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
@@ -423,6 +422,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A SELECT that writes was never replayed](bug-select-that-writes-is-never-replayed.md)
 - [A transaction that began after a PRAGMA was refused](bug-serverless-begin-after-a-pragma-is-refused.md)
 - [The serverless client committed alone after a drain](bug-serverless-commits-alone-after-a-drain.md)
+- [The serverless client committed alone after a second move](bug-serverless-commits-alone-after-a-second-move.md)
 - [The serverless client committed its second orphan](bug-serverless-commits-its-second-orphan.md)
 - [The serverless client committed the rest of a Promise.all alone](bug-serverless-commits-the-rest-after-sqlite-rolls-back.md)
 - [An HTTP error took away PRAGMAs and temporary tables](bug-serverless-deletes-rows-after-an-http-error.md)

@@ -256,6 +256,13 @@ pub enum Command {
         database: DatabaseId,
         version: u64,
     },
+    /// From the primary of `term`, before it gives the database up, for whichever compute wakes it. It replaces any
+    /// earlier term's list.
+    HandOnLosses {
+        database: DatabaseId,
+        term: Term,
+        losses: Vec<LostStream>,
+    },
 }
 
 /// Several `Switch`es, of different databases, answered in order. An error speaks for all of them.
@@ -379,7 +386,7 @@ pub struct Placement {
     /// What is left of the team's quota of stored bytes, if it has one.
     pub storage_room: Option<u64>,
     pub naming: crate::names::Naming,
-    /// What is left of its last primary's [`LostStreams`].
+    /// What is left of its last primary's [`Command::HandOnLosses`].
     pub losses: Vec<LostStream>,
 }
 
@@ -389,15 +396,6 @@ pub struct LostStream {
     /// A take-over can't name those that it ended.
     pub stream: Option<u64>,
     pub age: Duration,
-}
-
-/// From a primary that is giving its database up, for whichever compute wakes it. It replaces any earlier term's list.
-/// Every member keeps it, in memory only, though only the leader answers with success.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LostStreams {
-    pub database: DatabaseId,
-    pub term: Term,
-    pub losses: Vec<LostStream>,
 }
 
 /// Like a replica's [`Route`], for one that is busy: names a compute that has no replica of it yet, if any.
@@ -452,7 +450,6 @@ crate::calls! {
     0x0105: Route => Answer<Option<Placement>>;
     0x0106: Spread => Answer<Option<Placement>>;
     0x0111: Peek => Answer<Vec<Option<Row>>>;
-    0x0160: LostStreams => Answer<()>;
     0x0110: EvictEverywhere => Answer<()>;
     0x0002: RowsChanged => ();
 }

@@ -178,6 +178,8 @@ pub(crate) fn store(table: &mut impl TableMut, before: Option<&Entry>, after: Op
     reindex(Entry::name_keys, &id.0.to_be_bytes());
     match after {
         Some(entry) => table.put(&keys::row(id), &entry.encode()),
-        None => [keys::row(id), keys::crashes(id), keys::named(id)].iter().for_each(|key| table.delete(key)),
+        None => [keys::row, keys::crashes, keys::losses, keys::named]
+            .iter()
+            .for_each(|key| table.delete(&key(id))),
     }
 }

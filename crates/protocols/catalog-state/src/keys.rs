@@ -5,6 +5,7 @@
 //! | `r` database | [`crate::Entry`] |
 //! | `r` database `u` hour | its usage, beside the row so that one page on disk takes both changes |
 //! | `k` database | the computes that it has crashed |
+//! | `s` database | the transactions that were lost as it last left a compute |
 //! | `w` database | when an undelete last gave it a name |
 //! | `x` database | nothing: the id is spent |
 //! | `n` name | database |
@@ -69,6 +70,10 @@ pub fn row(database: DatabaseId) -> Vec<u8> {
 
 pub fn crashes(database: DatabaseId) -> Vec<u8> {
     with_id(b"k", database)
+}
+
+pub fn losses(database: DatabaseId) -> Vec<u8> {
+    with_id(b"s", database)
 }
 
 pub fn named(database: DatabaseId) -> Vec<u8> {

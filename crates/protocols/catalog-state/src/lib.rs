@@ -13,6 +13,7 @@ mod keys;
 pub mod leader;
 mod ledger;
 mod loans;
+mod losses;
 mod nodes;
 mod op;
 mod pins;

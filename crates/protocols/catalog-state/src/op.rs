@@ -6,7 +6,7 @@ use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::row::{Process, Row};
 
-use crate::{Backup, Entry, TableMut, audit, crashes, entry, identity, keys, ledger, quota, read};
+use crate::{Backup, Entry, TableMut, audit, crashes, entry, identity, keys, ledger, losses, quota, read};
 
 /// A node's command, or one of the leader's own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -252,6 +252,9 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::Reinstate { database, since } => {
                 self.edit(database, |machine, _| crashes::reinstate(machine.table, database, since))
             }
+            Command::HandOnLosses { database, term, losses } => self.edit(database, |machine, entry| {
+                losses::note(machine.table, machine.now, &entry.row, term, losses)
+            }),
             Command::Pin(pin) => self.edit(pin.database, |machine, entry| machine.pin(entry, pin)),
             Command::Unpin { database, pin } => self.edit(database, |machine, entry| {
                 machine.unpin(entry, pin);

@@ -12,7 +12,6 @@ mod crowd;
 mod disk;
 mod identity;
 mod leader;
-mod losses;
 mod member;
 mod probe;
 mod proposer;
@@ -70,7 +69,7 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let slot = member::Slot::default();
     let router = service::routes(raft::peers::routes(Router::new(), &gate), &slot);
     let succession = Succession::new(gate.clone());
-    let router = succession.routes(slot.attendants.routes(losses::routes(router, &slot)));
+    let router = succession.routes(slot.attendants.routes(router));
     node.serve(identity::check_store(gate.callers.routes(router, &gate), &gate, &slot))?;
 
     let raft = gate.start_raft(identity::may_found(&gate, &options)).await?;

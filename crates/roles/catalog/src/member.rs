@@ -17,7 +17,6 @@ use crate::barrier::Barrier;
 use crate::disk::{LogStore, State};
 use crate::identity::Callers;
 use crate::leader::Leader;
-use crate::losses::Losses;
 use crate::proposer::Proposer;
 use crate::raft::Raft;
 use crate::raft::behind::Behind;
@@ -32,7 +31,6 @@ pub struct Member {
     pub behind: Behind,
     pub callers: Callers,
     pub attendants: Attendants,
-    pub losses: Losses,
     pub raft: Raft,
     pub log: LogStore,
     pub state: State,
@@ -88,7 +86,6 @@ impl Member {
             behind: gate.behind.clone(),
             callers: gate.callers.clone(),
             attendants: slot.attendants.clone(),
-            losses: slot.losses.clone(),
             proposer: Proposer::start(raft.clone(), &node),
             barrier: Barrier::start(raft.clone(), node.clone()),
             saved: Saved::default(),
@@ -121,7 +118,6 @@ impl Member {
 pub struct Slot {
     member: Arc<OnceLock<Arc<Member>>>,
     pub attendants: Attendants,
-    pub losses: Losses,
 }
 
 impl Slot {

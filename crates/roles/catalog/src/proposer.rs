@@ -81,6 +81,7 @@ fn lane(op: &Op) -> Lane {
         | Command::Undelete { .. }
         | Command::UndeleteAsNew { .. }
         | Command::Discount { .. }
+        | Command::HandOnLosses { .. }
         | Command::RevokeTokens { .. }
         | Command::RevokeTeamTokens { .. }
         | Command::ConfigureTeam { .. } => Lane::Suspends,

@@ -45,12 +45,6 @@ pub async fn supervise(database: &Database) -> bool {
     database.ownership().note(end);
     database.engine.stop();
     database.streams.discard_all();
-    if let Some(primary) = database.primary()
-        && database.ownership().is(|phase| *phase == Phase::Leaving)
-    {
-        let (id, closed_at) = (database.claim().database(), database.ownership().closed_at());
-        Box::pin(database.streams.hand_on_losses(id, primary.writer.term(), closed_at)).await;
-    }
     let suspended = Box::pin(give_up(database)).await;
     database.pages.versions().merge_all();
     suspended
@@ -174,13 +168,21 @@ async fn give_up(database: &Database) -> bool {
         return claim.ownership.is(|phase| *phase == Phase::Leaving);
     };
     let page_count = primary.stop();
-    if claim.ownership.is(|phase| *phase == Phase::Leaving) {
+    let is_leaving = claim.ownership.is(|phase| *phase == Phase::Leaving);
+    if is_leaving {
         database.pages.end_trail().await;
     }
     primary.writer.row_changed(Row::clone(&claim.row()));
+    let suspend = async {
+        if is_leaving {
+            let closed_at = claim.ownership.closed_at();
+            database.streams.hand_on_losses(claim.database(), primary.writer.term(), closed_at).await;
+        }
+        primary.writer.suspend(page_count, primary.with_last_writes(database.usage())).await
+    };
     // Even when the row has gone, this is what ends the writer and so releases the requests that wait for it.
     let end = tokio::select! {
-        end = primary.writer.suspend(page_count, primary.with_last_writes(database.usage())) => end,
+        end = suspend => end,
         () = follow_log(database) => Err(primary.writer.ended().await),
     };
     primary.catch_up();

@@ -1,7 +1,10 @@
 //! The bytes of commands and keys that a stored cluster may lack. Raft's logs and backups hold them, so they never change.
 
+use std::time::Duration;
+
 use tidewell_core::Generation;
 use tidewell_core::format::append_postcard;
+use tidewell_wire::catalog::LostStream;
 
 use super::*;
 
@@ -28,6 +31,9 @@ fn commands_keep_their_numbers_and_fields() {
         &[&[0, 34], DB_BYTES, b"\x07\x02db"],
     );
     is_stored_as(Command::Trash { database, version: 7 }, &[&[0, 36], DB_BYTES, &[7]]);
+    let losses = vec![LostStream { stream: Some(7), age: Duration::new(2, 5) }];
+    let hand_on = Command::HandOnLosses { database, term: Term(3), losses };
+    is_stored_as(hand_on, &[&[0, 37], DB_BYTES, &[3, 1, 1, 7, 2, 5]]);
 
     // Every stored cluster has rows.
     let row = Box::new(Row::new(DatabaseId(2), name()));

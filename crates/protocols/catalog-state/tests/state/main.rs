@@ -6,6 +6,7 @@ mod formats;
 mod leader;
 mod lineages;
 mod links;
+mod losses;
 mod pins;
 mod premises;
 mod repeats;

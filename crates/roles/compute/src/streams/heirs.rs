@@ -6,14 +6,13 @@
 use std::time::Duration;
 
 use tidewell_core::{DatabaseId, Term, Timestamp};
-use tidewell_wire::catalog::{LostStreams, Placement};
-use tidewell_wire::fleet::Role;
+use tidewell_wire::catalog::{Command, Placement};
+use tokio::time::sleep;
 
 use super::Streams;
 use super::orphans::Losses;
 
-/// Long enough for an election.
-const TELLING_TIME_MAX: Duration = Duration::from_secs(3);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 impl Streams {
     /// For a primary that is starting.
@@ -27,20 +26,19 @@ impl Streams {
     }
 
     /// Requests that came after `closed_at` are held, to be judged by the next primary.
+    ///
+    /// It waits for the catalog as long as the suspend would. If this process ends first, the database is taken over.
     pub async fn hand_on_losses(&self, database: DatabaseId, term: Term, closed_at: Timestamp) {
-        let lost = {
+        let command = {
             let table = self.table.lock();
             let losses = table.losses.reaching(closed_at);
             if losses.is_empty() && !table.has_inherited {
                 return;
             }
-            LostStreams { database, term, losses }
+            Command::HandOnLosses { database, term, losses }
         };
-        let node = &self.context.node;
-        // Any member may lead by the time of the wake. A call is queued at once.
-        for member in node.fleet().nodes.values().filter(|it| it.info.role == Role::Catalog && it.alive) {
-            drop(node.link(&member.info.name).call(&lost));
+        while self.context.node.catalog.call(&command).await.is_err() {
+            sleep(RETRY_AFTER).await;
         }
-        node.catalog.call_within(TELLING_TIME_MAX, &lost).await.ok();
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use tokio::task::JoinHandle;
+
 use super::*;
 
 const LONGER_THAN_THE_REFUSALS: Duration = Duration::from_secs(6);
@@ -246,15 +248,19 @@ async fn a_new_streams_write_fails_though_it_is_held_for_a_compute_that_starts_l
     assert_eq!(stored(&shop).await, "");
 }
 
+/// Returns once it runs. It holds up a suspend for seconds.
+async fn endless_query(api: &Api) -> JoinHandle<()> {
+    let request = Client::new(api, "v3").request("pipeline", "requests", &json!([execute(ENDLESS)]));
+    let query = tokio::spawn(async { drop(request.send().await) });
+    eventually("the query runs", async || running(api).await.len() == 1).await;
+    query
+}
+
 #[tokio::test]
 async fn a_new_streams_write_fails_though_a_long_query_holds_up_the_suspend() {
     let (cluster, shop) = shop(&[]).await;
     let api = cluster.api();
-    let reader = Client::new(&api, "v3");
-    let _query = tokio::spawn(async move {
-        reader.request("pipeline", "requests", &json!([execute(ENDLESS)])).send().await
-    });
-    eventually("the query runs", async || running(&api).await.len() == 1).await;
+    let _query = endless_query(&api).await;
     drop(lost::post(&begun(&api).await, "", CREDIT, 10).await);
     until_the_lock_is_free(&api).await;
     api.suspend("shop").await;
@@ -273,9 +279,7 @@ async fn a_new_streams_write_fails_after_a_suspend_and_the_death_of_the_catalogs
     assert_eq!(write_anew(&api).await, ABORTED);
 }
 
-/// An open bug: the catalog keeps a loss only in memory.
 #[tokio::test]
-#[should_panic(expected = "it has committed alone")]
 async fn a_new_streams_write_fails_after_a_suspend_and_a_restart_of_the_whole_catalog() {
     let (mut cluster, shop) = shop(&[]).await;
     let api = cluster.api();
@@ -285,5 +289,25 @@ async fn a_new_streams_write_fails_after_a_suspend_and_a_restart_of_the_whole_ca
         cluster.restart(&member).await;
     }
     eventually("it wakes", async || shop.script("SELECT 1").await.is_ok()).await;
-    assert_ne!(write_anew(&api).await, OK, "it has committed alone");
+    assert_eq!(write_anew(&api).await, ABORTED);
+}
+
+#[tokio::test]
+async fn a_new_streams_write_fails_after_a_suspend_that_had_to_wait_for_the_catalog() {
+    let (mut cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let (query, _lost) = (endless_query(&api).await, begun(&api).await);
+    let suspend = Api::send(api.request("POST", "/api/v1/databases/shop/suspend").json(&json!({})));
+    let _suspend = tokio::spawn(suspend);
+    until_the_lock_is_free(&api).await;
+    for member in cluster.names("catalog") {
+        cluster.kill(&member).await;
+    }
+    query.await.unwrap();
+    tokio::time::sleep(LONGER_THAN_THE_REFUSALS).await;
+    for member in cluster.names("catalog") {
+        cluster.restart(&member).await;
+    }
+    eventually("it wakes", async || shop.script("SELECT 1").await.is_ok()).await;
+    assert_eq!(write_anew(&api).await, ABORTED);
 }
