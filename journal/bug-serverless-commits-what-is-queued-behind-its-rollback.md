@@ -11,7 +11,7 @@ turn, so a straggler and the `close` come under the same baton. If a stream was 
 to 2 s for that `close`, and fails if it comes. A `BEGIN` doesn't wait.
 
 **Cost.** A connection that [began in the same way](bug-serverless-times-out-after-its-first-rollback.md), and that writes after rolling back, waits those 2 s once. A `close` that is lost, or later than
-that, lets the straggler through.
+that, let the straggler through, so most such streams are now [closed by their `ROLLBACK`](bug-serverless-commits-half-when-its-close-is-late.md) instead.
 
 **Open for the deprecated `transaction()`.** It shares its stream, and closes nothing. [Recorded side by side](twin-programs.md#serverless-in-its-deprecated-transaction), it sends the same bytes as a correct program
 that catches the error, reads, rolls back and then writes.

@@ -7,9 +7,12 @@ The compute stalled or the `close` was late, and the second write committed alon
 
 **Fix.** A stream that was opened for one transaction keeps a mark after its `ROLLBACK`. That mark holds only for a request without a baton, which is then an orphan.
 
-**Cost.** A connection that began with the deprecated `transaction()`, or `BEGIN` with a mode, and rolled that back, keeps the mark until a write or a `BEGIN` is answered. If it loses a request meanwhile, its writes are refused for 5 s.
-With a time-out under 2 s, its first write is such a request.
+That left gateways that don't know their URL, where a late `close` let the second write commit in 20 of 20 tries. Now [the `ROLLBACK` closes the stream](bug-serverless-commits-half-when-its-close-is-late.md),
+and neither write is sent: it committed in none of 10. The mark is left for streams that have set a PRAGMA.
 
-**Open.** A gateway that doesn't know its URL can give no mark, and the second write still commits. Only timing could tell it from a new client's. That wasn't tried: it would refuse other new connections' writes after rollbacks.
+**Cost.** A connection that began with the deprecated `transaction()`, or `BEGIN` with a mode, set a PRAGMA there and rolled back, keeps the mark until a write or a `BEGIN` is answered. If it loses a request meanwhile, its writes are refused for 5 s,
+or up to a minute if they never pause. With a time-out under 2 s, its first write is such a request.
+
+**Open.** If the transaction has set a PRAGMA and the gateway doesn't know its URL, the second write still commits. [A correct program sends the same](twin-programs.md#serverless-after-a-pragma-and-a-rollback), with no fault and after any delay.
 
 **Test.** `failed_requests::stragglers::a_write_is_refused_if_the_baton_is_lost_behind_the_rollback`. The one whose name adds `and_the_url_is_unknown` is expected to fail.

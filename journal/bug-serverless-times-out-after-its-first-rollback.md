@@ -10,6 +10,6 @@ the wait doesn't run.
 
 Counting the wait from the `ROLLBACK` was considered. A client that stalls for 2 s would then commit its straggler.
 
-**Cost.** The next write still waits, once, if the connection's first statement was the deprecated `transaction()`, or `BEGIN` with a mode in capitals. Until the `close` comes, it looks just like a straggler.
+**Cost.** The next write still waits, once, if the connection's first statement was the deprecated `transaction()`, or `BEGIN` with a mode in capitals, and that transaction [set a PRAGMA](bug-serverless-commits-half-when-its-close-is-late.md). Until the `close` comes, it looks just like a straggler.
 
 **Test.** `failed_requests::stragglers`.

@@ -46,6 +46,20 @@ db.transaction(() => db.run("bad").catch(async (error) => { await db.get("SELECT
 Both send `BEGIN `\*, `bad`, `get_autocommit`, `SELECT 2`, `ROLLBACK` and `credit`, back to back, and nothing after.
 Failing everything after `bad` would leave both with the right data. But a third program catches `bad`, reads, writes and commits, as SQLite allows, and has sent the same up to its `SELECT 2`.
 
+## Serverless, after a PRAGMA and a `ROLLBACK`
+
+```js
+// The close is lost. The credit must not commit.
+db.transactionAsync(async (tx) => { await tx.exec(pragma); await tx.run(debit); tx.get("SELECT 2").then(() => tx.run(credit)); throw error; })();
+// The credit must commit, under the PRAGMA.
+db.transaction(async () => { await db.exec(pragma); await db.run(debit); await db.get("SELECT 2"); throw error; })().catch(() => db.run(credit));
+```
+
+Both send `BEGIN `\*, the PRAGMA, `debit`, `SELECT 2`, `ROLLBACK` and `credit`. An answer to the `ROLLBACK` that has no baton would stop the first, and take the PRAGMA from the second.
+
+The pair ran again behind a proxy, with no URL. The first queued another write before the credit, which was lost too and timed out. The second waited as long, and sent its credit on a new connection.
+Both then end with `credit`\*, and the program chooses the delay, so no period of refusals would tell them apart.
+
 ## Python's first write
 
 ```python

@@ -30,7 +30,7 @@ pub struct Baton {
     pub temporary: bool,
     /// It was issued to a token that may write, so a read-only token can't reach its connection.
     pub writable: bool,
-    /// PRAGMAs, stored SQL and the last rowid, which only computes read.
+    /// PRAGMAs, stored SQL and the last rowid, as the engine encodes them.
     pub session: Bytes,
 }
 

@@ -49,6 +49,16 @@ impl SessionState {
         self.has_temp_objects
     }
 
+    /// Whether a new stream would serve as well as the one whose state starts `encoded`, once that has rolled back.
+    pub fn rolls_back_to_nothing(encoded: &[u8]) -> bool {
+        postcard::from_bytes(encoded).is_ok_and(|state: Self| {
+            state.pragmas.keys().all(|name| name == "defer_foreign_keys")
+                && state.stored_sql.is_empty()
+                && !state.has_temp_objects
+                && state.own_commits == 0
+        })
+    }
+
     pub(crate) fn store_sql(&mut self, id: i32, sql: &str) -> Result<(), Error> {
         self.stored_sql.remove(&id);
         if self.stored_sql.len() >= STORED_TEXTS_MAX {

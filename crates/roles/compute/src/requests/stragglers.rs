@@ -5,6 +5,8 @@
 //! and closes it as soon as the `ROLLBACK` is answered, without waiting its turn. So a straggler and that `close` come
 //! under the same baton, and a write that might be one waits a moment to see. A query goes ahead, and leaves the
 //! question to whatever follows it.
+//!
+//! Few streams come to this, since a gateway closes those that have no PRAGMA or the like to lose.
 
 use std::collections::VecDeque;
 use std::time::Duration;

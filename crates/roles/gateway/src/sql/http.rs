@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 use super::address::{Address, Endpoint};
 use super::caller::{self, Caller};
+use super::dismissal;
 use super::forward::{Answer, Query, Sender};
 use super::translate::Translator;
 use super::{protobuf, socket, stranded};
@@ -190,6 +191,12 @@ pub async fn relay(
         }
         Err(failure) => stranded::answer(gateway, Some(to), (endpoint, manner), &body, failure)?,
     };
+    if endpoint == compute::Endpoint::Pipeline
+        && !to.replica
+        && matches!(address.caller, Caller::Other { .. })
+    {
+        dismissal::close_if_done(gateway, &mut answer);
+    }
     if let Some(root) = root {
         caller::direct(gateway, address, (&root, to.name), endpoint, &mut answer);
     } else if address.caller == (Caller::KeepsBaton { is_direct: true })

@@ -5,6 +5,7 @@
 
 mod address;
 mod caller;
+mod dismissal;
 mod forward;
 mod http;
 mod outline;

@@ -5,9 +5,12 @@ use std::time::Duration;
 use super::orphans::exec;
 use super::*;
 
+/// It gives a stream something to lose, so that its `ROLLBACK` leaves it open.
+const SETTING: &str = "PRAGMA recursive_triggers = ON";
+
 async fn rolled_back(api: &Api, begin: &str) -> Client {
     let mut client = Client::new(api, "v3");
-    for sql in [begin, DEBIT, "ROLLBACK"] {
+    for sql in [begin, SETTING, DEBIT, "ROLLBACK"] {
         assert_eq!(exec(&mut client, sql).await, OK);
     }
     client
@@ -58,9 +61,41 @@ async fn with_a_loss(api: &Api, before: &[&str], after: &[&str]) -> Client {
 }
 
 #[tokio::test]
+async fn the_rollback_closes_only_a_stream_that_was_opened_for_it_and_has_nothing_to_lose() {
+    let (cluster, _) = shop(KNOWN_URL).await;
+    for (statements, closes) in [
+        (&["BEGIN ", DEBIT][..], true),
+        (&["BEGIN IMMEDIATE", "PRAGMA defer_foreign_keys = ON", "CREATE TEMP TABLE own (v)"], true),
+        (&["BEGIN", DEBIT], false),
+        (&["SELECT 1", "BEGIN "], false),
+        (&["BEGIN ", SETTING], false),
+        (&["BEGIN ", DEBIT, "COMMIT; BEGIN"], false),
+    ] {
+        let mut client = Client::new(&cluster.api(), "v3");
+        for sql in statements.iter().chain(&["ROLLBACK"]) {
+            assert_eq!(follow(&mut client, sql).await, OK);
+        }
+        assert_eq!(client.baton.is_null(), closes, "{statements:?}");
+        assert!(!closes || client.path == "v3", "{}", client.path);
+    }
+}
+
+#[tokio::test]
+async fn the_rollback_closes_its_stream_after_a_lost_baton_or_without_its_compute() {
+    let (cluster, _) = shop(&[KNOWN_URL, &["--node-option", "gateway=--hold-ms=1000"]].concat()).await;
+    let mut client = with_a_loss(&cluster.api(), &["BEGIN ", DEBIT], &["ROLLBACK"]).await;
+    assert_eq!((&client.baton, client.path), (&Value::Null, "v3"));
+
+    assert_eq!(follow(&mut client, "BEGIN ").await, OK);
+    cluster.kill("compute-1").await;
+    assert_eq!(follow(&mut client, "ROLLBACK").await, OK);
+    assert_eq!((&client.baton, client.path), (&Value::Null, "v3"));
+}
+
+#[tokio::test]
 async fn a_write_is_refused_behind_the_rollback_of_a_client_that_has_lost_its_baton() {
     let (cluster, shop) = shop(KNOWN_URL).await;
-    for after in [&["SELECT 1", "ROLLBACK"][..], &["ROLLBACK"]] {
+    for after in [&[SETTING, "SELECT 1", "ROLLBACK"][..], &[SETTING, "ROLLBACK"]] {
         let mut client = with_a_loss(&cluster.api(), &["BEGIN "], after).await;
         close(&client).await;
         assert_eq!(follow(&mut client, CREDIT).await, ABORTED);
@@ -82,7 +117,7 @@ async fn a_write_goes_ahead_after_a_lost_transaction_that_had_no_stream_of_its_o
 async fn a_write_is_refused_if_the_baton_is_lost_behind_the_rollback() {
     let (cluster, shop) = shop(KNOWN_URL).await;
     for after in [&[][..], &["SELECT 1"]] {
-        let mut client = with_a_loss(&cluster.api(), &["BEGIN ", DEBIT, "ROLLBACK"], after).await;
+        let mut client = with_a_loss(&cluster.api(), &["BEGIN ", SETTING, DEBIT, "ROLLBACK"], after).await;
         assert_eq!(follow(&mut client, CREDIT).await, UNKNOWN);
     }
     assert_eq!(stored(&shop).await, "");
@@ -92,8 +127,16 @@ async fn a_write_is_refused_if_the_baton_is_lost_behind_the_rollback() {
 #[should_panic(expected = "the straggler committed")]
 async fn a_write_is_refused_if_the_baton_is_lost_behind_the_rollback_and_the_url_is_unknown() {
     let (cluster, shop) = shop(&[]).await;
-    let mut client = with_a_loss(&cluster.api(), &["BEGIN ", DEBIT, "ROLLBACK"], &[]).await;
+    let mut client = with_a_loss(&cluster.api(), &["BEGIN ", SETTING, DEBIT, "ROLLBACK"], &[]).await;
     follow(&mut client, CREDIT).await;
+    assert_eq!(stored(&shop).await, "", "the straggler committed");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the straggler committed")]
+async fn a_write_is_refused_behind_the_rollback_though_the_close_is_late() {
+    let (cluster, shop) = shop(&[]).await;
+    exec(&mut rolled_back(&cluster.api(), "BEGIN ").await, CREDIT).await;
     assert_eq!(stored(&shop).await, "", "the straggler committed");
 }
 
@@ -101,7 +144,7 @@ async fn a_write_is_refused_if_the_baton_is_lost_behind_the_rollback_and_the_url
 async fn a_client_that_keeps_its_baton_and_its_stream_after_the_rollback_writes_and_loses_its_mark() {
     let (cluster, _) = shop(KNOWN_URL).await;
     let mut client = Client::new(&cluster.api(), "v3");
-    for sql in ["BEGIN ", DEBIT, "ROLLBACK", CREDIT] {
+    for sql in ["BEGIN ", SETTING, DEBIT, "ROLLBACK", CREDIT] {
         assert_eq!(follow(&mut client, sql).await, OK);
     }
     assert_eq!(client.path, "v3");

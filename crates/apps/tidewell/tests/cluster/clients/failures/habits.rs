@@ -13,6 +13,14 @@ async fn serverless_commits_no_task_of_a_transaction_that_has_failed() {
     assert_eq!(total, 0, "a credit has committed alone");
 }
 
+#[tokio::test]
+async fn serverless_commits_no_task_of_a_transaction_that_has_failed_though_its_close_is_late() {
+    let (node, ..) = installed().await;
+    let (said, total) = run(node, "node late-close.js serverless", TOTAL).await;
+    assert!(said.contains("CHECK constraint failed"), "{said}");
+    assert_eq!(total, 0, "a credit has committed alone");
+}
+
 /// Up to the write, it sends just what the failed tasks do.
 #[tokio::test]
 async fn serverless_writes_on_after_rolling_back_its_connections_first_transaction() {
