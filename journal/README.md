@@ -132,8 +132,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
 - [A node that was killed just after a very late upload leaked an object](bug-late-upload-leaks-an-object.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
-- [A deletion waits while a take-over lacks its head (open)](bug-deletion-waits-for-an-unreadable-head.md)
-- [A take-over that lacks its head never ends (open)](bug-take-over-without-a-head-never-ends.md)
 
 ### Fixed
 
@@ -478,6 +476,8 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A take-over that had been superseded opened segments for ever](bug-superseded-take-over-never-ends.md)
 - [The checker took a documented error for a breach](bug-suspend-interrupt-is-called-a-breach.md)
 - [A suspend waited for a page server that couldn't read the head](bug-suspend-waits-for-an-unreadable-head.md)
+- [A take-over that lacked its head never ended](bug-take-over-without-a-head-never-ends.md)
+- [A deletion waited while a take-over lacked its head](bug-deletion-waits-for-an-unreadable-head.md)
 - [Under systemd, nodes never saw new keys for the store](bug-systemd-unit-never-sees-new-store-keys.md)
 - [On slow disks, a writer's tail outgrew a small log](bug-tail-outgrows-a-small-log.md)
 - [A take-over dropped a damaged commit without a word](bug-take-over-drops-a-damaged-commit-silently.md)

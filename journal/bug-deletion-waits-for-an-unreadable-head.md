@@ -1,11 +1,11 @@
-# A deletion waits while a take-over lacks its head (open)
+# A deletion waited while a take-over lacked its head
 
-A tester noticed it after a rebuild, and it repeats without one.
+A tester noticed it after a rebuild, and it repeated without one.
 
-**It shows** when an awake database loses its compute while its head is missing or damaged. It stays `waking`, and reads give `DAMAGED`. A deletion gets `OUTCOME_UNKNOWN`, and the name stays taken until the head is back. Erasing it works.
+**It showed** when an awake database lost its compute while its head was missing or damaged. A deletion got `OUTCOME_UNKNOWN`, and the name stayed taken until the head was back. Erasing it worked.
 
-**Cause.** A database in the trash keeps its name until it is suspended. A suspend records the page count, which a take-over learns from the page server, and that can't say without the head. So the compute gives up, and tries again.
+**Cause.** A database in the trash keeps its name until it is suspended, and [its take-over never ended](bug-take-over-without-a-head-never-ends.md).
 
-**What was tried.** Nothing. The row's page count is stale, and the next wake would trust it. A fix would have the take-over read the count from the log's last record, or from the row's head if no record follows that.
+**Fix.** That take-over now ends, so the deletion goes as any other. No catalog command changed, and it costs nothing.
 
-**Test.** `catalog_recovery::unreadable_heads::a_database_whose_take_over_lacks_its_head_can_be_deleted` is expected to fail.
+**Tests.** `catalog_recovery::headless_take_overs::it_can_be_deleted_*` use the name again, undelete the database, put its head back and read every commit.

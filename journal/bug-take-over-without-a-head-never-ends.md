@@ -1,11 +1,14 @@
-# A take-over that lacks its head never ends, and holds a place in its team's quota (open)
+# A take-over that lacked its head never ended, and held a place in its team's quota
 
-Found by an independent tester after a rebuild. It needs none, but [following a headless database's log](bug-headless-rebuild-drops-the-log.md) made it likelier there.
+Found by an independent tester after a rebuild. It needed none, but [following a headless database's log](bug-headless-rebuild-drops-the-log.md) made it likelier there.
 
-**It shows** when a database has an open segment and no compute, and its head is missing or damaged. With no client it stays `waking`, its term rises 7 to 10 times a second, and the catalog backs up every second. With a quota of one awake database, its team's others get 429.
+**It showed** when a database had an open segment and no compute, and its head was missing or damaged. With no client it stayed `waking`, its term rose 7 to 10 times a second, and the catalog backed up every second. With a quota of one awake database, its team's others got 429.
 
-**Cause.** As for [the deletion that waits](bug-deletion-waits-for-an-unreadable-head.md), the take-over can't end without the page count. The row keeps an owner, so it counts as awake. Why the chore's pause doesn't slow the tries wasn't established.
+**Cause.** A suspend records the page count, which a take-over learned only from the page server, and that can't say without the head. So the compute gave up, and tried again by itself, since the row named it. A row with an owner counts as awake.
 
-**What was tried.** Nothing. The fix that is described there would end this too, but it changes every take-over. Not following the log again would lose commits.
+**Fix.** If the page server answers `DAMAGED`, the compute reads the count from the log's last record, or from the row's head if no record follows that. The row's own count is stale, and the next wake would trust it.
+The database is then like any that has woken beside damage: its reads give `DAMAGED`, and it goes to sleep. Its closed segments stay in the row until they are uploaded.
 
-**Test.** `catalog_recovery::unreadable_heads::a_database_whose_take_over_lacks_its_head_lets_its_teams_others_wake` is expected to fail.
+**Cost.** None for other take-overs. If no log node gives the last record either, the take-over is still tried again, every 25 s.
+
+**Test.** `catalog_recovery::headless_take_overs::it_goes_to_sleep_unasked_and_lets_its_teams_others_wake`.

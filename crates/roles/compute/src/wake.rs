@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt};
-use tidewell_core::Timestamp;
+use tidewell_core::{Position, Record, Timestamp};
 use tidewell_hrana::Stmt;
-use tidewell_log_client::{End, Writer};
+use tidewell_log_client::{End, Followed, Writer};
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::page::{Clues, Description, Prepare};
 use tidewell_wire::row::{Row, Usage};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::claim::Claim;
 use crate::context::Context;
@@ -24,6 +24,7 @@ use crate::replica::Replica;
 use crate::{Key, failure};
 
 const HOPE_LASTS: Duration = Duration::from_millis(250);
+const LAST_RECORD_TIME_MAX: Duration = Duration::from_secs(25);
 
 /// Teams take turns on the threads for wakes, where one's first requests may be hundreds of long queries.
 pub fn group(team: Option<&str>) -> u32 {
@@ -105,7 +106,13 @@ async fn primary(
     let claim = Claim::new(context.clone(), ownership, false, writer.claim(), row);
     let Description { page_count, timestamp } = if placement.row.open_segment().is_some() {
         context.metrics.take_overs.inc();
-        server::describe(&claim, position).await?
+        match server::describe(&claim, position).await {
+            // Unless it starts, it can never be suspended. Its reads meet the damage, as they do after a wake.
+            Err(damage @ ComputeError::Damaged(_)) => {
+                describe_from_log(&claim, position).await.ok_or(damage)?
+            }
+            described => described?,
+        }
     } else {
         // The wake succeeded in the very term after this row's, so nothing was committed in between.
         assert_eq!(position, placement.row.position, "a wake starts where the row ends");
@@ -114,6 +121,25 @@ async fn primary(
     let primary = Primary::new(Pages::new(claim, Snapshot { position, page_count }), writer, timestamp);
     primary.start_quota(placement);
     Ok(primary)
+}
+
+/// Describes a committed position without the store: by its record, or by the row if its head is there.
+async fn describe_from_log(claim: &Claim, position: Position) -> Option<Description> {
+    let mut row = Row::clone(&claim.row());
+    if row.uploaded() < position {
+        let follower = claim.context.log.follow(row, position.previous());
+        follower.want(position);
+        if let Followed::Records { records, .. } =
+            timeout(LAST_RECORD_TIME_MAX, follower.next()).await.ok()?
+        {
+            let Record { page_count, timestamp, .. } =
+                Record::decode(records.first()?, claim.database(), position).ok()?;
+            return Some(Description { page_count, timestamp });
+        }
+        row = follower.row();
+    }
+    let head = row.head.filter(|head| head.position == position)?;
+    Some(Description { page_count: head.page_count, timestamp: Timestamp(0) })
 }
 
 async fn replica(

@@ -121,7 +121,7 @@ impl Gateway {
         Ok(row)
     }
 
-    /// Neither a take-over nor a page server's visit can end while the head can't be read.
+    /// While the head can't be read, a page server's visit can't end, nor a take-over that can't read its last record either.
     async fn give_up_on_damage(&self, row: &Row, backoff: &Backoff) -> Result<()> {
         let Some(server) = row.page_server.as_ref().filter(|_| backoff.elapsed() > USUAL_WAIT) else {
             return Ok(());

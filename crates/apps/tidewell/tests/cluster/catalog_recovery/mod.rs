@@ -3,6 +3,7 @@
 mod branches;
 mod damaged_backups;
 mod damaged_logs;
+mod headless_take_overs;
 mod heads;
 mod members;
 mod names;

@@ -5,7 +5,7 @@ use std::fs;
 use futures::future::join_all;
 use object_store::path::Path as Key;
 use object_store::{ObjectStoreExt, PutPayload};
-use serde_json::{Value, json};
+use serde_json::json;
 use tidewell_testkit::{Cluster, eventually};
 
 use super::branches::expire_history;
@@ -435,61 +435,4 @@ async fn a_missing_head_that_the_backup_lacks_is_reported_after_the_log_nodes_re
     cluster.api().wait_until_healthy().await;
     let rows = cluster.api().database("shop").value("SELECT count(*) FROM t").await;
     assert!(rows == 2 || report(&cluster).contains("Database shop"), "a commit is lost unreported");
-}
-
-/// `shop` has lost its compute and its head, so no take-over of it can end.
-async fn with_a_stuck_take_over() -> Cluster {
-    let mut cluster = start(&STAY_AWAKE).await;
-    let api = cluster.api();
-    create(&with_new_token(&api, "teams", json!({"name": "red"})).await, "shop").await;
-    api.evict("shop").await;
-    let head = head_of(&api, "shop").await;
-    fail_writes(&cluster, Some("db/")).await;
-    add(&api, "shop", 2).await;
-    for role in ["page", "compute"] {
-        kill_all(&cluster, role).await;
-    }
-    fail_writes(&cluster, None).await;
-    cluster.store().bucket().delete(&head).await.unwrap();
-    for role in ["page", "compute"] {
-        restart_all(&mut cluster, role).await;
-    }
-    api.wait_until_healthy().await;
-    cluster
-}
-
-#[tokio::test]
-async fn a_database_whose_take_over_lacks_its_head_says_so_to_a_suspend_and_can_be_erased() {
-    let cluster = with_a_stuck_take_over().await;
-    let api = cluster.api();
-    eventually("a suspend names the damage", async || {
-        api.call("POST", "databases/shop/suspend", json!({})).await.is_err_and(|it| it.code == "DAMAGED")
-    })
-    .await;
-    api.erase("shop").await;
-}
-
-/// An open bug. A deletion waits for a suspend, which needs the page count.
-#[tokio::test]
-#[should_panic(expected = "the deletion waits for the head")]
-async fn a_database_whose_take_over_lacks_its_head_can_be_deleted() {
-    let cluster = with_a_stuck_take_over().await;
-    let deletion = cluster.api().call("DELETE", "databases/shop", Value::Null).await;
-    assert!(deletion.is_ok(), "the deletion waits for the head: {deletion:?}");
-}
-
-/// An open bug. The take-over is tried for ever, and counts as awake meanwhile.
-#[tokio::test]
-#[should_panic(expected = "it holds its team's place")]
-async fn a_database_whose_take_over_lacks_its_head_lets_its_teams_others_wake() {
-    let cluster = with_a_stuck_take_over().await;
-    let api = cluster.api();
-    api.post("databases", json!({"name": "sound", "team": "red"})).await;
-    api.call("PUT", "teams/red/quota", json!({"awake": 1})).await.unwrap();
-    eventually("its take-over has met the damage", async || {
-        api.call("POST", "databases/shop/suspend", json!({})).await.is_err_and(|it| it.code == "DAMAGED")
-    })
-    .await;
-    let write = api.database("sound").execute("CREATE TABLE t (x)", &[]).await;
-    assert!(!write.is_err_and(|it| it.status == 429), "it holds its team's place");
 }
