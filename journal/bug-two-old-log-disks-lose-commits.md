@@ -39,7 +39,9 @@ So it was not kept: it stops commits, for a report that saves no row. A wait wit
 `commits_that_two_old_disks_lose_in_a_power_cut_right_after_them_are_reported` is expected to fail, and `slow_logs::commits_go_on_with_two_log_nodes_while_their_computes_disk_is_stalled` guards the last row.
 
 **Third fix: room for receipts.** A compute whose disk was full saved none. Each of the two files now keeps 256 KiB from the compute's start, which holds about 6,000, and is written in place. Its scene is `..._though_their_computes_disk_is_full`.
-A compute that takes over still can't save its ends on a full disk, so the report is lost if it restarts before the writer's compute is back.
+
+**Fourth fix: room for untold ends.** A compute that took over couldn't save its ends on a full disk, so the report was lost if it restarted before the writer's compute was back. They are now kept as receipts are, with room for about 4,000.
+That costs another 512 KiB on each compute and page server, and a second version of the list. Its scene is `..._though_their_take_overs_disk_is_full`. A disk that fails every write, or was full at the node's first start, still saves neither.
 
 **What can't be fixed.** If the compute's disk is lost too, and the page server has restarted, every disk and process that knew of the commits has forgotten them. The cluster then holds the same bytes as if they had never been sent, and no rule can tell the two apart.
 A further witness would only raise the number of disks that this takes. `known-issues/two_old_log_disks_lose_commits.py` shows it.

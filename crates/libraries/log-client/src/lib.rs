@@ -9,6 +9,7 @@ mod client;
 mod follower;
 mod proposals;
 mod receipts;
+mod reserved;
 mod timers;
 mod untold;
 mod writer;

@@ -7,13 +7,10 @@
 //! No commit and no take-over waits for any of this.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nix::fcntl::{FallocateFlags, fallocate};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, Position, SegmentId};
@@ -22,6 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::client::Shared;
+use crate::reserved::Reserved;
 use crate::untold::computes;
 
 const SAVE_PAUSE: Duration = Duration::from_millis(50);
@@ -29,12 +27,9 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Long enough for take-overs to reach a compute that has just started, before it drops what they ask about.
 const PRUNE_EVERY: Duration = Duration::from_secs(60);
 const SEGMENTS_A_CALL_MAX: usize = 256;
-/// Each file keeps this much of the disk, which holds about 6,000 receipts, and is written in place.
-const RESERVED_BYTES: i64 = 256 << 10;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Stored {
-    /// Two files are written in turn, so that a power cut leaves one whole.
     serial: u64,
     commits: BTreeMap<SegmentId, (DatabaseId, Position)>,
 }
@@ -45,28 +40,11 @@ impl Format for Stored {
     const VERSION: u16 = 1;
 }
 
-fn path_of(folder: &Path, serial: u64) -> PathBuf {
-    folder.join(format!("receipts.{}", serial % 2))
-}
+impl Reserved for Stored {
+    const STEM: &'static str = "receipts";
 
-fn open(folder: &Path, serial: u64) -> io::Result<File> {
-    let file = File::options().write(true).create(true).truncate(false).open(path_of(folder, serial))?;
-    // Without it, a write may still succeed.
-    fallocate(&file, FallocateFlags::empty(), 0, RESERVED_BYTES).ok();
-    Ok(file)
-}
-
-impl Stored {
-    fn load(folder: &Path) -> Self {
-        let read = |serial| Some(Self::decode_first(&fs::read(path_of(folder, serial)).ok()?).ok()?.0);
-        [0, 1].into_iter().filter_map(read).max_by_key(|stored| stored.serial).unwrap_or_default()
-    }
-
-    fn save(&self, folder: &Path) -> io::Result<()> {
-        let mut file = open(folder, self.serial)?;
-        file.write_all(&self.encode())?;
-        file.sync_data()?;
-        File::open(folder)?.sync_all()
+    fn serial(&self) -> u64 {
+        self.serial
     }
 }
 
@@ -78,7 +56,11 @@ pub struct Receipts {
 
 impl Receipts {
     pub fn load(folder: &Path) -> Self {
-        Self { stored: Stored::load(folder).into(), changed: Notify::new(), added: Notify::new() }
+        Self {
+            stored: Stored::load(folder).unwrap_or_default().into(),
+            changed: Notify::new(),
+            added: Notify::new(),
+        }
     }
 
     pub fn keep(&self, database: DatabaseId, segment: SegmentId, commit: Position) {
@@ -111,8 +93,7 @@ impl Shared {
 
     pub async fn save_receipts(self: Arc<Self>) {
         let folder = self.node.args.data_dir.clone();
-        let reserve = move || [0, 1].map(|serial| open(&folder, serial));
-        tokio::task::spawn_blocking(reserve).await.ok();
+        tokio::task::spawn_blocking(move || Stored::reserve(&folder)).await.ok();
         loop {
             self.receipts.changed.notified().await;
             let (mut next, folder) = (self.receipts.stored.lock().clone(), self.node.args.data_dir.clone());

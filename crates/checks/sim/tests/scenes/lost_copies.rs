@@ -85,21 +85,33 @@ struct Cut {
     /// What keeps the commits from the third member.
     stop: fn(&Lab, NodeId),
     is_writers_disk_full: bool,
+    are_other_computes_disks_full: bool,
     after_ms: u64,
     /// How many of the two disks go back.
     old: usize,
 }
 
-const CUT: Cut = Cut { stop: Lab::kill, is_writers_disk_full: false, after_ms: 500, old: 2 };
+const CUT: Cut = Cut {
+    stop: Lab::kill,
+    is_writers_disk_full: false,
+    are_other_computes_disks_full: false,
+    after_ms: 500,
+    old: 2,
+};
 
 /// Cuts the power soon after those commits, and puts their disks back. Their compute returns only when the
 /// others, which took over, have lost power again.
 /// Gives the rows that are left, and the reports of a loss.
-async fn cut_power(lab: &Lab, Cut { stop, is_writers_disk_full, after_ms, old }: Cut) -> (Value, f64) {
+async fn cut_power(lab: &Lab, cut: Cut) -> (Value, f64) {
+    let Cut { stop, is_writers_disk_full, are_other_computes_disks_full, after_ms, old } = cut;
     let shop = create(lab, "shop").await;
     let writer = lab.named(&api(lab, 0).compute_of("shop").await).unwrap();
     if is_writers_disk_full {
         lab.fill_disk(writer);
+    }
+    let others: Vec<_> = lab.role("compute").into_iter().filter(|node| *node != writer).collect();
+    if are_other_computes_disks_full {
+        others.iter().for_each(|node| lab.fill_disk(*node));
     }
     let two = commit_to_two(lab, &shop, stop).await;
     sleep_ms(after_ms).await;
@@ -109,7 +121,6 @@ async fn cut_power(lab: &Lab, Cut { stop, is_writers_disk_full, after_ms, old }:
     start(lab, &nodes.into_iter().filter(|node| *node != writer).collect::<Vec<_>>()).await;
     let rows = rows(&shop).await;
     sleep_ms(5000).await;
-    let others: Vec<_> = lab.role("compute").into_iter().filter(|node| *node != writer).collect();
     lab.cut_power(&others);
     lab.start_node(writer).await;
     sleep_ms(70_000).await;
@@ -144,6 +155,14 @@ fn commits_that_two_old_disks_lose_in_a_power_cut_right_after_them_are_reported(
 fn commits_that_two_old_disks_lose_are_reported_though_their_computes_disk_is_full() {
     play_with(&[AWAKE], async |scene| {
         assert_eq!(cut_power(&scene.lab, Cut { is_writers_disk_full: true, ..CUT }).await, (json!(0), 1.0));
+    });
+}
+
+#[test]
+fn commits_that_two_old_disks_lose_are_reported_though_their_take_overs_disk_is_full() {
+    play_with(&[AWAKE], async |scene| {
+        let cut = Cut { are_other_computes_disks_full: true, ..CUT };
+        assert_eq!(cut_power(&scene.lab, cut).await, (json!(0), 1.0));
     });
 }
 
