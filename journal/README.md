@@ -122,6 +122,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
+- [Writes that had timed out kept the lock behind HAProxy (open in part)](bug-timed-out-writes-keep-the-lock-behind-haproxy.md)
 - [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
 - [Hung uploads excuse each other (open)](bug-hung-uploads-excuse-each-other.md)
 - [A slow store behind deep buffers counts as stalled (open)](bug-slow-store-behind-buffers-counts-as-stalled.md)

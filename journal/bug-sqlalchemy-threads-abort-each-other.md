@@ -18,7 +18,15 @@ needs both to run without the lock. So the real SQLAlchemy ran 150 transactions 
 That cures some programs with threads, and breaks correct ones with processes, whose requests are [the same](twin-programs.md#pythons-threads). Letting only the waiter go on moves the stall
 to its `COMMIT`, which can't be answered before the holder has ended or been rolled back.
 
-**Left untried.** After the 10 s, the holder could be rolled back and later replayed, instead of aborted. That would fail no correct program, and would save the transactions whose
-answers stay the same. The stall would remain, and every transaction that holds the lock would have to keep its statements.
+**Replaying the holder** after the 10 s, instead of aborting it, was tried in a relay between the real driver and a real cluster. It sent an aborted transaction's requests again, and went on if the answers were the same.
+Two threads each did the same thing twice in a transaction, and the second's began in between. Without the relay, each kind lost a transaction after 11 s.
+
+| each step | the second thread runs straight through (three runs) | it pauses for 0.2 s too (one run) |
+| --- | --- | --- |
+| updates a row of its own | both commit, after 11 s | both commit, after 31 s |
+| inserts a row | one is aborted, after 11 s | one is aborted, after 41 s |
+| updates a shared row, and reads it | one is aborted, after 11 s | one is aborted, after 61 s |
+
+A holder that has been told a rowid or a value that the other then takes can't be replayed. And a replay must wait for the other's lock, which stalls the process again. So it saves only some transactions and can multiply the stall, and the server doesn't do it.
 
 **Test.** `clients::overlapping::pythons_threads_take_turns_at_the_write_lock`, which is expected to fail.

@@ -81,6 +81,8 @@ pub struct Manner {
     pub expects_transaction: bool,
     /// Its URL says that it was in a transaction, whatever its baton says.
     pub is_marked: bool,
+    /// The stream that its URL says held that transaction.
+    pub marked_stream: Option<u64>,
     /// Its URL also says that it had opened a stream for that transaction.
     pub had_own_stream: bool,
     /// It may be one that forgets its baton, and the gateway knows no URL to mark for it.

@@ -107,6 +107,11 @@ impl Exchange {
         if let Some(baton) = baton.as_ref().filter(|_| sql.manner.has_hung_up && !sql.read_only) {
             visit.streams.note_hang_up(baton.stream);
         }
+        // Its client can never end that transaction, and a proxy may have hidden its hang-up.
+        if let Some(stream) = sql.manner.marked_stream.filter(|_| baton.is_none() && sent.may_be_serverless())
+        {
+            visit.streams.give_up(Ticket { stream, sequence: 0 }, Position::default(), !sql.read_only);
+        }
         let resumed = resume(&visit, sql, (baton.as_ref(), sent), &gateway).await;
         if let Some(baton) = baton.as_ref().filter(|_| is_forgetful) {
             visit.streams.note_return(baton.stream);

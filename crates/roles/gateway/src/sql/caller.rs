@@ -47,7 +47,8 @@ pub struct Mark {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
-    InTransaction,
+    /// With the stream that holds the transaction, while one does.
+    InTransaction(Option<u64>),
     /// With the times of the first refusal and the latest answer since the client lost its baton.
     Orphaned(Timestamp, Timestamp),
     /// Statements may be queued behind its `ROLLBACK`. A compute judges those that still have their baton.
@@ -58,7 +59,10 @@ impl Mark {
     pub fn parse(segment: &str) -> Option<Self> {
         let own = segment.strip_prefix(OWN_STREAM);
         let stage = match own.unwrap_or(segment) {
-            "in-transaction" => Stage::InTransaction,
+            "in-transaction" => Stage::InTransaction(None),
+            other if let Some(stream) = other.strip_prefix("in-transaction-") => {
+                Stage::InTransaction(Some(stream.parse().ok()?))
+            }
             "rolled-back" => Stage::Dismissed,
             other => {
                 let (first, latest) = other.strip_prefix("orphaned-")?.split_once('-')?;
@@ -68,10 +72,14 @@ impl Mark {
         Some(Self { stage, is_for_one_transaction: own.is_some() })
     }
 
+    pub fn stream(self) -> Option<u64> {
+        if let Stage::InTransaction(stream) = self.stage { stream } else { None }
+    }
+
     /// Whether a request that arrives now is taken to belong to the client's transaction.
     pub fn holds(self, now: Timestamp, body: &[u8]) -> bool {
         match self.stage {
-            Stage::InTransaction => true,
+            Stage::InTransaction(_) => true,
             Stage::Dismissed => starts_a_stream(body),
             Stage::Orphaned(first, latest) => {
                 let [age, gap] = [first, latest].map(|time| now.0.saturating_sub(time.0));
@@ -85,7 +93,8 @@ impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(if self.is_for_one_transaction { OWN_STREAM } else { "" })?;
         match self.stage {
-            Stage::InTransaction => f.write_str("in-transaction"),
+            Stage::InTransaction(None) => f.write_str("in-transaction"),
+            Stage::InTransaction(Some(stream)) => write!(f, "in-transaction-{stream}"),
             Stage::Orphaned(first, latest) => write!(f, "orphaned-{}-{}", first.0, latest.0),
             Stage::Dismissed => f.write_str("rolled-back"),
         }
@@ -148,6 +157,7 @@ pub fn direct(
     let start = answer.start().unwrap_or_default();
     let baton = leading_baton(gateway, &start);
     let is_for_one_transaction = baton.as_ref().is_some_and(Baton::is_for_one_transaction);
+    let held = baton.as_ref().filter(|baton| baton.held_by.is_some()).map(|baton| baton.stream);
     let standing = baton.map(|baton| baton.standing).unwrap_or_default();
     // A batch's errors follow its rows, and the URL goes out before both.
     let may_hide_refusal = endpoint == Endpoint::Pipeline && answer.has_later_parts();
@@ -159,9 +169,11 @@ pub fn direct(
             Some(Stage::Orphaned(Timestamp::now(), Timestamp::now()))
         }
         // It has only read since, and so has been told nothing.
-        (Standing::Orphaned, stage) => stage.and(Some(Stage::InTransaction)),
+        (Standing::Orphaned, stage) => {
+            stage.and(Some(Stage::InTransaction(address.mark.and_then(Mark::stream))))
+        }
         (Standing::Dismissed, _) if is_for_one_transaction => Some(Stage::Dismissed),
-        _ => standing.in_transaction().then_some(Stage::InTransaction),
+        _ => standing.in_transaction().then_some(Stage::InTransaction(held)),
     };
     let mark = stage.map(|stage| Mark { stage, is_for_one_transaction });
     if mark == address.mark {

@@ -19,7 +19,7 @@ use tidewell_wire::compute;
 use tokio::time::timeout;
 
 use super::address::{Address, Endpoint};
-use super::caller::{self, Caller};
+use super::caller::{self, Caller, Mark};
 use super::dismissal;
 use super::forward::{Answer, Query, Sender};
 use super::translate::Translator;
@@ -173,7 +173,8 @@ pub async fn relay(
     let mark = address.mark.filter(|mark| root.is_some() && mark.holds(Timestamp::now(), &body));
     let had_own_stream = mark.is_some_and(|mark| mark.is_for_one_transaction);
     let is_unmarkable = root.is_none() && matches!(address.caller, Caller::Other { .. });
-    let manner = Manner { is_marked: mark.is_some(), had_own_stream, is_unmarkable, ..address.manner };
+    let (is_marked, marked_stream) = (mark.is_some(), mark.and_then(Mark::stream));
+    let manner = Manner { is_marked, marked_stream, had_own_stream, is_unmarkable, ..address.manner };
     let to = match destination(address, &grant) {
         Ok(to) => to,
         Err(failure) => return stranded::answer(gateway, None, (endpoint, manner), &body, failure),

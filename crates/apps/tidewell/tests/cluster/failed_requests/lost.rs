@@ -180,14 +180,20 @@ async fn a_client_that_has_forgotten_its_baton_is_refused_for_as_long_as_it_trie
     }
 }
 
+/// Without its stream's number.
+fn base_url(answer: &Value) -> Option<String> {
+    let url = answer["base_url"].as_str()?.strip_suffix('/').unwrap();
+    Some(format!("{}/", url.trim_end_matches(|it: char| it.is_ascii_digit())))
+}
+
 #[tokio::test]
 async fn a_large_request_gets_a_base_url_just_as_a_small_one_would() {
     let (cluster, shop) = shop(&[]).await;
     let client = Client::new(&cluster.api(), "v3");
     let (own, begin) = (&client.api.url["http://".len()..], format!("BEGIN{}", " ".repeat(100_000)));
-    for (name, expected) in [("host", (shop.url() + "in-transaction/").into()), ("Host", Value::Null)] {
+    for (name, expected) in [("host", Some(shop.url() + "in-transaction-/")), ("Host", None)] {
         let headers = format!("{name}: {own}\r\nconnection: keep-alive\r\n");
-        assert_eq!(answer_to(&client, &headers, &begin).await["base_url"], expected);
+        assert_eq!(base_url(&answer_to(&client, &headers, &begin).await), expected);
     }
 }
 
@@ -197,5 +203,5 @@ async fn behind_a_proxy_the_base_url_is_the_public_one() {
     let request =
         Client::new(&cluster.api(), "v3").request("pipeline", "requests", &json!([execute("BEGIN")]));
     let answer: Value = Api::send(request).await.unwrap().json().await.unwrap();
-    assert_eq!(answer["base_url"], "https://db.example.com/sql/db/shop/in-transaction/");
+    assert_eq!(base_url(&answer).unwrap(), "https://db.example.com/sql/db/shop/in-transaction-/");
 }

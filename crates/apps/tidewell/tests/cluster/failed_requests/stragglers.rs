@@ -92,6 +92,30 @@ async fn the_rollback_closes_its_stream_after_a_lost_baton_or_without_its_comput
     assert_eq!((&client.baton, client.path), (&Value::Null, "v3"));
 }
 
+async fn is_locked(api: &Api) -> bool {
+    running(api).await.iter().any(|stream| stream["holds_lock"] == true)
+}
+
+#[tokio::test]
+async fn the_rollback_of_a_client_that_has_lost_its_baton_frees_its_lock() {
+    let (cluster, _) = shop(KNOWN_URL).await;
+    let api = cluster.api();
+    let mut other = Client::new(&api, "v3");
+    assert_eq!(follow(&mut other, "BEGIN ").await, OK);
+    with_a_loss(&api, &["BEGIN ", DEBIT], &["ROLLBACK"]).await;
+    assert!(!is_locked(&api).await);
+    assert_eq!([follow(&mut other, CREDIT).await, follow(&mut other, "COMMIT").await], [OK; 2]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has kept the lock")]
+async fn the_rollback_of_a_client_that_has_lost_its_baton_frees_its_lock_though_the_url_is_unknown() {
+    let (cluster, _) = shop(&[]).await;
+    let mut client = with_a_loss(&cluster.api(), &["BEGIN ", DEBIT], &[]).await;
+    follow(&mut client, "ROLLBACK").await;
+    assert!(!is_locked(&cluster.api()).await, "it has kept the lock");
+}
+
 #[tokio::test]
 async fn a_write_is_refused_behind_the_rollback_of_a_client_that_has_lost_its_baton() {
     let (cluster, shop) = shop(KNOWN_URL).await;
