@@ -6,6 +6,7 @@
 //! Neither does I/O, reads a clock or draws on a global generator. [`Input`]s and the time go in, and [`Output`]s
 //! and a deadline come out, so the simulator runs the code that ships. Time only decides when to try again.
 
+mod audit;
 mod follower;
 mod machine;
 mod opening;

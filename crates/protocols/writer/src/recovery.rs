@@ -298,7 +298,7 @@ fn untrusted(segment: &Segment, answers: &Answers) -> Vec<NodeName> {
     doubted.map(|(member, _)| member.node.clone()).collect()
 }
 
-fn is_retired(member: &Member, cx: &Context<'_>) -> bool {
+pub fn is_retired(member: &Member, cx: &Context<'_>) -> bool {
     cx.fleet.nodes.get(&member.node).is_some_and(|node| node.retired_disks.contains(&member.disk))
 }
 

@@ -137,6 +137,15 @@ impl Replication {
         self.members.iter().filter(|member| !member.lost).map(|member| member.synced).min()
     }
 
+    /// The members that have synced all that `next` leaves to this segment, and whether each has left it since.
+    pub fn holders_for(&self, next: &Self) -> impl Iterator<Item = (&Member, bool)> {
+        let members = self.members.iter().zip(&self.segment.members);
+        members.filter(|(member, _)| member.synced.next() >= next.segment.first).map(|(member, address)| {
+            let is_successor = |it: &Member| it.node == address.node && it.incarnation != address.incarnation;
+            (address, member.lost || next.segment.members.iter().any(is_successor))
+        })
+    }
+
     pub fn hear(&mut self, from: &NodeName, reply: &Reply, end: Position, now: Duration) {
         let Some(member) = self.member(from) else { return };
         match *reply {

@@ -15,6 +15,7 @@ use tidewell_wire::fleet::FleetVersion;
 use tidewell_wire::log::Reply;
 use tidewell_wire::row::{Owner, Process, Row, Usage};
 
+use crate::audit::Audit;
 use crate::machine::{Asking, Context, Input, Machine, earliest};
 use crate::opening::Opening;
 use crate::patience::Patience;
@@ -72,6 +73,9 @@ pub struct Writer {
     phase: Phase,
     /// The open segment that the row lists, if it is this writer's.
     current: Option<Replication>,
+    /// Of `current`, while it holds up a roll-over's `Switch`.
+    audit: Option<Box<Audit>>,
+    has_lost_commits: bool,
     tail: Tail,
     commit: Position,
     /// Rounds of confirmation: the latest asked for, sent and completed.
@@ -117,6 +121,8 @@ impl Writer {
             status: Status::Starting,
             phase: Phase::New,
             current: None,
+            audit: None,
+            has_lost_commits: false,
             tail: Tail::after(row.position),
             commit: row.position,
             nonce_wanted: 0,
@@ -152,6 +158,11 @@ impl Writer {
     /// Every record up to here is on two disks, and every later term will have it.
     pub fn committed(&self) -> Position {
         self.commit
+    }
+
+    /// Whether it has fenced itself because its log nodes lack commits. A take-over may give their positions out again.
+    pub fn has_lost_commits(&self) -> bool {
+        self.has_lost_commits
     }
 
     pub fn appended(&self) -> Position {
@@ -242,6 +253,7 @@ impl Writer {
         self.status = Status::Ended(end);
         self.phase = Phase::Steady;
         self.current = None;
+        self.audit = None;
         self.reannounce_at = None;
         self.zones_retry_at = None;
         self.suspend = None;
@@ -261,6 +273,12 @@ impl Writer {
 
     fn hear(&mut self, from: &NodeName, segment: SegmentId, reply: &Reply, cx: &mut Context<'_>) {
         let (end, now) = (self.tail.end(), cx.now);
+        if let (Some(audit), Some(old), Phase::Joint(next, _)) = (&mut self.audit, &self.current, &self.phase)
+            && old.segment.id == segment
+            && old.holders_for(next).any(|(member, _)| member.node == *from)
+        {
+            audit.hear(from, reply);
+        }
         if let Some(replication) = self.segments().find(|replication| replication.segment.id == segment) {
             return replication.hear(from, reply, end, now);
         }
@@ -352,7 +370,10 @@ impl Machine for Writer {
             }
             (_, Input::Applied { ticket, answer }) => self.applied(ticket, answer, cx),
             (_, Input::Row(row)) => self.see(*row, cx),
-            (_, Input::Read { answer: Ok(Some(row)), .. }) => self.see(row, cx),
+            (_, Input::Read { ticket, answer: Ok(Some(row)) }) => {
+                self.audit.iter_mut().for_each(|audit| audit.row_read(ticket));
+                self.see(row, cx);
+            }
             (_, Input::Read { answer: Ok(None), .. }) => self.end(End::Fenced(None)),
             (_, Input::Tick | Input::Read { .. } | Input::Followed { .. }) => {}
         }
@@ -374,6 +395,7 @@ impl Machine for Writer {
         earliest([
             phase,
             self.current.as_ref().and_then(Replication::deadline),
+            self.audit.as_ref().map(|audit| audit.deadline()),
             self.reannounce_at,
             self.zones_retry_at,
         ])

@@ -308,7 +308,8 @@ impl Host {
         }
         self.memory.keep(&database);
         self.unlist(key);
-        if database.claim().row().deleted {
+        if database.claim().row().deleted || database.primary().is_some_and(|it| it.writer.has_lost_commits())
+        {
             self.context.cache.evict(key);
         }
         database.ownership().note(Event::Unlisted { was_suspended: suspended });

@@ -29,7 +29,7 @@ fn a_member_that_misses_a_commit_and_the_close_of_its_segment_is_not_healthy_wit
 }
 
 /// Commits ten rows that only two log nodes get, after saving their disks. Gives those two.
-async fn commit_to_two(lab: &Lab, shop: &Database, stop: fn(&Lab, NodeId)) -> Vec<NodeId> {
+pub async fn commit_to_two(lab: &Lab, shop: &Database, stop: fn(&Lab, NodeId)) -> Vec<NodeId> {
     let two = members(lab, "shop").await[..2].to_vec();
     stop_uploads(lab).await;
     for node in &two {
@@ -43,16 +43,16 @@ async fn commit_to_two(lab: &Lab, shop: &Database, stop: fn(&Lab, NodeId)) -> Ve
     two
 }
 
-async fn start(lab: &Lab, nodes: &[NodeId]) {
+pub async fn start(lab: &Lab, nodes: &[NodeId]) {
     join_all(nodes.iter().map(|node| lab.start_node(*node))).await;
 }
 
-async fn reports(lab: &Lab) -> f64 {
+pub async fn reports(lab: &Lab) -> f64 {
     let count = |compute| lab.metric(compute, "tidewell_compute_doubtful_take_overs_total");
     join_all(lab.role("compute").into_iter().map(count)).await.into_iter().flatten().sum()
 }
 
-async fn rows(shop: &Database) -> Value {
+pub async fn rows(shop: &Database) -> Value {
     eventually("it serves", async || shop.execute("SELECT 1", &[]).await.is_ok()).await;
     shop.value("SELECT count(*) FROM t").await
 }

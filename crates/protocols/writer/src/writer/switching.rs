@@ -12,6 +12,7 @@ use tidewell_wire::fleet::{Role, roll_over_spread};
 use tidewell_wire::row::Row;
 
 use super::{End, Phase, Status, Writer};
+use crate::audit::{Audit, Finding};
 use crate::machine::{Asking, Context, Output, backoff};
 use crate::opening::{Opening, Plan};
 use crate::placement::{candidates, could_span_more_zones};
@@ -29,6 +30,7 @@ impl Writer {
     pub(super) fn steer(&mut self, cx: &mut Context<'_>) {
         let drained = self.commit == self.tail.end() && self.nonce_confirmed == self.nonce_wanted;
         if drained
+            && self.audit.is_none()
             && !matches!(self.phase, Phase::Joint(_, Some(_)))
             && let Some((page_count, usage)) = self.suspend.take()
         {
@@ -46,11 +48,12 @@ impl Writer {
             &mut Phase::Due(at, trouble) if at <= cx.now => self.open(trouble, cx),
             Phase::Opening(opening) if opening.has_run_out(cx) => self.start_again(cx),
             Phase::Opening(opening) => opening.tick(cx),
+            Phase::Joint(_, None) if self.audit.is_some() => self.switch_if_whole(cx),
             Phase::Joint(next, None) => {
                 // A take-over can't tell which of its records were acknowledged, so it needs them all.
                 let needed = if self.current.is_some() { self.commit } else { self.tail.end() };
                 if next.synced() >= needed {
-                    self.switch(cx);
+                    self.switch_if_whole(cx);
                 } else if matches!(next.trouble(cx), Some(Trouble::Stuck | Trouble::Slow)) {
                     self.avoid = next.laggards(cx);
                     self.patience.gave_up();
@@ -129,6 +132,7 @@ impl Writer {
 
     /// Gives up a segment that the row will never list.
     fn drop_next(&mut self, cx: &mut Context<'_>) {
+        self.audit = None;
         match std::mem::replace(&mut self.phase, Phase::Steady) {
             Phase::Opening(opening) => opening.release(&[], cx),
             Phase::Joint(next, _) => next.close(None, cx),
@@ -143,6 +147,29 @@ impl Writer {
     fn replaces(&self) -> SegmentId {
         let own = self.current.as_ref().map(|current| &current.segment);
         own.or(self.row.open_segment()).expect("only a waking row has no open segment").id
+    }
+
+    /// Proposes the `Switch`, but first has the old segment audited if a member that synced it has left it.
+    fn switch_if_whole(&mut self, cx: &mut Context<'_>) {
+        let (Some(old), Phase::Joint(next, _)) = (&self.current, &self.phase) else { return self.switch(cx) };
+        if self.audit.is_none() && !old.holders_for(next).any(|(_, has_left)| has_left) {
+            return self.switch(cx);
+        }
+        let audit = self.audit.get_or_insert_with(|| Audit::new(next.segment.id, cx.now).into());
+        match audit.advance(old, next, &self.row, cx) {
+            Some(Finding::Whole) => {
+                self.audit = None;
+                self.switch(cx);
+            }
+            Some(Finding::Short) => {
+                // So the take-over's end is reported, even if no member was known to miss a commit.
+                cx.out.push(Output::Receipt { segment: old.segment.id, commit: self.commit });
+                self.drop_next(cx);
+                self.has_lost_commits = true;
+                self.end(End::Fenced(Some(self.row.clone().into())));
+            }
+            None => {}
+        }
     }
 
     fn switch(&mut self, cx: &mut Context<'_>) {
