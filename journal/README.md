@@ -126,6 +126,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Writes that had timed out kept the lock behind HAProxy (open in part)](bug-timed-out-writes-keep-the-lock-behind-haproxy.md)
 - [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
 - [Hung uploads excuse each other (open)](bug-hung-uploads-excuse-each-other.md)
+- [A writer's patience outlasts the slow spell that raised it (open)](bug-patience-outlasts-a-slow-spell.md)
 - [A slow store behind deep buffers counts as stalled (open)](bug-slow-store-behind-buffers-counts-as-stalled.md)
 - [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)

@@ -46,6 +46,39 @@ fn commits_go_on_while_every_sync_takes_seconds() {
     });
 }
 
+/// How long a commit takes beside two stalled disks, half a minute after a spell in which every sync took about `slow`.
+async fn time_to_leave_two_stalled_disks(lab: &Lab, slow: Duration) -> Duration {
+    let shop = create(lab, "shop").await;
+    lab.role("log").into_iter().for_each(|node| lab.slow_disk(node, slow));
+    for _ in 0..5 {
+        shop.run(SMALL).await;
+    }
+    lab.heal().await;
+    sleep_ms(30_000).await;
+    members(lab, "shop").await[..2].iter().for_each(|node| lab.stall_disk(*node));
+    let started = Instant::now();
+    shop.run(SMALL).await;
+    started.elapsed()
+}
+
+#[test]
+fn a_writer_soon_leaves_two_stalled_disks() {
+    play_with(&[AWAKE], async |scene| {
+        let time = time_to_leave_two_stalled_disks(&scene.lab, Duration::from_millis(10)).await;
+        assert!(time < Duration::from_secs(2), "{time:?}");
+    });
+}
+
+/// An open bug. Only a quick commit shrinks a writer's patience.
+#[test]
+#[should_panic(expected = "its patience has outlasted the slow spell")]
+fn a_writer_soon_leaves_two_stalled_disks_after_a_slow_spell() {
+    play_with(&[AWAKE], async |scene| {
+        let time = time_to_leave_two_stalled_disks(&scene.lab, Duration::from_secs(4)).await;
+        assert!(time < Duration::from_secs(2), "its patience has outlasted the slow spell: {time:?}");
+    });
+}
+
 #[test]
 fn a_large_record_crosses_a_slow_link_once() {
     play_with(&[AWAKE], async |scene| {
