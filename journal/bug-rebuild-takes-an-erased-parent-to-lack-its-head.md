@@ -8,6 +8,9 @@ Found by an independent tester, as a regression of [an earlier fix](bug-gap-drop
 
 **Fix.** `Trimmed` shows it too. A late `Erase` doesn't count, since it may have been refused.
 
-**Not covered.** If the backup ends between the head's deletion and `Trimmed`, the database still counts as unreadable. Erasing it again gives back its pins.
+That left a backup that ends between the head's deletion and the `Trimmed` or `Purge` that follows it, which a test then showed. So a tombstone's page server now also sends a `Trimmed` that changes nothing,
+before it waits for the backup and deletes the first object.
 
-**Test.** `catalog_recovery::unreadable_heads::a_parent_that_was_erased_beyond_a_gap_*`.
+**Cost.** One more command at each visit to a tombstone, and a wait for the piece of the backup that holds it.
+
+**Tests.** `catalog_recovery::unreadable_heads::a_parent_that_was_erased_beyond_a_gap_*`, and `damaged_backups::a_backup_that_ends_as_an_erased_parents_head_goes_*`.

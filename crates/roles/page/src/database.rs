@@ -111,6 +111,7 @@ impl Database {
             database: self.clone(),
             surveying: Default::default(),
             loans_due: Default::default(),
+            has_shown_deletion: Default::default(),
         };
         if self.row().deleted {
             Box::pin(crate::loans::trim(&station)).await;

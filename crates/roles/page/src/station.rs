@@ -2,9 +2,10 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tidewell_core::{PinId, Position, Signposts, Timestamp};
+use tidewell_core::{Generation, PinId, Position, Signposts, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::Lesson;
 use tidewell_wire::catalog::{Answer, Applied, Command, ReadBorrowed, ReadPins};
@@ -29,6 +30,7 @@ pub struct Station {
     pub surveying: tokio::sync::Mutex<Option<Surveying>>,
     /// When its loans may next be looked at. `Timestamp(u64::MAX)` if it has none.
     pub loans_due: Arc<parking_lot::Mutex<Timestamp>>,
+    pub has_shown_deletion: AtomicBool,
 }
 
 impl Station {
@@ -203,7 +205,19 @@ impl Station {
             self.server.learn(row);
             return Ok(false);
         }
+        if !self.has_shown_deletion.load(Ordering::Relaxed) {
+            self.show_deletion().await?;
+        }
         catalog.call(&AwaitBackup { era }).await
+    }
+
+    /// Beyond a gap in the backup, a deletion looks the same whether or not it was refused. A `Trimmed` shows that it
+    /// wasn't, so one must be there before any object goes. Under a generation that no page server has, it changes nothing.
+    async fn show_deletion(&self) -> Answer<()> {
+        let (database, generation) = (self.database.id, Generation(0));
+        self.apply(&Command::Trimmed { database, generation, changes: 0, stored_bytes: None }).await?;
+        self.has_shown_deletion.store(true, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Tries once to read the row, and learns from it.

@@ -6,10 +6,10 @@ use serde_json::{Value, json};
 use tidewell_testkit::{Cluster, eventually};
 
 use super::{
-    backup, fail_writes, flip, id_of, idle_piece, lose_and_rebuild, rebuild, reports, with_new_token,
+    backup, fail_writes, flip, head_of, id_of, idle_piece, lose_and_rebuild, rebuild, reports, with_new_token,
 };
 use crate::catalog::{BACKUP, keys, lose_the_catalog, members, names};
-use crate::rebuilds::{add, create, end, holds};
+use crate::rebuilds::{add, create, end, holds, report};
 use crate::start;
 
 async fn newest(cluster: &Cluster, part: &str) -> Key {
@@ -184,4 +184,32 @@ async fn a_rebuild_passes_a_catalog_that_only_the_nodes_remember() {
         assert_eq!(token.execute("SELECT 1", &[]).await.unwrap_err().status, 401);
     }
     holds(&api, "shop", 1).await;
+}
+
+#[tokio::test]
+async fn a_backup_that_ends_as_an_erased_parents_head_goes_shows_that_it_was_erased() {
+    let mut cluster = start(&[]).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    let piece = idle_piece(&cluster).await;
+    create(&api, "parent").await;
+    api.database("parent").run("UPDATE t SET pad = randomblob(3000000)").await;
+    api.evict("parent").await;
+    api.post("databases", json!({"name": "branch", "from": {"database": "parent"}})).await;
+    let (parent, head) = (id_of(&api, "parent").await, head_of(&api, "parent").await);
+    let until_it_goes = async {
+        eventually("its head has gone", async || bucket.head(&head).await.is_err()).await;
+        keys(&bucket, BACKUP).await
+    };
+    let ((), saved) = tokio::join!(api.erase("parent"), until_it_goes);
+    lose_the_catalog(&cluster, &saved).await;
+    flip(&cluster, &piece, 10).await;
+
+    let _members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    let report = report(&cluster);
+    assert!(
+        !report.contains("may be a branch") && !report.contains(&format!("{parent} has lost")),
+        "{report}"
+    );
+    holds(&api, "branch", 1).await;
 }
