@@ -117,7 +117,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
 - [A writer commits on top of commits that two old log disks have lost (open in part)](bug-live-writer-commits-over-a-hole.md)
 - [A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable (open in part)](bug-rebuild-pins-nothing-for-an-unreadable-branch.md)
-- [A rebuild served an older state if the store had lost a head that the backup lacked (open in part)](bug-rebuild-misses-a-lost-head-that-the-backup-lacks.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
 - [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
@@ -362,6 +361,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild swept packs that no chosen head had](bug-rebuild-sweeps-packs-that-no-chosen-head-has.md)
 - [A rebuild swept the packs of a branch that the backup had](bug-rebuild-sweeps-the-packs-of-a-recorded-branch.md)
 - [A rebuild took a first head whose packs were gone](bug-rebuild-takes-a-head-without-its-packs.md)
+- [A rebuild served an older state if the store had lost a head that the backup lacked](bug-rebuild-misses-a-lost-head-that-the-backup-lacks.md)
 - [After a gap, a rebuild took an erased parent for one that had lost its head](bug-rebuild-takes-an-erased-parent-to-lack-its-head.md)
 - [A rebuild replayed an import's log onto an empty database, and deleted its packs](bug-rebuild-takes-an-import-to-begin-empty.md)
 - [A rebuild took the name of an undeleted database](bug-rebuild-takes-the-name-of-an-undeleted-database.md)

@@ -22,6 +22,8 @@ An ancestor that was erased after the backup is listed as an unreadable `recover
 **Why no fix is left for a branch with no trace.** Take two histories. In one, the parent never had a branch. In the other it had, but every catalog disk is lost, the store has lost both the piece of the backup that acknowledged the branch and the branch's head,
 and no node has its row or a record of it. The store and all disks hold the same in both. In the first, the parent's erased and expired objects must go, as promised. So they go in the second.
 A further object for each branch, in its parent's folder say, would be a third one for the store to lose, and leave the same two histories.
+[The log nodes' notes of trims](bug-rebuild-misses-a-lost-head-that-the-backup-lacks.md) don't help: an unwritten branch has none, and one of an id with no row may be an erased database's.
+Log nodes could be told how far the backup reaches, and so show that it has lost its end, but not what was in it. That would give a warning and keep no pack, and wasn't built.
 
 **Still open.**
 

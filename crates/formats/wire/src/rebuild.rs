@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Handle, PinId, Position, SegmentId, Term, Timestamp};
 
 use crate::catalog::Answer;
-use crate::fleet::NodeInfo;
+use crate::fleet::{NodeInfo, Progress};
 use crate::row::Row;
 
 /// A rebuild raises terms and generations by at least this much, which is far more than a row can have had since its backup.
@@ -49,8 +49,16 @@ pub struct Sealed {
     pub has_nameless_damage: bool,
     /// From [`KeepCreation`].
     pub creations: Vec<Row>,
-    /// The latest uploads that it has trimmed for, since it started or was last sealed.
+    pub trimmed: Trimmed,
+}
+
+/// The uploads that a log node has dropped records for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trimmed {
+    /// The latest of each database that it still has a note of.
     pub uploads: Vec<(DatabaseId, Uploaded)>,
+    /// A backup that reaches this far has all the others.
+    pub backup: Progress,
 }
 
 /// Has a log node keep a new database's row on disk, until the catalog's backup has it.
@@ -143,6 +151,8 @@ pub struct BackupReach {
     pub applied: u64,
     /// The store has every change up to here.
     pub saved: u64,
+    /// What the store holds. It ends before `saved` if the rest was not worth a backup.
+    pub stored: Progress,
 }
 
 crate::calls! {

@@ -6,20 +6,18 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format};
 use tidewell_node::{Node, read_label, write_atomically};
-use tidewell_wire::catalog::Answer;
-use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use tidewell_wire::row::Row;
 use tokio::sync::Notify;
 
+use crate::backup;
+
 /// About a megabyte.
 const ROWS_MAX: usize = 10_000;
-const PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct Stored(Vec<Row>);
@@ -85,18 +83,11 @@ impl Creations {
             let count = self.rows.lock().len();
             if count == 0 {
                 self.added.notified().await;
-            } else if is_backed_up(&node).await == Ok(true) {
+            } else {
+                backup::caught_up(&node).await;
                 self.rows.lock().drain(..count);
                 self.save().await.inspect_err(|error| tracing::warn!(%error, "can't drop creations")).ok();
-            } else {
-                tokio::time::sleep(PAUSE).await;
             }
         }
     }
-}
-
-/// A catalog of a later era has taken the rows in, from this node or from their other keepers.
-async fn is_backed_up(node: &Node) -> Answer<bool> {
-    let era = node.catalog.call(&ReadEra).await?;
-    node.catalog.call(&AwaitBackup { era }).await
 }

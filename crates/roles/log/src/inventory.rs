@@ -23,7 +23,7 @@ pub struct Inventory {
     server: Arc<Server>,
     copier: Arc<Copier>,
     creations: Arc<Creations>,
-    /// A trim leaves no other trace of an upload that the catalog may forget.
+    /// Those that a restarted catalog must know of. Unlike the notes on disk, none is from before a rebuild's seal.
     uploads: Mutex<VecDeque<(DatabaseId, Uploaded)>>,
 }
 
@@ -56,7 +56,7 @@ impl Inventory {
     async fn seal_all(self: Arc<Self>) -> Result<Sealed, String> {
         let segments = self.server.update(|state, _| state.seal_all());
         // The rebuild may give those positions out again.
-        let uploads = std::mem::take(&mut *self.uploads.lock()).into();
+        self.uploads.lock().clear();
         self.server.durable().await;
         let stamped = stream::iter(segments).map(|segment| self.stamp(segment));
         let segments = stamped.buffer_unordered(SEGMENTS_IN_FLIGHT).try_collect().await?;
@@ -65,7 +65,7 @@ impl Inventory {
             segments,
             has_nameless_damage: self.server.apply(|state, _| state.has_nameless_damage()),
             creations: self.creations.rows(),
-            uploads,
+            trimmed: self.server.trims.list(),
         })
     }
 

@@ -13,6 +13,7 @@ use tidewell_wire::catalog::Route;
 use tidewell_wire::compute::Recover;
 use tidewell_wire::log::PollRows;
 use tidewell_wire::page::UploadSoon;
+use tidewell_wire::rebuild::Uploaded;
 use tidewell_wire::row::Row;
 
 use crate::server::Server;
@@ -37,8 +38,11 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
             let Ok(rows) = server.node.catalog.call(&PollRows(chunk.to_vec())).await else { return };
             let mut uploads = BTreeMap::<NodeName, Vec<DatabaseId>>::new();
             for (&database, row) in chunk.iter().zip(rows) {
-                let concern = server.update(|state, now| state.row_read(now, database, row.as_ref()));
-                let Some(row) = row else { continue };
+                let uploaded = row.as_ref().map(Uploaded::of).unwrap_or_default();
+                let concern = server.if_free_to_trim(database, uploaded, |state, now| {
+                    state.row_read(now, database, row.as_ref())
+                });
+                let Some((concern, row)) = concern.zip(row) else { continue };
                 concern.copies.into_iter().for_each(|copy| drop(server.short.try_send(copy)));
                 if let Some(page_server) = row.page_server.clone().filter(|_| concern.upload) {
                     uploads.entry(page_server).or_default().push(database);

@@ -19,7 +19,7 @@ use crate::{Entry, Table, TableMut, apply, keys, ledger, read};
 pub enum Doubt {
     #[default]
     None,
-    /// Nothing shows a loss, but log disks are unread.
+    /// Nothing shows a loss, but log disks are unread, or the backup has lost what they relied on.
     Unseen,
     /// There are signs of commits that it lacks.
     Shortfall,

@@ -61,6 +61,15 @@ pub struct Concern {
 }
 
 impl<P: Clone + PartialEq> LogNode<P> {
+    /// Whether it holds a record that this upload covers.
+    pub fn has_records_under(&self, database: DatabaseId, uploaded: Uploaded) -> bool {
+        let ids = self.databases.get(&database).into_iter().flat_map(|known| &known.segments);
+        ids.map(|id| &self.segments[id]).any(|segment| {
+            let first = segment.records.from(Position(0)).next();
+            first.is_some_and(|(first, _)| first <= uploaded.covers(segment.term))
+        })
+    }
+
     /// The catalog has recorded `uploaded` for the database.
     pub fn trim(&mut self, now: Duration, database: DatabaseId, uploaded: Uploaded) {
         let Some(known) = self.databases.get_mut(&database) else { return };

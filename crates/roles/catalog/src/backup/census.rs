@@ -8,7 +8,7 @@ use tidewell_catalog_state::backup::Holdings;
 use tidewell_catalog_state::{Table, read};
 use tidewell_core::{ClusterId, DatabaseId, NodeName};
 use tidewell_net::CallError;
-use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, ReadProgress, Role};
+use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, Progress, ReadProgress, Role};
 use tidewell_wire::rebuild::{ListRows, SealAll, Sealed, Uploaded};
 use tidewell_wire::row::Row;
 use tidewell_wire::{Call, Ping};
@@ -31,8 +31,10 @@ pub struct Census {
     /// Every node that the backup lists or that has called, at its present address.
     pub nodes: BTreeMap<NodeName, NodeInfo>,
     pub holdings: BTreeMap<DatabaseId, Holdings>,
-    /// The latest of each database that a log node remembers trimming for.
+    /// The latest of each database that a log node has a note of trimming for.
     pub uploads: BTreeMap<DatabaseId, Uploaded>,
+    /// A backup that reaches this far has every other upload that they have trimmed for.
+    pub backup: Progress,
     /// The log nodes that answered.
     pub log_nodes: Vec<NodeInfo>,
     /// Those that didn't, and may yet.
@@ -192,11 +194,12 @@ impl Census {
         let mut silent = Vec::new();
         for (node, answer) in nodes.into_iter().zip(answers) {
             match answer {
-                Ok(Ok(Sealed { node: info, segments, has_nameless_damage, creations, uploads }))
+                Ok(Ok(Sealed { node: info, segments, has_nameless_damage, creations, trimmed }))
                     if info.name == node.name =>
                 {
                     self.creations.extend(creations);
-                    for (database, uploaded) in uploads {
+                    self.backup = self.backup.max(trimmed.backup);
+                    for (database, uploaded) in trimmed.uploads {
                         let latest = self.uploads.entry(database).or_default();
                         *latest = uploaded.max(*latest);
                     }

@@ -35,6 +35,7 @@ use tidewell_catalog_state::backup::is_news;
 use tidewell_catalog_state::{Backup, Op};
 use tidewell_core::{Format, Timestamp};
 use tidewell_wire::catalog::{Answer, CatalogError};
+use tidewell_wire::fleet::Progress;
 use tidewell_wire::rebuild::BackupReach;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -126,7 +127,14 @@ pub struct Saved {
 
 pub async fn progress(member: &Member, era: u64) -> Answer<BackupReach> {
     member.barrier.pass().await?;
-    Ok(BackupReach { era, applied: member.state.applied_index(), saved: *member.saved.through.borrow() })
+    let backup = member.state.read(tidewell_catalog_state::read::backup).unwrap_or_default();
+    let stored = backup.through.map(|index| Progress { era, index }).unwrap_or_default();
+    Ok(BackupReach {
+        era,
+        applied: member.state.applied_index(),
+        saved: *member.saved.through.borrow(),
+        stored,
+    })
 }
 
 /// Waits until the store has every change so far.

@@ -14,7 +14,7 @@ use tidewell_catalog_state::backup::{
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
 use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_wire::catalog::Command;
-use tidewell_wire::fleet::{NodeState, Role};
+use tidewell_wire::fleet::{NodeState, Progress, Role};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tidewell_wire::trash::Trashed;
 use tokio::time::sleep;
@@ -41,12 +41,13 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
         return Ok(0);
     }
     let era = keys.iter().filter_map(|key| place(key)).max().map_or(0, |place| place.era) + 1;
-    let Restored { mut table, changed, has_gap, late, traces, findings, .. } =
+    let Restored { mut table, changed, reached, has_gap, late, traces, findings } =
         restore(&member.store, keys).await?;
     crate::identity::claim_store(member, &table).await;
     let now = changed.unwrap_or_else(Timestamp::now);
     drop_intentions(&mut table, now);
-    let mut rebuild = Rebuild { member, table, now, era, has_gap, traces, findings };
+    let mut rebuild =
+        Rebuild { member, table, now, reached: reached.unwrap_or_default(), era, has_gap, traces, findings };
     rebuild.recover(late).await;
     let Rebuild { mut table, era, findings, .. } = rebuild;
     report::write(member, &table, changed, &findings)?;
@@ -65,6 +66,8 @@ struct Rebuild<'a> {
     table: MemoryTable,
     /// The time of the backup's last change.
     now: Timestamp,
+    /// How far the backup reaches without a gap.
+    reached: Progress,
     era: u64,
     has_gap: bool,
     traces: BTreeMap<DatabaseId, Trace>,
@@ -74,6 +77,8 @@ struct Rebuild<'a> {
 /// All that was seen outside the backup.
 struct Evidence {
     census: Census,
+    /// The log nodes have left uploads to a part of the backup that is lost.
+    may_lack_uploads: bool,
     /// The nodes' rows that were news, and those of the backup that have lost their names.
     rows: BTreeMap<DatabaseId, Row>,
     /// The newest that the page servers have.
@@ -93,6 +98,7 @@ impl Rebuild<'_> {
 
         let mut seen = self.gather(&nodes, &backed_up).await;
         self.findings.extend_from_slice(&seen.census.findings);
+        self.findings.extend(seen.may_lack_uploads.then(|| report::LOST_PIECES.into()));
         self.record_nodes(&seen.census, &nodes);
         let lenders: BTreeSet<_> =
             seen.salvaged.values().flat_map(|it| it.borrowed.keys()).copied().collect();
@@ -147,7 +153,8 @@ impl Rebuild<'_> {
             let objects = list_objects(self.member, &self.table).await;
             let salvaged = self.salvage_all(&census, &objects, backed_up).await;
             if census.silent_page_servers.is_empty() || !salvaged.values().any(|it| it.passed_over) {
-                return Evidence { census, rows, served, objects, salvaged };
+                let may_lack_uploads = census.backup > self.reached;
+                return Evidence { census, may_lack_uploads, rows, served, objects, salvaged };
             }
             // If it knows that head to be recorded, it will delete what the chosen one needs.
             for node in &census.silent_page_servers {
@@ -387,7 +394,7 @@ impl Evidence {
         let salvage = self.salvaged.get_mut(&id);
         let doubt = match salvage.as_deref().is_some_and(Salvage::falls_short) {
             true => Doubt::Shortfall,
-            false if self.census.is_partial => Doubt::Unseen,
+            false if self.census.is_partial || self.may_lack_uploads => Doubt::Unseen,
             false => Doubt::None,
         };
         let (head, chain) = salvage.map(|it| (it.head.take(), it.chain.take())).unwrap_or_default();

@@ -11,6 +11,8 @@ use super::salvage::{Salvage, has_unknown_head};
 use crate::member::Member;
 
 const FILE: &str = "rebuild-report.txt";
+pub const LOST_PIECES: &str = "The store has lost pieces of the backup that the log nodes relied on. If it has lost \
+                               heads too, commits may be lost unseen.";
 
 pub fn write(
     member: &Member,

@@ -1,5 +1,7 @@
 //! Which of a database's heads a rebuild goes on from.
 
+mod unsaved;
+
 use object_store::ObjectStoreExt;
 use serde_json::json;
 use tidewell_testkit::eventually;

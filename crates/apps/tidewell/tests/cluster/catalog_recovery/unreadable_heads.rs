@@ -422,9 +422,7 @@ async fn a_missing_head_that_only_the_log_nodes_remember_is_reported_and_recover
     holds(&api, "shop", 2).await;
 }
 
-/// An open bug. A log node keeps the uploads that it has trimmed for only in memory.
 #[tokio::test]
-#[should_panic(expected = "a commit is lost unreported")]
 async fn a_missing_head_that_the_backup_lacks_is_reported_after_the_log_nodes_restart() {
     let (mut cluster, _) = with_an_unsaved_head_missing().await;
     // Until then a restarted node finds the trimmed record again.

@@ -1,0 +1,98 @@
+//! The store has lost heads that the catalog's backup lacks, of more databases than a log node keeps notes of.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use object_store::ObjectStoreExt;
+use object_store::path::Path as Key;
+use tidewell_testkit::{Cluster, eventually};
+use tokio::process::Child;
+use tokio::time::sleep;
+
+use crate::catalog::{BACKUP, keys, lose_the_catalog};
+use crate::catalog_recovery::{backup, fail_writes, rebuild, reports};
+use crate::log_disks::log_files;
+use crate::rebuilds::{STAY_AWAKE, kill_all, report, restart_all};
+use crate::start;
+
+/// The smallest log has notes of 256.
+const DATABASES: usize = 280;
+
+async fn for_each_database(act: impl AsyncFn(&str)) {
+    let act = &act;
+    let act_on = |number| async move { act(&format!("db-{number}")).await };
+    stream::iter(0..DATABASES).for_each_concurrent(8, act_on).await;
+}
+
+/// Each database has been written and uploaded while the backup was stalled. Gives that backup too.
+async fn with_many_unsaved_heads() -> (Cluster, Vec<Key>) {
+    let cluster = start(&[&STAY_AWAKE[..], &["--log-disk-limit-mb", "4"]].concat()).await;
+    let api = cluster.api();
+    for_each_database(async |name| drop(api.create(name).await)).await;
+    let saved = backup(&cluster).await;
+    fail_writes(&cluster, Some(BACKUP)).await;
+    for_each_database(async |name| {
+        api.database(name).run("CREATE TABLE t (x)").await;
+        api.suspend(name).await;
+    })
+    .await;
+    (cluster, saved)
+}
+
+/// The log nodes have dropped the records of all but so many databases.
+async fn until_the_log_holds(cluster: &Cluster, databases_max: usize) {
+    for name in cluster.names("log") {
+        eventually("the log is trimmed", async || {
+            cluster
+                .metric(&name, "tidewell_log_databases")
+                .await
+                .is_some_and(|it| it as usize <= databases_max)
+        })
+        .await;
+    }
+}
+
+async fn lose_every_head_and_rebuild(cluster: &mut Cluster, saved: &[Key]) -> Vec<Child> {
+    lose_the_catalog(cluster, saved).await;
+    kill_all(cluster, "page").await;
+    let bucket = cluster.store().bucket();
+    for key in keys(&bucket, "db").await {
+        bucket.delete(&key).await.unwrap();
+    }
+    let members = rebuild(cluster, &[]).await;
+    cluster.api().wait_until_healthy().await;
+    members
+}
+
+#[tokio::test]
+async fn while_the_backup_is_stalled_each_upload_keeps_its_records_or_a_note() {
+    let (mut cluster, saved) = with_many_unsaved_heads().await;
+    until_the_log_holds(&cluster, DATABASES - 256).await;
+    // A log that had dropped all its records would give up its files meanwhile.
+    sleep(Duration::from_secs(4)).await;
+    restart_all(&mut cluster, "log").await;
+    let _members = lose_every_head_and_rebuild(&mut cluster, &saved).await;
+
+    let (api, report) = (cluster.api(), report(&cluster));
+    assert!(!report.contains("unseen"), "{report}");
+    for_each_database(async |name| {
+        if !report.contains(&format!("Database {name} has lost commits")) {
+            assert_eq!(api.database(name).value("SELECT count(*) FROM sqlite_schema").await, 1, "{name}");
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_log_is_trimmed_once_the_backup_has_the_uploads_and_the_loss_of_those_pieces_is_reported() {
+    let (mut cluster, saved) = with_many_unsaved_heads().await;
+    fail_writes(&cluster, None).await;
+    until_the_log_holds(&cluster, 0).await;
+    let has_no_files = |name: &String| log_files(&cluster.node(name).data_dir).is_empty();
+    eventually("the log's files have gone", async || cluster.names("log").iter().all(has_no_files)).await;
+    restart_all(&mut cluster, "log").await;
+    cluster.api().wait_until_healthy().await;
+
+    let _members = lose_every_head_and_rebuild(&mut cluster, &saved).await;
+    reports(&cluster, "The store has lost pieces of the backup that the log nodes relied on");
+}
