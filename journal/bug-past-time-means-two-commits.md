@@ -11,3 +11,4 @@ An independent test of the core found it.
 **Cost.** Whatever asks the primary for its newest position waits for a large commit that is in the log's queue, as it does for any other.
 
 **Test.** The scene `a_past_time_means_one_commit_though_a_large_one_is_waiting_for_the_log`.
+At first it held the commit up by slowing the links from every log node to the compute. On a third of all seeds the leader then replaced the compute, rightly, and the commit got `OUTCOME_UNKNOWN`. It now slows the log's disks instead.

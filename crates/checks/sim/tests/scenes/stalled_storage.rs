@@ -71,7 +71,7 @@ fn a_past_time_means_one_commit_though_a_large_one_is_waiting_for_the_log() {
         let compute = lab.named(&api.compute_of("shop").await).unwrap();
         let queued = async || lab.metric(compute, "tidewell_compute_commits_total").await;
         let before = queued().await;
-        lab.network.slow_links(&lab.role("log"), &[compute], 1000, None);
+        lab.role("log").into_iter().for_each(|node| lab.slow_disk(node, Duration::from_secs(1)));
         let ask = async {
             eventually("it is queued", async || queued().await > before).await;
             sleep_ms(10).await;
