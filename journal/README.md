@@ -285,6 +285,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A lost reader failed another's old connection](bug-lost-reader-fails-anothers-old-connection.md)
 - [A lower disk limit stranded a database](bug-lower-log-limit-strands-a-database.md)
 - [A lowered quota didn't hold](bug-lowered-quota-does-not-hold.md)
+- [A database that had been made was called unmade](bug-made-database-is-called-unmade.md)
 - [Many calls in one expression escaped the time limit](bug-many-calls-escape-the-time-limit.md)
 - [A request of many steps filled a node's memory](bug-many-steps-fill-a-nodes-memory.md)
 - [A log node that missed a segment's close stayed healthy](bug-member-that-misses-a-close-stays-healthy.md)

@@ -15,3 +15,5 @@ A copy also used to skip records that the node already had. So a second damaged 
 **Test.** `log_faults::missing_copies::a_record_that_a_read_finds_damaged_is_copied_again`.
 
 Having the catalog strike the node from the segment was the other option. It needs a new stored command, and the node would still have to find out what it lacks.
+
+The finder's script recognises only version 1 of the log's frames, so it now damages nothing. A copy that takes both versions passes, and shows the fault on a34308e.

@@ -19,4 +19,4 @@ a hung one still waits until its requests fail, since nothing tells it from them
 The limit itself is unchanged, and a store that takes in all of a compute's uploads and then answers none for 20 s counts as stalled, though [it may only be slow](bug-slow-store-behind-buffers-counts-as-stalled.md). On loopback, with receive buffers of up to 32 MiB, six commits of 9 to 20 MB
 on a store of 1 MB/s showed that. In two runs each, 2 of the 12 were refused before this change and 3 after it. At 3 MB/s, ten all committed either way.
 
-**Tests.** The scene `a_large_commit_whose_upload_hangs_is_refused_in_time_while_a_neighbours_go_on`, the store client's `pace::uploads::tests`, and `reads_hide_no_stall_of_uploads`.
+**Tests.** The scenes `a_large_commit_whose_upload_hangs_is_refused_in_time_while_a_neighbours_go_on` and `a_large_commit_whose_second_try_hangs_too_is_refused_within_a_minute`, the store client's `pace::uploads::tests`, and `reads_hide_no_stall_of_uploads`.

@@ -15,3 +15,5 @@ Found by an independent test of the log and the catalog.
 **Why it reports and doesn't refuse.** The commit's bytes are gone either way, since it took two bad disks. And a torn frame can't be told from a damaged one: the log simulator reaches "one empty disk, one torn frame" within the promise of one disk at a time. A refusal would stop that database for good with nothing lost.
 
 Two disks that go back leave no bad frame: see [that bug](bug-two-old-log-disks-lose-commits.md).
+
+The finder's script recognises only version 1 of the log's frames, so it now damages nothing. A copy that takes both versions passes, and shows the fault on a34308e.

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewell_core::DatabaseId;
 use tidewell_net::{CallError, Network};
 use tidewell_wire::Call;
-use tidewell_wire::catalog::{Answer, CatalogError, Command, Commands, ReadRows};
+use tidewell_wire::catalog::{Answer, Applied, CatalogError, Command, Commands, ReadRows};
 use tidewell_wire::fleet::Unstall;
 use tidewell_wire::row::Row;
 use tokio::sync::watch;
@@ -21,6 +21,12 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const ATTEMPT_TIME: Duration = Duration::from_secs(5);
 const UNSTALL_TIME: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
+
+pub struct Delivered<T> {
+    pub answer: T,
+    /// An earlier copy of the request may have run.
+    pub may_be_repeat: bool,
+}
 
 #[derive(Clone)]
 pub struct Catalog {
@@ -81,6 +87,19 @@ impl Catalog {
         patience: Duration,
         request: &C,
     ) -> Answer<T> {
+        Ok(self.deliver(patience, request).await?.answer)
+    }
+
+    /// Like [`Self::call`], for a command that the catalog may refuse because an earlier copy of it took effect.
+    pub async fn propose(&self, command: &Command) -> Answer<Delivered<Applied>> {
+        self.deliver(PATIENCE, command).await
+    }
+
+    async fn deliver<T, C: Call<Reply = Answer<T>>>(
+        &self,
+        patience: Duration,
+        request: &C,
+    ) -> Answer<Delivered<T>> {
         let no_leader = CatalogError::NotLeader { leader_address: None };
         if self.listed.is_empty() {
             return Err(no_leader);
@@ -126,7 +145,7 @@ impl Catalog {
         link.call(request).await
     }
 
-    async fn find_leader<T, C: Call<Reply = Answer<T>>>(&self, request: &C) -> Answer<T> {
+    async fn find_leader<T, C: Call<Reply = Answer<T>>>(&self, request: &C) -> Answer<Delivered<T>> {
         let mut leader = self.leader.subscribe();
         let mut next = leader.borrow_and_update().clone();
         let mut turn = rand::random_range(0..self.listed.len());
@@ -154,7 +173,7 @@ impl Catalog {
             match reply {
                 Some(Ok(Ok(answer))) => {
                     self.leader.send_if_modified(|leader| leader.replace(address.clone()) != Some(address));
-                    return Ok(answer);
+                    return Ok(Delivered { answer, may_be_repeat: may_have_run });
                 }
                 Some(Ok(Err(CatalogError::NotLeader { leader_address }))) => {
                     next = leader_address.filter(|hint| *hint != address);

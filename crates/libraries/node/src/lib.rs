@@ -25,7 +25,7 @@ mod view;
 mod witness;
 
 pub use args::{NodeArgs, StoreArgs};
-pub use catalog::Catalog;
+pub use catalog::{Catalog, Delivered};
 pub use credentials::Credentials;
 pub use disk::{create_atomically, read_label, write_atomically};
 pub use identity::refuse;

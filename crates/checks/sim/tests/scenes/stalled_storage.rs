@@ -35,7 +35,8 @@ fn a_copy_whose_gateway_hears_late_that_it_was_made_keeps_its_objects_though_it_
             id
         };
         let (answer, id) = tokio::join!(copy, meanwhile);
-        assert!(answer.is_err(), "the gateway has heard the first answer, and not the refusal of its resend");
+        let failure = answer.expect_err("the gateway has heard the first answer, and not its resend's");
+        assert_eq!(failure.code, "OUTCOME_UNKNOWN", "{failure:?}");
         sleep_ms(20_000).await;
         far.post(&format!("deleted/{}/undelete", id.as_str().unwrap()), json!({})).await;
         assert_eq!(far.database("copy").value("SELECT x FROM t").await, 7);
@@ -135,6 +136,27 @@ fn a_large_commit_whose_upload_hangs_is_refused_in_time_while_a_neighbours_go_on
             assert!(lab.metric(compute, "tidewell_compute_large_commits_total").await >= Some(3.0));
             hung.run("INSERT INTO t VALUES (2)").await;
             assert_eq!(hung.value("SELECT count(*) FROM t").await, 2);
+        },
+    );
+}
+
+#[test]
+fn a_large_commit_whose_second_try_hangs_too_is_refused_within_a_minute() {
+    play_without_detours(
+        &["log=--log-disk-limit-mb=16", "compute=--idle-timeout-ms=600000"],
+        async |scene| {
+            let (lab, shop) = (&scene.lab, api(&scene.lab, 0).create("shop").await);
+            shop.run("CREATE TABLE t (x)").await;
+            lab.store_faults(json!({"latency_ms": [3_600_000, 3_600_000], "error_rate": 0.0})).await;
+            let began = Instant::now();
+            let refusal = shop.script("INSERT INTO t VALUES (randomblob(2500000))").await.unwrap_err();
+            assert!(
+                refusal.code == "UNAVAILABLE" && refusal.message.contains("uploads are stuck"),
+                "{refusal:?}"
+            );
+            assert!(began.elapsed() < Duration::from_secs(60), "{:?}", began.elapsed());
+            lab.store_faults(json!({"latency_ms": [0, 10]})).await;
+            assert_eq!(shop.value("SELECT count(*) FROM t").await, 0);
         },
     );
 }

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use tidewell_core::{DatabaseId, HeadRef, Loans, Position, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::copy_to;
-use tidewell_node::{Catalog, Uploading};
+use tidewell_node::{Catalog, Delivered, Uploading};
 use tidewell_wire::catalog::{CatalogError, Command, Lookup, Refusal};
 use tidewell_wire::page::Branch;
 use tidewell_wire::rebuild::ReadEra;
@@ -88,7 +88,7 @@ fn name_taken(name: &str) -> Failure {
     Failure::conflict("NAME_TAKEN", format_args!("there is already a database named `{name}`"))
 }
 
-/// A new id is superseded only once the catalog has given it up, and another call would draw another.
+/// A command's first copy finds a new id superseded only once the catalog has given it up, and another call would draw another.
 fn refusal_of_new(refusal: Refusal) -> Failure {
     match refusal {
         Refusal::Superseded => Failure::unavailable("the call was held up for too long"),
@@ -227,13 +227,16 @@ impl Gateway {
             None => Command::Create { row, branch_of: None },
         };
         let era = self.node.catalog.call(&ReadEra).await?;
-        let applied = self.propose(&command).await?;
+        let Delivered { answer: applied, may_be_repeat } = self.send_command(&command).await?;
         // A client that repeats an unanswered creation may take a taken name for its success, so a refusal waits too.
         let saved = self.await_backup(era, if keeps_more { IDLE_WAITS_MAX } else { 1 }).await;
         // Whatever the verdict: a copy sent again finds the row that the first one made.
         let row = match (applied.row.filter(|row| row.id == id), applied.verdict) {
             (Some(row), _) => row,
             (None, Err(Refusal::NameTaken)) => return Err(name_taken(&name)),
+            (None, Err(Refusal::Superseded)) if may_be_repeat => {
+                return Err(Failure::outcome_unknown("the database may have been made, and deleted since"));
+            }
             (None, verdict) => return Err(refusal_of_new(verdict.err().unwrap_or(Refusal::Superseded))),
         };
         if keeps_more

@@ -27,6 +27,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
 use bytes::Bytes;
+use tidewell_node::Delivered;
 use tidewell_wire::catalog::{Applied, CatalogError, Command};
 use utoipa::OpenApi;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
@@ -136,7 +137,11 @@ async fn health(State(gateway): Shared) -> Result<&'static str> {
 
 impl Gateway {
     async fn propose(&self, command: &Command) -> Result<Applied> {
-        self.node.catalog.call(command).await.map_err(|error| match error {
+        Ok(self.send_command(command).await?.answer)
+    }
+
+    async fn send_command(&self, command: &Command) -> Result<Delivered<Applied>> {
+        self.node.catalog.propose(command).await.map_err(|error| match error {
             CatalogError::NotLeader { .. } => Failure::outcome_unknown("the catalog didn't answer the call"),
             refusal => refusal.into(),
         })
