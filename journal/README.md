@@ -112,6 +112,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
 - [The serverless client's second straggler committed alone (open in part)](bug-serverless-second-straggler-commits-alone.md)
 - [The serverless client committed half when its `close` was late (open in part)](bug-serverless-commits-half-when-its-close-is-late.md)
+- [The serverless client commits half under a tracer (open)](bug-serverless-commits-half-under-a-tracer.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)

@@ -10,7 +10,7 @@ even with `--public-url`. That happened to 4 of 1,158 transfers behind nginx, an
 The other kind of connection starts a new stream, and no longer waits. That also ended up to a minute of refusals for one with a time-out under 2 s, which the same test found.
 The same faults then split none of 2,175 transfers.
 
-The fix relies on the order of two promises in the client, which the language fixes. It held in 1.4.1 as published, and as lowered to ES2016 by esbuild and by TypeScript.
+The fix relies on the order of two promises in the client. That held in 1.4.1 as published, and as lowered to ES2016 by esbuild and by TypeScript, but [not under a tracer or a polyfill](bug-serverless-commits-half-under-a-tracer.md).
 
 **Cost.** If a connection's first transaction began in that way and rolls back, `last_insert_rowid()`, `changes()` and `total_changes()` are 0 afterwards, where SQLite would count the undone rows.
 Without `--public-url` it is still a new connection, whose writes another's loss can hold back.

@@ -23,6 +23,17 @@ async fn serverless_commits_no_task_of_a_failed_transaction_on_a_shared_stream()
     assert_eq!(sum, 0);
 }
 
+/// The wrapper puts off the client's `close` until a queued statement has left.
+#[tokio::test]
+#[should_panic(expected = "the credit has committed alone")]
+async fn serverless_commits_no_task_of_a_failed_transaction_under_a_tracer() {
+    let (node, ..) = installed().await;
+    let (said, sum) = run(node, "node traced.js serverless", "SELECT sum(n) FROM accounts").await;
+    assert!(said.contains("CHECK constraint failed"), "{said}");
+    assert_ne!(sum, 10, "the credit has committed alone");
+    assert_eq!(sum, 0);
+}
+
 /// SQLAlchemy sends no `ROLLBACK` after a failed `Connection.commit()`.
 #[tokio::test]
 #[should_panic(expected = "the pool has kept an aborted stream")]
