@@ -283,6 +283,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A take-over never ended if its first record was slow to arrive](bug-log-node-forgets-a-slow-take-over.md)
 - [A log node that missed a rebuild trimmed new commits](bug-log-node-trims-commits-after-a-rebuild.md)
 - [A lone late read stayed on a slow page server](bug-lone-late-read-stays-on-its-page-server.md)
+- [A rebuild without the end of the backup brought revoked tokens back](bug-lost-end-of-the-backup-revives-tokens.md)
 - [A lost reader failed another's old connection](bug-lost-reader-fails-anothers-old-connection.md)
 - [A lower disk limit stranded a database](bug-lower-log-limit-strands-a-database.md)
 - [A lowered quota didn't hold](bug-lowered-quota-does-not-hold.md)
@@ -348,6 +349,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild went back to an old head](bug-rebuild-goes-back-to-an-old-head.md)
 - [A rebuild hung on one damaged object](bug-rebuild-hangs-on-a-damaged-object.md)
 - [A rebuild didn't report a damaged last record](bug-rebuild-ignores-damaged-log-frames.md)
+- [A rebuild ignored the log nodes' notes of a database that had no row](bug-rebuild-ignores-trims-of-unknown-databases.md)
 - [An old orphan stopped a rebuild](bug-rebuild-is-stopped-by-an-old-orphan.md)
 - [A rebuild kept a head without its pack](bug-rebuild-keeps-a-head-without-its-pack.md)
 - [After a rebuild a database was both erased and in the trash](bug-rebuild-leaves-a-database-erased-and-in-the-trash.md)
@@ -358,6 +360,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild overlooked an idle database's missing pack](bug-rebuild-overlooks-an-idle-databases-missing-pack.md)
 - [A rebuild passed over a damaged head silently](bug-rebuild-passes-over-a-damaged-head-silently.md)
 - [A rebuild preferred the log to a head, and lost a large commit](bug-rebuild-prefers-the-log-to-a-head-and-loses-a-large-commit.md)
+- [A rebuild on an old copy of the bucket lost an awake database whole](bug-rebuild-refuses-an-older-head.md)
 - [A rebuild renamed a database without saying so](bug-rebuild-renames-a-database-unreported.md)
 - [A rebuild skipped log disks that had changed their name](bug-rebuild-skips-log-disks-that-changed-their-name.md)
 - [A rebuild swept packs that no chosen head had](bug-rebuild-sweeps-packs-that-no-chosen-head-has.md)

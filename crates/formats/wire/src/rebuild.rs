@@ -50,6 +50,8 @@ pub struct Sealed {
     /// From [`KeepCreation`].
     pub creations: Vec<Row>,
     pub trimmed: Trimmed,
+    /// The latest [`NoteRevocation`].
+    pub revoked: Progress,
 }
 
 /// The uploads that a log node has dropped records for.
@@ -64,6 +66,10 @@ pub struct Trimmed {
 /// Has a log node keep a new database's row on disk, until the catalog's backup has it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepCreation(pub Row);
+
+/// Has a log node note on disk that a backup which ends before this may lack an acknowledged revocation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteRevocation(pub Progress);
 
 /// What one log node has of a segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +169,7 @@ crate::calls! {
     0x01b1: CheckProbe => Option<bool>;
     0x02e0: ListWritten => Written;
     0x02e1: KeepCreation => Result<(), String>;
+    0x02e7: NoteRevocation => Result<(), String>;
     0x0203: SealAll => Result<Sealed, String>;
     0x03f0: ListRows => Vec<Row>;
 }

@@ -8,11 +8,12 @@ use parking_lot::Mutex;
 use tidewell_core::{Body, DatabaseId, PageChange, PageSize, Position, Record};
 use tidewell_net::Router;
 use tidewell_wire::rebuild::{
-    HeldSegment, KeepCreation, ListWritten, Need, SealAll, Sealed, Stamp, Uploaded, Written,
+    HeldSegment, KeepCreation, ListWritten, Need, NoteRevocation, SealAll, Sealed, Stamp, Uploaded, Written,
 };
 
 use crate::copy::Copier;
 use crate::creations::Creations;
+use crate::revocations::Revocations;
 use crate::server::Server;
 
 const SEGMENTS_IN_FLIGHT: usize = 16;
@@ -23,18 +24,26 @@ pub struct Inventory {
     server: Arc<Server>,
     copier: Arc<Copier>,
     creations: Arc<Creations>,
+    revocations: Arc<Revocations>,
     /// Those that a restarted catalog must know of. Unlike the notes on disk, none is from before a rebuild's seal.
     uploads: Mutex<VecDeque<(DatabaseId, Uploaded)>>,
 }
 
 impl Inventory {
-    pub fn new(server: Arc<Server>, copier: Arc<Copier>, creations: Arc<Creations>) -> Arc<Self> {
-        Arc::new(Self { server, copier, creations, uploads: Mutex::default() })
+    pub fn new(
+        server: Arc<Server>,
+        copier: Arc<Copier>,
+        creations: Arc<Creations>,
+        revocations: Arc<Revocations>,
+    ) -> Arc<Self> {
+        Arc::new(Self { server, copier, creations, revocations, uploads: Mutex::default() })
     }
 
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
         let (sealed, listed, creations) = (self.clone(), self.clone(), self.creations.clone());
+        let revocations = self.revocations.clone();
         router
+            .call(move |NoteRevocation(backup)| revocations.clone().note(backup))
             .call(move |KeepCreation(row)| creations.clone().keep(row))
             .call(move |SealAll| sealed.clone().seal_all())
             .call(move |ListWritten| std::future::ready(listed.written()))
@@ -66,6 +75,7 @@ impl Inventory {
             has_nameless_damage: self.server.apply(|state, _| state.has_nameless_damage()),
             creations: self.creations.rows(),
             trimmed: self.server.trims.list(),
+            revoked: self.revocations.latest(),
         })
     }
 

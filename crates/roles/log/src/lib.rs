@@ -10,6 +10,7 @@ mod creations;
 mod disk;
 mod inventory;
 mod metrics;
+mod revocations;
 mod server;
 mod trims;
 mod upkeep;
@@ -28,6 +29,7 @@ use crate::copy::Copier;
 use crate::creations::Creations;
 use crate::disk::Folder;
 use crate::inventory::Inventory;
+use crate::revocations::Revocations;
 use crate::server::Server;
 use crate::trims::Trims;
 
@@ -59,7 +61,8 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let (requests, trims, reads, replies) = (server.clone(), server.clone(), server.clone(), copier.clone());
     let creations =
         Creations::start(node.clone()).context("can't read the creations that this node keeps")?;
-    let inventory = Inventory::new(server.clone(), copier.clone(), creations);
+    let revocations = Revocations::open(&node.args.data_dir).context("can't read the note of revocations")?;
+    let inventory = Inventory::new(server.clone(), copier.clone(), creations, revocations);
     node.serve(
         inventory
             .routes(Router::new())

@@ -35,6 +35,8 @@ pub struct Census {
     pub uploads: BTreeMap<DatabaseId, Uploaded>,
     /// A backup that reaches this far has every other upload that they have trimmed for.
     pub backup: Progress,
+    /// A backup that reaches this far has every revocation that they have noted.
+    pub revoked: Progress,
     /// The log nodes that answered.
     pub log_nodes: Vec<NodeInfo>,
     /// Those that didn't, and may yet.
@@ -194,10 +196,11 @@ impl Census {
         let mut silent = Vec::new();
         for (node, answer) in nodes.into_iter().zip(answers) {
             match answer {
-                Ok(Ok(Sealed { node: info, segments, has_nameless_damage, creations, trimmed }))
+                Ok(Ok(Sealed { node: info, segments, has_nameless_damage, creations, trimmed, revoked }))
                     if info.name == node.name =>
                 {
                     self.creations.extend(creations);
+                    self.revoked = self.revoked.max(revoked);
                     self.backup = self.backup.max(trimmed.backup);
                     for (database, uploaded) in trimmed.uploads {
                         let latest = self.uploads.entry(database).or_default();

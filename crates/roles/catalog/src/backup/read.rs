@@ -30,7 +30,7 @@ pub struct Restored {
     pub has_gap: bool,
     /// What can still be used from beyond the gap, each with its time.
     pub late: Vec<(Timestamp, Command)>,
-    /// What else that shows of each database whose objects weren't deleted.
+    /// What else that shows of each database.
     pub traces: BTreeMap<DatabaseId, Trace>,
     pub findings: Vec<String>,
 }
@@ -38,6 +38,9 @@ pub struct Restored {
 /// What the commands beyond a gap show of a database, even if they were refused.
 #[derive(Clone, Copy, Default)]
 pub struct Trace {
+    pub is_created: bool,
+    /// Its objects were deleted. Nothing else is then kept here.
+    pub is_erased: bool,
     pub is_branch: bool,
     /// The highest position of any of its heads.
     pub uploaded: Position,
@@ -142,7 +145,11 @@ fn traces<'a>(commands: impl Iterator<Item = &'a Command>) -> BTreeMap<DatabaseI
     let (mut traces, mut erased) = (BTreeMap::<_, Trace>::new(), BTreeSet::new());
     for command in commands {
         match command {
-            Command::CreateBranch { row, .. } => traces.entry(row.id).or_default().is_branch = true,
+            Command::Create { row, .. } => traces.entry(row.id).or_default().is_created = true,
+            Command::CreateBranch { row, .. } => {
+                let trace = traces.entry(row.id).or_default();
+                (trace.is_created, trace.is_branch) = (true, true);
+            }
             Command::SwapHead { database, head, .. } => {
                 let trace = traces.entry(*database).or_default();
                 trace.uploaded = trace.uploaded.max(head.position);
@@ -154,7 +161,7 @@ fn traces<'a>(commands: impl Iterator<Item = &'a Command>) -> BTreeMap<DatabaseI
             _ => {}
         }
     }
-    traces.retain(|id, _| !erased.contains(id));
+    traces.extend(erased.into_iter().map(|id| (id, Trace { is_erased: true, ..Trace::default() })));
     traces
 }
 

@@ -103,9 +103,13 @@ impl Rebuild<'_> {
         let lenders: BTreeSet<_> =
             seen.salvaged.values().flat_map(|it| it.borrowed.keys()).copied().collect();
         for (id, salvage) in &mut seen.salvaged {
+            if let Some(row) = salvage.older_row.take() {
+                adopt(&mut self.table, self.now, Row { version: row.version + 1, ..row });
+            }
             self.add_if_unknown(*id, salvage, seen.objects.contains_key(id), lenders.contains(id));
         }
         let deleted_late = self.replay(of_databases);
+        self.report_vanished(&seen);
         trash.retain(|id, trashed| !deleted_late.contains(id) && seen.has_committed_since(trashed));
         // A deletion is acknowledged only once the backup has its database asleep. But a gap may have held that.
         let doubtful = trash.extract_if(.., |_, trashed| self.has_gap && trashed.row.owner.is_some());
@@ -140,18 +144,27 @@ impl Rebuild<'_> {
     }
 
     async fn gather(&mut self, nodes: &[NodeState], backed_up: &BTreeSet<DatabaseId>) -> Evidence {
-        let (mut rows, mut served) = (BTreeMap::new(), BTreeMap::new());
+        let (mut rows, mut served, mut replaced) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         loop {
             let mut census = Census::take(self.member, &self.table, nodes).await;
             self.pass_the_era_heard(&census).await;
+            if census.revoked > self.reached && !self.has_gap {
+                self.has_gap = true;
+                self.findings.push(report::LOST_REVOCATION.into());
+            }
             census.rows.sort_by_key(|row| row.version);
             served.extend(census.rows.iter().map(|row| (row.id, row.clone())));
             let renamed = make_way_for_creations(&mut self.table, self.now, &mut census);
             rows.extend(renamed.into_iter().map(|row| (row.id, row)));
+            for row in census.rows.iter().filter(|row| backed_up.contains(&row.id)) {
+                replaced
+                    .entry(row.id)
+                    .or_insert_with(|| read::row(&self.table, row.id).expect("it is backed up"));
+            }
             let news = census.rows.drain(..).filter(|row| adopt(&mut self.table, self.now, row.clone()));
             rows.extend(news.map(|row| (row.id, row)));
             let objects = list_objects(self.member, &self.table).await;
-            let salvaged = self.salvage_all(&census, &objects, backed_up).await;
+            let salvaged = self.salvage_all(&census, &objects, backed_up, &replaced).await;
             if census.silent_page_servers.is_empty() || !salvaged.values().any(|it| it.passed_over) {
                 let may_lack_uploads = census.backup > self.reached;
                 return Evidence { census, may_lack_uploads, rows, served, objects, salvaged };
@@ -220,13 +233,14 @@ impl Rebuild<'_> {
         census: &Census,
         objects: &BTreeMap<DatabaseId, Objects>,
         backed_up: &BTreeSet<DatabaseId>,
+        replaced: &BTreeMap<DatabaseId, Row>,
     ) -> BTreeMap<DatabaseId, Salvage> {
         let (table, nothing, no_objects) = (&self.table, &Holdings::default(), &Objects::default());
         let all: BTreeSet<_> = ids(table)
             .iter()
             .chain(objects.keys())
             .chain(census.holdings.keys())
-            .chain(self.traces.keys())
+            .chain(self.traces.iter().filter(|(_, trace)| !trace.is_erased).map(|(id, _)| id))
             .copied()
             .collect();
         let look = |id: DatabaseId| async move {
@@ -243,8 +257,8 @@ impl Rebuild<'_> {
             });
             let is_unknown = read::entry(table, id).is_none();
             let mut trace = self.traces.get(&id).copied().unwrap_or_default();
-            // An id with no row may have been erased since.
-            if let Some(heard) = census.uploads.get(&id).filter(|_| !is_unknown) {
+            // An id with no row may have been erased since, unless the pieces that have its creation say otherwise.
+            if let Some(heard) = census.uploads.get(&id).filter(|_| !is_unknown || trace.is_created) {
                 trace.uploaded = trace.uploaded.max(heard.covers(row.term));
             }
             let is_settled = as_recorded
@@ -266,6 +280,7 @@ impl Rebuild<'_> {
             let is_branch = !read::borrowed(table, id).is_empty();
             let subject = Subject {
                 row: &row,
+                replaced: replaced.get(&id),
                 holdings,
                 branches: &branches.filter(|position| *position != Pin::UNPLACED).collect::<Vec<_>>(),
                 is_new,
@@ -303,6 +318,19 @@ impl Rebuild<'_> {
         row.version += 1;
         row.page_size = salvage.head.as_ref().map_or(row.page_size, |(_, size)| *size);
         adopt(&mut self.table, self.now, row);
+    }
+
+    /// Names the databases of which only the log nodes' notes are left. They get no row, since a lost piece may have erased them.
+    fn report_vanished(&mut self, seen: &Evidence) {
+        for (&id, uploaded) in &seen.census.uploads {
+            let is_known = read::entry(&self.table, id).is_some()
+                || read::is_spent(&self.table, id)
+                || self.traces.get(&id).is_some_and(|trace| trace.is_erased);
+            let is_reported = seen.salvaged.get(&id).is_some_and(|it| it.lost_through().is_some());
+            if !is_known && !is_reported {
+                self.findings.push(report::headless(id, uploaded.position) + " It may have been erased.");
+            }
+        }
     }
 
     fn name_of(&self, id: DatabaseId) -> String {

@@ -2,7 +2,7 @@
 
 use tidewell_catalog_state::backup::{Chain, recovered_name};
 use tidewell_catalog_state::{MemoryTable, read};
-use tidewell_core::{DatabaseId, NodeName, Timestamp};
+use tidewell_core::{DatabaseId, NodeName, Position, Timestamp};
 use tidewell_layer_format::ROOT;
 use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::row::Row;
@@ -13,6 +13,10 @@ use crate::member::Member;
 const FILE: &str = "rebuild-report.txt";
 pub const LOST_PIECES: &str = "The store has lost pieces of the backup that the log nodes relied on. If it has lost \
                                heads too, commits may be lost unseen.";
+
+pub const LOST_REVOCATION: &str = "The store has lost the end of the backup, which held a revocation, and may have held \
+                                   deletions, teams and settings. Every team's and database's token is therefore \
+                                   revoked: make new ones.";
 
 pub fn write(
     member: &Member,
@@ -85,13 +89,17 @@ pub fn unknown_ancestors(name: &str, are_pinned: bool) -> String {
 
 /// For an id that the backup lacks, and of which nothing can be read.
 pub fn remnant(id: DatabaseId, salvage: &Salvage, has_objects: bool) -> Option<String> {
-    let lost = salvage.lost_through().map(|last| {
-        format!("A database with the id {id} has lost its commits up to position {last}: the store has no head of it.")
-    });
+    let lost = salvage.lost_through().map(|last| headless(id, last));
     lost.or_else(|| {
         has_objects
             .then(|| format!("The objects under {ROOT}{id}/ make no whole database. They stay in the store."))
     })
+}
+
+pub fn headless(id: DatabaseId, last: Position) -> String {
+    format!(
+        "A database with the id {id} has lost its commits up to position {last}: the store has no head of it."
+    )
 }
 
 /// How a row's name and team differ from those that it was last `seen` with. `is_new` if the backup lacks it.

@@ -28,6 +28,8 @@ pub struct Salvage {
     pub head: Option<(HeadRef, PageSize)>,
     /// The row's head is gone, and none replaces it.
     pub lacks_head: bool,
+    /// Replaces a page server's row, whose head is gone. All else here is of this one.
+    pub older_row: Option<Row>,
     /// The store lacks some that the chosen head lists.
     pub lacks_objects: bool,
     /// Absent if no rebuild has found where its log begins.
@@ -85,8 +87,11 @@ impl Salvage {
     }
 }
 
+#[derive(Clone, Copy)]
 pub struct Subject<'a> {
     pub row: &'a Row,
+    /// The backup's row, if a page server's has replaced it.
+    pub replaced: Option<&'a Row>,
     pub holdings: &'a Holdings,
     /// The positions of its branches.
     pub branches: &'a [Position],
@@ -159,7 +164,29 @@ impl Subject<'_> {
     }
 }
 
+/// If the store has lost the head in a page server's row, this goes on from the backup's, as if that server had restarted.
 pub async fn salvage(member: &Member, census: &Census, subject: &Subject<'_>) -> Result<Salvage> {
+    let (newer, found) = (subject.row, follow(member, census, subject).await?);
+    let is_gone = found.lacks_head && !subject.objects.has_head;
+    let Some(older) = subject.replaced.filter(|older| is_gone && older.head != newer.head) else {
+        return Ok(found);
+    };
+    let Row { term, owner, position, page_count, segments, head, .. } = older.clone();
+    let row = Row { term, owner, position, page_count, segments, head, ..newer.clone() };
+    let uploaded = subject.trace.uploaded.max(newer.uploaded()).max(newer.position);
+    let trace = Trace { uploaded, ..subject.trace };
+    let mut salvage = follow(member, census, &Subject { row: &row, trace, ..*subject }).await?;
+    if salvage.head.is_none() {
+        return Ok(found);
+    }
+    // Positions can't be compared across a rebuild.
+    if lineage(term.0) < lineage(newer.term.0) && salvage.lost_through().is_none() {
+        salvage.damage.push("the store lacks its latest head".into());
+    }
+    Ok(Salvage { older_row: Some(row), ..salvage })
+}
+
+async fn follow(member: &Member, census: &Census, subject: &Subject<'_>) -> Result<Salvage> {
     let (store, row) = (&member.store.with_own_cache(), subject.row);
     let found = Candidate::find(store, row.id, row.head.as_ref(), subject.first_generation()).await?;
     let damage = found.damage.iter().filter(|(object, _)| {

@@ -7,6 +7,7 @@ mod headless_take_overs;
 mod heads;
 mod members;
 mod names;
+mod old_copies;
 mod old_disks;
 mod other_stores;
 mod second_rebuilds;

@@ -157,6 +157,12 @@ async fn a_revocation_covers_the_tokens_of_a_catalog_that_is_lost() {
         with_new_token(&api, paths[0], json!({"access": "read_only"})).await.database("shop"),
         with_new_token(&api, paths[1], json!({})).await.database("app"),
     ];
+    // With their notes, the rebuild itself would revoke every token.
+    for name in cluster.names("log") {
+        cluster.kill(&name).await;
+        std::fs::remove_file(cluster.node(&name).data_dir.join("revoked")).ok();
+        cluster.restart(&name).await;
+    }
     let _members = lose_and_rebuild(&mut cluster, &backup).await;
     api.wait_until_healthy().await;
     revoke().await;

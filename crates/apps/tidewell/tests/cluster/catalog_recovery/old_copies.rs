@@ -1,0 +1,175 @@
+//! The store has lost its latest objects, as an old copy of the bucket has, and the other nodes have run on.
+
+use object_store::ObjectStoreExt;
+use object_store::path::Path as Key;
+use serde_json::{Value, json};
+use tidewell_testkit::{Cluster, eventually};
+
+use super::{backup, flip, id_of, idle_piece, lose_and_rebuild, rebuild, reports, with_new_token};
+use crate::catalog::{keys, lose_the_catalog};
+use crate::rebuilds::{STAY_AWAKE, add, create, end, holds, kill_all, restart_all, start_members};
+use crate::start;
+
+/// Every key, once the backup is whole.
+async fn copy(cluster: &Cluster) -> Vec<Key> {
+    [backup(cluster).await, keys(&cluster.store().bucket(), "db").await].concat()
+}
+
+async fn lose_all_but(cluster: &Cluster, copy: &[Key]) {
+    lose_the_catalog(cluster, copy).await;
+    let bucket = cluster.store().bucket();
+    for key in keys(&bucket, "db").await.iter().filter(|key| !copy.contains(key)) {
+        bucket.delete(key).await.unwrap();
+    }
+}
+
+async fn until_the_log_is_empty(cluster: &Cluster) {
+    for name in cluster.names("log") {
+        let is_empty = async || cluster.metric(&name, "tidewell_log_databases").await == Some(0.0);
+        eventually("the log is trimmed", is_empty).await;
+    }
+}
+
+#[tokio::test]
+async fn a_database_whose_served_head_is_lost_goes_on_from_an_older_one() {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let api = cluster.api();
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    let copy = copy(&cluster).await;
+    api.database("shop").run("INSERT INTO t VALUES (7, randomblob(3000000))").await;
+    api.suspend("shop").await;
+    until_the_log_is_empty(&cluster).await;
+    assert_eq!(api.database("shop").value("SELECT count(*) FROM t").await, 2);
+    api.export("shop").await.unwrap();
+    lose_all_but(&cluster, &copy).await;
+
+    let _members = start_members(&cluster, &[]);
+    api.wait_until_healthy().await;
+    reports(&cluster, "Database shop has lost commits after position 2, up to 3");
+    holds(&api, "shop", 1).await;
+    for role in ["compute", "page"] {
+        restart_all(&mut cluster, role).await;
+    }
+    api.wait_until_healthy().await;
+    holds(&api, "shop", 2).await;
+}
+
+#[tokio::test]
+async fn a_served_head_that_is_put_back_is_found_by_a_second_rebuild() {
+    let mut cluster = start(&STAY_AWAKE).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    let copy = copy(&cluster).await;
+    add(&api, "shop", 2).await;
+    api.suspend("shop").await;
+    until_the_log_is_empty(&cluster).await;
+    assert_eq!(api.database("shop").value("SELECT count(*) FROM t").await, 2);
+    api.export("shop").await.unwrap();
+    let mut lost = Vec::new();
+    for key in keys(&bucket, "db").await.into_iter().filter(|key| !copy.contains(key)) {
+        lost.push((bucket.get(&key).await.unwrap().bytes().await.unwrap(), key));
+    }
+    lose_all_but(&cluster, &copy).await;
+    let members = start_members(&cluster, &[]);
+    api.wait_until_healthy().await;
+    assert_eq!(api.database("shop").rows("SELECT x FROM t").await, json!([[1]]));
+
+    end(&cluster, members).await;
+    for (bytes, key) in lost {
+        bucket.put(&key, bytes.into()).await.unwrap();
+    }
+    let _members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    holds(&api, "shop", 2).await;
+}
+
+async fn a_revocation_outlives_its_backup(path: &str) {
+    let mut cluster = start(&[]).await;
+    let api = cluster.api();
+    let team = with_new_token(&api, "teams", json!({"name": "acme"})).await;
+    create(&team, "shop").await;
+    let revoked = with_new_token(&api, "databases/shop/tokens", json!({"access": "read_write"})).await;
+    let saved = backup(&cluster).await;
+    api.call("DELETE", path, Value::Null).await.unwrap();
+    lose_the_catalog(&cluster, &saved).await;
+    restart_all(&mut cluster, "log").await;
+
+    let members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    assert_eq!(revoked.database("shop").execute("SELECT 1", &[]).await.unwrap_err().status, 401);
+    reports(&cluster, "token is therefore revoked");
+
+    // The next rebuild has all that it needs.
+    let fresh = with_new_token(&api, "databases/shop/tokens", json!({"access": "read_write"})).await;
+    backup(&cluster).await;
+    end(&cluster, members).await;
+    let _members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    assert_eq!(fresh.database("shop").value("SELECT x FROM t").await, 1);
+}
+
+#[tokio::test]
+async fn a_databases_tokens_stay_revoked_without_the_backups_last_piece() {
+    a_revocation_outlives_its_backup("databases/shop/tokens").await;
+}
+
+#[tokio::test]
+async fn a_teams_tokens_stay_revoked_without_the_backups_last_piece() {
+    a_revocation_outlives_its_backup("teams/acme/tokens").await;
+}
+
+#[tokio::test]
+async fn a_backup_that_has_every_revocation_and_erasure_is_not_doubted() {
+    let mut cluster = start(&[]).await;
+    let api = cluster.api();
+    for name in ["shop", "erased"] {
+        create(&api, name).await;
+        api.evict(name).await;
+    }
+    until_the_log_is_empty(&cluster).await;
+    api.erase("erased").await;
+    api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
+    let token = with_new_token(&api, "databases/shop/tokens", json!({"access": "read_write"})).await;
+    let saved = backup(&cluster).await;
+    add(&api, "shop", 2).await;
+    backup(&cluster).await;
+
+    let _members = lose_and_rebuild(&mut cluster, &saved).await;
+    api.wait_until_healthy().await;
+    assert_eq!(token.database("shop").value("SELECT count(*) FROM t").await, 2);
+    reports(&cluster, "Findings: 0.");
+}
+
+#[tokio::test]
+async fn a_database_that_only_the_log_nodes_notes_show_is_reported() {
+    let mut cluster = start(&[]).await;
+    let (api, copy) = (cluster.api(), copy(&cluster).await);
+    create(&api, "orders").await;
+    api.evict("orders").await;
+    until_the_log_is_empty(&cluster).await;
+    let id = id_of(&api, "orders").await;
+    kill_all(&cluster, "page").await;
+    lose_all_but(&cluster, &copy).await;
+
+    let _members = rebuild(&mut cluster, &[]).await;
+    reports(&cluster, &format!("A database with the id {id} has lost its commits up to position 2"));
+}
+
+#[tokio::test]
+async fn a_database_from_after_a_gap_is_not_served_empty_for_lack_of_its_head() {
+    let mut cluster = start(&[]).await;
+    let (api, piece) = (cluster.api(), idle_piece(&cluster).await);
+    api.create("orders").await;
+    let copy = copy(&cluster).await;
+    api.database("orders").run("CREATE TABLE t (x)").await;
+    api.evict("orders").await;
+    until_the_log_is_empty(&cluster).await;
+    kill_all(&cluster, "page").await;
+    lose_all_but(&cluster, &copy).await;
+    flip(&cluster, &piece, 10).await;
+
+    let _members = rebuild(&mut cluster, &[]).await;
+    reports(&cluster, "Database orders can't be read");
+}
