@@ -118,6 +118,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
 - [A writer commits on top of commits that two old log disks have lost (open in part)](bug-live-writer-commits-over-a-hole.md)
 - [A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable (open in part)](bug-rebuild-pins-nothing-for-an-unreadable-branch.md)
+- [After rebuilds on old copies of the bucket, a page server's drain never ends (open)](bug-drain-never-ends-after-an-old-copy.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
 - [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
