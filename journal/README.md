@@ -118,10 +118,13 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
 - [A writer commits on top of commits that two old log disks have lost (open in part)](bug-live-writer-commits-over-a-hole.md)
 - [A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable (open in part)](bug-rebuild-pins-nothing-for-an-unreadable-branch.md)
-- [After rebuilds on old copies of the bucket, a page server's drain never ends (open)](bug-drain-never-ends-after-an-old-copy.md)
+- [A rebuild without the end of the backup brought revoked tokens back (open in part)](bug-lost-end-of-the-backup-revives-tokens.md)
+- [A rebuild served an older state if the store had lost a head that the backup lacked (open in part)](bug-rebuild-misses-a-lost-head-that-the-backup-lacks.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
 - [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
+- [A take-over that lacked its head never ended (open in part)](bug-take-over-without-a-head-never-ends.md)
+- [After a rebuild, a page server's drain never ends (open)](bug-drain-never-ends-after-a-rebuild.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [Writes that had timed out kept the lock behind HAProxy (open in part)](bug-timed-out-writes-keep-the-lock-behind-haproxy.md)
@@ -284,7 +287,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A take-over never ended if its first record was slow to arrive](bug-log-node-forgets-a-slow-take-over.md)
 - [A log node that missed a rebuild trimmed new commits](bug-log-node-trims-commits-after-a-rebuild.md)
 - [A lone late read stayed on a slow page server](bug-lone-late-read-stays-on-its-page-server.md)
-- [A rebuild without the end of the backup brought revoked tokens back](bug-lost-end-of-the-backup-revives-tokens.md)
 - [A lost reader failed another's old connection](bug-lost-reader-fails-anothers-old-connection.md)
 - [A lower disk limit stranded a database](bug-lower-log-limit-strands-a-database.md)
 - [A lowered quota didn't hold](bug-lowered-quota-does-not-hold.md)
@@ -367,7 +369,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild swept packs that no chosen head had](bug-rebuild-sweeps-packs-that-no-chosen-head-has.md)
 - [A rebuild swept the packs of a branch that the backup had](bug-rebuild-sweeps-the-packs-of-a-recorded-branch.md)
 - [A rebuild took a first head whose packs were gone](bug-rebuild-takes-a-head-without-its-packs.md)
-- [A rebuild served an older state if the store had lost a head that the backup lacked](bug-rebuild-misses-a-lost-head-that-the-backup-lacks.md)
 - [After a gap, a rebuild took an erased parent for one that had lost its head](bug-rebuild-takes-an-erased-parent-to-lack-its-head.md)
 - [A rebuild replayed an import's log onto an empty database, and deleted its packs](bug-rebuild-takes-an-import-to-begin-empty.md)
 - [A rebuild took the name of an undeleted database](bug-rebuild-takes-the-name-of-an-undeleted-database.md)
@@ -485,7 +486,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A take-over that had been superseded opened segments for ever](bug-superseded-take-over-never-ends.md)
 - [The checker took a documented error for a breach](bug-suspend-interrupt-is-called-a-breach.md)
 - [A suspend waited for a page server that couldn't read the head](bug-suspend-waits-for-an-unreadable-head.md)
-- [A take-over that lacked its head never ended](bug-take-over-without-a-head-never-ends.md)
 - [A deletion waited while a take-over lacked its head](bug-deletion-waits-for-an-unreadable-head.md)
 - [Under systemd, nodes never saw new keys for the store](bug-systemd-unit-never-sees-new-store-keys.md)
 - [On slow disks, a writer's tail outgrew a small log](bug-tail-outgrows-a-small-log.md)

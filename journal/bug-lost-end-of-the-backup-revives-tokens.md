@@ -15,3 +15,4 @@ Heartbeats could have carried the backup's reach, but a revocation would be ackn
 **Cost.** A revocation waits for a synced write on two log nodes, or 4 s if they are silent. One new stored format, `TWrv`.
 
 **Tests.** `catalog_recovery::old_copies::a_databases_tokens_stay_revoked_without_the_backups_last_piece`, its twin for teams, and `a_backup_that_has_every_revocation_and_erasure_is_not_doubted`.
+Two are expected to fail: `a_revocation_while_the_log_nodes_are_down_outlives_its_backup` and `a_deletion_a_team_and_a_setting_that_are_lost_with_the_backups_end_are_reported`. None shows the case of replaced log nodes.

@@ -28,3 +28,4 @@ A node asks for a backup once for each 4,096 databases that it trims, or 128 wit
 It also acts on no poll of a further uploaded one, so a take-over or repair of that is left to the catalog's leader. If the file can't be written, the node warns and frees its files anyway. Speed wasn't measured.
 
 **Tests.** `catalog_recovery::unreadable_heads::a_missing_head_that_*`, `catalog_recovery::heads::unsaved`, and the log node's `trims::tests`.
+Of those, `a_database_whose_note_was_replaced_is_named_if_its_head_and_those_pieces_are_lost` is expected to fail.

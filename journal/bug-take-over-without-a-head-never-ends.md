@@ -9,6 +9,9 @@ Found by an independent tester after a rebuild. It needed none, but [following a
 **Fix.** If the page server answers `DAMAGED`, the compute reads the count from the log's last record, or from the row's head if no record follows that. The row's own count is stale, and the next wake would trust it.
 The database is then like any that has woken beside damage: its reads give `DAMAGED`, and it goes to sleep. Its closed segments stay in the row until they are uploaded.
 
-**Cost.** None for other take-overs. If no log node gives the last record either, the take-over is still tried again, every 25 s.
+**Cost.** None for other take-overs.
 
-**Test.** `catalog_recovery::headless_take_overs::it_goes_to_sleep_unasked_and_lets_its_teams_others_wake`.
+**Still open.** If no log node gives the last record either, the take-over is tried again, every 25 s. There was no time to try a fix.
+
+**Tests.** `catalog_recovery::headless_take_overs::it_goes_to_sleep_unasked_and_lets_its_teams_others_wake`.
+Beside it, `it_goes_to_sleep_if_no_log_node_can_give_its_last_record` is expected to fail.

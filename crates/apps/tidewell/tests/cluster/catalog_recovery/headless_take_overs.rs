@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use tidewell_testkit::{Cluster, eventually};
 
 use super::{fail_writes, head_of, id_of, with_new_token};
+use crate::log_disks::{restart_after, spoil, wait_for_three_copies};
 use crate::rebuilds::{STAY_AWAKE, create, holds, kill_all, restart_all};
 use crate::start;
 
@@ -96,4 +97,41 @@ async fn it_can_be_deleted_and_comes_back_with_the_commits_that_only_the_log_has
 #[tokio::test]
 async fn it_can_be_deleted_and_comes_back_if_no_commit_follows_its_damaged_head() {
     is_deleted_and_comes_back_whole(Head::CutShort, &[]).await;
+}
+
+/// An open bug. Only the head or that record has the page count, without which it can't be suspended.
+#[tokio::test]
+#[should_panic(expected = "the take-over is tried again")]
+async fn it_goes_to_sleep_if_no_log_node_can_give_its_last_record() {
+    let mut cluster = start(&[&STAY_AWAKE[..], &["--log-nodes", "3", "--computes", "1"]].concat()).await;
+    let api = cluster.api();
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    let head = head_of(&api, "shop").await;
+    fail_writes(&cluster, Some("db/")).await;
+    api.database("shop").run("INSERT INTO t VALUES (2, CAST('needle' || randomblob(300) AS BLOB))").await;
+    // A first take-over closes the record's segment, so that the next has no need of it.
+    restart_all(&mut cluster, "compute").await;
+    eventually("it is taken over", async || {
+        api.database("shop").execute("SELECT x FROM t", &[]).await.is_ok()
+    })
+    .await;
+    wait_for_three_copies(&cluster).await;
+    restart_after(&mut cluster, async |cluster| {
+        cluster.store().bucket().delete(&head).await.unwrap();
+        for name in cluster.names("log") {
+            spoil(cluster, &name, |bytes| {
+                let at = bytes.windows(6).rposition(|it| it == b"needle").unwrap();
+                bytes[at] ^= 1;
+            });
+        }
+    })
+    .await;
+
+    eventually("it has no compute", async || {
+        let tries = cluster.metric("compute-1", "tidewell_compute_take_overs").await;
+        assert!(tries < Some(2.0), "the take-over is tried again");
+        api.call("GET", "databases/shop", Value::Null).await.is_ok_and(|it| it["state"] == "suspending")
+    })
+    .await;
 }

@@ -10,6 +10,7 @@ mod names;
 mod old_copies;
 mod old_disks;
 mod other_stores;
+mod page_servers;
 mod second_rebuilds;
 mod stories;
 mod unreadable_heads;

@@ -7,7 +7,7 @@ use tidewell_testkit::{Cluster, eventually};
 
 use super::{backup, flip, id_of, idle_piece, lose_and_rebuild, rebuild, reports, with_new_token};
 use crate::catalog::{keys, lose_the_catalog};
-use crate::rebuilds::{STAY_AWAKE, add, create, end, holds, kill_all, restart_all, start_members};
+use crate::rebuilds::{STAY_AWAKE, add, create, end, holds, kill_all, report, restart_all, start_members};
 use crate::start;
 
 /// Every key, once the backup is whole.
@@ -118,6 +118,52 @@ async fn a_databases_tokens_stay_revoked_without_the_backups_last_piece() {
 #[tokio::test]
 async fn a_teams_tokens_stay_revoked_without_the_backups_last_piece() {
     a_revocation_outlives_its_backup("teams/acme/tokens").await;
+}
+
+/// An open bug. The revocation is acknowledged, and nothing but the backup shows it.
+#[tokio::test]
+#[should_panic(expected = "the revoked token works again")]
+async fn a_revocation_while_the_log_nodes_are_down_outlives_its_backup() {
+    let mut cluster = start(&[]).await;
+    let api = cluster.api();
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    let revoked = with_new_token(&api, "databases/shop/tokens", json!({"access": "read_write"})).await;
+    let saved = backup(&cluster).await;
+    kill_all(&cluster, "log").await;
+    api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
+    lose_the_catalog(&cluster, &saved).await;
+    restart_all(&mut cluster, "log").await;
+
+    let _members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
+    let write = async || match revoked.database("shop").execute("DELETE FROM t", &[]).await {
+        Ok(_) => panic!("the revoked token works again"),
+        Err(failure) => failure.status == 401,
+    };
+    eventually("the token is refused", write).await;
+}
+
+/// An open bug. The backup passes for one that was a second behind.
+#[tokio::test]
+#[should_panic(expected = "they are undone with no finding")]
+async fn a_deletion_a_team_and_a_setting_that_are_lost_with_the_backups_end_are_reported() {
+    let mut cluster = start(&[]).await;
+    let api = cluster.api();
+    for name in ["deleted", "protected"] {
+        api.create(name).await;
+    }
+    let saved = backup(&cluster).await;
+    api.delete("deleted").await;
+    api.post("teams", json!({"name": "acme"})).await;
+    api.call("PATCH", "databases/protected", json!({"delete_protection": true})).await.unwrap();
+
+    let _members = lose_and_rebuild(&mut cluster, &saved).await;
+    api.wait_until_healthy().await;
+    let are_undone = api.call("GET", "databases/deleted", Value::Null).await.is_ok()
+        && api.call("GET", "teams/acme", Value::Null).await.is_err_and(|it| it.status == 404)
+        && api.show("protected").await["delete_protection"] == false;
+    assert!(!are_undone || report(&cluster).contains("deletion"), "they are undone with no finding");
 }
 
 #[tokio::test]

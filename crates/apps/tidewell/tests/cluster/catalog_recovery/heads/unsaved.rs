@@ -10,9 +10,9 @@ use tokio::process::Child;
 use tokio::time::sleep;
 
 use crate::catalog::{BACKUP, keys, lose_the_catalog};
-use crate::catalog_recovery::{backup, fail_writes, rebuild, reports};
+use crate::catalog_recovery::{backup, fail_writes, id_of, rebuild, reports};
 use crate::log_disks::log_files;
-use crate::rebuilds::{STAY_AWAKE, kill_all, report, restart_all};
+use crate::rebuilds::{STAY_AWAKE, add, create, kill_all, report, restart_all};
 use crate::start;
 
 /// The smallest log has notes of 256.
@@ -52,6 +52,15 @@ async fn until_the_log_holds(cluster: &Cluster, databases_max: usize) {
     }
 }
 
+/// Leaves the log nodes with nothing but their notes.
+async fn restart_the_empty_log(cluster: &mut Cluster) {
+    until_the_log_holds(cluster, 0).await;
+    let has_no_files = |name: &String| log_files(&cluster.node(name).data_dir).is_empty();
+    eventually("the log's files have gone", async || cluster.names("log").iter().all(has_no_files)).await;
+    restart_all(cluster, "log").await;
+    cluster.api().wait_until_healthy().await;
+}
+
 async fn lose_every_head_and_rebuild(cluster: &mut Cluster, saved: &[Key]) -> Vec<Child> {
     lose_the_catalog(cluster, saved).await;
     kill_all(cluster, "page").await;
@@ -87,12 +96,44 @@ async fn while_the_backup_is_stalled_each_upload_keeps_its_records_or_a_note() {
 async fn the_log_is_trimmed_once_the_backup_has_the_uploads_and_the_loss_of_those_pieces_is_reported() {
     let (mut cluster, saved) = with_many_unsaved_heads().await;
     fail_writes(&cluster, None).await;
-    until_the_log_holds(&cluster, 0).await;
-    let has_no_files = |name: &String| log_files(&cluster.node(name).data_dir).is_empty();
-    eventually("the log's files have gone", async || cluster.names("log").iter().all(has_no_files)).await;
-    restart_all(&mut cluster, "log").await;
-    cluster.api().wait_until_healthy().await;
+    restart_the_empty_log(&mut cluster).await;
 
     let _members = lose_every_head_and_rebuild(&mut cluster, &saved).await;
     reports(&cluster, "The store has lost pieces of the backup that the log nodes relied on");
+}
+
+/// An open bug. The report says only that commits may be lost unseen.
+#[tokio::test]
+#[should_panic(expected = "the report doesn't name it")]
+async fn a_database_whose_note_was_replaced_is_named_if_its_head_and_those_pieces_are_lost() {
+    let options = ["--log-nodes", "3", "--log-disk-limit-mb", "4"];
+    let mut cluster = start(&[&STAY_AWAKE[..], &options].concat()).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    create(&api, "shop").await;
+    api.evict("shop").await;
+    let id = id_of(&api, "shop").await;
+    let (saved, objects) = (backup(&cluster).await, keys(&bucket, &format!("db/{id}")).await);
+    add(&api, "shop", 2).await;
+    api.evict("shop").await;
+    until_the_log_holds(&cluster, 0).await;
+    // Twice as many as there are notes, so that even a log node that misses some replaces that of `shop`.
+    for round in 0..2 {
+        for_each_database(async |name| {
+            let name = format!("{name}-{round}");
+            create(&api, &name).await;
+            api.suspend(&name).await;
+        })
+        .await;
+    }
+    restart_the_empty_log(&mut cluster).await;
+    lose_the_catalog(&cluster, &saved).await;
+    kill_all(&cluster, "page").await;
+    for key in keys(&bucket, &format!("db/{id}")).await.iter().filter(|key| !objects.contains(key)) {
+        bucket.delete(key).await.unwrap();
+    }
+
+    let _members = rebuild(&mut cluster, &[]).await;
+    reports(&cluster, "commits may be lost unseen");
+    assert_eq!(api.show("shop").await["position"], 2, "it lacks its last commit");
+    assert!(report(&cluster).contains("Database shop "), "the report doesn't name it");
 }
