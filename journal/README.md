@@ -135,6 +135,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [Knex failed for good after a large pipeline (open in part)](bug-knex-dies-after-a-large-pipeline.md)
+- [A replica shows commits that a rebuild has lost (open)](bug-replica-outlasts-a-rebuild.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
 - [A node that was killed just after a very late upload leaked an object](bug-late-upload-leaks-an-object.md)
