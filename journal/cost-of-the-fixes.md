@@ -30,3 +30,17 @@ another machine of that kind, gave 31,900 (28,300 to 32,200) against 29,900 (27,
 | --- | --- | --- |
 | one client's commit, p50 in ms | 0.49 (0.45 to 0.54) | 0.56 (0.50 to 0.58) |
 | 256 clients, commits a second | 39,200 (29,900 to 41,600) | 28,700 (28,400 to 36,200) |
+
+## All of the fixes
+
+dfb80bb was compared with 73f3dc6 in the same way. Later commits change no path that these figures take.
+
+| | 73f3dc6 | dfb80bb |
+| --- | --- | --- |
+| a cold wake by key, p50 in ms | 293 (291 to 293) | 293 (290 to 297) |
+| the same, p99 | 492 (479 to 502) | 515 (481 to 517) |
+| a returning user's first page, p50 in ms | 284 (276 to 288) | 273 (267 to 306) |
+| one client's commit, p50 in ms | 0.54 (0.47 to 0.61) | 0.55 (0.52 to 3.17) |
+| 256 clients, commits a second | 33,800 (29,800 to 39,200) | 28,000 (26,400 to 34,700) |
+
+The machine's host was shared. In the run that gave 3.17 ms its cores waited 51 s for the host's, against 6 and 28 s in that commit's other two. With 256 clients the ranges overlap, but all four comparisons point the same way.
