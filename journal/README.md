@@ -136,6 +136,8 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [Knex failed for good after a large pipeline (open in part)](bug-knex-dies-after-a-large-pipeline.md)
 - [A replica shows commits that a rebuild has lost (open)](bug-replica-outlasts-a-rebuild.md)
+- [A page server deletes the head that a rebuild went back to (open)](bug-fallback-head-is-deleted.md)
+- [A database that an old copy of the bucket lacks still takes commits (open)](bug-headless-database-takes-commits.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
 - [A node that was killed just after a very late upload leaked an object](bug-late-upload-leaks-an-object.md)

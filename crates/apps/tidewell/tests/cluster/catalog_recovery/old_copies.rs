@@ -1,13 +1,18 @@
 //! The store has lost its latest objects, as an old copy of the bucket has, and the other nodes have run on.
 
+use std::time::Duration;
+
 use object_store::ObjectStoreExt;
 use object_store::path::Path as Key;
 use serde_json::{Value, json};
 use tidewell_testkit::{Cluster, eventually};
+use tokio::time::sleep;
 
 use super::{backup, flip, id_of, idle_piece, lose_and_rebuild, rebuild, reports, with_new_token};
 use crate::catalog::{keys, lose_the_catalog};
-use crate::rebuilds::{STAY_AWAKE, add, create, end, holds, kill_all, report, restart_all, start_members};
+use crate::rebuilds::{
+    STAY_AWAKE, add, create, end, holds, kill_all, report, restart_all, start_members, until_it_serves,
+};
 use crate::start;
 
 /// Every key, once the backup is whole.
@@ -17,6 +22,10 @@ async fn copy(cluster: &Cluster) -> Vec<Key> {
 
 async fn lose_all_but(cluster: &Cluster, copy: &[Key]) {
     lose_the_catalog(cluster, copy).await;
+    lose_later_uploads(cluster, copy).await;
+}
+
+async fn lose_later_uploads(cluster: &Cluster, copy: &[Key]) {
     let bucket = cluster.store().bucket();
     for key in keys(&bucket, "db").await.iter().filter(|key| !copy.contains(key)) {
         bucket.delete(key).await.unwrap();
@@ -83,6 +92,86 @@ async fn a_served_head_that_is_put_back_is_found_by_a_second_rebuild() {
     let _members = rebuild(&mut cluster, &[]).await;
     api.wait_until_healthy().await;
     holds(&api, "shop", 2).await;
+}
+
+/// An open bug. It is a race with the page server's news of its rows, so it has many tries.
+#[tokio::test]
+#[should_panic(expected = "the older head is gone")]
+async fn an_upload_that_waited_for_the_catalog_spares_the_head_that_the_rebuild_went_back_to() {
+    for _ in 0..20 {
+        rebuild_on_an_old_copy_while_uploads_wait().await;
+    }
+}
+
+async fn rebuild_on_an_old_copy_while_uploads_wait() {
+    let soon = ["--node-option", "page=--upload-age-ms=3000", "--node-option", "page=--grace-ms=2000"];
+    let mut cluster = start(&[&STAY_AWAKE[..], &soon].concat()).await;
+    let (api, bucket) = (cluster.api(), cluster.store().bucket());
+    let names = Vec::from_iter((0..8).map(|number| format!("shop{number}")));
+    let mut saved = Vec::new();
+    for name in &names {
+        create(&api, name).await;
+        api.evict(name).await;
+    }
+    let copy = copy(&cluster).await;
+    for key in copy.iter().filter(|key| key.as_ref().starts_with("db/")) {
+        // Garbage may go meanwhile.
+        if let Ok(object) = bucket.get(key).await {
+            saved.push((key, object.bytes().await.unwrap()));
+        }
+    }
+    for name in &names {
+        add(&api, name, 2).await;
+        api.suspend(name).await;
+    }
+    until_the_log_is_empty(&cluster).await;
+    for name in &names {
+        add(&api, name, 3).await;
+    }
+    lose_the_catalog(&cluster, &copy).await;
+    // The uploads fall due, and the older heads' grace ends.
+    sleep(Duration::from_secs(5)).await;
+    lose_later_uploads(&cluster, &copy).await;
+    for (key, bytes) in saved {
+        bucket.put(key, bytes.into()).await.unwrap();
+    }
+
+    let _members = start_members(&cluster, &[]);
+    until_it_serves(&api).await;
+    sleep(Duration::from_secs(2)).await;
+    for role in ["compute", "page"] {
+        restart_all(&mut cluster, role).await;
+    }
+    for name in &names {
+        let read = async || {
+            let failure = api.database(name).execute("SELECT x FROM t", &[]).await.err();
+            assert!(!format!("{failure:?}").contains("DAMAGED"), "the older head is gone: {failure:?}");
+            failure.is_none()
+        };
+        eventually("the database is read", read).await;
+    }
+}
+
+/// An open bug. The page server goes on from the head in its cache.
+#[tokio::test]
+#[should_panic(expected = "it is served without its head")]
+async fn an_awake_database_that_the_copy_lacks_takes_no_commits() {
+    let cluster = start(&STAY_AWAKE).await;
+    let (api, copy) = (cluster.api(), copy(&cluster).await);
+    create(&api, "shop").await;
+    api.suspend("shop").await;
+    until_the_log_is_empty(&cluster).await;
+    assert_eq!(api.database("shop").value("SELECT count(*) FROM t").await, 1);
+    api.export("shop").await.unwrap();
+    lose_all_but(&cluster, &copy).await;
+
+    let _members = start_members(&cluster, &[]);
+    until_it_serves(&api).await;
+    let write = async || match api.database("shop").execute("INSERT INTO t (x) VALUES (2)", &[]).await {
+        Ok(_) => panic!("it is served without its head"),
+        Err(failure) => format!("{failure:?}").contains("DAMAGED"),
+    };
+    eventually("the write is refused", write).await;
 }
 
 async fn a_revocation_outlives_its_backup(path: &str) {
