@@ -20,6 +20,7 @@ mod slow_logs;
 mod snapshots;
 mod stalled_storage;
 mod storms;
+mod two_histories;
 mod zombies;
 
 use std::ops::Range;
