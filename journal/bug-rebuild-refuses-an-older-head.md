@@ -8,7 +8,7 @@ An independent test of the operator's tools found it.
 
 **Fix.** If that head is not in the store and nothing follows it, the rebuild tries again with the head, term and segments of the backup's row. If that finds a head, it is served, and the loss is reported up to the position in the page server's row. That row still gives the settings, the token epoch and the generation.
 
-**Not done.** A head that is there but damaged gives `DAMAGED`, as before, since it may be mended. A database that the backup lacks gives it only once the caches are lost, and [takes commits until then](bug-headless-database-takes-commits.md). A page server that runs on [can delete the older head](bug-fallback-head-is-deleted.md).
+**Not done.** A head that is there but damaged gives `DAMAGED`, as before, since it may be mended. A database that the backup lacks gives it only once the caches are lost, and [takes commits until then](bug-headless-database-takes-commits.md). At first a page server that ran on [could delete the older head](bug-fallback-head-is-deleted.md).
 
 **Cost.** One more listing for each such database.
 

@@ -132,6 +132,17 @@ impl<'a> Keeper<'a> {
         self.station.pins().await.context("can't read the pins")
     }
 
+    /// A catalog that was rebuilt meanwhile may have gone back to a head that this copy takes for garbage.
+    async fn pins_to_delete_by(&self) -> anyhow::Result<Vec<Pin>> {
+        let pins = self.pins().await?;
+        let row = self.station.read_row().await.context("can't read the row")?;
+        if row.as_ref().is_none_or(|row| row.generation != self.generation) {
+            self.station.learn(row);
+            bail!("the database is gone, or has a new generation");
+        }
+        Ok(pins)
+    }
+
     /// By the newest row, since a turn at the store can be long in coming.
     fn retention(&self, pins: &[Pin]) -> (Retention, Premises) {
         let row = self.station.row();
@@ -205,7 +216,7 @@ impl<'a> Keeper<'a> {
         let Self { station, timeline, .. } = *self;
         let upload_age_ms = station.terms().upload_age_ms;
         let turn = station.turn().await;
-        let (began, pins) = (Timestamp::now(), self.pins().await?);
+        let (began, pins) = (Timestamp::now(), self.pins_to_delete_by().await?);
         let (retention, premises) = self.retention(&pins);
         let upload = self.plan(depth, &retention, lesson);
         // The recorded head's garbage goes meanwhile. If that fails, it stays listed.
@@ -330,7 +341,7 @@ impl<'a> Keeper<'a> {
         }
         let turn = station.turn().await;
         let (listing, deleted) = tokio::join!(Listing::take(station.terms().store, row.id), async {
-            self.delete_garbage(&self.pins().await?).await
+            self.delete_garbage(&self.pins_to_delete_by().await?).await
         });
         let (listing, (), pins) = (listing?, deleted?, self.pins().await?);
         let pin_ids = [schedule::pin_ids(&pins), station.live_uploads(listing.uploads()).await?].concat();

@@ -182,11 +182,16 @@ impl Station {
         self.server.node.catalog.call(&ReadPins(self.database.id)).await
     }
 
+    /// The row as the catalog has it now.
+    pub async fn read_row(&self) -> Answer<Option<Row>> {
+        self.server.node.catalog.row(self.database.id).await
+    }
+
     /// Those of these uploads that went without a pin, and may be or become a commit that no head holds yet.
     pub async fn live_uploads(&self, uploads: impl Iterator<Item = PinId>) -> Answer<Vec<PinId>> {
         let mut uploads: Vec<_> = uploads.filter(|upload| upload.position().is_some()).collect();
         if !uploads.is_empty()
-            && let Some(row) = self.server.node.catalog.row(self.database.id).await?
+            && let Some(row) = self.read_row().await?
         {
             uploads.retain(|upload| upload.position().is_some_and(|at| schedule::may_need_upload(&row, at)));
         }
@@ -201,7 +206,7 @@ impl Station {
     pub async fn deletion_is_backed_up(&self) -> Answer<bool> {
         let catalog = &self.server.node.catalog;
         let era = catalog.call(&ReadEra).await?;
-        if let Some(row) = catalog.row(self.database.id).await?.filter(|row| !row.deleted) {
+        if let Some(row) = self.read_row().await?.filter(|row| !row.deleted) {
             self.server.learn(row);
             return Ok(false);
         }

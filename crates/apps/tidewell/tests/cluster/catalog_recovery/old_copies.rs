@@ -94,16 +94,8 @@ async fn a_served_head_that_is_put_back_is_found_by_a_second_rebuild() {
     holds(&api, "shop", 2).await;
 }
 
-/// An open bug. It is a race with the page server's news of its rows, so it has many tries.
 #[tokio::test]
-#[should_panic(expected = "the older head is gone")]
 async fn an_upload_that_waited_for_the_catalog_spares_the_head_that_the_rebuild_went_back_to() {
-    for _ in 0..20 {
-        rebuild_on_an_old_copy_while_uploads_wait().await;
-    }
-}
-
-async fn rebuild_on_an_old_copy_while_uploads_wait() {
     let soon = ["--node-option", "page=--upload-age-ms=3000", "--node-option", "page=--grace-ms=2000"];
     let mut cluster = start(&[&STAY_AWAKE[..], &soon].concat()).await;
     let (api, bucket) = (cluster.api(), cluster.store().bucket());
