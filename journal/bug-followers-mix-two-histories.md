@@ -9,6 +9,8 @@ A replica, which needs no pause, served the same mix, a state that never existed
 **Cause.** A follower (`crates/protocols/writer/src/follower.rs`) takes a position to mean the same record in every segment, and goes on from where it was.
 That is old, but [the audit](bug-live-writer-commits-over-a-hole.md) (a52b2e47) added a way to reach it with no restart of the compute. In that case it is a regression: the writer used to roll over, and the paused page server saved every commit.
 
+The audit stays, since the bug that it mends is worse. That one needed no paused page server, gave no report at all, and stopped the database for good.
+
 **Tried.** The follower remembered where its last record came from, and stopped if a row gave that position to another segment. The page server then asked for no head of its copy and loaded again, and the replica ended and evicted its pages.
 The tester's scripts and the scenes passed, but the log's simulator showed that it also stopped followers when nothing was lost. A sound roll-over may close a segment below what was read, and carry the same records on.
 A second try counted only a later term's segment, and failed there too. A sound take-over may also commit such records again. So the row can't tell a loss, and neither try was kept.
