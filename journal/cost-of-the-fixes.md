@@ -33,7 +33,7 @@ another machine of that kind, gave 31,900 (28,300 to 32,200) against 29,900 (27,
 
 ## All of the fixes
 
-dfb80bb was compared with 73f3dc6 in the same way. Later commits change no path that these figures take.
+dfb80bb was compared with 73f3dc6 in the same way. One later fix adds a read of the catalog to each upload, and wasn't timed.
 
 | | 73f3dc6 | dfb80bb |
 | --- | --- | --- |

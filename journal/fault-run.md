@@ -424,3 +424,22 @@ The log simulator's seeds 0 to 99,999 passed on the same commit, and so did the 
 | 900 s, seed 206041379, with power loss, torn writes and rebuilds, by someone who didn't write the code: 32 episodes and 208,619 acknowledged writes | Every promise held |
 | eight records of clients, made independently too, and judged by separate checkers | Every promise that they check held. They leave out speed, wrong clocks and the published clients |
 | the simulator, from seed 712,791,000 | 1,134 seeds passed, and the run stopped at one that [**failed** `Progress`](bug-evicted-database-needs-its-log-disks.md) |
+
+## The last checks
+
+Nobody who wrote the code made the runs on dfb80bb or later. They used release builds, on a machine at up to four times its cores' load.
+
+| commit | run | result |
+| --- | --- | --- |
+| 4b79d0f | 1,800 s, seed 161486854, with skewed clocks, real clients and losses of the catalog: 58 episodes | Every promise held |
+| | the simulator, from seed 912,000,000 | About 9,600 seeds passed before it was stopped by hand |
+| 87b87fb | 11 records of clients, with about 117,000 commits under 477 faults, judged by separate checkers | Every promise that they check held |
+| | the 229 scripts of earlier bugs | 222 passed. Two show known issues. Five no longer fit the system, and their mended copies pass, but one showed [a wrong answer](bug-made-database-is-called-unmade.md) |
+| dfb80bb | 1,800 s, seed 1106490087, with power loss, torn writes, a rebuild, undeletions, cancellations, damaged objects and ending tokens: 104 episodes and 599,407 acknowledged writes | Every promise held |
+| | 1,800 s, seed 403551481, with skewed clocks, real clients, lost gateways, lost catalog disks and troubled rebuilds: 55 episodes and 530,984 acknowledged writes | Every promise held |
+| | the simulator, 20,000 seeds from 913,000,000; the log simulator, 50,000 each from 6,000,000 and 1,006,000,000 | All passed |
+| | eight records of clients, with 31,104 commits under 255 faults | Every promise that they check held. One made only 93 commits, through a slow relay of the harness. With that mended it made 7,195, and held |
+| | the 229 scripts | 221 passed: the same seven didn't, and one more **failed**. Beside another team's cold queries, wakes had a p99 of 3.7 s against a limit of 2 s, at a load of 100 on 32 cores. Two runs of each commit in turn on a quieter machine gave 0.93 and 0.96 s, beside 1.2 and 0.81 s for 87b87fb |
+| | the README's first command and its examples in a clean clone, and an install from a local git URL | They work |
+
+These checks leave out speed, cost and scale. The fault runs don't put back two log disks or an old copy of the bucket, which most of the [known losses](../README.md#known-issues) take.
