@@ -137,6 +137,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [Knex failed for good after a large pipeline (open in part)](bug-knex-dies-after-a-large-pipeline.md)
 - [A replica shows commits that a rebuild has lost (open)](bug-replica-outlasts-a-rebuild.md)
+- [A page server deleted the head that a rebuild went back to (open in part)](bug-fallback-head-is-deleted.md)
 - [A database that an old copy of the bucket lacks still takes commits (open)](bug-headless-database-takes-commits.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
@@ -239,7 +240,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A `REPLACE` that failed left its orphan](bug-failed-replace-leaves-its-orphan.md)
 - [Failed uploads left their packs in the store](bug-failed-upload-leaves-strays.md)
 - [Uploads that kept failing passed for progress](bug-failing-uploads-pass-for-progress.md)
-- [A page server deleted the head that a rebuild went back to](bug-fallback-head-is-deleted.md)
 - [A first quota overlooked recent growth](bug-first-quota-overlooks-recent-growth.md)
 - [A first start that was cut short never started again](bug-first-start-cut-short-never-starts-again.md)
 - [Damage that a log node had found was never repaired](bug-found-log-damage-is-not-repaired.md)

@@ -1,4 +1,4 @@
-# A page server deleted the head that a rebuild went back to
+# A page server deleted the head that a rebuild went back to (open in part)
 
 An independent test of the fixes to the rebuild found it, and proposed the fix.
 
@@ -9,5 +9,8 @@ An independent test of the fixes to the rebuild found it, and proposed the fix.
 **Fix.** The keeper reads the row after the pins, and deletes no garbage unless it still has the keeper's generation. A rebuild raises every generation.
 
 **Cost.** One more read of the catalog for each upload or tidying.
+
+**Still open.** An independent test of this fix found that a deletion which the store's client is already retrying lands on the bucket that was put back. After 5 s of 503s from the store, that took 1 to 6 of 12 heads in 8 of 9 runs, and none with restarted page servers.
+It goes unreported if it lands after the rebuild. No check before a request can stop one that is on its way, so nothing was tried, and no test shows it. By reading, a tidying's sweep also goes by pins that it reads without the check.
 
 **Test.** `catalog_recovery::old_copies::an_upload_that_waited_for_the_catalog_spares_the_head_that_the_rebuild_went_back_to`, which failed 10 times of 10 without the fix.
