@@ -441,5 +441,8 @@ Nobody who wrote the code made the runs on dfb80bb or later. They used release b
 | | eight records of clients, with 31,104 commits under 255 faults | Every promise that they check held. One made only 93 commits, through a slow relay of the harness. With that mended it made 7,195, and held |
 | | the 229 scripts | 221 passed: the same seven didn't, and one more **failed**. Beside another team's cold queries, wakes had a p99 of 3.7 s against a limit of 2 s, at a load of 100 on 32 cores. Two runs of each commit in turn on a quieter machine gave 0.93 and 0.96 s, beside 1.2 and 0.81 s for 87b87fb |
 | | the README's first command and its examples in a clean clone, and an install from a local git URL | They work |
+| f708dc3, with one more fix | the same two fault runs, on seeds 582585944 and 890131845, and four records of clients | Every promise held |
+| | the simulator, from seed 914,000,000 | 6,000 seeds passed, and the time ran out |
+| | the 229 scripts, at a load of over 100 | 220 passed: not the same seven, nor two more. One couldn't set up its case, and then passed twice on each commit. The cold queries' **failed** again, with 3.4 s. Under that load dfb80bb then gave 3.4 s, and this commit 3.1 and 1.5 s. It had no quiet run |
 
 These checks leave out speed, cost and scale. The fault runs don't put back two log disks or an old copy of the bucket, which most of the [known losses](../README.md#known-issues) take.
