@@ -76,7 +76,7 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         }
         Command::Show { name } => Report::fields(client.get(&["teams", &name]).await?),
         Command::Quota { name, quota } => {
-            let request = client.api(Method::PUT, &["teams", &name, "quota"])?.query(&[("merge", true)]);
+            let request = client.api(Method::PUT, &["teams", &name, "quota"])?;
             Report::fields(client.json(request.json(&quota)).await?)
         }
         Command::Token { name } => token(client.post(&["teams", &name, "tokens"], json!({})).await?),

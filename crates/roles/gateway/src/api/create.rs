@@ -45,7 +45,8 @@ pub struct NewDatabase {
     from: Option<Source>,
 }
 
-/// What a branch or a copy starts from: the source as it is now, or at a position or a time.
+/// What a branch or a copy starts from: the source as it is now, or at a position or a time. It takes each of the
+/// source's present settings that the call doesn't name, except `delete_protection`.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Source {
@@ -79,7 +80,9 @@ pub async fn create(
     let row = gateway.new_row(&grant, name, team, settings).await?;
     let row = match from {
         None => gateway.record(&grant, row, None).await?,
-        Some(source) => gateway.to_the_end(gateway.clone().derive(grant.clone(), row, source, meant)).await?,
+        Some(source) => {
+            gateway.to_the_end(gateway.clone().derive(grant.clone(), row, settings, source, meant)).await?
+        }
     };
     Ok((StatusCode::CREATED, DatabaseDetail::new(row.into(), &grant)))
 }
@@ -142,10 +145,20 @@ impl Gateway {
         self.node.catalog.call(&Lookup(name.to_owned())).await?.map_or(Ok(()), |_| Err(name_taken(name)))
     }
 
-    async fn derive(self: Arc<Self>, grant: Grant, row: Row, source: Source, meant: Meant) -> Result<Row> {
+    /// `row` takes the source's settings, but for those that are `named`.
+    async fn derive(
+        self: Arc<Self>,
+        grant: Grant,
+        mut row: Row,
+        named: SettingsChange,
+        source: Source,
+        meant: Meant,
+    ) -> Result<Row> {
         let point = Point::new(source.position, source.timestamp)?;
         let copy = source.copy == Some(true);
         let parent = self.lookup(&grant, &source.database, meant).await?;
+        // Protection is for one database's data, and deleting a branch or a copy never harms its source.
+        row.settings = named.applied_to(&Settings { delete_protection: false, ..parent.settings.clone() })?;
         self.check_name_is_free(&row.name).await?;
         let _turn = self.history_turn(&grant).await?;
         self.at_point(parent, point, |pinned| self.fork(&grant, pinned, row, copy)).await

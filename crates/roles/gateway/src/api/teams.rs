@@ -33,7 +33,7 @@ pub struct Quota {
     awake: Option<u64>,
 }
 
-/// A limit is null for none.
+/// A limit that is left out stays as it is, and one that is null is lifted.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewQuota {
@@ -52,9 +52,8 @@ fn given<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Option<u64>
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Merging {
-    /// Leave a missing limit as it is. Otherwise it is lifted.
-    #[serde(default)]
-    merge: bool,
+    /// False lifts each limit that is left out.
+    merge: Option<bool>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -247,7 +246,7 @@ pub async fn show_team(
     Ok(Json(gateway.team(&grant, &name).await?.into()))
 }
 
-/// Replace a team's quota
+/// Change a team's quota
 #[utoipa::path(put, path = "/api/v1/teams/{name}/quota", params(("name" = String, Path), Merging),
     request_body = NewQuota, responses((status = 200, body = Account)))]
 pub async fn set_quota(
@@ -259,7 +258,7 @@ pub async fn set_quota(
 ) -> Result<Json<Account>> {
     let team = gateway.team(&Grant::Admin, &name).await?;
     // The catalog refuses the command if this has changed meanwhile.
-    let rest = if merge { team.quota } else { team::Quota::default() };
+    let rest = if merge.unwrap_or(true) { team.quota } else { team::Quota::default() };
     let quota = team::Quota {
         databases: new.databases.unwrap_or(rest.databases),
         stored_bytes: new.stored_bytes.unwrap_or(rest.stored_bytes),

@@ -27,7 +27,7 @@ async fn quotas_bound_databases_wakes_and_bytes() {
     team.suspend("first").await;
     second.run("SELECT 1").await;
 
-    admin.call("PUT", "teams/red/quota", json!({"stored_bytes": 100_000})).await.unwrap();
+    admin.call("PUT", "teams/red/quota?merge=false", json!({"stored_bytes": 100_000})).await.unwrap();
     assert!(team.get("account").await["totals"]["stored_bytes"].as_u64().unwrap() > 200_000);
     refused(team.import("third", file).await, 403, "QUOTA_EXCEEDED");
     let grown = first.script("INSERT INTO t VALUES (randomblob(200000))").await;
@@ -57,7 +57,7 @@ async fn the_quota_of_stored_bytes_holds_before_anything_is_uploaded() {
     admin.call("PUT", "teams/red/quota", json!({"stored_bytes": 5_000_000})).await.unwrap();
     insert(2_000_000).await.unwrap();
     refused(insert(3_000_000).await, 200, "SQLITE_FULL");
-    admin.call("PUT", "teams/red/quota", json!({})).await.unwrap();
+    admin.call("PUT", "teams/red/quota", json!({"stored_bytes": null})).await.unwrap();
     insert(3_000_000).await.unwrap();
 }
 

@@ -107,3 +107,33 @@ async fn a_setting_that_has_been_recorded_is_not_reported_as_refused() {
     let is_refused = outcome.is_err_and(|failure| failure.status == 503);
     assert!(!is_refused || api.show("shop").await["history_ms"] != 7);
 }
+
+#[tokio::test]
+async fn a_call_changes_only_the_settings_and_limits_that_it_names() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let fields = ["idle_timeout_ms", "history_ms", "concurrent_transactions", "delete_protection"];
+    let create = async |body| {
+        let made = api.post("databases", body).await;
+        json!(fields.map(|field| &made[field]))
+    };
+    let template = json!({"name": "template", "idle_timeout_ms": 9000, "history_ms": 2_000_000_000,
+        "concurrent_transactions": true, "delete_protection": true});
+    create(template).await;
+    for copy in [false, true] {
+        let from = json!({"database": "template", "copy": copy});
+        let plain = create(json!({"name": format!("plain-{copy}"), "from": from})).await;
+        assert_eq!(plain, json!([9000, 2_000_000_000, true, false]));
+        let named = json!({"name": format!("named-{copy}"), "from": from, "concurrent_transactions": false});
+        assert_eq!(create(named).await, json!([9000, 2_000_000_000, false, false]));
+    }
+
+    api.post("teams", json!({"name": "red", "quota": {"databases": 1, "stored_bytes": 2, "awake": 3}})).await;
+    for (change, left) in [
+        (json!({"databases": 4}), json!({"databases": 4, "stored_bytes": 2, "awake": 3})),
+        (json!({"awake": null}), json!({"databases": 4, "stored_bytes": 2, "awake": null})),
+    ] {
+        api.call("PUT", "teams/red/quota", change).await.unwrap();
+        assert_eq!(api.get("teams/red").await["quota"], left);
+    }
+}
