@@ -24,6 +24,35 @@ pub struct AuditEntry {
     pub status: Option<u16>,
 }
 
+/// Which calls can push each other out of the log. The order is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CallKind {
+    /// It destroys nothing, and gives no data away.
+    Routine,
+    /// Any other, while its status is unknown.
+    Unanswered,
+    Erasure,
+    Deletion,
+    Restore,
+    Revocation,
+    Export,
+    /// Any other that may be destructive, such as a shorter history or a retired node.
+    Other,
+}
+
+impl CallKind {
+    pub const ALL: [Self; 8] = [
+        Self::Routine,
+        Self::Unanswered,
+        Self::Erasure,
+        Self::Deletion,
+        Self::Restore,
+        Self::Revocation,
+        Self::Export,
+        Self::Other,
+    ];
+}
+
 /// Lists the calls after one, oldest first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadAudit {

@@ -11,7 +11,7 @@ use tidewell_core::{
     Term, Timestamp,
 };
 
-use crate::audit::AuditEntry;
+use crate::audit::{AuditEntry, CallKind};
 use crate::row::{Owner, Pin, Replica, Row, Segment, Settings, Usage};
 use crate::team::Quota;
 
@@ -262,6 +262,11 @@ pub enum Command {
         database: DatabaseId,
         term: Term,
         losses: Vec<LostStream>,
+    },
+    /// Adds a call to the audit log, or its status. It replaces `Audit`, which only stored logs still hold.
+    RecordCall {
+        entry: Box<AuditEntry>,
+        kind: CallKind,
     },
 }
 

@@ -45,7 +45,7 @@ pub fn is_news(op: &Op) -> bool {
         Op::Node { info, alive } => info.role == Role::Log && !alive,
         Op::BackedUp(_) | Op::Command(Command::Meter { .. }) => false,
         // Making a token, or an export, changes no row.
-        Op::Command(Command::Audit(entry)) => matches!(entry.status, Some(200..300)),
+        Op::Command(Command::RecordCall { entry, .. }) => matches!(entry.status, Some(200..300)),
         _ => true,
     }
 }

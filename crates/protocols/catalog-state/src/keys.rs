@@ -19,7 +19,10 @@
 //! | `E` team, time, database | the same |
 //! | `Z` team | how many bytes its trash stores |
 //! | `A` team or all, time, number | an entry of the audit log |
-//! | `G` team or all | how many entries that log has |
+//! | `G` team or all | a count that earlier releases left, and that nothing reads |
+//! | `G` team or all, 255 | where that log starts |
+//! | `G` team or none, kind | where that queue of the audit log starts, and its length |
+//! | `G` team or none, kind, time, number | nothing: the entry is in that queue |
 //! | `T` team | the team. The one without a name holds the cluster's totals |
 //! | `Q` | nothing: the totals count databases' sizes |
 //! | `u` team or all, hour | usage |
@@ -29,7 +32,7 @@
 //! | `C` | the cluster's id |
 
 use tidewell_core::{DatabaseId, NodeName, PinId, Timestamp};
-use tidewell_wire::audit::CallId;
+use tidewell_wire::audit::{CallId, CallKind};
 use tidewell_wire::team::Scope;
 
 use crate::Duty;
@@ -147,13 +150,28 @@ pub fn trash_bytes(team: &str) -> Vec<u8> {
     of_team(b'Z', team)
 }
 
-pub fn audit(team: &str, id: Option<CallId>) -> Vec<u8> {
-    let id = id.map(|(time, number)| [&time.0.to_be_bytes()[..], &number.to_be_bytes()].concat());
-    [of_team(b'A', team), id.unwrap_or_default()].concat()
+pub fn with_call(prefix: &[u8], (time, number): CallId) -> Vec<u8> {
+    [prefix, &time.0.to_be_bytes(), &number.to_be_bytes()].concat()
 }
 
-pub fn audit_count(team: &str) -> Vec<u8> {
-    of_team(b'G', team)
+/// The call that a key ends with.
+pub fn last_call(key: &[u8]) -> CallId {
+    let (rest, number) = key.split_last_chunk().expect("it ends with a number");
+    let time = rest.last_chunk().expect("a time comes before that");
+    (Timestamp(u64::from_be_bytes(*time)), u32::from_be_bytes(*number))
+}
+
+pub fn audit(team: &str, id: Option<CallId>) -> Vec<u8> {
+    let log = of_team(b'A', team);
+    id.map(|id| with_call(&log, id)).unwrap_or(log)
+}
+
+pub fn audit_extent(team: &str) -> Vec<u8> {
+    [of_team(b'G', team), vec![u8::MAX]].concat()
+}
+
+pub fn audit_queue(team: &str, kind: CallKind) -> Vec<u8> {
+    [of_team(b'G', team), vec![kind as u8]].concat()
 }
 
 pub fn team(name: &str) -> Vec<u8> {

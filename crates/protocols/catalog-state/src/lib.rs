@@ -23,6 +23,7 @@ mod rows;
 mod table;
 mod trash;
 
+pub use audit::AUDIT_QUEUE_LENGTH;
 pub use backup::Backup;
 pub use entry::{Duty, Entry, duties};
 pub use keys::is_dense;

@@ -189,7 +189,11 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 self.undelete(database, trashed_at, name, ledger::admit_database)
             }
             Command::Audit(entry) => {
-                audit::record(self.table, self.now, *entry);
+                audit::record(self.table, self.now, *entry, None);
+                Ok(())
+            }
+            Command::RecordCall { entry, kind } => {
+                audit::record(self.table, self.now, *entry, Some(kind));
                 Ok(())
             }
             Command::Intend { database, lasts_ms } => self.intend(database, lasts_ms),

@@ -91,6 +91,7 @@ fn lane(op: &Op) -> Lane {
         | Command::Configure { .. }
         | Command::Meter { .. }
         | Command::Audit(_)
+        | Command::RecordCall { .. }
         | Command::Reinstate { .. }
         | Command::CreateTeam { .. } => Lane::Rest,
     }

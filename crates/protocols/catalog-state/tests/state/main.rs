@@ -1,5 +1,6 @@
 //! The state machine and the leader's decisions, on a table in memory.
 
+mod audit;
 mod chain;
 mod crashes;
 mod formats;

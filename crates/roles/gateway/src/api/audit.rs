@@ -13,7 +13,7 @@ use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tidewell_core::Timestamp;
-use tidewell_wire::audit::{AuditEntry, ReadAudit};
+use tidewell_wire::audit::{AuditEntry, CallKind, ReadAudit};
 use tidewell_wire::catalog::{Command, Lookup};
 use utoipa::{IntoParams, ToSchema};
 
@@ -27,6 +27,33 @@ const TEXT_BYTES_MAX: usize = 256;
 
 fn start_of(text: &str) -> String {
     text[..text.floor_char_boundary(TEXT_BYTES_MAX)].to_owned()
+}
+
+/// Only the calls that are known to be harmless are routine.
+fn kind_of(method: &Method, route: &str, uri: &Uri, json: &Value) -> CallKind {
+    let has = |field| !json[field].is_null();
+    match (method.as_str(), route) {
+        ("DELETE", "databases/{name}") if in_query(uri, "erase").as_deref() != Some("true") => {
+            CallKind::Deletion
+        }
+        ("DELETE", "databases/{name}" | "deleted/{id}") => CallKind::Erasure,
+        ("DELETE", "databases/{name}/tokens" | "teams/{name}/tokens") => CallKind::Revocation,
+        ("POST", "databases/{name}/restore") => CallKind::Restore,
+        ("GET" | "HEAD", "databases/{name}/file") => CallKind::Export,
+        ("PATCH", "databases/{name}") if !has("history_ms") && !has("delete_protection") => CallKind::Routine,
+        (
+            "POST",
+            "databases" | "databases/{name}/tokens" | "databases/{name}/suspend" | "deleted/{id}/undelete",
+        )
+        | ("POST", "teams" | "teams/{name}/tokens")
+        | ("PUT", "databases/{name}/file" | "teams/{name}/quota")
+        | ("DELETE", "databases/{name}/running/{id}") => CallKind::Routine,
+        _ => CallKind::Other,
+    }
+}
+
+fn in_query(uri: &Uri, field: &str) -> Option<String> {
+    axum::extract::Query::<HashMap<String, String>>::try_from_uri(uri).ok()?.0.remove(field)
 }
 
 /// Records each call that changes something, and each export.
@@ -52,6 +79,8 @@ pub async fn record(
         body = read_body(&gateway, std::mem::take(request.body_mut())).await?;
         *request.body_mut() = Body::from(body.clone());
     }
+    let json: Value = serde_json::from_slice(json_in(&body)).unwrap_or_default();
+    let kind = kind_of(&method, route, &uri, &json);
     let mut entry = AuditEntry {
         id: (Timestamp::now(), rand::random()),
         by_admin: grant == Grant::Admin,
@@ -65,16 +94,16 @@ pub async fn record(
     let mut for_source = None;
     if entry.by_admin {
         let named = parameters.ok().and_then(|all| Some(start_of(all.iter().next()?.1)));
-        for_source = gateway.attribute(&mut entry, (route, named), &uri, &body).await?;
+        for_source = gateway.attribute(&mut entry, (route, named), &uri, &json).await?;
     }
     let mut entries = scopeguard::guard(Vec::new(), |entries| {
         // Even if the client has gone, and this with it.
-        entries.into_iter().for_each(|entry| record_status(&gateway, entry));
+        entries.into_iter().for_each(|entry| record_status(&gateway, entry, kind));
     });
     for entry in [entry].into_iter().chain(for_source) {
         // A call on a node may be what brings the catalog back.
         if !route.starts_with("nodes") {
-            gateway.node.catalog.call(&Command::Audit(Box::new(entry.clone()))).await?;
+            gateway.node.catalog.call(&Command::RecordCall { entry: Box::new(entry.clone()), kind }).await?;
         }
         entries.push(entry);
     }
@@ -91,9 +120,8 @@ impl Gateway {
         entry: &mut AuditEntry,
         (route, named): (&str, Option<String>),
         uri: &Uri,
-        body: &[u8],
+        json: &Value,
     ) -> Result<Option<AuditEntry>> {
-        let json: Value = serde_json::from_slice(json_in(body)).unwrap_or_default();
         let text = |value: &Value| value.as_str().map(start_of);
         let catalog = &self.node.catalog;
         match (route, route.split('/').next()) {
@@ -103,8 +131,7 @@ impl Gateway {
             }
             // A new database's name may be taken, by a team that the call doesn't concern.
             ("databases/{name}/file", _) if entry.method == "PUT" => {
-                let query = axum::extract::Query::<HashMap<String, String>>::try_from_uri(uri);
-                entry.team = query.ok().and_then(|query| query.get("team").map(|team| start_of(team)));
+                entry.team = in_query(uri, "team").map(|team| start_of(&team));
             }
             ("databases", _) => {
                 entry.team = text(&json["team"]);
@@ -125,10 +152,11 @@ impl Gateway {
     }
 }
 
-fn record_status(gateway: &Arc<Gateway>, entry: AuditEntry) {
+fn record_status(gateway: &Arc<Gateway>, entry: AuditEntry, kind: CallKind) {
     let catalog = gateway.node.catalog.clone();
     gateway.tasks.spawn(async move {
-        if let Err(error) = catalog.call(&Command::Audit(Box::new(entry.clone()))).await {
+        if let Err(error) = catalog.call(&Command::RecordCall { entry: Box::new(entry.clone()), kind }).await
+        {
             tracing::warn!(?entry, %error, "the audit log may lack this call's status");
         }
     });
@@ -198,4 +226,19 @@ pub async fn list_calls(
         status,
     };
     Ok(Json(AuditLog { calls: found.into_iter().map(describe).collect(), next }))
+}
+
+#[test]
+fn only_harmless_calls_are_routine() {
+    for (method, route, query, body, kind) in [
+        (Method::POST, "databases/{name}/tokens", "/", json!({}), CallKind::Routine),
+        (Method::DELETE, "databases/{name}/tokens", "/", json!({}), CallKind::Revocation),
+        (Method::DELETE, "databases/{name}", "/?erase=false", json!({}), CallKind::Deletion),
+        (Method::DELETE, "databases/{name}", "/?%65rase=true", json!({}), CallKind::Erasure),
+        (Method::PATCH, "databases/{name}", "/", json!({"idle_timeout_ms": 1}), CallKind::Routine),
+        (Method::PATCH, "databases/{name}", "/", json!({"history_ms": 0}), CallKind::Other),
+        (Method::POST, "nodes/{name}/retire", "/", Value::Null, CallKind::Other),
+    ] {
+        assert_eq!(kind_of(&method, route, &Uri::from_static(query), &body), kind, "{method} {route}");
+    }
 }
