@@ -1,12 +1,15 @@
 //! A database's row in the catalog. For an idle database this is all that exists outside the store.
 
+mod stored;
+
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
     DatabaseId, DiskId, Generation, Handle, HeadRef, Incarnation, NodeName, PageSize, PinId, Position,
     SegmentId, Term, Timestamp,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Its [stored form](stored) never changes. A new field goes into [`Extras`].
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     pub id: DatabaseId,
     /// Rises with every change, so that a holder of two copies keeps the newer.
@@ -33,6 +36,19 @@ pub struct Row {
     pub token_epoch: u32,
     /// A tombstone: the name is free, and the row stays until its objects are gone.
     pub deleted: bool,
+    pub extras: Extras,
+}
+
+stored::extras! {
+    /// The latest point from which positions may have been given out again.
+    1 => rewind: Option<Rewind>,
+}
+
+/// From `term` on, the positions after `end` may name other states than they did before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rewind {
+    pub term: Term,
+    pub end: Position,
 }
 
 impl Row {
@@ -57,6 +73,7 @@ impl Row {
             usage: Usage::default(),
             token_epoch: 0,
             deleted: false,
+            extras: Extras::default(),
         }
     }
 

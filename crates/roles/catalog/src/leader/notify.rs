@@ -33,11 +33,11 @@ pub struct Outbox {
 #[rustfmt::skip]
 fn acted_on(row: &Row) -> impl PartialEq {
     let Row {
-        version: _, usage: _, id, name, team, settings, page_size, token_epoch, deleted,
+        version: _, usage: _, id, name, team, settings, page_size, token_epoch, deleted, extras,
         term, owner, position, page_count, segments, page_server, generation, head, replicas,
     } = row;
     let life = (term, owner, position, page_count, segments, page_server, generation, head, replicas);
-    (life, id, name, team, settings, page_size, token_epoch, deleted)
+    (life, id, name, team, settings, page_size, token_epoch, deleted, extras)
 }
 
 impl Leader {
