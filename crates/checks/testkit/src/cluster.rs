@@ -47,7 +47,7 @@ pub struct Node {
 }
 
 /// A cluster in a temporary folder. Dropping it ends every process; after a panic it prints the ends of their
-/// logs, and keeps the folder if `TIDEWELL_TEST_KEEP` is set.
+/// logs, and keeps the folder.
 pub struct Cluster {
     binary: PathBuf,
     flags: Vec<String>,
@@ -335,7 +335,8 @@ impl Drop for Cluster {
             let tail = &lines[lines.len().saturating_sub(LOG_TAIL_LINES)..];
             eprintln!("--- {}\n{}", log.path().display(), tail.join("\n"));
         }
-        self.dir.disable_cleanup(std::env::var_os("TIDEWELL_TEST_KEEP").is_some());
+        eprintln!("--- the cluster's folder is kept in {}", self.dir().display());
+        self.dir.disable_cleanup(true);
     }
 }
 
