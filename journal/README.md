@@ -82,6 +82,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [One clock for the cluster](cluster-clock.md)
 - [Revoking a team, and sharing its quota](leases-and-reservations.md)
 - [Is an idle database's memory a cache or a leak?](idle-memory.md)
+- [The cluster's version](cluster-version.md)
 
 ## Machines that half fail
 

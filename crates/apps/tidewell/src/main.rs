@@ -39,6 +39,8 @@ enum Command {
     Audit(cli::audit::Options),
     /// List, drain and retire nodes
     Nodes(cli::Manage<cli::nodes::Command>),
+    /// Follow a rolling upgrade, and finalize it
+    Upgrade(cli::Manage<cli::upgrade::Command>),
     /// Rebuild a database from the store alone, and verify it
     Check(cli::check::Options),
     /// Create the credentials file of a cluster on real machines
@@ -80,6 +82,7 @@ fn run(command: Command) -> Result<()> {
         Command::Top(options) => block_on(cli::top::run(options)),
         Command::Audit(options) => block_on(cli::audit::run(options)),
         Command::Nodes(manage) => block_on(manage.run(cli::nodes::run)),
+        Command::Upgrade(manage) => block_on(manage.run(cli::upgrade::run)),
         Command::Check(options) => block_on(cli::check::run(options)),
         Command::Credentials(options) => credentials::run(options),
         Command::Node(role) => prepare_to_serve().and_then(|()| node::run(*role)),

@@ -246,12 +246,17 @@ impl Cluster {
 
     /// Kills the node if it runs, and runs its command. Returns at once: see [`Api::wait_until_healthy`].
     pub async fn restart(&mut self, name: &str) {
+        self.restart_with(name, &[]).await;
+    }
+
+    /// The same, with more options for this one run.
+    pub async fn restart_with(&mut self, name: &str, options: &[&str]) {
         if self.is_running(name) {
             self.kill(name).await;
         }
         let words = self.node(name).command;
         let mut command = Command::new(&words[0]);
-        command.args(&words[1..]).env_clear().current_dir("/");
+        command.args(&words[1..]).args(options).env_clear().current_dir("/");
         let child = self.spawn(command, name);
         if let Some(mut old) = self.restarted.insert(name.into(), child) {
             old.wait().unwrap();

@@ -9,6 +9,7 @@ use tidewell_core::{ClusterId, DiskId, Incarnation, NodeName, Timestamp};
 use crate::catalog::Answer;
 use crate::compute::{ComputeError, Target};
 use crate::links::{BadLinks, Measure};
+use crate::version::{ClusterVersion, Versions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
@@ -63,7 +64,10 @@ pub struct Vitals {
     pub wake_p99_ms: u32,
     /// The cores that its process has lately kept busy, in thousandths.
     pub millicores: u32,
+    /// Its release.
     pub version: String,
+    /// Absent until the leader has heard from it.
+    pub versions: Option<Versions>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +132,7 @@ pub struct Heartbeat {
 pub struct HeartbeatReply {
     pub update: FleetUpdate,
     pub progress: Progress,
+    pub version: Option<ClusterVersion>,
     /// When the next is due, if the node has no news before then.
     pub interval: Duration,
 }

@@ -1,7 +1,7 @@
 //! The messages that roles exchange, and the catalog's rows, which many of them carry.
 //!
 //! A message is a [`Call`], which gets one reply, or a [`Notice`], which gets none. The transport frames each
-//! with the protocol's version and a checksum. A method number's high byte names the role that serves it.
+//! with a checksum. A method number's high byte names the role that serves it. [`version`] says how they may change.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,9 +23,7 @@ pub mod row;
 pub mod signed;
 pub mod team;
 pub mod trash;
-
-/// Raised whenever a message's encoding changes. Nodes of different versions refuse each other.
-pub const PROTOCOL_VERSION: u16 = 5;
+pub mod version;
 
 /// Anything that can travel between nodes.
 pub trait Message: Serialize + DeserializeOwned + Send + 'static {}

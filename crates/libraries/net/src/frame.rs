@@ -1,4 +1,4 @@
-//! The bytes on a connection, after its handshake has settled the protocol version.
+//! The bytes on a connection, after its handshake.
 //!
 //! ```text
 //! | length: u32 | CRC-32C of the rest: u32 | kind: u8 | piece: u8 | method: u16 | call: u64 | payload: length |
@@ -23,7 +23,7 @@ pub enum Kind {
     Notice,
     Call,
     Reply,
-    /// Answers a call for which the receiver has no handler.
+    /// Answers a call for which the receiver has no handler, or which it can't read.
     Unserved,
     /// Answers a call that has run, but whose reply there was no room for.
     Withheld,

@@ -2,6 +2,7 @@
 //!
 //! The dialer sends one byte that says whether TLS follows. Every node derives the same TLS key from the secret, so
 //! there are no certificates to hand out. Each end then sends a hello with a fresh nonce, and signs both hellos.
+//! A hello also says which versions its sender can run, and each end refuses a peer that its cluster has no place for.
 
 use std::io;
 use std::sync::Arc;
@@ -13,10 +14,11 @@ use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use tidewell_core::Format;
 use tidewell_executor::Executor;
-use tidewell_wire::PROTOCOL_VERSION;
 use tidewell_wire::row::Process;
+use tidewell_wire::version::Versions;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 const TLS_NAME: &str = "node.tidewell";
@@ -35,6 +37,15 @@ pub struct Identity {
     pub secret: Vec<u8>,
     /// Skips TLS even between machines.
     pub plaintext: bool,
+    /// Rises with the cluster's version.
+    pub versions: watch::Sender<Versions>,
+}
+
+impl Identity {
+    /// A process of this release that has no folder, and encrypts between machines.
+    pub fn new(process: Process, secret: impl Into<Vec<u8>>) -> Self {
+        Self { process, secret: secret.into(), plaintext: false, versions: watch::Sender::default() }
+    }
 }
 
 fn mac(secret: &[u8], parts: &[&[u8]]) -> Hmac<Sha256> {
@@ -56,16 +67,18 @@ fn verify(secret: &[u8], parts: &[&[u8]], signature: &[u8]) -> bool {
     mac(secret, parts).verify_slice(signature).is_ok()
 }
 
+/// Every release must read this, so its bytes never change.
 #[derive(Serialize, Deserialize)]
 struct Hello {
     process: Process,
     nonce: [u8; 16],
+    versions: Versions,
 }
 
 impl Format for Hello {
     const NAME: &'static str = "node's greeting";
     const MAGIC: [u8; 4] = *b"TWhi";
-    const VERSION: u16 = PROTOCOL_VERSION;
+    const VERSION: u16 = 6;
 }
 
 pub struct Handshaker {
@@ -132,7 +145,8 @@ impl Handshaker {
         my_side: &[u8],
         their_side: &[u8],
     ) -> io::Result<(Process, Reader, Writer)> {
-        let mine = Hello { process: self.identity.process.clone(), nonce: rand::random() }.encode();
+        let versions = *self.identity.versions.borrow();
+        let mine = Hello { process: self.identity.process.clone(), nonce: rand::random(), versions }.encode();
         writer.write_all(&[&(mine.len() as u16).to_be_bytes()[..], &mine].concat()).await?;
         writer.flush().await?;
         let mut theirs = vec![0; reader.read_u16().await?.into()];
@@ -146,6 +160,9 @@ impl Handshaker {
         if !verify(&self.identity.secret, &[their_side, &theirs, &mine], &proof) {
             return Err(io::Error::other("the peer has other credentials"));
         }
+        let refusal = |node, misfit| io::Error::other(format!("{node} can't take part: {misfit}"));
+        versions.fit_beside(&hello.versions).map_err(|it| refusal(&self.identity.process.node, it))?;
+        hello.versions.fit_beside(&versions).map_err(|it| refusal(&hello.process.node, it))?;
         Ok((hello.process, reader, writer))
     }
 }
@@ -197,6 +214,15 @@ mod tests {
         let dial = tls(client_secret).unwrap().0.connect(TLS_NAME.try_into().unwrap(), near);
         let (dialed, _accepted) = tokio::join!(dial, tls(server_secret).unwrap().1.accept(far));
         dialed.is_ok()
+    }
+
+    #[test]
+    fn the_greeting_never_changes() {
+        let payload = [&b"\x01n\x09"[..], &[0; 16], &[6, 7, 1, 7, 6]].concat();
+        let hello: Hello = postcard::from_bytes(&payload).unwrap();
+        assert_eq!(hello.versions.cluster.map(|it| (it.required.0, it.in_use.0)), Some((7, 6)));
+        assert_eq!(Hello::payload(&hello.encode()), Ok(&payload[..]));
+        assert_eq!(hello.encode()[..6], *b"TWhi\x06\0");
     }
 
     #[tokio::test]

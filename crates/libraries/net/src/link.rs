@@ -39,6 +39,9 @@ pub enum CallError {
     /// The call did not run.
     #[error("the node can't be reached")]
     NotSent,
+    /// The node serves no such call, or can't read it. The call did not run, and the link carries on.
+    #[error("the node doesn't know the call")]
+    Unsupported,
     /// The call may have run.
     #[error("the node didn't answer")]
     Lost,
@@ -377,15 +380,16 @@ impl Link {
     }
 
     fn dispatch(&self, header: Header, payload: Bytes, router: &Router) -> postcard::Result<()> {
+        let handle = || router.handlers.get(&header.method).map(|it| it(self, header.call, &payload));
         let outcome = match header.kind {
             Kind::Reply => Ok(payload),
-            Kind::Unserved => Err(CallError::NotSent),
+            Kind::Unserved => Err(CallError::Unsupported),
             Kind::Withheld => Err(CallError::Lost),
-            Kind::Notice | Kind::Call => {
-                if let Some(handler) = router.handlers.get(&header.method) {
-                    return handler(self, header.call, &payload);
-                }
-                if header.kind == Kind::Call {
+            // Its sender learns of a lost notice only by the link's end.
+            Kind::Notice => return handle().unwrap_or(Ok(())),
+            Kind::Call => {
+                let log = |error: &_| tracing::error!(header.method, %error, "a call is malformed");
+                if handle().is_none_or(|handled| handled.inspect_err(log).is_err()) {
                     self.send(Header { kind: Kind::Unserved, ..header }, None, &());
                 }
                 return Ok(());

@@ -240,7 +240,7 @@ mod tests {
 
     async fn node(go_between: &str) -> (Network, String) {
         let process = Process { node: "node".into(), incarnation: Incarnation::random() };
-        let network = Network::new(Identity { process, secret: "secret".into(), plaintext: false });
+        let network = Network::new(Identity::new(process, "secret"));
         network.route(Router::new().call(|Ping| async { Incarnation(0) }));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();

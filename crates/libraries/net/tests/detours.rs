@@ -50,7 +50,7 @@ impl Atlas for Known {
 
 fn network(router: Router) -> Network {
     let process = Process { node: "node".into(), incarnation: Incarnation::random() };
-    let network = Network::new(Identity { process, secret: "secret".into(), plaintext: false });
+    let network = Network::new(Identity::new(process, "secret"));
     network.route(router.call(|Ping| async { Incarnation(0) }));
     network
 }

@@ -3,6 +3,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::Incarnation;
 use tidewell_net::{CallError, Identity, Network, Router};
 use tidewell_wire::row::Process;
+use tidewell_wire::version::{ClusterVersion, Version};
 use tidewell_wire::{Call, Notice, Ping};
 use tokio::net::TcpListener;
 
@@ -27,7 +28,7 @@ impl Notice for Numbered {
 
 fn network(secret: &str, router: Router) -> Network {
     let process = Process { node: "node".into(), incarnation: Incarnation::random() };
-    let network = Network::new(Identity { process, secret: secret.into(), plaintext: false });
+    let network = Network::new(Identity::new(process, secret));
     network.route(router);
     network
 }
@@ -73,11 +74,39 @@ async fn a_call_that_cannot_have_run_says_so() {
     assert_eq!(stranger.link(&address).call(&Echo(Bytes::new())).await, Err(CallError::NotSent));
 
     let member = network("secret", Router::new());
-    assert_eq!(member.link(&address).call(&Ping).await, Err(CallError::NotSent));
+    assert_eq!(member.link(&address).call(&Ping).await, Err(CallError::Unsupported));
     let unlistened = tokio::net::TcpSocket::new_v4().unwrap();
     unlistened.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let address = unlistened.local_addr().unwrap().to_string();
     assert_eq!(member.link(&address).call(&Ping).await, Err(CallError::Refused));
+}
+
+#[tokio::test]
+async fn a_call_that_cannot_be_read_fails_alone() {
+    #[derive(Serialize, Deserialize)]
+    struct CutEcho(u8);
+
+    impl Call for CutEcho {
+        const METHOD: u16 = Echo::METHOD;
+        type Reply = Bytes;
+    }
+
+    let link = network("secret", Router::new()).link(&server(echo()).await);
+    assert_eq!(link.call(&CutEcho(9)).await, Err(CallError::Unsupported));
+    assert_eq!(link.call(&Echo("whole".into())).await.unwrap(), "whole");
+}
+
+#[tokio::test]
+async fn a_newer_release_meets_an_older_one_until_its_cluster_requires_more() {
+    let (address, next) = (server(echo()).await, Version(Version::NEWEST.0 + 1));
+    let call = async |required| {
+        let newer = network("secret", Router::new());
+        let cluster = Some(ClusterVersion { required, in_use: Version::NEWEST });
+        newer.identity().versions.send_modify(|it| (it.newest, it.cluster) = (next, cluster));
+        newer.link(&address).call(&Echo("hello".into())).await
+    };
+    assert_eq!(call(Version::NEWEST).await, Ok("hello".into()));
+    assert_eq!(call(next).await, Err(CallError::NotSent));
 }
 
 #[derive(Serialize, Deserialize)]
@@ -127,7 +156,7 @@ async fn a_streamed_call_gets_every_reply_large_or_small() {
     lengths.sort();
     assert_eq!(lengths, [1, 2, 1 << 20]);
     let unserved: Vec<_> = link.stream(&Ping).collect().await;
-    assert_eq!(unserved, [Err(CallError::NotSent)]);
+    assert_eq!(unserved, [Err(CallError::Unsupported)]);
 }
 
 #[tokio::test]

@@ -50,6 +50,11 @@ pub struct NodeArgs {
     /// machine with fewer than 8 cores]
     #[arg(long, value_name = "MICROSECONDS")]
     pub spin_us: Option<u32>,
+    /// Claim to know versions up to this one
+    // Off by default, since the claim is untrue. It lets tests roll a cluster from one version to the next with one
+    // binary. See journal/cluster-version.md.
+    #[arg(long, hide = true)]
+    pub newest_version: Option<u16>,
 }
 
 impl NodeArgs {

@@ -18,7 +18,7 @@ use tidewell_wire::fleet::{
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Node, computes, joined};
+use crate::{Node, computes, joined, version};
 
 /// So that a flood of misses or of news can't become a flood of heartbeats.
 const GAP_MIN: Duration = Duration::from_millis(25);
@@ -43,6 +43,8 @@ async fn run(node: Arc<Node>) {
         let recorder = node.clone();
         tokio::spawn(async move { computes::remember(&recorder).await });
     }
+    let heard_version = tokio::sync::watch::Sender::new(None);
+    tokio::spawn(version::remember(node.clone(), heard_version.subscribe()));
     let mut attended = HashSet::new();
     loop {
         let began = Instant::now();
@@ -57,6 +59,7 @@ async fn run(node: Arc<Node>) {
         let mut interval = HEARTBEAT_INTERVAL;
         if let Ok(reply) = catalog.call_within(8 * HEARTBEAT_INTERVAL, &heartbeat).await {
             node.witness.hear(reply.progress);
+            heard_version.send_replace(reply.version);
             interval = reply.interval;
             node.update_fleet(reply.update);
             // Not before, when the members have enough to do with finding a leader.

@@ -21,6 +21,7 @@ mod node;
 mod store;
 mod store_check;
 mod team_epochs;
+mod version;
 mod view;
 mod witness;
 

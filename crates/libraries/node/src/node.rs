@@ -31,7 +31,7 @@ use crate::metrics::Metrics;
 use crate::store_check::StoreCheck;
 use crate::view::Stamp;
 use crate::witness::Witness;
-use crate::{Catalog, Credentials, NodeArgs, disk, heartbeat, joined};
+use crate::{Catalog, Credentials, NodeArgs, disk, heartbeat, joined, version};
 
 /// Deep enough for a storm of clients that all connect at once.
 const BACKLOG: u32 = 8192;
@@ -72,6 +72,7 @@ impl Node {
         let credentials = Credentials::load(&args.credentials)?;
         let unusable = || format!("can't use the data folder {}", args.data_dir.display());
         let (disk, folder_lock) = disk::claim(&args.data_dir).with_context(unusable)?;
+        let versions = version::load(&args).with_context(unusable)?;
         anyhow::ensure!(
             args.advertise.is_some() || !args.listen.ip().is_unspecified(),
             "a node that listens on {} needs --advertise",
@@ -104,6 +105,7 @@ impl Node {
                 process: Process { node: info.name.clone(), incarnation: info.incarnation },
                 secret: credentials.secret.clone().into(),
                 plaintext: args.plaintext,
+                versions: watch::Sender::new(versions),
             },
         );
         let fleet = watch::Sender::default();
@@ -197,6 +199,7 @@ impl Node {
             ready: vitals.ready && self.store_check.lets_work() && self.clock.is_set(),
             millicores: self.cpu.millicores(),
             version: env!("CARGO_PKG_VERSION").into(),
+            versions: Some(self.versions()),
             ..vitals
         }
     }

@@ -30,6 +30,7 @@
 //! | `V` | how many times a node's record has changed |
 //! | `B` | [`crate::Backup`] |
 //! | `C` | the cluster's id |
+//! | `Y` | the cluster's version |
 
 use tidewell_core::{DatabaseId, NodeName, PinId, Timestamp};
 use tidewell_wire::audit::{CallId, CallKind};
@@ -46,6 +47,7 @@ pub const NODES: &[u8] = b"N";
 pub const NODE_CHANGES: &[u8] = b"V";
 pub const BACKUP: &[u8] = b"B";
 pub const CLUSTER: &[u8] = b"C";
+pub const VERSION: &[u8] = b"Y";
 
 /// Whether a key is in a part of the table that stays small, however many databases are idle.
 pub fn is_dense(key: &[u8]) -> bool {

@@ -22,6 +22,7 @@ pub mod read;
 mod rows;
 mod table;
 mod trash;
+mod version;
 
 pub use audit::AUDIT_QUEUE_LENGTH;
 pub use backup::Backup;

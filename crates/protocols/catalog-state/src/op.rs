@@ -5,6 +5,7 @@ use tidewell_core::{ClusterId, DatabaseId, Format, Generation, NodeName, Segment
 use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::row::{Process, Row};
+use tidewell_wire::version::ClusterVersion;
 
 use crate::{Backup, Entry, TableMut, audit, crashes, entry, identity, keys, ledger, losses, quota, read};
 
@@ -57,6 +58,8 @@ pub enum Op {
     CountSizes,
     /// Gives a database that a rebuild found without a name the name, team and settings of its `Create`.
     Christen(Box<Row>),
+    /// Raises each part of the cluster's version that is lower.
+    RaiseVersion(ClusterVersion),
 }
 
 impl From<Command> for Op {
@@ -164,6 +167,11 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 Ok(())
             }
             Op::Christen(row) => self.christen_untouched(*row),
+            Op::RaiseVersion(to) => {
+                require(read::backup(self.table).is_some())?;
+                crate::version::raise(self.table, to);
+                Ok(())
+            }
             Op::Identify(cluster) => identity::identify(self.table, cluster),
             Op::Clear { era } => identity::clear(self.table, era),
         }

@@ -19,6 +19,7 @@ use crate::pins::StoredPin;
 pub use crate::quota::{counts_sizes, storage_room};
 use crate::table::{collect, collect_from, decode, keys_between, load};
 pub use crate::trash::{list_trash, trashed};
+pub use crate::version::version;
 use crate::{Backup, Entry, NodeRecord, Table, keys, trash};
 
 /// The most that one page of a list holds.

@@ -23,6 +23,7 @@ use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra};
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
 use tidewell_wire::trash::{ListTrash, ReadTrashed};
+use tidewell_wire::version::{Finalize, ReadVersion};
 
 use crate::backup;
 use crate::disk::Layers;
@@ -109,6 +110,8 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             leader.member.barrier.pass().await.map(|_| leader.unnamed(&name))
         })
         .call(poll_rows)
+        .call(|leader, ReadVersion| async move { leader.confirmed_version().await })
+        .call(|leader, Finalize| async move { leader.finalize().await })
         .call(|leader, ListNodes| async move { Ok(leader.list_nodes().await) })
         .call(|leader, join: Join| async move {
             leader.member.barrier.pass().await?;

@@ -8,6 +8,7 @@ const fullness = ({ pressure }) => [h("meter", { value: pressure, low: 0.5, high
 const databases = (node) => count(node.databases);
 const backlog = (node) => bytes(node.backlog_bytes);
 const waking = (node) => count(node.waking);
+const version = (node) => (node.version ? `${node.version} (${node.newest_version})` : "–");
 const latency = (ms) => (ms ? duration(ms) : "–");
 
 /** Each role's title, and the columns that it has beyond those of every node. */
@@ -30,8 +31,8 @@ function health({ retired, alive, draining, healthy, measure }) {
 
 function roleCard(nodes, [title, columns]) {
   const sickFirst = (a, b) => a.healthy - b.healthy || a.name.localeCompare(b.name, "en", { numeric: true });
-  const row = (node) => [node.name, state(health(node)), node.machine, node.address, node.version, node.cpu_cores.toFixed(1), ...Object.values(columns).map((cell) => cell(node))];
-  const headings = ["Name", "Health", "Machine", "Address", "Version", "Busy cores", ...Object.keys(columns)];
+  const row = (node) => [node.name, state(health(node)), node.machine, node.address, version(node), node.safe_to_restart ? "yes" : "no", node.cpu_cores.toFixed(1), ...Object.values(columns).map((cell) => cell(node))];
+  const headings = ["Name", "Health", "Machine", "Address", "Version", "Safe to restart", "Busy cores", ...Object.keys(columns)];
   const section = card(title, table(headings, nodes.toSorted(sickFirst).map(row)));
   section.classList.add("nodes");
   return nodes.length > 0 && section;

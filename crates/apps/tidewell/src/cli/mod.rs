@@ -16,6 +16,7 @@ mod statements;
 pub mod teams;
 mod time;
 pub mod top;
+pub mod upgrade;
 pub mod usage;
 
 use anyhow::Result;

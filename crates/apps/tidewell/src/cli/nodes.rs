@@ -27,8 +27,18 @@ pub enum Command {
 pub async fn run(command: Command, client: &Client) -> Result<Report> {
     let (method, name, action, outcome) = match command {
         Command::List => {
-            let columns =
-                ["name", "role", "address", "machine", "healthy", "databases", "cpu_cores", "version"];
+            let columns = [
+                "name",
+                "role",
+                "address",
+                "machine",
+                "healthy",
+                "databases",
+                "cpu_cores",
+                "version",
+                "newest_version",
+                "safe_to_restart",
+            ];
             let list = client.get(&["nodes"]).await?;
             let nodes = list["nodes"].as_array().into_iter().flatten();
             let troubles: Vec<_> = nodes.flat_map(|node| [idleness(node), trouble(node)]).flatten().collect();

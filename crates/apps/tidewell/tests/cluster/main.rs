@@ -44,6 +44,7 @@ mod storage_faults;
 mod streams;
 mod tenants;
 mod up;
+mod upgrades;
 mod wakes;
 mod writers;
 

@@ -13,6 +13,7 @@ mod premises;
 mod repeats;
 mod rows;
 mod teams;
+mod versions;
 
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
 use tidewell_core::{

@@ -75,6 +75,7 @@ impl Fleet {
             let name = node_name(role, number / ROLES.len());
             let process = Process { node: name.clone(), incarnation: INCARNATION };
             let network = Network::new(Identity {
+                versions: Default::default(),
                 process,
                 secret: members.credentials.secret.clone().into(),
                 plaintext: true,

@@ -220,6 +220,7 @@ impl Leader {
             self.tend_outboxes(&mut self.desk.lock());
             self.audit_computes(&mut short_rounds);
             self.cool_hot_spot().await;
+            self.settle_version().await;
         }
     }
 

@@ -76,6 +76,7 @@ impl Leader {
     pub fn heartbeat(self: &Arc<Self>, heartbeat: Heartbeat) -> HeartbeatReply {
         let Heartbeat { info, vitals, links, stall, known } = heartbeat;
         let progress = Progress { era: self.era, index: self.member.state.applied_index() };
+        let version = self.version();
         let desk = &mut *self.desk.lock();
         let (name, role) = (info.name.clone(), info.role);
         let process = |desk: &Desk| desk.fleet.peer(&name).map(|peer| peer.state.info.incarnation);
@@ -95,7 +96,7 @@ impl Leader {
         // Nodes that were summoned together, or started together, are spread out.
         let share = if is_news { rand::random() } else { 1.0 };
         let interval = desk.fleet.heartbeat_interval(role).mul_f64(if has_all { share } else { 0.0 });
-        HeartbeatReply { update, progress, interval }
+        HeartbeatReply { update, progress, version, interval }
     }
 
     async fn probe(&self, info: &NodeInfo) -> Probe {

@@ -16,6 +16,7 @@ mod moves;
 mod notify;
 mod recent;
 mod set_aside;
+mod upgrade;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -115,6 +116,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     let era = identity::establish(member).await?;
+    upgrade::ensure_version(member).await;
     while !member.state.read(read::counts_sizes) {
         if !member.proposer.propose(Op::CountSizes).await.is_ok_and(|applied| applied.verdict.is_ok()) {
             tokio::time::sleep(Duration::from_millis(10)).await;

@@ -18,6 +18,7 @@ mod suspend;
 mod teams;
 mod tokens;
 mod turns;
+mod upgrade;
 mod usage;
 
 use std::sync::Arc;
@@ -79,6 +80,8 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(nodes::list_nodes))
         .routes(routes!(nodes::drain, nodes::undrain))
         .routes(routes!(nodes::retire))
+        .routes(routes!(upgrade::upgrade_status))
+        .routes(routes!(upgrade::finalize))
         .split_for_parts();
     describe_common_parts(&mut description);
     let calls = strays::Calls::new(gateway.clone(), &description);

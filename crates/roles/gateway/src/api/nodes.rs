@@ -12,6 +12,7 @@ use utoipa::ToSchema;
 
 use super::Shared;
 use super::extract::Admin;
+use super::upgrade::restarts_safely;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 
@@ -44,8 +45,14 @@ pub struct Node {
     wake_p99_ms: u32,
     /// How many cores its process has lately kept busy.
     cpu_cores: f64,
-    /// Empty until the catalog's leader has heard from it.
+    /// Its release. Empty until the catalog's leader has heard from it.
     version: String,
+    /// The newest version of the cluster that its release knows.
+    newest_version: Option<u16>,
+    /// The version that its folder requires of a release.
+    required_version: Option<u16>,
+    /// It is down, or every other node is healthy and enough of them share its role.
+    safe_to_restart: bool,
     /// Its links that aren't sound, whichever end has found that.
     bad_links: Vec<BadLink>,
     /// What is done about it on account of its links: `passed over` for new work, `drained` or `replaced`.
@@ -60,8 +67,10 @@ pub struct BadLink {
     condition: &'static str,
 }
 
-impl From<NodeReport> for Node {
-    fn from(NodeReport { state, vitals, healthy, links, measure, .. }: NodeReport) -> Self {
+impl Node {
+    fn new(report: NodeReport, restarts_safely: impl Fn(&NodeReport) -> bool) -> Self {
+        let safe_to_restart = restarts_safely(&report);
+        let NodeReport { state, vitals, healthy, links, measure, .. } = report;
         let NodeState { info, alive, draining, retired_disks } = state;
         let link = |(far, it): (Far, Condition)| BadLink { peer: far.to_string(), condition: it.as_str() };
         Self {
@@ -83,15 +92,28 @@ impl From<NodeReport> for Node {
             wake_p99_ms: vitals.wake_p99_ms,
             cpu_cores: f64::from(vitals.millicores) / 1000.0,
             version: vitals.version,
+            newest_version: vitals.versions.map(|it| it.newest.0),
+            required_version: vitals.versions.and_then(|it| Some(it.cluster?.required.0)),
+            safe_to_restart,
         }
     }
 }
 
+/// Leaves out the nodes that are gone for good.
+pub(super) fn listed(nodes: Vec<NodeReport>) -> Vec<Node> {
+    let is_safe = restarts_safely(&nodes);
+    let listed = nodes.into_iter().filter(|node| !node.state.is_removed() || node.is_unrepaired);
+    listed.map(|node| Node::new(node, &is_safe)).collect()
+}
+
+fn named(nodes: Vec<NodeReport>, name: &str) -> Result<NodeReport> {
+    let node = nodes.into_iter().find(|node| node.state.info.name.as_str() == name);
+    node.ok_or_else(|| Failure::not_found(format_args!("there is no node named {name:?}")))
+}
+
 impl Gateway {
     async fn report(&self, name: &str) -> Result<NodeReport> {
-        let mut nodes = self.node.catalog.call(&ListNodes).await?.into_iter();
-        let node = nodes.find(|node| node.state.info.name.as_str() == name);
-        node.ok_or_else(|| Failure::not_found(format_args!("there is no node named {name:?}")))
+        named(self.node.catalog.call(&ListNodes).await?, name)
     }
 
     async fn command_node(
@@ -110,7 +132,9 @@ impl Gateway {
                 "the change is recorded, but the catalog then stopped answering",
             )
         };
-        Ok(Json(self.report(name).await.map_err(unknown)?.into()))
+        let nodes = self.node.catalog.call(&ListNodes).await.map_err(unknown)?;
+        let is_safe = restarts_safely(&nodes);
+        Ok(Json(Node::new(named(nodes, name)?, is_safe)))
     }
 }
 
@@ -119,9 +143,7 @@ impl Gateway {
 /// One that has been retired and has stopped is left out, once the copies that it held have been made again.
 #[utoipa::path(get, path = "/api/v1/nodes", responses((status = 200, body = NodeList)))]
 pub async fn list_nodes(State(gateway): Shared, _: Admin) -> Result<Json<NodeList>> {
-    let nodes = gateway.node.catalog.call(&ListNodes).await?;
-    let listed = nodes.into_iter().filter(|node| !node.state.is_removed() || node.is_unrepaired);
-    Ok(Json(NodeList { nodes: listed.map(Into::into).collect() }))
+    Ok(Json(NodeList { nodes: listed(gateway.node.catalog.call(&ListNodes).await?) }))
 }
 
 /// Start moving a node's work away

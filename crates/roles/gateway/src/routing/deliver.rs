@@ -278,7 +278,7 @@ impl Gateway {
             Ok(Err(ComputeError::NotHere)) => Err(Miss::Moved),
             Ok(Err(error)) => Err(Miss::Refused(error.into())),
             Err(CallError::Lost) => Err(Miss::Unanswered),
-            Err(CallError::Refused | CallError::NotSent) => {
+            Err(CallError::Refused | CallError::NotSent | CallError::Unsupported) => {
                 Err(Miss::Unsent(Failure::unavailable(format_args!("{compute} can't be reached"))))
             }
         }

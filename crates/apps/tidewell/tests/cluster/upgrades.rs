@@ -1,0 +1,84 @@
+//! Rolling upgrades. The next release is this one, told to claim one more version.
+
+use serde_json::{Value, json};
+use tidewell_testkit::{Api, Cluster, PATIENCE, eventually};
+use tidewell_wire::version::Version;
+
+use crate::writers::Load;
+use crate::{fails, start, succeeds};
+
+const OLD: u16 = Version::NEWEST.0;
+const NEW: u16 = OLD + 1;
+
+async fn status(api: &Api) -> Value {
+    api.get("upgrade").await
+}
+
+async fn node(api: &Api, name: &str) -> Value {
+    let status = api.call("GET", "upgrade", Value::Null).await.unwrap_or_default();
+    let node = status["nodes"].as_array().into_iter().flatten().find(|node| node["name"] == name);
+    node.cloned().unwrap_or_default()
+}
+
+/// Restarts a node on the release that knows `newest`, and waits for the cluster to be healthy with it.
+async fn run_release(cluster: &mut Cluster, api: &Api, name: &str, newest: u16) {
+    cluster.restart_with(name, &[&format!("--newest-version={newest}")]).await;
+    eventually("it runs that release", async || node(api, name).await["newest_version"] == newest).await;
+    api.wait_until_healthy().await;
+}
+
+/// The manual's steps for one node.
+async fn roll(cluster: &mut Cluster, load: &Load, name: &str, newest: u16) {
+    let spare = usize::from(name == "gateway-1");
+    let api = Api::new(&cluster.manifest().gateways[spare], &load.api.token);
+    load.use_gateway(spare);
+    load.advance().await;
+    eventually("it is safe to restart", async || node(&api, name).await["safe_to_restart"] == true).await;
+    api.post(&format!("nodes/{name}/drain"), json!({})).await;
+    eventually("its work has moved", async || node(&api, name).await["databases"] == 0).await;
+    cluster.terminate(name).await;
+    run_release(cluster, &api, name, newest).await;
+    load.advance().await;
+    assert_eq!(load.take_failures(), [], "{name}");
+}
+
+#[tokio::test]
+async fn a_cluster_goes_forward_back_and_forward_under_load_and_then_refuses_the_old_release() {
+    let mut cluster = start(&["--gateways", "2"]).await;
+    let (load, api) = (Load::start(&cluster).await, cluster.api());
+    api.wait_until_healthy().await;
+    assert_eq!(status(&api).await["cluster_version"], OLD);
+
+    let one_of_each = ["catalog-1", "log-1", "page-1", "compute-1", "gateway-2"];
+    for name in one_of_each {
+        roll(&mut cluster, &load, name, NEW).await;
+    }
+    fails(&mut cluster.command(&["upgrade", "finalize"]), "catalog-2, catalog-3, compute-2, gateway-1").await;
+    for name in one_of_each {
+        roll(&mut cluster, &load, name, OLD).await;
+    }
+    assert_eq!(status(&api).await["newest_version"], OLD);
+
+    roll(&mut cluster, &load, "catalog-1", NEW).await;
+    while let [next, _, ..] = &status(&api).await["older"].as_array().unwrap()[..] {
+        roll(&mut cluster, &load, next.as_str().unwrap(), NEW).await;
+    }
+    load.verify().await;
+    let store = cluster.names("store").remove(0);
+    assert_eq!(node(&api, &store).await["safe_to_restart"], false);
+    run_release(&mut cluster, &api, &store, NEW).await;
+    assert!(
+        succeeds(&mut cluster.command(&["upgrade", "status"])).await.contains("tidewell upgrade finalize")
+    );
+    assert_eq!(status(&api).await["cluster_version"], OLD);
+    succeeds(&mut cluster.command(&["upgrade", "finalize"])).await;
+    assert_eq!(status(&api).await["cluster_version"], NEW);
+
+    let log = cluster.node("log-1");
+    cluster.kill(&log.name).await;
+    assert_eq!(node(&api, "log-2").await["safe_to_restart"], false);
+    let mut old = tokio::process::Command::new(&log.command[0]);
+    let refusal = fails(old.args(&log.command[1..]).kill_on_drop(true), "no way back");
+    tokio::time::timeout(PATIENCE, refusal).await.expect("the old release ends");
+    run_release(&mut cluster, &api, &log.name, NEW).await;
+}

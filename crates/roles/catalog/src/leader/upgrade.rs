@@ -1,0 +1,59 @@
+//! Raises the cluster's version. `Liveness` says when that is safe.
+
+use std::time::Duration;
+
+use tidewell_catalog_state::{Op, read};
+use tidewell_wire::catalog::Answer;
+use tidewell_wire::fleet::Summons;
+use tidewell_wire::version::{ClusterVersion, Laggards};
+
+use super::Leader;
+use crate::member::Member;
+
+/// Gives a catalog that has no version the one in this member's folder, or else the newest.
+pub(super) async fn ensure_version(member: &Member) {
+    let own = member.node.versions();
+    let first = own.cluster.unwrap_or(ClusterVersion::at(own.newest));
+    while member.state.read(read::version).is_none() {
+        if !member.proposer.propose(Op::RaiseVersion(first)).await.is_ok_and(|it| it.verdict.is_ok()) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+}
+
+impl Leader {
+    /// Absent only while the table is emptied for a rebuild, which ends this leader's turn.
+    pub fn version(&self) -> Option<ClusterVersion> {
+        self.member.state.read(read::version)
+    }
+
+    pub async fn confirmed_version(&self) -> Answer<ClusterVersion> {
+        self.member.barrier.pass().await?;
+        self.version().ok_or_else(|| crate::raft::not_leader(&self.member.raft))
+    }
+
+    pub async fn finalize(&self) -> Answer<Result<ClusterVersion, Laggards>> {
+        let present = self.confirmed_version().await?;
+        let finalized = self.desk.lock().fleet.finalized(present);
+        if let Ok(raised) = finalized {
+            self.raise_version(present, raised).await?;
+        }
+        Ok(finalized)
+    }
+
+    /// Takes the second step of an upgrade, if it is due. The next round repeats one that fails.
+    pub(super) async fn settle_version(&self) {
+        let Some(present) = self.version() else { return };
+        let settled = self.desk.lock().fleet.settled(present);
+        self.raise_version(present, settled).await.ok();
+    }
+
+    async fn raise_version(&self, from: ClusterVersion, to: ClusterVersion) -> Answer<()> {
+        if to != from {
+            self.member.proposer.propose(Op::RaiseVersion(to)).await?;
+            tracing::info!(required = %to.required, in_use = %to.in_use, "the cluster's version has risen");
+            self.member.attendants.tell_all(&Summons::Beat { from_leader: true });
+        }
+        Ok(())
+    }
+}
