@@ -13,6 +13,7 @@ mod object;
 mod read_class;
 mod record;
 mod shape;
+mod team;
 
 pub use format::{Format, FormatError, checksum, fingerprint, mix};
 pub use hot_set::{Habit, HotObject, HotSet, Reads, Stretch};
@@ -22,6 +23,7 @@ pub use object::{Clue, HeadRef, ObjectRef, Signposts};
 pub use read_class::ReadClass;
 pub use record::{Body, Content, PageChange, Record, UndatedRecord};
 pub use shape::{CellShape, Chain, OverflowShape, PageShare, TreeShape};
+pub use team::{NAME_BYTES_MAX, TeamId};
 
 /// Takes a reader's route past a page, and gives the pages that the reader will need next.
 pub type Guide = fn(route: &mut bytes::Bytes, page: PageNo, image: &bytes::Bytes) -> Vec<PageNo>;

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use rustix::process::{Pid, setpriority_process};
+use tidewell_core::TeamId;
 
 /// A thread that the watchdog finds inside the same task this many times has outlasted a statement's time limit.
 const HOPELESS_AFTER_LOOKS: u32 = if cfg!(test) { 200 } else { 20_000 };
@@ -17,7 +18,7 @@ pub struct Manner {
     pub is_patient: bool,
     /// Zero is none.
     pub line: AtomicU64,
-    pub group: Option<u32>,
+    pub group: Option<TeamId>,
 }
 
 impl Manner {

@@ -20,6 +20,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidewell_core::TeamId;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 
@@ -44,7 +45,7 @@ pub struct Place {
     /// yields leaves its line for good.
     pub line: Option<u64>,
     /// As in [`Executor::run_in_group`].
-    pub group: Option<u32>,
+    pub group: Option<TeamId>,
 }
 
 #[derive(Clone)]
@@ -88,7 +89,7 @@ impl Executor {
     /// The same for one of a `group`. Groups take turns, so a flood of one's tasks waits behind itself.
     pub fn run_in_group<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,
-        group: u32,
+        group: TeamId,
         task: F,
     ) -> impl Future<Output = T> + use<T, F> {
         self.run_in_manner(task, Manner { group: Some(group), ..Manner::default() })

@@ -22,6 +22,7 @@ use std::{io, mem, ptr};
 use async_task::{ScheduleInfo, WithInfo};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
+use tidewell_core::TeamId;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::time::Sleep;
@@ -67,7 +68,7 @@ struct Shift {
     /// How many it has run since then.
     tasks: u32,
     /// The group of the task that it has just run, and how long that took.
-    ran: Option<(u32, Duration)>,
+    ran: Option<(TeamId, Duration)>,
 }
 
 pub struct Pool {

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use tidewell_core::TeamId;
 
 use crate::desk::Runnable;
 
@@ -28,7 +29,7 @@ struct Group {
 pub struct Queue {
     tasks: VecDeque<Runnable>,
     /// For each group that has a task in `tasks`, those behind it.
-    groups: FxHashMap<u32, Group>,
+    groups: FxHashMap<TeamId, Group>,
     in_groups: usize,
     has_tasks: Arc<HasTasks>,
 }
@@ -78,7 +79,7 @@ impl Queue {
         tasks.into_iter().for_each(|task| self.push_back(task));
     }
 
-    pub fn note_run(&mut self, group: u32, took: Duration) {
+    pub fn note_run(&mut self, group: TeamId, took: Duration) {
         self.groups.entry(group).and_modify(|group| group.pace = took.max(QUANTUM / 16));
     }
 
@@ -114,20 +115,21 @@ mod tests {
     #[test]
     fn groups_take_turns() {
         let mut queue = Queue::default();
+        let [a, b] = ["a", "b"].map(|name| TeamId::of(Some(name)));
         let task = |group| {
             let manner = Manner { group, ..Manner::default() };
             async_task::Builder::new().metadata(manner).spawn(|_| async {}, |_| {}).0
         };
-        queue.extend([Some(1), Some(1), Some(1), Some(1), None, Some(2), Some(2)].map(task));
+        queue.extend([Some(a), Some(a), Some(a), Some(a), None, Some(b), Some(b)].map(task));
         assert_eq!(queue.len(), 7);
         let order: Vec<_> =
             std::iter::from_fn(|| queue.pop_front()).map(|task| task.metadata().group).collect();
-        assert_eq!(order, [Some(1), None, Some(2), Some(1), Some(2), Some(1), Some(1)]);
+        assert_eq!(order, [Some(a), None, Some(b), Some(a), Some(b), Some(a), Some(a)]);
         assert!(queue.groups.is_empty() && !queue.has_tasks().get());
 
-        queue.extend([1, 1, 1, 1, 2, 2].map(|group| task(Some(group))));
-        queue.note_run(1, QUANTUM / 2);
+        queue.extend([a, a, a, a, b, b].map(|group| task(Some(group))));
+        queue.note_run(a, QUANTUM / 2);
         let order: Vec<_> = std::iter::from_fn(|| queue.pop_front()?.metadata().group).collect();
-        assert_eq!(order, [1, 1, 2, 1, 1, 2]);
+        assert_eq!(order, [a, a, b, a, a, b]);
     }
 }

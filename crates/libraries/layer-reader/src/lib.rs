@@ -28,7 +28,7 @@ pub use disk::DiskCache;
 pub use head::{Head, Shelf, StoredChunk};
 pub use pieces::{CacheKey, fetch_many};
 pub use reader::{Reader, Snapshot};
-pub use scheduler::{Load, Tenant};
+pub use scheduler::Load;
 pub use store::{Store, StoreOptions, Written};
 use tidewell_layer_format::{Error, Result};
 

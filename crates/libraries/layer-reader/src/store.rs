@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_core::activity::StoreRead;
-use tidewell_core::{DatabaseId, ReadClass};
+use tidewell_core::{DatabaseId, ReadClass, TeamId};
 use tidewell_layer_format::{Error, ObjectName, Result, database_of};
 use tidewell_store_client::{self as client, Client, Counters, Urgency};
 use tokio::sync::Semaphore;
@@ -22,7 +22,7 @@ use crate::scheduler::{Request, Scheduler, Ticket};
 use crate::transfers::Transfers;
 use crate::usage::Totals;
 use crate::warm::WarmUps;
-use crate::{Cache, DiskCache, Load, Share, Tenant};
+use crate::{Cache, DiskCache, Load, Share};
 
 /// Uploads, listings and deletions that nobody waits for.
 const BACKGROUND_CALLS: usize = 256;
@@ -69,7 +69,7 @@ impl Default for StoreOptions {
 pub struct Store {
     shared: Arc<Shared>,
     caches: Arc<Caches>,
-    tenant: Tenant,
+    tenant: TeamId,
     class: ReadClass,
     writes: Writes,
     pub packs_in_flight: usize,
@@ -140,7 +140,7 @@ impl Store {
         Self {
             shared: Arc::new(shared),
             caches: Caches::new(cache, None),
-            tenant: Tenant::default(),
+            tenant: TeamId::NONE,
             class: ReadClass::Demand,
             writes: Writes::Sent,
             packs_in_flight: PACKS_IN_FLIGHT_MAX,
@@ -152,7 +152,7 @@ impl Store {
     }
 
     #[must_use]
-    pub fn for_tenant(&self, tenant: Tenant) -> Self {
+    pub fn for_tenant(&self, tenant: TeamId) -> Self {
         Self { tenant, ..self.clone() }
     }
 
@@ -221,7 +221,7 @@ impl Store {
     }
 
     /// How many more wakes would get their pages in good time: in all, and for each of these tenants.
-    pub fn room_for_wakes(&self, tenants: impl Iterator<Item = Tenant>) -> (u64, Vec<u64>) {
+    pub fn room_for_wakes(&self, tenants: impl Iterator<Item = TeamId>) -> (u64, Vec<u64>) {
         // Only snapshots that slow reads still hold take the cache past its size, and each wake would add one.
         if self.cache().bytes() > self.cache().capacity() / 8 * 9 {
             return (0, tenants.map(|_| 0).collect());
@@ -419,7 +419,7 @@ mod tests {
             store.cache().insert(key, snapshot.clone());
             snapshot
         };
-        let room = || store.room_for_wakes([Tenant::default()].into_iter());
+        let room = || store.room_for_wakes([TeamId::NONE].into_iter());
         let held: Vec<_> = (0..200).map(wake).collect();
         assert_eq!(room(), (0, vec![0]));
         drop(held);

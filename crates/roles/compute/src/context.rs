@@ -12,6 +12,7 @@ use tidewell_log_client::LogClient;
 use tidewell_net::{Link, Network, Router};
 use tidewell_node::metrics::{Counter, Gauge, Histogram};
 use tidewell_node::{Node, TeamEpochs};
+use tidewell_shares::Shares;
 use tidewell_wire::baton::BatonKey;
 use tokio::sync::Semaphore;
 
@@ -20,7 +21,6 @@ use crate::batches::Batches;
 use crate::pages::{Cache, Lateness, Meter};
 use crate::requests::{Bulk, Parts, Stragglers};
 use crate::streams::Gateways;
-use crate::tally::Tally;
 
 const SURVEYS_AT_ONCE: usize = 4;
 
@@ -47,8 +47,8 @@ pub struct Context {
     /// Large requests in progress and answers not yet read, in all databases.
     pub buffered_bytes: AtomicUsize,
     /// Each team's databases that are listed, and its streams that are held.
-    pub databases: Tally,
-    pub streams: Tally,
+    pub databases: Shares,
+    pub streams: Shares,
     pub metrics: Metrics,
 }
 
@@ -76,11 +76,11 @@ impl Context {
             gateways: Gateways::default(),
             teams: TeamEpochs::new(node.catalog.clone()),
             parts: Parts::default(),
-            bulk: Bulk::default(),
+            bulk: Bulk::new(options.buffer_mb << 20),
             stragglers: Stragglers::default(),
             buffered_bytes: AtomicUsize::new(0),
-            databases: Tally::default(),
-            streams: Tally::default(),
+            databases: Shares::default(),
+            streams: Shares::default(),
             metrics: Metrics::new(&node.metrics),
             node,
             options,

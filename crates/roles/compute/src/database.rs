@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use tidewell_core::TeamId;
 use tidewell_core::Timestamp;
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
@@ -32,7 +33,7 @@ pub struct Database {
     pub engine: tidewell_engine::Database,
     pub streams: Streams,
     /// Its team's, among the executor's tasks.
-    pub group: Option<u32>,
+    pub group: Option<TeamId>,
     pub team: KnownTeam,
     pub activity: Mutex<Activity>,
     named: Mutex<Named>,
@@ -55,7 +56,7 @@ impl Database {
         let context = pages.claim.context.clone();
         let position = pages.versions().tip().position;
         let team = pages.claim.row().team.clone();
-        let group = team.is_some().then(|| crate::wake::group(team.as_deref()));
+        let group = team.is_some().then(|| TeamId::of(team.as_deref()));
         Arc::new(Self {
             side,
             pages,

@@ -12,8 +12,10 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tidewell_core::DatabaseId;
+use tidewell_core::TeamId;
 use tidewell_engine::crash::blamed;
 use tidewell_log_client::Writer;
+use tidewell_shares::{Permit, Share};
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::fleet::Vitals;
@@ -30,7 +32,6 @@ use crate::replica::Replica;
 use crate::requests::Abandoned;
 use crate::slow::SlowRequests;
 use crate::supervisor::supervise;
-use crate::tally::Counted;
 use crate::{Key, failure, wake};
 
 /// How long a request waits for a wake, a take-over or a suspend. They go on without it.
@@ -129,7 +130,7 @@ impl Host {
         target.placement.is_some() && !matches!(self.slots.read().get(&key), Some(Slot::Awake(_)))
     }
 
-    pub fn group(&self, target: &Target) -> Option<u32> {
+    pub fn group(&self, target: &Target) -> Option<TeamId> {
         self.slots.read().get(&Key { database: target.database, replica: target.replica })?.awake()?.group
     }
 
@@ -222,11 +223,12 @@ impl Host {
         }
         // A take-over is never refused: the database can't even go idle without one.
         let is_take_over = !key.replica && placement.row.open_segment().is_some();
-        let group = placement.row.team.as_deref().map(|team| wake::group(Some(team)));
+        let share =
+            placement.row.team.as_deref().map(|team| self.context.databases.of(TeamId::of(Some(team))));
         if !is_take_over {
-            self.check_room(listed, group)?;
+            self.check_room(listed, share.as_ref())?;
         }
-        let counted = group.map(|group| self.context.databases.count(group));
+        let counted = share.map(|share| share.count(1));
         let writer = (!key.replica).then(|| wake::begin(&self.context, placement));
         let start = Arc::new(Start { writer, news: Mutex::default(), ownership: Ownership::new().into() });
         vacant.insert(Slot::Starting(start.clone()));
@@ -238,12 +240,12 @@ impl Host {
     }
 
     /// The last places are kept for teams that have few.
-    fn check_room(&self, listed: usize, group: Option<u32>) -> Result<(), ComputeError> {
+    fn check_room(&self, listed: usize, share: Option<&Share>) -> Result<(), ComputeError> {
         let max = self.context.options.databases_max;
         let few = max / KEPT_PLACES_ONE_IN;
         if listed >= max {
             Err(failure::overloaded("too many databases are awake"))
-        } else if listed >= max - few && group.is_some_and(|it| self.context.databases.of(it) >= few) {
+        } else if listed >= max - few && share.is_some_and(|it| it.held() >= few) {
             Err(failure::overloaded("the team has its share of the databases that a compute can keep awake"))
         } else {
             Ok(())
@@ -256,7 +258,7 @@ impl Host {
         key: Key,
         start: Arc<Start>,
         placement: Box<Placement>,
-        _counted: Option<Counted>,
+        _counted: Option<Permit>,
     ) {
         let (started, metrics) = (Instant::now(), &self.context.metrics);
         let side =

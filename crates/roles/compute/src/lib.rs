@@ -26,13 +26,13 @@ mod slow;
 mod streams;
 mod supervisor;
 mod survey;
-mod tally;
 mod team;
 mod wake;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_core::TeamId;
 use tidewell_core::{DatabaseId, Position};
 use tidewell_engine::crash::{self, blamed};
 use tidewell_net::{Link, Router};
@@ -107,7 +107,7 @@ fn routes(host: &Arc<Host>) -> Router {
         .call(on(host, |host, Abandon(id)| async move { host.abandoned.note(id) }))
         .call(on(host, |host, more| async move { host.context.parts.more(more).await }))
         .call(on(host, |host, PingWakes(team)| async move {
-            host.context.wakes.executor().run_in_group(wake::group(team.as_deref()), async {}).await
+            host.context.wakes.executor().run_in_group(TeamId::of(team.as_deref()), async {}).await
         }))
         .call(on(host, |host, name| async move { host.find_awake(name).await }))
         .call(on(host, |host, Inspect(target)| requests::inspect(host, target)))

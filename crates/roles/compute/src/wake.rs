@@ -26,11 +26,6 @@ use crate::{Key, failure};
 const HOPE_LASTS: Duration = Duration::from_millis(250);
 const LAST_RECORD_TIME_MAX: Duration = Duration::from_secs(25);
 
-/// Teams take turns on the threads for wakes, where one's first requests may be hundreds of long queries.
-pub fn group(team: Option<&str>) -> u32 {
-    tidewell_core::checksum(team.unwrap_or_default().as_bytes())
-}
-
 /// Starts a primary's term: at once, unless it must wait for the store anyway.
 pub fn begin(context: &Arc<Context>, placement: &Placement) -> Writer {
     let row = &placement.row;

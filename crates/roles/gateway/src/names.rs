@@ -1,8 +1,8 @@
 //! The names of databases and teams.
 
-use crate::failure::{Failure, Result};
+use tidewell_core::NAME_BYTES_MAX;
 
-const NAME_BYTES_MAX: usize = 63;
+use crate::failure::{Failure, Result};
 
 /// A client given a URL without its final slash puts one of these where the name should be.
 pub fn is_protocol_version(segment: &str) -> bool {

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
-use tidewell_core::{DatabaseId, Guide, Habit, Position, Timestamp, TreeShape};
-use tidewell_layer_reader::{DiskCache, Head, Store, StoreOptions, Tenant};
+use tidewell_core::{DatabaseId, Guide, Habit, Position, TeamId, Timestamp, TreeShape};
+use tidewell_layer_reader::{DiskCache, Head, Store, StoreOptions};
 use tidewell_log_client::LogClient;
 use tidewell_net::{Replies, Router};
 use tidewell_node::Node;
@@ -270,7 +270,7 @@ impl Server {
     }
 
     pub fn store_for(&self, team: Option<&str>) -> Store {
-        self.store.for_tenant(Tenant::of(team))
+        self.store.for_tenant(TeamId::of(team))
     }
 
     async fn followed(self: Arc<Self>, asked: ReadFollowed) -> Option<Position> {
@@ -286,7 +286,7 @@ impl Server {
     }
 
     async fn room(self: Arc<Self>, RoomForWakes(teams): RoomForWakes) -> WakeRoom {
-        let (all, by_team) = self.store.room_for_wakes(teams.iter().map(|team| Tenant::of(team.as_deref())));
+        let (all, by_team) = self.store.room_for_wakes(teams.iter().map(|team| TeamId::of(team.as_deref())));
         WakeRoom { all, by_team }
     }
 

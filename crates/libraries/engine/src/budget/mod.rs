@@ -1,7 +1,7 @@
 //! The threads, memory and spill space that one database's streams hold between them.
 
-mod share;
 mod size;
+mod team;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,8 +11,9 @@ use nix::sys::statvfs::statvfs;
 use tidewell_hrana::{Error, code};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
-pub(crate) use self::share::Share;
 pub(crate) use self::size::Size;
+pub use self::team::process_memory_bytes;
+pub(crate) use self::team::{Team, Teams};
 use crate::Config;
 
 /// A database that holds less than this gets memory even when the process or its team is at its limit.
@@ -26,16 +27,9 @@ const SPILL_STEP_BYTES: u64 = 128 << 20;
 /// How many of a database's waiting writers scout at once. Each holds a connection.
 const SCOUTS_IN_LINE_MAX: usize = 256;
 
-static PROCESS_MEMORY_BYTES: AtomicI64 = AtomicI64::new(0);
-
-/// The memory that SQLite holds for all of the process's databases.
-pub fn process_memory_bytes() -> u64 {
-    PROCESS_MEMORY_BYTES.load(Relaxed).max(0) as u64
-}
-
 pub(crate) struct Budget {
     pub config: Arc<Config>,
-    pub share: Arc<Share>,
+    pub team: Team,
     /// The last refusal of memory was for what other databases hold.
     is_crowded: AtomicBool,
     seats: Arc<Semaphore>,
@@ -60,14 +54,14 @@ pub(crate) struct Budget {
 impl Budget {
     /// One that is a team by itself.
     pub fn new(config: Arc<Config>) -> Self {
-        Self::within(Share::new(&config), config)
+        Self::within(Teams::new(&config).get(None), config)
     }
 
-    pub fn within(share: Arc<Share>, config: Arc<Config>) -> Self {
+    pub fn within(team: Team, config: Arc<Config>) -> Self {
         let seats = Arc::new(Semaphore::new(config.threads_max.get()));
         Self {
             config,
-            share,
+            team,
             is_crowded: false.into(),
             seats,
             is_stopped: false.into(),
@@ -85,7 +79,7 @@ impl Budget {
 
     /// A budget with its own memory and spill space, whose work takes this one's seats.
     pub fn beside(&self, config: Config) -> Self {
-        let mut budget = Self::within(self.share.clone(), Arc::new(config));
+        let mut budget = Self::within(self.team.clone(), Arc::new(config));
         budget.seats = self.seats.clone();
         budget
     }
@@ -101,11 +95,12 @@ impl Budget {
 
     pub fn has_memory(&self, more_bytes: i64) -> bool {
         let wanted = self.memory_bytes.load(Relaxed) + more_bytes;
-        let teams = (self.share.memory_bytes.load(Relaxed) + more_bytes).max(0) as u64;
+        let teams = (self.team.memory.held() as u64).saturating_add_signed(more_bytes);
         let all_max = self.config.process_memory_bytes_max;
         let is_light = wanted < if teams <= all_max { LIGHT_BYTES } else { SLIGHT_BYTES };
         let fits_alone = wanted <= self.config.database_memory_bytes_max as i64;
-        let fits = fits_alone && (is_light || teams + process_memory_bytes() + more_bytes as u64 <= all_max);
+        let fits = fits_alone
+            && (is_light || teams + self.team.memory.held_by_all() as u64 + more_bytes as u64 <= all_max);
         if !fits {
             self.is_crowded.store(fits_alone && (2 * wanted + LIGHT_BYTES) as u64 <= all_max, Relaxed);
         }
@@ -121,8 +116,7 @@ impl Budget {
     pub fn add_memory(&self, bytes: i64) {
         if bytes != 0 {
             self.memory_bytes.fetch_add(bytes, Relaxed);
-            self.share.memory_bytes.fetch_add(bytes, Relaxed);
-            PROCESS_MEMORY_BYTES.fetch_add(bytes, Relaxed);
+            self.team.memory.add(bytes as isize);
         }
     }
 
@@ -138,7 +132,7 @@ impl Budget {
             self.is_over_spill_limit.store(true, Relaxed);
             return false;
         };
-        let teams = self.share.spill_bytes.fetch_add(bytes, Relaxed);
+        let teams = self.team.spill.add(bytes as isize) as u64;
         let is_refused = teams / SPILL_STEP_BYTES != (teams + bytes) / SPILL_STEP_BYTES
             && self.has_less_free(self.config.spill_reserve_bytes.saturating_add(teams.saturating_sub(held)));
         if is_refused {
@@ -155,7 +149,7 @@ impl Budget {
 
     pub fn return_spill(&self, bytes: u64) {
         self.spill_bytes.fetch_sub(bytes, Relaxed);
-        self.share.spill_bytes.fetch_sub(bytes, Relaxed);
+        self.team.spill.add(-(bytes as isize));
     }
 }
 
@@ -217,7 +211,7 @@ mod tests {
             Config { spill_bytes_max: 2 * HUGE, spill_reserve_bytes: 0, ..Config::new(std::env::temp_dir()) };
         let config = Arc::new(config);
         let (first, stranger) = (Budget::new(config.clone()), Budget::new(config.clone()));
-        let second = Budget::within(first.share.clone(), config);
+        let second = Budget::within(first.team.clone(), config);
         assert!(first.take_spill(HUGE) && first.take_spill(SPILL_STEP_BYTES));
         assert!(!second.take_spill(SPILL_STEP_BYTES) && stranger.take_spill(SPILL_STEP_BYTES));
         first.return_spill(HUGE + SPILL_STEP_BYTES);

@@ -27,6 +27,7 @@ use corosensei::stack::{DefaultStack, Stack};
 use corosensei::{Coroutine, Yielder};
 
 use parking_lot::Mutex;
+use tidewell_shares::Permit;
 use tokio::sync::SemaphorePermit;
 
 use crate::budget::Budget;
@@ -197,11 +198,11 @@ struct Fiber<'a> {
 unsafe impl Send for Fiber<'_> {}
 
 impl<'a> Fiber<'a> {
-    fn seat(&self) -> impl Future<Output = [Option<SemaphorePermit<'a>>; 2]> + use<'a> {
+    fn seat(&self) -> impl Future<Output = (Option<Permit>, Option<SemaphorePermit<'a>>)> + use<'a> {
         let (budget, is_heavy, is_urgent) = (self.budget, self.weight == Weight::Heavy, self.is_urgent);
         async move {
-            let teams = if is_heavy { budget.share.heavy_seats.acquire().await.ok() } else { None };
-            [teams, if is_urgent { None } else { Some(budget.seat().await) }]
+            let teams = if is_heavy { Some(Box::pin(budget.team.heavy_seats.take(1)).await) } else { None };
+            (teams, if is_urgent { None } else { Some(budget.seat().await) })
         }
     }
 
@@ -295,7 +296,7 @@ pub async fn run_as<T: Send>(
     cpu: &mut Duration,
     work: impl FnOnce() -> T + Send,
 ) -> io::Result<T> {
-    let _leave = budget.share.take_stack(is_urgent).ok_or(io::ErrorKind::QuotaExceeded)?;
+    let _leave = budget.team.take_stack(is_urgent).ok_or(io::ErrorKind::QuotaExceeded)?;
     let stack = take_stack()?;
     let mut result = None;
     let work: Box<dyn FnOnce() + Send + '_> = Box::new(|| result = Some(work()));

@@ -4,17 +4,17 @@
 //! and neither opens a connection, nor parses the schema, nor prepares the statements that others have run.
 //! A spare has its schema and its statements' programs, and no page, bound value or reference to a database.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tidewell_core::PageSize;
 use tidewell_hrana::Error;
 
 use super::source::{Source, hash_of_first_page};
-use crate::budget::{Budget, Share};
+use crate::budget::{Budget, Teams};
 use crate::connection::Connection;
 use crate::ffi::fiber;
 use crate::files::{DatabaseFile, SchemaVersion};
@@ -25,7 +25,7 @@ const BYTES_MAX: usize = 32 << 20;
 /// One host's spare connections. Its databases share one allowance, so being awake costs no more for it.
 pub struct Spares {
     kept: Mutex<Kept>,
-    shares: Mutex<HashMap<String, Weak<Share>>>,
+    teams: Teams,
     budget: Arc<Budget>,
     nothing: Arc<dyn Storage>,
     last_member: AtomicU64,
@@ -61,7 +61,7 @@ impl Spares {
     pub fn new(config: Arc<Config>) -> Arc<Self> {
         Arc::new(Self {
             kept: Mutex::default(),
-            shares: Mutex::default(),
+            teams: Teams::new(&config),
             budget: Budget::new(config).into(),
             nothing: Arc::new(MemoryStorage::new(PageSize::DEFAULT)),
             last_member: 0.into(),
@@ -76,15 +76,7 @@ impl Spares {
 
     /// For one of a team's databases. One that has no team has a share of its own.
     pub(crate) fn budget_for(&self, team: Option<&str>) -> Budget {
-        let config = self.budget.config.clone();
-        let Some(team) = team else { return Budget::new(config) };
-        let mut shares = self.shares.lock();
-        if shares.len() == shares.capacity() {
-            shares.retain(|_, share| share.strong_count() > 0);
-        }
-        let share = shares.get(team).and_then(Weak::upgrade).unwrap_or_else(|| Share::new(&config));
-        shares.insert(team.to_owned(), Arc::downgrade(&share));
-        Budget::within(share, config)
+        Budget::within(self.teams.get(team), self.budget.config.clone())
     }
 
     fn add(&self, spare: Spare) {

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewell_core::{DatabaseId, ReadClass, checksum};
+use tidewell_core::{DatabaseId, ReadClass, TeamId};
 use tokio::sync::oneshot;
 
 use self::fair_queue::{FairQueue, Flow, Line, Number};
@@ -33,17 +33,7 @@ const WAKE_BYTES: u64 = 256 << 10;
 const QUEUE_WINDOWS: u64 = 2;
 const BACKLOG_READS_MIN: u64 = 32;
 
-/// Whose turn a read takes: a team, or the databases that have none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Tenant(u32);
-
-impl Tenant {
-    pub fn of(team: Option<&str>) -> Self {
-        team.map_or(Self::default(), |team| Self(checksum(team.as_bytes())))
-    }
-}
-
-impl Flow for Tenant {}
+impl Flow for TeamId {}
 
 impl Flow for DatabaseId {}
 
@@ -61,7 +51,7 @@ impl Flow for ReadClass {
 
 #[derive(Clone, Copy)]
 pub struct Request {
-    pub tenant: Tenant,
+    pub tenant: TeamId,
     pub class: ReadClass,
     pub database: DatabaseId,
     pub bytes: u64,
@@ -77,7 +67,7 @@ pub struct Load {
 
 pub struct Scheduler(Mutex<State>);
 
-type Queue = FairQueue<Tenant, FairQueue<ReadClass, FairQueue<DatabaseId, VecDeque<Number>>>>;
+type Queue = FairQueue<TeamId, FairQueue<ReadClass, FairQueue<DatabaseId, VecDeque<Number>>>>;
 
 struct State {
     window: Window,
@@ -87,10 +77,10 @@ struct State {
     queues: [Queue; 2],
     waiting: BTreeMap<Number, (Request, oneshot::Sender<()>)>,
     /// Without speculative reads.
-    waiting_by_tenant: BTreeMap<Tenant, u64>,
+    waiting_by_tenant: BTreeMap<TeamId, u64>,
     last_number: Number,
     /// The waiting bytes that statements are blocked on.
-    blocked_bytes: BTreeMap<Tenant, u64>,
+    blocked_bytes: BTreeMap<TeamId, u64>,
 }
 
 /// A place in the queue, which becomes room in the window. Dropping it gives up either.
@@ -133,7 +123,7 @@ impl Scheduler {
     }
 
     /// How many more wakes would get their pages in good time: in all, and for each of these tenants.
-    pub fn room_for_wakes(&self, tenants: impl Iterator<Item = Tenant>) -> (u64, Vec<u64>) {
+    pub fn room_for_wakes(&self, tenants: impl Iterator<Item = TeamId>) -> (u64, Vec<u64>) {
         let state = self.0.lock();
         let mut backlogs: Vec<_> = state.blocked_bytes.values().copied().collect();
         backlogs.sort_unstable();
@@ -153,12 +143,12 @@ impl Scheduler {
 
     /// Whether a tenant's read may be sent twice: the window could carry a second copy of everything in it, or it is
     /// full of one other tenant's backlog.
-    pub fn has_slack(&self, tenant: Tenant) -> bool {
+    pub fn has_slack(&self, tenant: TeamId) -> bool {
         let state = self.0.lock();
         state.window.has_room_for_hedges() || state.has_hog_beside(tenant)
     }
 
-    pub fn has_room_for(&self, tenant: Tenant, bytes: u64) -> bool {
+    pub fn has_room_for(&self, tenant: TeamId, bytes: u64) -> bool {
         let state = self.0.lock();
         state.window.has_room_for(bytes) || state.has_hog_beside(tenant)
     }
@@ -188,7 +178,7 @@ impl Scheduler {
 }
 
 impl State {
-    fn has_hog_beside(&self, tenant: Tenant) -> bool {
+    fn has_hog_beside(&self, tenant: TeamId) -> bool {
         let backlog = self.waiting_by_tenant.values().sum::<u64>().max(BACKLOG_READS_MIN);
         self.waiting_by_tenant.iter().any(|(&other, &reads)| other != tenant && 16 * reads >= 15 * backlog)
     }
@@ -233,7 +223,7 @@ impl State {
     }
 }
 
-fn take_off(counts: &mut BTreeMap<Tenant, u64>, tenant: Tenant, amount: u64) {
+fn take_off(counts: &mut BTreeMap<TeamId, u64>, tenant: TeamId, amount: u64) {
     let count = counts.get_mut(&tenant).expect("it was counted");
     *count -= amount;
     if *count == 0 {

@@ -1,26 +1,35 @@
 use futures::FutureExt;
 
 use super::*;
+use crate::Cache;
 use crate::budget::Budget;
 use crate::scheduler::{Request, Scheduler, Ticket};
-use crate::{Cache, Tenant};
 
 const WINDOW_BYTES: u64 = 4 << 20;
-const QUIET: Tenant = Tenant(1);
-const NOISY: Tenant = Tenant(2);
+const QUIET: u32 = 1;
+const NOISY: u32 = 2;
 
 fn scheduler(window_bytes: u64) -> Arc<Scheduler> {
     Scheduler::new(&Budget::new(window_bytes * 6, Arc::new(Cache::new(1 << 20))))
 }
 
-fn request(tenant: Tenant, class: ReadClass, database: u128, bytes: u64) -> Request {
-    Request { tenant, class, database: DatabaseId(database), bytes: bytes - TRANSFER_OVERHEAD_BYTES }
+fn team(number: u32) -> TeamId {
+    TeamId::of(Some(&number.to_string()))
+}
+
+fn request(tenant: u32, class: ReadClass, database: u128, bytes: u64) -> Request {
+    Request {
+        tenant: team(tenant),
+        class,
+        database: DatabaseId(database),
+        bytes: bytes - TRANSFER_OVERHEAD_BYTES,
+    }
 }
 
 /// A scheduler with room for one more transfer at a time, once the second ticket is dropped.
 fn full() -> (Arc<Scheduler>, [Ticket; 2]) {
     let scheduler = scheduler(WINDOW_BYTES);
-    let fill = |bytes| scheduler.join(request(Tenant(0), ReadClass::Demand, 0, bytes));
+    let fill = |bytes| scheduler.join(request(0, ReadClass::Demand, 0, bytes));
     let fillers = [fill(WINDOW_BYTES - 1), fill(WINDOW_BYTES)];
     (scheduler, fillers)
 }
@@ -84,14 +93,14 @@ fn a_promoted_read_overtakes_and_runs_once_and_an_abandoned_one_never() {
 fn a_backlog_leaves_no_room_for_its_own_team_and_a_share_for_others() {
     let (scheduler, _fillers) = full();
     let join = |tenant, class, bytes| scheduler.join(request(tenant, class, 1, bytes));
-    let room = || scheduler.room_for_wakes([NOISY, QUIET].into_iter());
+    let room = || scheduler.room_for_wakes([NOISY, QUIET].map(team).into_iter());
     let _guesses = join(NOISY, ReadClass::Prefetch, 100 * WINDOW_BYTES);
     assert_eq!(room(), (32, vec![32, 32]));
     let _some = join(NOISY, ReadClass::Demand, WINDOW_BYTES / 2);
     assert_eq!(room(), (24, vec![16, 24]));
     let _flood = join(NOISY, ReadClass::Demand, 100 * WINDOW_BYTES);
     assert_eq!(room(), (16, vec![0, 16]));
-    let _crowd: Vec<_> = (10..50).map(|team| join(Tenant(team), ReadClass::Demand, WAKE_BYTES)).collect();
+    let _crowd: Vec<_> = (10..50).map(|team| join(team, ReadClass::Demand, WAKE_BYTES)).collect();
     assert_eq!(room(), (0, vec![0, 0]));
 }
 
@@ -100,11 +109,11 @@ fn only_one_neighbours_backlog_leaves_a_team_its_second_copies() {
     let (scheduler, _fillers) = full();
     let backlog =
         |tenant| [(); 100].map(|()| scheduler.join(request(tenant, ReadClass::Prefetch, 1, 1 << 16)));
-    assert!(!scheduler.has_slack(QUIET));
+    assert!(!scheduler.has_slack(team(QUIET)));
     let _noisy = backlog(NOISY);
-    assert!(scheduler.has_slack(QUIET) && !scheduler.has_slack(NOISY));
-    let _another = backlog(Tenant(3));
-    assert!(!scheduler.has_slack(QUIET));
+    assert!(scheduler.has_slack(team(QUIET)) && !scheduler.has_slack(team(NOISY)));
+    let _another = backlog(3);
+    assert!(!scheduler.has_slack(team(QUIET)));
 }
 
 #[test]
@@ -115,7 +124,7 @@ fn speculation_takes_only_what_is_spare_and_holds_nobody_up() {
     let mut guesses = [(); 4].map(|()| join(ReadClass::Speculative, WINDOW_BYTES / 2));
     assert_eq!(guesses.each_mut().map(is_called), [true, true, false, false]);
     let mut needed = join(ReadClass::Demand, WINDOW_BYTES / 4);
-    assert!(is_called(&mut needed) && scheduler.has_slack(QUIET));
+    assert!(is_called(&mut needed) && scheduler.has_slack(team(QUIET)));
 
     let [first, second, mut promoted, mut last] = guesses;
     drop((first, second));
@@ -133,10 +142,10 @@ fn a_shortage_of_memory_stops_hedges_and_speculation_before_reads() {
     let (scheduler, mut records) = (Scheduler::new(&budget), budget.share());
     let join = |bytes| scheduler.join(request(QUIET, ReadClass::Demand, 1, bytes));
     let _first = join(WINDOW_BYTES / 8);
-    assert!(scheduler.has_slack(QUIET) && scheduler.spare_bytes() > 0);
+    assert!(scheduler.has_slack(team(QUIET)) && scheduler.spare_bytes() > 0);
     records.set(WINDOW_BYTES * 6);
     let _second = join(WINDOW_BYTES / 4);
-    assert!(!scheduler.has_slack(QUIET) && scheduler.spare_bytes() == 0);
+    assert!(!scheduler.has_slack(team(QUIET)) && scheduler.spare_bytes() == 0);
     let _more = [(); 2].map(|()| join(WINDOW_BYTES / 4));
     assert_eq!((scheduler.load().window_bytes, scheduler.load().waiting), (WINDOW_BYTES / 2, 1));
 }

@@ -6,15 +6,13 @@
 //! gives up its lock and waits for it again moves from the first of those to the second.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::Deserialize;
+use tidewell_core::TeamId;
 use tidewell_hrana::{code, from_json, json_parts};
+use tidewell_shares::{Permit, Shares};
 use tidewell_wire::compute::{ComputeError, Sql};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::INLINE_BYTES_MAX;
@@ -37,11 +35,13 @@ tokio::task_local! {
     static PAID: RefCell<Option<Box<Room>>>;
 }
 
-/// What its streams hold, and its team's group. The whole process has none.
-type Lane = (Option<Holding>, Option<u32>);
-
-#[derive(Default)]
-pub struct Bulk(Mutex<HashMap<Lane, Arc<Semaphore>>>);
+/// Room in units, by what a request's stream holds.
+pub struct Bulk {
+    team_max: usize,
+    nothing: Shares,
+    connection: Shares,
+    write_lock: Shares,
+}
 
 /// A request of few parts has no room.
 pub struct Paid(Option<Box<Room>>);
@@ -49,12 +49,12 @@ pub struct Paid(Option<Box<Room>>);
 struct Room {
     holding: Option<Holding>,
     size: Size,
-    _permits: Vec<OwnedSemaphorePermit>,
+    _permit: Permit,
 }
 
 #[derive(Clone, Copy)]
 struct Size {
-    team: u32,
+    team: TeamId,
     parts: usize,
 }
 
@@ -66,10 +66,10 @@ impl Paid {
 }
 
 impl Bulk {
-    fn lane(&self, lane: Lane, units: usize) -> Arc<Semaphore> {
-        let mut lanes = self.0.lock();
-        lanes.retain(|_, lane| Arc::strong_count(lane) > 1);
-        lanes.entry(lane).or_insert_with(|| Semaphore::new(units).into()).clone()
+    pub fn new(buffer_bytes: usize) -> Self {
+        let team_max = (buffer_bytes / UNIT_BYTES / 2).max(1);
+        let lane = || Shares::new(2 * team_max, team_max);
+        Self { team_max, nothing: lane(), connection: lane(), write_lock: lane() }
     }
 }
 
@@ -99,8 +99,8 @@ async fn wait_for_room(host: &Host, sql: &Sql, parts: usize) -> Result<Paid, Com
     let baton = look(sql, from_json::<OnlyBaton>).ok().and_then(|it| context.batons.read(&it.baton));
     let holding =
         baton.and_then(|baton| host.awake(target.database).find_map(|it| it.streams.holding(baton.stream)));
-    let placed = || Some(crate::wake::group(Some(target.placement.as_ref()?.row.team.as_ref()?)));
-    let team = host.group(target).or_else(placed).unwrap_or(target.database.0 as u32);
+    let placed = || Some(TeamId::of(Some(target.placement.as_ref()?.row.team.as_ref()?)));
+    let team = host.group(target).or_else(placed).unwrap_or(TeamId::alone(target.database));
     Ok(Paid(Some(Room::take(context, holding, Size { team, parts }, WAIT_MAX).await?)))
 }
 
@@ -124,19 +124,16 @@ impl Room {
         size: Size,
         patience: Duration,
     ) -> Result<Box<Self>, ComputeError> {
-        let share = ((context.options.buffer_mb << 20) / UNIT_BYTES / 2).clamp(1, u32::MAX as usize);
-        let units = (size.parts / PARTS_A_UNIT).min(share) as u32;
-        let taken = async {
-            let mut permits = Vec::new();
-            for (group, lane_units) in [(Some(size.team), share), (None, 2 * share)] {
-                permits
-                    .extend(context.bulk.lane((holding, group), lane_units).acquire_many_owned(units).await);
-            }
-            Box::new(Self { holding, size, _permits: permits })
+        let lane = match holding {
+            None => &context.bulk.nothing,
+            Some(Holding::Connection) => &context.bulk.connection,
+            Some(Holding::WriteLock) => &context.bulk.write_lock,
         };
+        let (share, units) = (lane.of(size.team), (size.parts / PARTS_A_UNIT).min(context.bulk.team_max));
         let refusal = |_| {
             failure::overloaded("the team has too many requests of many statements or values in progress")
         };
-        timeout(patience, taken).await.map_err(refusal)
+        let permit = timeout(patience, share.take(units)).await.map_err(refusal)?;
+        Ok(Box::new(Self { holding, size, _permit: permit }))
     }
 }

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use tidewell_core::{DatabaseId, Position};
+use tidewell_core::{DatabaseId, Position, TeamId};
 use tidewell_engine::crash::{blamed, carry_blame};
 use tidewell_executor::Place;
 use tidewell_hrana::{code, from_json};
@@ -61,8 +61,9 @@ pub async fn sql(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
         return answer(host, sql, gateway).await;
     }
     // Opening a database takes as long as thirty commits, so it has threads of its own, and no commit queues behind it.
+    // Teams take turns there too, since one's first requests may be hundreds of long queries.
     let team = sql.target.placement.as_ref().and_then(|placement| placement.row.team.as_deref());
-    let (wakes, group) = (host.context.wakes.executor().clone(), crate::wake::group(team));
+    let (wakes, group) = (host.context.wakes.executor().clone(), TeamId::of(team));
     Box::pin(wakes.run_in_group(group, answer(host, sql, gateway))).await
 }
 

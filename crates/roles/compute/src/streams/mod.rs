@@ -27,7 +27,6 @@ pub use self::orphans::uptime;
 use crate::context::Context;
 use crate::failure;
 use crate::lease::LEASE;
-use crate::tally::Counted;
 
 pub const TRANSACTION_IDLE_MAX: Duration = Duration::from_secs(60);
 /// For one that holds the write lock while another writer waits.
@@ -84,7 +83,7 @@ struct Held {
     is_forgetful: bool,
     carriers: Carriers,
     inherit_until: Instant,
-    _counted: Option<Counted>,
+    _counted: Option<tidewell_shares::Permit>,
 }
 
 /// The most that a held stream keeps between its requests.
@@ -110,7 +109,7 @@ struct Table {
 pub struct Streams {
     context: Arc<Context>,
     /// Its team's.
-    group: Option<u32>,
+    share: Option<tidewell_shares::Share>,
     table: Mutex<Table>,
     changed: Notify,
     needs_watching: Notify,
@@ -124,7 +123,7 @@ pub struct Census {
 
 impl Streams {
     /// For a database that woke at `position`.
-    pub fn new(context: Arc<Context>, group: Option<u32>, position: Position) -> Self {
+    pub fn new(context: Arc<Context>, group: Option<tidewell_core::TeamId>, position: Position) -> Self {
         let table = Table {
             held: FxHashMap::default(),
             endings: Endings::new(position),
@@ -133,8 +132,8 @@ impl Streams {
             watched: false,
         };
         Self {
+            share: group.map(|team| context.streams.of(team)),
             context,
-            group,
             table: Mutex::new(table),
             changed: Notify::new(),
             needs_watching: Notify::new(),
@@ -234,7 +233,7 @@ impl Streams {
         gateway: &Link,
     ) -> Result<(), ComputeError> {
         let mut table = self.table.lock();
-        let teams = self.group.map(|group| self.context.streams.of(group));
+        let teams = self.share.as_ref().map(|share| share.held());
         let max = streams_max(teams, self.context.metrics.held_streams.get() as usize);
         if table.held.len() >= max {
             let why =
@@ -257,7 +256,7 @@ impl Streams {
                 is_forgetful,
                 carriers: Carriers::new(gateway),
                 inherit_until: Instant::now() + LEASE,
-                _counted: self.group.map(|group| self.context.streams.count(group)),
+                _counted: self.share.as_ref().map(|share| share.count(1)),
             },
         );
         self.context.metrics.held_streams.inc();

@@ -11,8 +11,10 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use tidewell_core::TeamId;
 use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::Node;
+use tidewell_shares::{Permit, Share, Shares};
 use tidewell_transfer as transfer;
 use tidewell_wire::row::Row;
 use utoipa::{IntoParams, ToSchema};
@@ -22,7 +24,6 @@ use super::create::with_head;
 use super::databases::{DatabaseDetail, SettingsChange};
 use super::extract::{Caller, Database, Name, Query};
 use super::history::{Pinned, Point};
-use super::turns::{Turn, Turns};
 use crate::auth::Grant;
 use crate::body::Lingering;
 use crate::failure::{Failure, Result};
@@ -33,13 +34,15 @@ const FILE_BYTES_MAX: u64 = 256 << 30;
 const TRANSFERS_MAX: usize = 32;
 /// Each may hold all the commits between two checkpoints in memory.
 const HISTORY_CALLS_MAX: usize = 64;
+/// So that one team's slow calls can't hold every turn.
+const TEAMS_SERVED_MIN: usize = 4;
 const SQLITE_FILE: &str = "application/vnd.sqlite3";
 
 pub struct Transfers {
     store: Store,
     spool_dir: PathBuf,
-    files: Turns,
-    pub(super) history: Turns,
+    files: Shares,
+    pub(super) history: Shares,
 }
 
 impl Transfers {
@@ -47,8 +50,8 @@ impl Transfers {
         Ok(Self {
             store: Store::new(node.store()?, StoreOptions::default()),
             spool_dir: node.args.data_dir.clone(),
-            files: Turns::new("imports and exports", TRANSFERS_MAX),
-            history: Turns::new("calls on history", HISTORY_CALLS_MAX),
+            files: Shares::new(TRANSFERS_MAX, TRANSFERS_MAX / TEAMS_SERVED_MIN),
+            history: Shares::new(HISTORY_CALLS_MAX, HISTORY_CALLS_MAX / TEAMS_SERVED_MIN),
         })
     }
 
@@ -116,7 +119,7 @@ pub async fn export(State(gateway): Shared, Database { row, grant }: Database) -
 }
 
 impl Gateway {
-    async fn export(self: &Arc<Self>, grant: Grant, pinned: Pinned, turn: Turn) -> Result<Response> {
+    async fn export(self: &Arc<Self>, grant: Grant, pinned: Pinned, turn: Permit) -> Result<Response> {
         let (store, spool_dir, row) = (&pinned.store, &self.transfers.spool_dir, &pinned.row);
         let export = transfer::export(store, row.id, row.head.as_ref(), pinned.position, spool_dir);
         let export = self.read_stored(row, export).await?;
@@ -147,8 +150,16 @@ impl Gateway {
         })
     }
 
-    async fn transfer_turn(&self, row: &Row) -> Result<Turn> {
-        self.transfers.files.take(row.team.as_deref(), self.hold_time()).await
+    async fn transfer_turn(&self, row: &Row) -> Result<Permit> {
+        let (files, team) = (&self.transfers.files, row.team.as_deref());
+        let share = if team.is_some() { files.of(TeamId::of(team)) } else { files.exempt() };
+        self.turn(share, "imports and exports").await
+    }
+
+    /// Waits for the right to run one costly call. `kind` is what a refusal calls them.
+    pub(super) async fn turn(&self, share: Share, kind: &str) -> Result<Permit> {
+        let turn = tokio::time::timeout(self.hold_time(), share.take(1)).await;
+        turn.map_err(|_| Failure::overloaded(format!("too many {kind} are running"), 5000))
     }
 
     async fn import(self: Arc<Self>, grant: Grant, row: Row, body: Lingering) -> Result<(Row, Vec<String>)> {

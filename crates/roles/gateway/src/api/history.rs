@@ -9,8 +9,9 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, NodeName, PinId, Position, Timestamp};
+use tidewell_core::{DatabaseId, NodeName, PinId, Position, TeamId, Timestamp};
 use tidewell_layer_reader::{Head, Store};
+use tidewell_shares::Permit;
 use tidewell_transfer as transfer;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, ReadPins, Refusal};
@@ -22,7 +23,6 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::extract::{Database, Input, Query, Time, rfc3339};
-use super::turns::Turn;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -60,10 +60,12 @@ pub struct Pinned {
 
 impl Gateway {
     /// The admin needs none, and so can make copies in bulk.
-    pub(super) async fn history_turn(&self, grant: &Grant) -> Result<Turn> {
+    pub(super) async fn history_turn(&self, grant: &Grant) -> Result<Option<Permit>> {
         match grant.team() {
-            None => Ok(Turn::default()),
-            team => self.transfers.history.take(team, self.hold_time()).await,
+            None => Ok(None),
+            team => {
+                self.turn(self.transfers.history.of(TeamId::of(team)), "calls on history").await.map(Some)
+            }
         }
     }
 

@@ -17,7 +17,6 @@ mod strays;
 mod suspend;
 mod teams;
 mod tokens;
-mod turns;
 mod upgrade;
 mod usage;
 

@@ -3,12 +3,11 @@
 //! Whatever a client makes the gateway hold is first charged to its team, for as long as it is held. There are two
 //! budgets, so that a team's large requests leave its sockets the room for their small ones.
 
-use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use tidewell_core::TeamId;
+use tidewell_shares::{Full, Permit, Shares};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Bodies, SMALL_BYTES};
@@ -24,27 +23,19 @@ const ALLOWANCE_BYTES: usize = 2 << 20;
 pub const SLIGHT_BYTES: usize = 4 << 10;
 
 pub(super) struct Budgets {
-    large: Arc<Budget>,
-    small: Arc<Budget>,
-    hasher: RandomState,
+    large: Budget,
+    small: Budget,
 }
 
 struct Budget {
     /// What a refusal says there is too much of.
     excess: &'static str,
-    held: Mutex<Held>,
-}
-
-#[derive(Default)]
-struct Held {
-    bytes: usize,
-    /// Only those that hold any.
-    by_payer: HashMap<u64, usize>,
+    shares: Shares,
 }
 
 /// The share that a request draws on. The default is for one with no valid token, and has no room at all.
 #[derive(Clone, Copy, Default)]
-pub struct Payer(Option<u64>);
+pub struct Payer(Option<TeamId>);
 
 /// One connection's own room. A socket's streams and cursors share it.
 #[derive(Clone)]
@@ -57,55 +48,34 @@ pub struct Allowance {
 /// Bytes that are paid for until it is dropped.
 #[derive(Default)]
 pub struct Charge {
-    drawn: Vec<Drawn>,
+    drawn: Vec<Permit>,
     own: Vec<OwnedSemaphorePermit>,
-}
-
-struct Drawn {
-    budget: Arc<Budget>,
-    payer: u64,
-    bytes: usize,
 }
 
 struct Charged(Bytes, #[expect(dead_code, reason = "held for its drop")] Charge);
 
 impl Default for Budgets {
     fn default() -> Self {
-        let budget = |excess| Arc::new(Budget { excess, held: Mutex::default() });
+        let budget = |excess| Budget { excess, shares: Shares::new(BUDGET_BYTES, SHARE_BYTES) };
         Self {
             large: budget("too many large requests"),
             small: budget("too much stored SQL, or too many streams and requests, on its sockets"),
-            hasher: RandomState::new(),
         }
     }
 }
 
 impl Budget {
-    fn draw(self: &Arc<Self>, payer: Payer, bytes: usize) -> Result<Charge> {
+    fn draw(&self, payer: Payer, bytes: usize) -> Result<Charge> {
         let refuse = |who| Err(Failure::overloaded(format_args!("the {who} has {}", self.excess), 1000));
         if bytes == 0 {
             return Ok(Charge::default());
         }
         let Payer(Some(payer)) = payer else { return refuse("gateway") };
-        let mut held = self.held.lock();
-        if held.by_payer.get(&payer).unwrap_or(&0) + bytes > SHARE_BYTES {
-            return refuse("team");
+        match self.shares.of(payer).try_take(bytes) {
+            Ok(permit) => Ok(Charge { drawn: vec![permit], own: Vec::new() }),
+            Err(Full::Team) => refuse("team"),
+            Err(Full::All) => refuse("gateway"),
         }
-        if held.bytes + bytes > BUDGET_BYTES {
-            return refuse("gateway");
-        }
-        held.bytes += bytes;
-        *held.by_payer.entry(payer).or_default() += bytes;
-        Ok(Charge { drawn: vec![Drawn { budget: self.clone(), payer, bytes }], own: Vec::new() })
-    }
-}
-
-impl Drop for Drawn {
-    fn drop(&mut self) {
-        let mut held = self.budget.held.lock();
-        held.bytes -= self.bytes;
-        let left = held.by_payer.remove(&self.payer).unwrap_or(0) - self.bytes;
-        held.by_payer.extend((left > 0).then_some((self.payer, left)));
     }
 }
 
@@ -124,11 +94,8 @@ impl Charge {
     pub fn merge(&mut self, more: Self) {
         self.own.extend(more.own);
         for mut more in more.drawn {
-            let is_alike =
-                |held: &&mut Drawn| held.payer == more.payer && Arc::ptr_eq(&held.budget, &more.budget);
-            match self.drawn.iter_mut().find(is_alike) {
-                Some(held) => held.bytes += std::mem::take(&mut more.bytes),
-                None => self.drawn.push(more),
+            if !self.drawn.iter_mut().any(|held| held.absorb(&mut more)) {
+                self.drawn.push(more);
             }
         }
     }
@@ -136,9 +103,7 @@ impl Charge {
     /// For a parsed request of which only an outline is left. That takes under a fifth as much.
     pub fn shrink_to_outline(&mut self) {
         for drawn in &mut self.drawn {
-            let bytes = drawn.bytes.saturating_sub(SMALL_BYTES.max(drawn.bytes / 5));
-            drawn.bytes -= bytes;
-            drop(Drawn { budget: drawn.budget.clone(), payer: drawn.payer, bytes });
+            drawn.shrink_to(SMALL_BYTES.max(drawn.amount() / 5));
         }
     }
 
@@ -158,7 +123,8 @@ impl AsRef<[u8]> for Charged {
 impl Bodies {
     /// The token's team pays. A database that has none, or that the admin asks for, has a share of its own.
     pub fn payer(&self, to: Destination) -> Payer {
-        Payer(Some(self.budgets.hasher.hash_one(to.grant.owner().ok_or(to.name))))
+        let team = to.grant.owner();
+        Payer(Some(if team.is_some() { TeamId::of(team) } else { TeamId::alone_named(to.name) }))
     }
 
     /// Pays for something large.
@@ -203,5 +169,5 @@ fn a_teams_databases_draw_on_one_share() {
     assert!(bodies.charge(payer("red", "b"), 1).is_err() && bodies.charge(Payer::default(), 1).is_err());
     assert!((0..50_000).all(|team| bodies.charge(payer(&team.to_string(), "a"), 1).is_ok()));
     drop(all);
-    assert!(bodies.budgets.large.held.lock().by_payer.is_empty());
+    assert_eq!(bodies.budgets.large.shares.held(), 0);
 }

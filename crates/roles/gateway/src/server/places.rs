@@ -5,17 +5,18 @@
 //! left, so one gets at most half, and some always remain for the next. A request past that is refused, and its
 //! connection stays what it was. When every place is taken, the oldest stranger is cut off to let a newcomer in.
 
-use std::collections::{BTreeMap, HashMap};
-use std::hash::{BuildHasher, RandomState};
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::task::Context;
 use std::time::{Duration, Instant};
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use tidewell_core::TeamId;
 use tidewell_node::metrics::Gauge;
+use tidewell_shares::{Permit, Shares};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -27,15 +28,12 @@ use crate::metrics::Counted;
 const GRACE: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
-/// Other tenants are odd hashes.
-const STRANGER: u64 = 0;
-const ADMIN: u64 = 2;
-
 pub struct Places {
     count: usize,
     free: Arc<Semaphore>,
     open: Gauge,
-    hasher: RandomState,
+    /// Taken only under the register's lock.
+    claimed: Shares,
     register: Mutex<Register>,
 }
 
@@ -43,16 +41,14 @@ pub struct Places {
 struct Register {
     last_number: u64,
     strangers: BTreeMap<u64, (Instant, Weak<Place>)>,
-    held: HashMap<u64, usize>,
-    held_in_all: usize,
 }
 
 /// One connection's place. A WebSocket takes it along from its upgrade request.
 pub struct Place {
     places: Arc<Places>,
     number: u64,
-    /// Changed only under the register's lock.
-    tenant: AtomicU64,
+    claim: Mutex<Option<Permit>>,
+    is_stranger: AtomicBool,
     is_cut_off: AtomicBool,
     task: AtomicWaker,
     /// An answer has begun that only the connection's end delimits, so an early end must look like a failure.
@@ -65,8 +61,8 @@ pub struct Place {
 
 impl Places {
     pub fn new(count: usize, open: Gauge) -> Arc<Self> {
-        let (free, hasher) = (Semaphore::new(count).into(), RandomState::new());
-        Arc::new(Self { count, free, open, hasher, register: Mutex::default() })
+        let (free, claimed) = (Semaphore::new(count).into(), Shares::default());
+        Arc::new(Self { count, free, open, claimed, register: Mutex::default() })
     }
 
     /// Waits for a place, and makes one if it can.
@@ -84,7 +80,8 @@ impl Places {
         let place = Arc::new(Place {
             places: self.clone(),
             number: register.last_number,
-            tenant: STRANGER.into(),
+            claim: Mutex::default(),
+            is_stranger: true.into(),
             is_cut_off: false.into(),
             task: AtomicWaker::new(),
             must_reset: false.into(),
@@ -109,40 +106,26 @@ impl Places {
     }
 }
 
-impl Register {
-    /// Gives false for a stranger that has been cut off.
-    fn release(&mut self, number: u64, tenant: u64) -> bool {
-        let Some(held) = self.held.get_mut(&tenant) else { return self.strangers.remove(&number).is_some() };
-        *held -= 1;
-        if *held == 0 {
-            self.held.remove(&tenant);
-        }
-        self.held_in_all -= 1;
-        true
-    }
-}
-
 impl Place {
     /// Counts the connection as the grant's, if its tenant's share allows.
     pub fn claim(&self, grant: &Grant) -> Result<()> {
         let places = &*self.places;
         let tenant = match (grant.owner(), grant) {
-            (Some(team), _) => places.hasher.hash_one(team) | 1,
-            (None, Grant::Database { id, .. }) => places.hasher.hash_one(id) | 1,
-            (None, _) => ADMIN,
+            (None, Grant::Database { id, .. }) => TeamId::alone(*id),
+            (team, _) => TeamId::of(team),
         };
-        if self.tenant.load(Relaxed) == tenant {
+        let mut claim = self.claim.lock();
+        if claim.as_ref().and_then(Permit::team) == Some(&tenant) {
             return Ok(());
         }
-        let mut register = places.register.lock();
-        let held = register.held.get(&tenant).copied().unwrap_or(0);
-        let has_room = tenant == ADMIN || held == 0 || held < places.count - register.held_in_all;
-        if !(has_room && register.release(self.number, self.tenant.load(Relaxed))) {
+        let (mut register, share) = (places.register.lock(), places.claimed.of(tenant));
+        let has_room = *grant == Grant::Admin || share.held() == 0 || share.is_modest(places.count);
+        // A stranger that isn't listed has been cut off.
+        if !(has_room && (claim.is_some() || register.strangers.remove(&self.number).is_some())) {
             return Err(Failure::overloaded("the team has too many connections to this gateway", 1000));
         }
-        *register.held.entry(tenant).or_default() += 1;
-        register.held_in_all += 1;
-        self.tenant.store(tenant, Relaxed);
+        *claim = Some(share.count(1));
+        self.is_stranger.store(false, Relaxed);
         Ok(())
     }
 
@@ -153,7 +136,7 @@ impl Place {
 
     /// If it isn't, the task is woken once it is.
     pub fn is_cut_off(&self, task: &Context<'_>) -> bool {
-        if self.tenant.load(Relaxed) != STRANGER {
+        if !self.is_stranger.load(Relaxed) {
             return false;
         }
         self.task.register(task.waker());
@@ -163,7 +146,9 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.places.register.lock().release(self.number, self.tenant.load(Relaxed));
+        if self.claim.get_mut().take().is_none() {
+            self.places.register.lock().strangers.remove(&self.number);
+        }
         self.at_end.get_mut().take().into_iter().for_each(|action| action());
     }
 }
@@ -199,6 +184,6 @@ mod tests {
         drop((red, blue));
         assert_eq!(take_all(&places, &team("blue")).await.len(), 32);
         let register = places.register.lock();
-        assert!(register.held.is_empty() && register.strangers.is_empty() && register.held_in_all == 0);
+        assert!(register.strangers.is_empty() && places.claimed.held() == 0);
     }
 }

@@ -1,0 +1,228 @@
+//! Shares one resource of a process out among teams: bytes, connections, turns or anything else that can be counted.
+//!
+//! [`Shares`] is the resource, a [`Share`] is one team's account of it, and a [`Permit`] is an amount that stays counted
+//! until it is dropped. Finding a team's share takes a lock. Counting takes none, so whoever counts often keeps the share.
+//! A team that holds nothing, and whose share nobody keeps, costs nothing.
+
+#[cfg(test)]
+mod tests;
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicIsize, AtomicUsize};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tidewell_core::TeamId;
+use tokio::sync::Notify;
+
+#[derive(Clone)]
+pub struct Shares(Arc<Pool>);
+
+#[derive(Clone)]
+pub struct Share(Arc<Account>);
+
+#[must_use]
+pub struct Permit {
+    share: Share,
+    amount: usize,
+}
+
+/// What had no room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Full {
+    Team,
+    All,
+}
+
+struct Pool {
+    room: Room,
+    team_max: usize,
+    accounts: Mutex<FxHashMap<TeamId, Weak<Account>>>,
+}
+
+struct Account {
+    room: Room,
+    pool: Arc<Pool>,
+    /// Absent if the pool doesn't list it.
+    team: Option<TeamId>,
+}
+
+struct Room {
+    /// A caller of [`Share::add`] may give back before it has counted.
+    held: AtomicIsize,
+    max: usize,
+    /// Only its holder waits for `freed`, so small amounts never overtake a large one.
+    line: tokio::sync::Mutex<()>,
+    waiting: AtomicUsize,
+    freed: Notify,
+}
+
+impl Room {
+    fn new(max: usize) -> Self {
+        Self { held: 0.into(), max, line: ().into(), waiting: 0.into(), freed: Notify::new() }
+    }
+
+    fn held(&self) -> usize {
+        self.held.load(SeqCst).max(0).unsigned_abs()
+    }
+
+    fn add(&self, amount: isize) -> usize {
+        let before = self.held.fetch_add(amount, SeqCst);
+        if amount < 0 && self.waiting.load(SeqCst) > 0 {
+            self.freed.notify_one();
+        }
+        before.max(0).unsigned_abs()
+    }
+
+    fn try_take(&self, amount: usize) -> bool {
+        let take =
+            |held: isize| held.checked_add_unsigned(amount).filter(|sum| sum.unsigned_abs() <= self.max);
+        self.held.fetch_update(SeqCst, SeqCst, take).is_ok()
+    }
+
+    async fn take(&self, amount: usize) {
+        let _turn = self.line.lock().await;
+        self.waiting.fetch_add(1, SeqCst);
+        let _waiting = scopeguard::guard((), |()| _ = self.waiting.fetch_sub(1, SeqCst));
+        while !self.try_take(amount) {
+            self.freed.notified().await;
+        }
+    }
+}
+
+/// With no limits, for a resource whose users have a rule of their own.
+impl Default for Shares {
+    fn default() -> Self {
+        Self::new(usize::MAX, usize::MAX)
+    }
+}
+
+impl Shares {
+    pub fn new(all_max: usize, team_max: usize) -> Self {
+        Self(Arc::new(Pool { room: Room::new(all_max), team_max, accounts: Mutex::default() }))
+    }
+
+    pub fn of(&self, team: TeamId) -> Share {
+        let mut accounts = self.0.accounts.lock();
+        let listed = accounts.entry(team).or_default();
+        let share = listed.upgrade().map_or_else(|| self.open(Some(team), self.0.team_max), Share);
+        *listed = Arc::downgrade(&share.0);
+        share
+    }
+
+    /// A new share, for something that counts as a team by itself.
+    pub fn apart(&self) -> Share {
+        self.open(None, self.0.team_max)
+    }
+
+    /// A new share that only the limit on all of them bounds.
+    pub fn exempt(&self) -> Share {
+        self.open(None, usize::MAX)
+    }
+
+    fn open(&self, team: Option<TeamId>, max: usize) -> Share {
+        Share(Arc::new(Account { room: Room::new(max), pool: self.0.clone(), team }))
+    }
+
+    /// By all teams.
+    pub fn held(&self) -> usize {
+        self.0.room.held()
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        let Some(team) = &self.team else { return };
+        let mut accounts = self.pool.accounts.lock();
+        // The team may have opened another by now.
+        if accounts.get(team).is_some_and(|listed| listed.strong_count() == 0) {
+            accounts.remove(team);
+        }
+    }
+}
+
+impl Share {
+    pub fn held(&self) -> usize {
+        self.0.room.held()
+    }
+
+    pub fn held_by_all(&self) -> usize {
+        self.0.pool.room.held()
+    }
+
+    /// Whether the team holds less than remains free of `capacity`. Teams that take more only then get at most half each,
+    /// and always leave some for the next.
+    pub fn is_modest(&self, capacity: usize) -> bool {
+        self.held() + self.held_by_all() < capacity
+    }
+
+    /// Takes an amount if the limits allow that now. It doesn't give way to those who wait.
+    pub fn try_take(&self, amount: usize) -> Result<Permit, Full> {
+        let Account { room, pool, .. } = &*self.0;
+        if !room.try_take(amount) {
+            return Err(Full::Team);
+        }
+        if !pool.room.try_take(amount) {
+            room.add(-amount.cast_signed());
+            return Err(Full::All);
+        }
+        Ok(Permit { share: self.clone(), amount })
+    }
+
+    /// Waits in order of arrival, first within the team and then among all. So a team's backlog waits behind itself.
+    /// An amount beyond a limit waits for ever.
+    pub async fn take(&self, amount: usize) -> Permit {
+        let Account { room, pool, .. } = &*self.0;
+        room.take(amount).await;
+        let if_abandoned = scopeguard::guard((), |()| _ = room.add(-amount.cast_signed()));
+        pool.room.take(amount).await;
+        scopeguard::ScopeGuard::into_inner(if_abandoned);
+        Permit { share: self.clone(), amount }
+    }
+
+    /// Takes an amount whatever the limits.
+    pub fn count(&self, amount: usize) -> Permit {
+        self.add(amount.cast_signed());
+        Permit { share: self.clone(), amount }
+    }
+
+    /// The same with no permit, for an allocator. The caller gives back what it has counted, as a negative amount.
+    /// Gives what the team held before.
+    pub fn add(&self, amount: isize) -> usize {
+        self.0.pool.room.add(amount);
+        self.0.room.add(amount)
+    }
+}
+
+impl Permit {
+    pub fn amount(&self) -> usize {
+        self.amount
+    }
+
+    pub fn team(&self) -> Option<&TeamId> {
+        self.share.0.team.as_ref()
+    }
+
+    /// Gives back whatever it has beyond `amount`.
+    pub fn shrink_to(&mut self, amount: usize) {
+        if amount < self.amount {
+            self.share.add(-(std::mem::replace(&mut self.amount, amount) - amount).cast_signed());
+        }
+    }
+
+    /// Moves another permit's amount into this one, if both are of one share.
+    pub fn absorb(&mut self, other: &mut Self) -> bool {
+        let is_alike = Arc::ptr_eq(&self.share.0, &other.share.0);
+        if is_alike {
+            self.amount += std::mem::take(&mut other.amount);
+        }
+        is_alike
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.shrink_to(0);
+    }
+}
