@@ -39,6 +39,9 @@ pub enum CatalogError {
     /// The leader still has every change, and has waited some seconds for the store.
     #[error("the store isn't taking the catalog's backup")]
     BackupStalled,
+    /// The store has every change, and the leader has waited some seconds for the log nodes.
+    #[error("too few log nodes answer to take a note of the catalog's backup")]
+    NotesStalled,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -131,8 +131,9 @@ pub struct Heartbeat {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     pub update: FleetUpdate,
-    pub progress: Progress,
     pub version: Option<ClusterVersion>,
+    /// How far the catalog has come and, for a log node, how far its backup must reach.
+    pub notes: Vec<crate::notes::Note>,
     /// When the next is due, if the node has no news before then.
     pub interval: Duration,
 }
@@ -227,7 +228,7 @@ pub struct Progress {
     pub index: u64,
 }
 
-/// Asks a log node how far the catalog of this cluster had come when the node last heard from it.
+/// Asks a log node how far the catalog of this cluster had come, by its last heartbeat and the newest of its notes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadProgress(pub ClusterId);
 

@@ -16,6 +16,7 @@ pub mod fleet;
 pub mod links;
 pub mod log;
 pub mod names;
+pub mod notes;
 pub mod page;
 pub mod rebuild;
 pub mod ring;

@@ -7,6 +7,7 @@ use tidewell_core::{DatabaseId, Handle, PinId, Position, SegmentId, Term, Timest
 
 use crate::catalog::Answer;
 use crate::fleet::{NodeInfo, Progress};
+use crate::notes::Note;
 use crate::row::Row;
 
 /// A rebuild raises terms and generations by at least this much, which is far more than a row can have had since its backup.
@@ -47,29 +48,8 @@ pub struct Sealed {
     pub segments: Vec<HeldSegment>,
     /// It found bad frames at its start that could be any segment's.
     pub has_nameless_damage: bool,
-    /// From [`KeepCreation`].
-    pub creations: Vec<Row>,
-    pub trimmed: Trimmed,
-    /// The latest [`NoteRevocation`].
-    pub revoked: Progress,
+    pub notes: Vec<Note>,
 }
-
-/// The uploads that a log node has dropped records for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Trimmed {
-    /// The latest of each database that it still has a note of.
-    pub uploads: Vec<(DatabaseId, Uploaded)>,
-    /// A backup that reaches this far has all the others.
-    pub backup: Progress,
-}
-
-/// Has a log node keep a new database's row on disk, until the catalog's backup has it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct KeepCreation(pub Row);
-
-/// Has a log node note on disk that a backup which ends before this may lack an acknowledged revocation.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NoteRevocation(pub Progress);
 
 /// What one log node has of a segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,7 +118,8 @@ pub struct ListRows;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadEra;
 
-/// Answered once the store has the backup of every change so far, or `BackupStalled` after some seconds.
+/// Answered once the store has the backup of every change so far and the log nodes have their notes of it, or with
+/// `BackupStalled` or `NotesStalled` after some seconds.
 ///
 /// `era` must have been read before the change that matters was made or seen. The answer is false if the catalog has
 /// been rebuilt since, and so may never have had that change.
@@ -168,8 +149,6 @@ crate::calls! {
     0x01b0: NameStore => String;
     0x01b1: CheckProbe => Option<bool>;
     0x02e0: ListWritten => Written;
-    0x02e1: KeepCreation => Result<(), String>;
-    0x02e7: NoteRevocation => Result<(), String>;
     0x0203: SealAll => Result<Sealed, String>;
     0x03f0: ListRows => Vec<Row>;
 }

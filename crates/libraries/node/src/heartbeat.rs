@@ -58,8 +58,8 @@ async fn run(node: Arc<Node>) {
         node.has_said_ready.fetch_or(heartbeat.vitals.ready, Ordering::Release);
         let mut interval = HEARTBEAT_INTERVAL;
         if let Ok(reply) = catalog.call_within(8 * HEARTBEAT_INTERVAL, &heartbeat).await {
-            node.witness.hear(reply.progress);
             heard_version.send_replace(reply.version);
+            node.witness.hear(reply.notes);
             interval = reply.interval;
             node.update_fleet(reply.update);
             // Not before, when the members have enough to do with finding a leader.

@@ -52,7 +52,7 @@ pub struct Node {
     pub(crate) beat_now: Notify,
     pub(crate) store_check: Arc<StoreCheck>,
     pub(crate) clock: Clock,
-    pub(crate) witness: Witness,
+    pub witness: Witness,
     pub(crate) allegiance: Arc<Allegiance>,
     cpu: CpuMeter,
     vitals: OnceLock<VitalsSource>,
@@ -92,7 +92,6 @@ impl Node {
         let store_check = Arc::new(StoreCheck::new(role, args.store.to_string()));
         let allegiance = Allegiance::load(&args.data_dir, info.clone(), store_check.clone());
         let allegiance = Arc::new(allegiance.with_context(unusable)?);
-        let witness = Witness::load(&args.data_dir).with_context(unusable)?;
         let executor = match role {
             Role::Gateway | Role::Compute | Role::Log => {
                 Executor::start(args.thread_count()?.get(), args.spin_max())?
@@ -129,7 +128,7 @@ impl Node {
             clock: Clock::start(),
             links: Links::new(&metrics),
             leaders_fleet: Mutex::default(),
-            witness,
+            witness: Witness::default(),
             allegiance,
             args,
             info,
@@ -168,8 +167,7 @@ impl Node {
             heartbeat::start(self.clone())?;
             match self.info.role {
                 Role::Gateway | Role::Compute | Role::Page => self.check_store_with_leader()?,
-                Role::Log => self.witness.keep_on_disk(),
-                Role::Catalog | Role::Store => {}
+                Role::Log | Role::Catalog | Role::Store => {}
             }
         }
         Ok(())

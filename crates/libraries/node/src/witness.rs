@@ -1,89 +1,79 @@
-//! How far the catalog had come when this node last heard from it. A restarted catalog asks the log nodes for that, to
-//! learn whether its own disks have forgotten anything.
+//! What this node has heard of the catalog's progress, and the leaving of [notes](tidewell_wire::notes) with log nodes.
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use tidewell_core::Format;
-use tidewell_wire::fleet::Progress;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tidewell_wire::fleet::{NodeState, Progress, Role};
+use tidewell_wire::notes::{AddNotes, Note};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
-use crate::{read_label, write_atomically};
+use crate::Node;
 
-const WRITE_EVERY: Duration = Duration::from_secs(1);
-/// What was first heard of the latest era.
-const ERA_EXTENSION: &str = "era";
+const ANSWER_TIME: Duration = Duration::from_secs(4);
+/// A rebuild may go on without one machine.
+const MACHINES_NEEDED: usize = 2;
+const MACHINES_ASKED: usize = 3;
 
-#[derive(Serialize, Deserialize)]
-struct Heard(Progress);
-
-impl Format for Heard {
-    const NAME: &'static str = "catalog progress heard";
-    const MAGIC: [u8; 4] = *b"TWhe";
-    const VERSION: u16 = 1;
-}
-
-pub(crate) struct Witness {
-    path: PathBuf,
-    before_start: Option<Progress>,
-    since_start: watch::Sender<Option<Progress>>,
+#[derive(Default)]
+pub struct Witness {
+    latest: Mutex<Option<Progress>>,
+    /// Those of the leader's last answer.
+    notes: watch::Sender<Vec<Note>>,
 }
 
 impl Witness {
-    pub fn load(folder: &Path) -> io::Result<Self> {
-        let path = folder.join("heard");
-        let labels = [read_label(&path)?, read_label(&path.with_extension(ERA_EXTENSION))?];
-        let before_start = labels.into_iter().flatten().map(|Heard(progress)| progress).max();
-        Ok(Self { path, before_start, since_start: watch::Sender::default() })
+    pub(crate) fn hear(&self, notes: Vec<Note>) {
+        notes.iter().for_each(|note| self.recall(note.progress));
+        self.notes.send_if_modified(|known| std::mem::replace(known, notes) != *known);
     }
 
-    pub fn hear(&self, progress: Progress) {
+    /// Takes in progress that the node knows of from elsewhere.
+    pub fn recall(&self, progress: Progress) {
+        let mut latest = self.latest.lock();
         // A catalog that has gone back unnoticed must not wipe out the proof of that.
-        let progress = self.heard().map_or(progress, |heard| heard.max(progress));
-        self.since_start.send_if_modified(|heard| heard.replace(progress) != Some(progress));
+        *latest = Some(progress).max(*latest);
     }
 
-    pub fn heard(&self) -> Option<Progress> {
-        self.since_start.borrow().or(self.before_start)
+    pub(crate) fn heard(&self) -> Option<Progress> {
+        *self.latest.lock()
+    }
+
+    pub fn watch_notes(&self) -> watch::Receiver<Vec<Note>> {
+        self.notes.subscribe()
     }
 
     /// Returns once a leader has answered this process.
-    pub async fn until_heard(&self) {
-        self.since_start.subscribe().wait_for(Option::is_some).await.ok();
-    }
-
-    /// A sync would hold up commits, and a file that a crash leaves old or damaged only proves less. But a new era is
-    /// synced, since a rebuild that no log node has heard of counts as another cluster's.
-    pub fn keep_on_disk(&self) {
-        let (path, mut heard) = (self.path.clone(), self.since_start.subscribe());
-        heard.mark_changed();
-        tokio::spawn(async move {
-            let mut synced_era = 0;
-            while heard.changed().await.is_ok() {
-                let Some(progress) = *heard.borrow_and_update() else { continue };
-                let (path, bytes) = (path.clone(), Heard(progress).encode());
-                let write = move || {
-                    if progress.era > synced_era {
-                        write_atomically(&path.with_extension(ERA_EXTENSION), &bytes)?;
-                    }
-                    std::fs::write(&path, bytes)
-                };
-                match tokio::task::spawn_blocking(write).await.unwrap_or_else(|error| Err(error.into())) {
-                    Ok(()) => synced_era = progress.era,
-                    Err(error) => tracing::warn!(%error, "can't record how far the catalog has come"),
-                }
-                tokio::time::sleep(WRITE_EVERY).await;
-            }
-        });
+    pub(crate) async fn until_heard(&self) {
+        self.watch_notes().wait_for(|notes| !notes.is_empty()).await.ok();
     }
 }
 
-#[test]
-fn the_first_version_of_an_eras_file_is_read() {
-    let folder = tempfile::tempdir().unwrap();
-    std::fs::write(folder.path().join("heard.era"), b"TWhe\x01\0\x03\0\0\0\x02\xac\x02\xb7\x7f\x38\x81")
-        .unwrap();
-    assert_eq!(Witness::load(folder.path()).unwrap().heard(), Some(Progress { era: 2, index: 300 }));
+impl Node {
+    /// Gives whether log nodes on enough machines have put the notes on disk, of those in this `fleet`.
+    pub async fn leave_notes(&self, fleet: impl IntoIterator<Item = &NodeState>, notes: Vec<Note>) -> bool {
+        let has_left = |node: &NodeState| node.is_retired() || node.draining && !node.alive;
+        let mut logs =
+            Vec::from_iter(fleet.into_iter().filter(|it| it.info.role == Role::Log && !has_left(it)));
+        let machines = BTreeSet::from_iter(logs.iter().map(|node| &node.info.machine));
+        let needed = machines.len().min(MACHINES_NEEDED);
+        logs.retain(|node| node.alive);
+        logs.shuffle(&mut rand::rng());
+        logs.sort_by_key(|node| node.takes_work());
+        // The last of each machine stays.
+        let by_machine = BTreeMap::from_iter(logs.into_iter().map(|node| (&node.info.machine, node)));
+        let mut keepers = Vec::from_iter(by_machine.into_values());
+        keepers.shuffle(&mut rand::rng());
+        keepers.sort_by_key(|node| !node.takes_work());
+        let request = AddNotes(notes);
+        let ask =
+            |node: &NodeState| timeout(ANSWER_TIME, self.network.link(&node.info.address).call(&request));
+        let answers: FuturesUnordered<_> = keepers.into_iter().take(MACHINES_ASKED).map(ask).collect();
+        let kept = answers.filter(|answer| std::future::ready(matches!(answer, Ok(Ok(Ok(()))))));
+        kept.take(needed).count().await == needed
+    }
 }

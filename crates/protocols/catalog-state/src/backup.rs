@@ -2,6 +2,7 @@
 
 mod chain;
 mod late;
+mod musts;
 mod restore;
 mod trash;
 
@@ -12,6 +13,7 @@ use tidewell_wire::fleet::Role;
 
 pub use self::chain::{Chain, Holdings, Tip};
 pub use self::late::{is_about_a_team, is_replayed, replay};
+pub use self::musts::Musts;
 pub use self::restore::{
     Doubt, Recovered, adopt, doubt, drop_intentions, first_token_epoch, free_name, make_due, pin_ancestor,
     recovered_name, rename, revive, revoke_all, unfound,
@@ -43,7 +45,7 @@ pub fn is_news(op: &Op) -> bool {
     match op {
         // A rebuild waits for a drained log node, unless it knows that to have stopped.
         Op::Node { info, alive } => info.role == Role::Log && !alive,
-        Op::BackedUp(_) | Op::Command(Command::Meter { .. }) => false,
+        Op::BackedUp(_) | Op::Saved(..) | Op::Command(Command::Meter { .. }) => false,
         // Making a token, or an export, changes no row.
         Op::Command(Command::RecordCall { entry, .. }) => matches!(entry.status, Some(200..300)),
         _ => true,

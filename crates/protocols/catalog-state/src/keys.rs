@@ -29,6 +29,7 @@
 //! | `N` node | [`crate::NodeRecord`] |
 //! | `V` | how many times a node's record has changed |
 //! | `B` | [`crate::Backup`] |
+//! | `M` | [`crate::backup::Musts`] |
 //! | `C` | the cluster's id |
 //! | `Y` | the cluster's version |
 
@@ -46,6 +47,7 @@ pub const COUNTS_SIZES: &[u8] = b"Q";
 pub const NODES: &[u8] = b"N";
 pub const NODE_CHANGES: &[u8] = b"V";
 pub const BACKUP: &[u8] = b"B";
+pub const MUSTS: &[u8] = b"M";
 pub const CLUSTER: &[u8] = b"C";
 pub const VERSION: &[u8] = b"Y";
 

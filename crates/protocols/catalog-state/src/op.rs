@@ -60,6 +60,8 @@ pub enum Op {
     Christen(Box<Row>),
     /// Raises each part of the cluster's version that is lower.
     RaiseVersion(ClusterVersion),
+    /// A `BackedUp` that also records the last changes that the backup must hold.
+    Saved(Backup, crate::backup::Musts),
 }
 
 impl From<Command> for Op {
@@ -160,6 +162,9 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 require(read::backup(self.table).is_none_or(|old| old.through < backup.through))?;
                 self.table.put(keys::BACKUP, &backup.encode());
                 Ok(())
+            }
+            Op::Saved(backup, musts) => {
+                self.run(Op::BackedUp(backup)).map(|()| self.table.put(keys::MUSTS, &musts.encode()))
             }
             Op::Load(pairs) => {
                 require(read::backup(self.table).is_none())?;

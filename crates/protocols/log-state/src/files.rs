@@ -81,13 +81,6 @@ pub enum DiskOp {
     },
 }
 
-impl DiskOp {
-    /// Whether a restart could find frames before it that it can't find after it.
-    pub fn destroys_frames(&self) -> bool {
-        !matches!(self, Self::Write { .. } | Self::Create { reuse: None, .. })
-    }
-}
-
 /// Operations to make durable, in order. Hand it back to [`crate::LogNode::synced`] when they all are.
 #[derive(Debug)]
 #[must_use]

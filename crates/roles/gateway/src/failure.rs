@@ -157,9 +157,10 @@ impl From<CatalogError> for Failure {
         match error {
             CatalogError::Overloaded | CatalogError::Quota(_) => Self::overloaded(error, RETRY_AFTER_MS),
             CatalogError::SetAside => Self::conflict("SET_ASIDE", error),
-            CatalogError::NotLeader { .. } | CatalogError::Unavailable(_) | CatalogError::BackupStalled => {
-                Self::unavailable(error)
-            }
+            CatalogError::NotLeader { .. }
+            | CatalogError::Unavailable(_)
+            | CatalogError::BackupStalled
+            | CatalogError::NotesStalled => Self::unavailable(error),
         }
     }
 }

@@ -7,13 +7,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewell_core::{Body, DatabaseId, PageChange, PageSize, Position, Record};
 use tidewell_net::Router;
-use tidewell_wire::rebuild::{
-    HeldSegment, KeepCreation, ListWritten, Need, NoteRevocation, SealAll, Sealed, Stamp, Uploaded, Written,
-};
+use tidewell_wire::notes::AddNotes;
+use tidewell_wire::rebuild::{HeldSegment, ListWritten, Need, SealAll, Sealed, Stamp, Uploaded, Written};
 
 use crate::copy::Copier;
-use crate::creations::Creations;
-use crate::revocations::Revocations;
 use crate::server::Server;
 
 const SEGMENTS_IN_FLIGHT: usize = 16;
@@ -23,28 +20,23 @@ const UPLOADS_KEPT: usize = 8192;
 pub struct Inventory {
     server: Arc<Server>,
     copier: Arc<Copier>,
-    creations: Arc<Creations>,
-    revocations: Arc<Revocations>,
+
     /// Those that a restarted catalog must know of. Unlike the notes on disk, none is from before a rebuild's seal.
     uploads: Mutex<VecDeque<(DatabaseId, Uploaded)>>,
 }
 
 impl Inventory {
-    pub fn new(
-        server: Arc<Server>,
-        copier: Arc<Copier>,
-        creations: Arc<Creations>,
-        revocations: Arc<Revocations>,
-    ) -> Arc<Self> {
-        Arc::new(Self { server, copier, creations, revocations, uploads: Mutex::default() })
+    pub fn new(server: Arc<Server>, copier: Arc<Copier>) -> Arc<Self> {
+        Arc::new(Self { server, copier, uploads: Mutex::default() })
     }
 
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
-        let (sealed, listed, creations) = (self.clone(), self.clone(), self.creations.clone());
-        let revocations = self.revocations.clone();
+        let (sealed, listed, server) = (self.clone(), self.clone(), self.server.clone());
         router
-            .call(move |NoteRevocation(backup)| revocations.clone().note(backup))
-            .call(move |KeepCreation(row)| creations.clone().keep(row))
+            .call(move |AddNotes(notes)| {
+                notes.iter().for_each(|note| server.node.witness.recall(note.progress));
+                server.notes.clone().add(notes)
+            })
             .call(move |SealAll| sealed.clone().seal_all())
             .call(move |ListWritten| std::future::ready(listed.written()))
     }
@@ -73,9 +65,7 @@ impl Inventory {
             node: self.server.node.info.clone(),
             segments,
             has_nameless_damage: self.server.apply(|state, _| state.has_nameless_damage()),
-            creations: self.creations.rows(),
-            trimmed: self.server.trims.list(),
-            revoked: self.revocations.latest(),
+            notes: self.server.notes.list(),
         })
     }
 

@@ -4,15 +4,12 @@
 //! with one synchronous call, by the same thread if the batch is small and the disk quick, and otherwise by a thread
 //! of its own. The writer sends the acknowledgements. Reads from disk, polls of the catalog and rewriting run beside.
 
-mod backup;
 mod copy;
-mod creations;
 mod disk;
 mod inventory;
 mod metrics;
-mod revocations;
+mod notes;
 mod server;
-mod trims;
 mod upkeep;
 
 use std::sync::Arc;
@@ -26,12 +23,10 @@ use tidewell_wire::fleet::Role;
 use tidewell_wire::log::{CopySegment, FromLog, Request, ToLog, Trim};
 
 use crate::copy::Copier;
-use crate::creations::Creations;
 use crate::disk::Folder;
 use crate::inventory::Inventory;
-use crate::revocations::Revocations;
+use crate::notes::Notes;
 use crate::server::Server;
-use crate::trims::Trims;
 
 const SHORT_SEGMENTS_QUEUED_MAX: usize = 4096;
 
@@ -48,21 +43,18 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let node = Node::start(args, Role::Log).await?;
     let folder = Folder::new(&node.args.data_dir);
     let config = Config::for_disk_limit(options.log_disk_limit_mb << 20);
-    // Before the recovery, whose sync of the folder makes the file's name durable.
-    let trims = Trims::open(&node.args.data_dir, &config);
-    tokio::spawn(trims.clone().make_room(node.clone()));
+    let notes =
+        Notes::open(&node.args.data_dir, options.log_disk_limit_mb << 20).context("can't read the notes")?;
+    notes.start(&node).await;
     let mut state = LogNode::new(config, node.info.disk, node.info.incarnation, rand::random());
     recover(&folder, &mut state).with_context(|| format!("can't recover the log in {folder}"))?;
 
     let (short, to_mend) = tokio::sync::mpsc::channel(SHORT_SEGMENTS_QUEUED_MAX);
-    let server = Server::start(node.clone(), folder, state, trims, short)?;
+    let server = Server::start(node.clone(), folder, state, notes, short)?;
     let copier = Arc::new(Copier::new(server.clone()));
     tokio::spawn(copier.clone().mend(to_mend));
     let (requests, trims, reads, replies) = (server.clone(), server.clone(), server.clone(), copier.clone());
-    let creations =
-        Creations::start(node.clone()).context("can't read the creations that this node keeps")?;
-    let revocations = Revocations::open(&node.args.data_dir).context("can't read the note of revocations")?;
-    let inventory = Inventory::new(server.clone(), copier.clone(), creations, revocations);
+    let inventory = Inventory::new(server.clone(), copier.clone());
     node.serve(
         inventory
             .routes(Router::new())
@@ -74,11 +66,15 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
             })
             .notice(move |Trim(uploads), _| {
                 inventory.note_uploads(&uploads);
-                for (database, uploaded) in uploads {
-                    trims.if_free_to_trim(database, uploaded, |state, now| {
-                        state.trim(now, database, uploaded)
-                    });
-                }
+                let trims = trims.clone();
+                tokio::spawn(async move {
+                    trims.note_uploads(&uploads).await;
+                    trims.update(|state, now| {
+                        uploads
+                            .into_iter()
+                            .for_each(|(database, uploaded)| state.trim(now, database, uploaded))
+                    })
+                });
             })
             .after_read(move |_| reads.start_batch())
             .notice(move |reply: FromLog, _| replies.hear(reply))

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tidewell_core::DatabaseId;
-use tidewell_log_state::{DiskOp, DiskRead, LogNode, Output};
+use tidewell_log_state::{DiskRead, LogNode, Output};
 use tidewell_net::Link;
 use tidewell_node::Node;
 use tidewell_node::metrics::Histogram;
@@ -16,7 +16,7 @@ use tidewell_wire::rebuild::Uploaded;
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use crate::disk::{Disk, Folder};
-use crate::trims::Trims;
+use crate::notes::Notes;
 use crate::upkeep;
 
 /// Reads from disk at once. More would take the disk from commits.
@@ -60,7 +60,7 @@ impl Shared {
 pub struct Server {
     pub node: Arc<Node>,
     pub folder: Folder,
-    pub trims: Arc<Trims>,
+    pub notes: Arc<Notes>,
     started: Instant,
     shared: Mutex<Shared>,
     slow_batch: Condvar,
@@ -83,7 +83,7 @@ impl Server {
         node: Arc<Node>,
         folder: Folder,
         state: LogNode<Link>,
-        trims: Arc<Trims>,
+        notes: Arc<Notes>,
         short: mpsc::Sender<CopySegment>,
     ) -> io::Result<Arc<Self>> {
         let disk = Disk::open(folder.clone())?;
@@ -91,7 +91,7 @@ impl Server {
             sync_seconds: node.metrics.seconds("log_sync_seconds", "The time to make one batch durable"),
             node,
             folder,
-            trims,
+            notes,
             started: Instant::now(),
             shared: Mutex::new(Shared {
                 state,
@@ -141,17 +141,13 @@ impl Server {
         result
     }
 
-    /// As [`Self::update`], for a change that trims. Does nothing if that would drop records of which no note can be kept yet.
-    pub fn if_free_to_trim<T>(
-        self: &Arc<Self>,
-        database: DatabaseId,
-        uploaded: Uploaded,
-        change: impl FnOnce(&mut LogNode<Link>, Duration) -> T,
-    ) -> Option<T> {
-        self.update(|state, now| {
-            let is_free = !state.has_records_under(database, uploaded) || self.trims.note(database, uploaded);
-            is_free.then(|| change(state, now))
-        })
+    /// Due before a trim for these uploads. It returns once there is a note of each that the node has records under.
+    pub async fn note_uploads(&self, uploads: &[(DatabaseId, Uploaded)]) {
+        let mut due = uploads.to_vec();
+        due.retain(|(database, uploaded)| self.shared.lock().state.has_records_under(*database, *uploaded));
+        if !due.is_empty() {
+            self.notes.add_uploads(due).await;
+        }
     }
 
     fn step<T>(&self, change: impl FnOnce(&mut LogNode<Link>, Duration) -> T) -> (T, Vec<Output<Link>>) {
@@ -228,9 +224,6 @@ impl Server {
         self.node.network.executor().allow_spinning(!shared.is_crowded());
         drop(shared);
         let started = Instant::now();
-        if batch.ops.iter().any(DiskOp::destroys_frames) {
-            self.trims.sync();
-        }
         if let Err(error) = batch.ops.iter().try_for_each(|op| disk.apply(op)) {
             // After a failed write or sync nobody knows what the file holds, until recovery has read it back.
             tracing::error!(%error, folder = %self.folder, "can't write the log, so the node is stopping");

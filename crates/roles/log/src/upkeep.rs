@@ -36,13 +36,12 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
         let mut reports = 0;
         for chunk in databases.chunks(ROWS_PER_READ) {
             let Ok(rows) = server.node.catalog.call(&PollRows(chunk.to_vec())).await else { return };
+            let uploaded = Vec::from_iter(rows.iter().flatten().map(|row| (row.id, Uploaded::of(row))));
+            server.note_uploads(&uploaded).await;
             let mut uploads = BTreeMap::<NodeName, Vec<DatabaseId>>::new();
             for (&database, row) in chunk.iter().zip(rows) {
-                let uploaded = row.as_ref().map(Uploaded::of).unwrap_or_default();
-                let concern = server.if_free_to_trim(database, uploaded, |state, now| {
-                    state.row_read(now, database, row.as_ref())
-                });
-                let Some((concern, row)) = concern.zip(row) else { continue };
+                let concern = server.update(|state, now| state.row_read(now, database, row.as_ref()));
+                let Some(row) = row else { continue };
                 concern.copies.into_iter().for_each(|copy| drop(server.short.try_send(copy)));
                 if let Some(page_server) = row.page_server.clone().filter(|_| concern.upload) {
                     uploads.entry(page_server).or_default().push(database);

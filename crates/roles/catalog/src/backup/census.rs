@@ -9,6 +9,7 @@ use tidewell_catalog_state::{Table, read};
 use tidewell_core::{ClusterId, DatabaseId, NodeName};
 use tidewell_net::CallError;
 use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, Progress, ReadProgress, Role};
+use tidewell_wire::notes::{Fact, Mark, Note};
 use tidewell_wire::rebuild::{ListRows, SealAll, Sealed, Uploaded};
 use tidewell_wire::row::Row;
 use tidewell_wire::{Call, Ping};
@@ -33,10 +34,8 @@ pub struct Census {
     pub holdings: BTreeMap<DatabaseId, Holdings>,
     /// The latest of each database that a log node has a note of trimming for.
     pub uploads: BTreeMap<DatabaseId, Uploaded>,
-    /// A backup that reaches this far has every other upload that they have trimmed for.
-    pub backup: Progress,
-    /// A backup that reaches this far has every revocation that they have noted.
-    pub revoked: Progress,
+    /// The latest of each kind that they have noted.
+    marks: BTreeMap<Mark, Progress>,
     /// The log nodes that answered.
     pub log_nodes: Vec<NodeInfo>,
     /// Those that didn't, and may yet.
@@ -182,6 +181,21 @@ impl Census {
         answers.into_iter().filter_map(|answer| Some(answer.ok()??.era)).max().unwrap_or(0)
     }
 
+    pub fn mark(&self, mark: Mark) -> Progress {
+        self.marks.get(&mark).copied().unwrap_or_default()
+    }
+
+    fn take_note(&mut self, Note { progress, fact }: Note) {
+        match fact {
+            Fact::Mark(mark) => _ = self.marks.insert(mark, progress.max(self.mark(mark))),
+            Fact::Uploaded(database, uploaded) => {
+                let latest = self.uploads.entry(database).or_default();
+                *latest = uploaded.max(*latest);
+            }
+            Fact::Created(row) => self.creations.push(*row),
+        }
+    }
+
     pub fn in_role(&self, role: Role) -> impl Iterator<Item = &NodeInfo> {
         self.nodes.values().filter(move |node| node.role == role)
     }
@@ -196,16 +210,10 @@ impl Census {
         let mut silent = Vec::new();
         for (node, answer) in nodes.into_iter().zip(answers) {
             match answer {
-                Ok(Ok(Sealed { node: info, segments, has_nameless_damage, creations, trimmed, revoked }))
+                Ok(Ok(Sealed { node: info, segments, has_nameless_damage, notes }))
                     if info.name == node.name =>
                 {
-                    self.creations.extend(creations);
-                    self.revoked = self.revoked.max(revoked);
-                    self.backup = self.backup.max(trimmed.backup);
-                    for (database, uploaded) in trimmed.uploads {
-                        let latest = self.uploads.entry(database).or_default();
-                        *latest = uploaded.max(*latest);
-                    }
+                    notes.into_iter().for_each(|note| self.take_note(note));
                     self.damaged.extend(has_nameless_damage.then(|| info.name.clone()));
                     for segment in segments {
                         self.holdings.entry(segment.database).or_default().add(&info, segment);

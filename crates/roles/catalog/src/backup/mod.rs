@@ -23,6 +23,7 @@ mod read;
 mod rebuild;
 mod report;
 mod salvage;
+mod saved;
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -31,24 +32,21 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use openraft::{EntryPayload, RaftLogReader};
 use serde::{Deserialize, Serialize};
-use tidewell_catalog_state::backup::is_news;
+use tidewell_catalog_state::backup::{Musts, is_news};
 use tidewell_catalog_state::{Backup, Op};
 use tidewell_core::{Format, Timestamp};
-use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::fleet::Progress;
-use tidewell_wire::rebuild::BackupReach;
-use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+pub use self::saved::{Saved, catch_up, progress};
 use crate::disk::Pairs;
+use crate::leader::Leader;
 use crate::member::Member;
 use crate::raft::Batch;
 use crate::raft::succession::store::minding;
 
 const FOLDER: &str = "catalog/backup/";
 const EVERY: Duration = Duration::from_secs(1);
-/// Just under the time after which a sender gives up on one copy of a call.
-const WAIT_MAX: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const PUTS_IN_FLIGHT: usize = 8;
 /// A new base is due once the entries since the last outweigh it, or would take too many requests to read.
@@ -118,49 +116,27 @@ pub async fn found(member: &Member) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// How far this leader's backup reaches, for the answers that wait for it.
-#[derive(Default)]
-pub struct Saved {
-    through: watch::Sender<u64>,
-    wanted: Notify,
-}
-
-pub async fn progress(member: &Member, era: u64) -> Answer<BackupReach> {
-    member.barrier.pass().await?;
-    let backup = member.state.read(tidewell_catalog_state::read::backup).unwrap_or_default();
-    let stored = backup.through.map(|index| Progress { era, index }).unwrap_or_default();
-    Ok(BackupReach {
-        era,
-        applied: member.state.applied_index(),
-        saved: *member.saved.through.borrow(),
-        stored,
-    })
-}
-
-/// Waits until the store has every change so far.
-pub async fn catch_up(member: &Member) -> Answer<()> {
-    member.barrier.pass().await?;
-    let (applied, mut through) = (member.state.applied_index(), member.saved.through.subscribe());
-    member.saved.wanted.notify_one();
-    let saved = timeout(WAIT_MAX, through.wait_for(|through| *through >= applied)).await;
-    saved.map(drop).map_err(|_| CatalogError::BackupStalled)
-}
-
 /// Backs up each change, for as long as this member leads. Ends only if its own disk fails.
-pub async fn keep(member: &Member) -> anyhow::Result<()> {
-    let mut backup = member.state.read(tidewell_catalog_state::read::backup).expect("the catalog is founded");
-    // Up to here the log holds no news that the store lacks.
-    let mut quiet_through = backup.through.unwrap_or(0);
+pub async fn keep(leader: &Leader) -> anyhow::Result<()> {
+    let member = &*leader.member;
+    let backup = member.state.read(tidewell_catalog_state::read::backup).expect("the catalog is founded");
+    member.saved.through.send_replace(0);
+    member.saved.stored.send_replace((backup.through.unwrap_or(0), member.state.read(Musts::of)));
+    tokio::select! {
+        failed = store_changes(member, backup) => failed,
+        never = saved::note(leader) => never,
+    }
+}
+
+async fn store_changes(member: &Member, mut backup: Backup) -> anyhow::Result<()> {
     loop {
-        member.saved.through.send_replace(quiet_through);
         timeout(EVERY, member.saved.wanted.notified()).await.ok();
+        // Up to here the log holds no news that the store lacks.
+        let (quiet_through, mut musts) = *member.saved.stored.borrow();
         let behind = member.metrics.backup_behind.get();
         let applied = member.state.applied_index();
-        let news = match batches(member, quiet_through + 1, applied).await? {
-            Some(batches) => batches.iter().flat_map(|(_, batch)| &batch.ops).any(is_news),
-            None => true,
-        };
-        if news {
+        let since = batches(member, quiet_through + 1, applied).await?;
+        if since.is_none_or(|since| since.iter().flat_map(|(_, batch)| &batch.ops).any(is_news)) {
             match minding(member, save(member, backup, applied)).await {
                 Ok(saved) => backup = saved,
                 Err(error) => {
@@ -168,9 +144,19 @@ pub async fn keep(member: &Member) -> anyhow::Result<()> {
                     continue;
                 }
             }
-            member.proposer.propose(Op::BackedUp(backup)).await.ok();
+            // A base may reach further than `applied`.
+            let at = |index| Progress { era: backup.era, index };
+            let last = backup.through.unwrap_or(0);
+            match batches(member, quiet_through + 1, last).await? {
+                Some(saved) => saved
+                    .iter()
+                    .for_each(|(index, it)| it.ops.iter().for_each(|op| musts.see(at(*index), op))),
+                // Any of the entries that the log has dropped may have been a revocation.
+                None => musts = Musts { changed: at(last), revoked: at(last) },
+            }
+            member.proposer.propose(Op::Saved(backup, musts)).await.ok();
         }
-        quiet_through = backup.through.unwrap_or(0).max(applied);
+        member.saved.stored.send_replace((backup.through.unwrap_or(0).max(applied), musts));
         member.metrics.backup_behind.dec_by(behind);
     }
 }

@@ -15,6 +15,7 @@ use tidewell_catalog_state::{MemoryTable, Op, apply, read};
 use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeState, Progress, Role};
+use tidewell_wire::notes::Mark;
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tidewell_wire::trash::Trashed;
 use tokio::time::sleep;
@@ -148,7 +149,7 @@ impl Rebuild<'_> {
         loop {
             let mut census = Census::take(self.member, &self.table, nodes).await;
             self.pass_the_era_heard(&census).await;
-            if census.revoked > self.reached && !self.has_gap {
+            if census.mark(Mark::Revoked) > self.reached && !self.has_gap {
                 self.has_gap = true;
                 self.findings.push(report::LOST_REVOCATION.into());
             }
@@ -166,7 +167,7 @@ impl Rebuild<'_> {
             let objects = list_objects(self.member, &self.table).await;
             let salvaged = self.salvage_all(&census, &objects, backed_up, &replaced).await;
             if census.silent_page_servers.is_empty() || !salvaged.values().any(|it| it.passed_over) {
-                let may_lack_uploads = census.backup > self.reached;
+                let may_lack_uploads = census.mark(Mark::Overwritten) > self.reached;
                 return Evidence { census, may_lack_uploads, rows, served, objects, salvaged };
             }
             // If it knows that head to be recorded, it will delete what the chosen one needs.
@@ -367,7 +368,12 @@ impl Rebuild<'_> {
     fn compare(&mut self, id: DatabaseId, seen: &Evidence, is_new: bool) {
         let row = read::row(&self.table, id).expect("the row was listed");
         self.findings.extend(report::renaming(&row, seen.rows.get(&id), is_new));
-        self.findings.extend(seen.salvaged.get(&id).into_iter().flat_map(|it| report::losses(&row, it)));
+        let salvage = seen.salvaged.get(&id);
+        self.findings.extend(salvage.into_iter().flat_map(|it| report::losses(&row, it)));
+        // Even a database that has a note may have had a later one on other log nodes.
+        if seen.may_lack_uploads && !row.deleted && !salvage.is_some_and(Salvage::falls_short) {
+            self.findings.push(report::unnoted(&row, salvage));
+        }
     }
 
     /// `stored` are the databases that have a row and objects.

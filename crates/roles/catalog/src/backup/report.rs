@@ -11,8 +11,8 @@ use super::salvage::{Salvage, has_unknown_head};
 use crate::member::Member;
 
 const FILE: &str = "rebuild-report.txt";
-pub const LOST_PIECES: &str = "The store has lost pieces of the backup that the log nodes relied on. If it has lost \
-                               heads too, commits may be lost unseen.";
+pub const LOST_PIECES: &str = "The backup lacks uploads of which the log nodes have no notes left. If the store has \
+                               lost heads too, commits may be lost unseen.";
 
 pub const LOST_REVOCATION: &str = "The store has lost the end of the backup, which held a revocation, and may have held \
                                    deletions, teams and settings. Every team's and database's token is therefore \
@@ -74,6 +74,15 @@ pub fn losses(row: &Row, salvage: &Salvage) -> Vec<String> {
         ));
     }
     losses.iter().map(|loss| format!("Database {} {loss}.", row.name)).collect()
+}
+
+/// For a database whose log nodes may have overwritten the only trace of its last upload.
+pub fn unnoted(row: &Row, salvage: Option<&Salvage>) -> String {
+    let end = salvage.and_then(|it| it.chain.as_ref()).map_or(row.position, |chain| chain.end);
+    format!(
+        "Database {} may have lost commits after position {end}, if the store has lost a later head.",
+        row.name
+    )
 }
 
 /// For a database that may be a branch of any older one.

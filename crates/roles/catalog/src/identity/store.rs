@@ -123,7 +123,9 @@ async fn latest_backup(gate: &Gate) -> Option<Backup> {
         EntryPayload::Normal(batch) => batch.ops,
         EntryPayload::Blank | EntryPayload::Membership(_) => Vec::new(),
     });
-    let later = ops.filter_map(|op| if let Op::BackedUp(backup) = op { Some(backup) } else { None });
+    let later = ops.filter_map(|op| {
+        if let Op::BackedUp(backup) | Op::Saved(backup, _) = op { Some(backup) } else { None }
+    });
     later.filter(|backup| backup.era == known.era).chain([known]).max_by_key(|backup| backup.through)
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use tidewell_catalog_state::backup::Musts;
 use tidewell_catalog_state::leader::Probe;
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::{
@@ -12,6 +13,7 @@ use tidewell_wire::fleet::{
     Vitals,
 };
 use tidewell_wire::links::Measure;
+use tidewell_wire::notes::Mark;
 use tidewell_wire::row::Process;
 use tokio::time::timeout;
 
@@ -75,8 +77,12 @@ impl Leader {
 
     pub fn heartbeat(self: &Arc<Self>, heartbeat: Heartbeat) -> HeartbeatReply {
         let Heartbeat { info, vitals, links, stall, known } = heartbeat;
-        let progress = Progress { era: self.era, index: self.member.state.applied_index() };
         let version = self.version();
+        let mut notes =
+            vec![Mark::Heard.at(Progress { era: self.era, index: self.member.state.applied_index() })];
+        if info.role == Role::Log {
+            notes.extend(self.member.state.read(Musts::of).notes());
+        }
         let desk = &mut *self.desk.lock();
         let (name, role) = (info.name.clone(), info.role);
         let process = |desk: &Desk| desk.fleet.peer(&name).map(|peer| peer.state.info.incarnation);
@@ -96,7 +102,7 @@ impl Leader {
         // Nodes that were summoned together, or started together, are spread out.
         let share = if is_news { rand::random() } else { 1.0 };
         let interval = desk.fleet.heartbeat_interval(role).mul_f64(if has_all { share } else { 0.0 });
-        HeartbeatReply { update, progress, version, interval }
+        HeartbeatReply { update, notes, version, interval }
     }
 
     async fn probe(&self, info: &NodeInfo) -> Probe {

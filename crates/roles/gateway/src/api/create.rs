@@ -253,7 +253,7 @@ impl Gateway {
             (None, verdict) => return Err(refusal_of_new(verdict.err().unwrap_or(Refusal::Superseded))),
         };
         if keeps_more
-            || saved != Err(CatalogError::BackupStalled)
+            || !matches!(saved, Err(CatalogError::BackupStalled | CatalogError::NotesStalled))
             || !self.leave_with_log_nodes(&row, era).await
         {
             require_saved(saved)?;

@@ -73,7 +73,7 @@ pub async fn issue(
 #[utoipa::path(delete, path = "/api/v1/databases/{name}/tokens", params(("name" = String, Path)),
     responses((status = 204)))]
 pub async fn revoke(State(gateway): Shared, Database { row, .. }: Database) -> Result<StatusCode> {
-    gateway.revoke_durably(gateway.revoke_tokens(row)).await?;
+    gateway.durably(gateway.revoke_tokens(row)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -120,7 +120,7 @@ pub async fn revoke_for_team(
         leases_end.await;
         Ok(())
     };
-    gateway.revoke_durably(revocation).await?;
+    gateway.durably(revocation).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -160,7 +160,7 @@ async fn a_revocation_covers_the_tokens_of_a_catalog_that_is_lost() {
     // With their notes, the rebuild itself would revoke every token.
     for name in cluster.names("log") {
         cluster.kill(&name).await;
-        std::fs::remove_file(cluster.node(&name).data_dir.join("revoked")).ok();
+        std::fs::remove_file(cluster.node(&name).data_dir.join("notes")).unwrap();
         cluster.restart(&name).await;
     }
     let _members = lose_and_rebuild(&mut cluster, &backup).await;
@@ -236,7 +236,7 @@ async fn a_database_that_was_created_while_the_store_took_no_writes_survives_a_r
     assert_eq!(names(&team).await, ["unwritten"]);
     assert_eq!(team.show("unwritten").await["idle_timeout_ms"], 7000);
     let keeps_it = |node: &String| {
-        let file = std::fs::read(cluster.node(node).data_dir.join("creations")).unwrap_or_default();
+        let file = std::fs::read(cluster.node(node).data_dir.join("notes")).unwrap_or_default();
         String::from_utf8_lossy(&file).contains("unwritten")
     };
     eventually("the log nodes drop it", async || !cluster.names("log").iter().any(keeps_it)).await;

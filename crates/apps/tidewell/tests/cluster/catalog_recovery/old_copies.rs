@@ -201,9 +201,7 @@ async fn a_teams_tokens_stay_revoked_without_the_backups_last_piece() {
     a_revocation_outlives_its_backup("teams/acme/tokens").await;
 }
 
-/// An open bug. The revocation is acknowledged, and nothing but the backup shows it.
 #[tokio::test]
-#[should_panic(expected = "the revoked token works again")]
 async fn a_revocation_while_the_log_nodes_are_down_outlives_its_backup() {
     let mut cluster = start(&[]).await;
     let api = cluster.api();
@@ -212,9 +210,13 @@ async fn a_revocation_while_the_log_nodes_are_down_outlives_its_backup() {
     let revoked = with_new_token(&api, "databases/shop/tokens", json!({"access": "read_write"})).await;
     let saved = backup(&cluster).await;
     kill_all(&cluster, "log").await;
-    api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
-    lose_the_catalog(&cluster, &saved).await;
+    let unnoted = api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap_err();
+    assert!(unnoted.outcome_unknown() && unnoted.message.contains("too few log nodes"), "{unnoted:?}");
+    assert_eq!(revoked.database("shop").execute("SELECT 1", &[]).await.unwrap_err().status, 401);
+    // The call isn't repeated. Any later answer that waits for the backup shows that they have noted it.
     restart_all(&mut cluster, "log").await;
+    backup(&cluster).await;
+    lose_the_catalog(&cluster, &saved).await;
 
     let _members = rebuild(&mut cluster, &[]).await;
     api.wait_until_healthy().await;

@@ -68,7 +68,7 @@ async fn the_store_alone_never_vouches_for_the_members_disks() {
 async fn records_of_a_forgotten_term_show_a_rollback_that_no_log_node_had_heard_of() {
     let mut cluster = with_old_disks().await;
     for name in cluster.names("log") {
-        fs::remove_file(cluster.node(&name).data_dir.join("heard")).unwrap();
+        fs::remove_file(cluster.node(&name).data_dir.join("notes")).unwrap();
     }
     for role in ["log", "catalog"] {
         restart_all(&mut cluster, role).await;
@@ -81,12 +81,15 @@ async fn records_of_a_forgotten_term_show_a_rollback_that_no_log_node_had_heard_
 async fn a_creation_survives_disks_that_go_back_to_just_before_it() {
     let mut cluster = start(&[]).await;
     let api = cluster.api();
-    // So that none hears of it.
-    kill_all(&cluster, "log").await;
     copy_disks(&cluster).await;
     backup(&cluster).await;
     api.create("empty").await;
     put_disks_back(&cluster).await;
+    // So that only the backup shows it.
+    kill_all(&cluster, "log").await;
+    for name in cluster.names("log") {
+        fs::remove_file(cluster.node(&name).data_dir.join("notes")).unwrap();
+    }
     for role in ["log", "catalog"] {
         restart_all(&mut cluster, role).await;
     }
@@ -112,10 +115,6 @@ async fn disks_from_before_a_rebuild_are_rebuilt_again_after_a_power_cut_of_ever
     sleep(A_WHILE / 2).await;
     end(&cluster, rebuilt).await;
     kill_all(&cluster, "log").await;
-    for name in cluster.names("log") {
-        // It is never synced.
-        fs::remove_file(cluster.node(&name).data_dir.join("heard")).unwrap();
-    }
     members.iter().for_each(|name| fs::rename(old(&cluster, name), cluster.node(name).data_dir).unwrap());
     for role in ["log", "catalog"] {
         restart_all(&mut cluster, role).await;

@@ -1,13 +1,10 @@
 //! The store has lost heads that the catalog's backup lacks, of more databases than a log node keeps notes of.
 
-use std::time::Duration;
-
 use futures::{StreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path as Key;
 use tidewell_testkit::{Cluster, eventually};
 use tokio::process::Child;
-use tokio::time::sleep;
 
 use crate::catalog::{BACKUP, keys, lose_the_catalog};
 use crate::catalog_recovery::{backup, fail_writes, id_of, rebuild, reports};
@@ -26,7 +23,7 @@ async fn for_each_database(act: impl AsyncFn(&str)) {
 
 /// Each database has been written and uploaded while the backup was stalled. Gives that backup too.
 async fn with_many_unsaved_heads() -> (Cluster, Vec<Key>) {
-    let cluster = start(&[&STAY_AWAKE[..], &["--log-disk-limit-mb", "4"]].concat()).await;
+    let cluster = start(&[&STAY_AWAKE[..], &["--log-nodes", "3", "--log-disk-limit-mb", "4"]].concat()).await;
     let api = cluster.api();
     for_each_database(async |name| drop(api.create(name).await)).await;
     let saved = backup(&cluster).await;
@@ -74,22 +71,17 @@ async fn lose_every_head_and_rebuild(cluster: &mut Cluster, saved: &[Key]) -> Ve
 }
 
 #[tokio::test]
-async fn while_the_backup_is_stalled_each_upload_keeps_its_records_or_a_note() {
+async fn while_the_backup_is_stalled_the_log_is_trimmed_and_a_rebuild_names_each_database_that_has_lost_its_head()
+ {
     let (mut cluster, saved) = with_many_unsaved_heads().await;
-    until_the_log_holds(&cluster, DATABASES - 256).await;
-    // A log that had dropped all its records would give up its files meanwhile.
-    sleep(Duration::from_secs(4)).await;
-    restart_all(&mut cluster, "log").await;
+    restart_the_empty_log(&mut cluster).await;
     let _members = lose_every_head_and_rebuild(&mut cluster, &saved).await;
 
-    let (api, report) = (cluster.api(), report(&cluster));
-    assert!(!report.contains("unseen"), "{report}");
-    for_each_database(async |name| {
-        if !report.contains(&format!("Database {name} has lost commits")) {
-            assert_eq!(api.database(name).value("SELECT count(*) FROM sqlite_schema").await, 1, "{name}");
-        }
-    })
-    .await;
+    let report = report(&cluster);
+    for number in 0..DATABASES {
+        let says = |what| report.contains(&format!("Database db-{number} {what} lost commits"));
+        assert!(says("has") || says("may have"), "db-{number} is not in {report}");
+    }
 }
 
 #[tokio::test]
@@ -99,12 +91,10 @@ async fn the_log_is_trimmed_once_the_backup_has_the_uploads_and_the_loss_of_thos
     restart_the_empty_log(&mut cluster).await;
 
     let _members = lose_every_head_and_rebuild(&mut cluster, &saved).await;
-    reports(&cluster, "The store has lost pieces of the backup that the log nodes relied on");
+    reports(&cluster, "The backup lacks uploads of which the log nodes have no notes left");
 }
 
-/// An open bug. The report says only that commits may be lost unseen.
 #[tokio::test]
-#[should_panic(expected = "the report doesn't name it")]
 async fn a_database_whose_note_was_replaced_is_named_if_its_head_and_those_pieces_are_lost() {
     let options = ["--log-nodes", "3", "--log-disk-limit-mb", "4"];
     let mut cluster = start(&[&STAY_AWAKE[..], &options].concat()).await;

@@ -1,0 +1,59 @@
+//! What log nodes note of the catalog, so that a restart or a rebuild can tell whether it has forgotten anything.
+//!
+//! A change that only the backup could tell a rebuild of is acknowledged once log nodes on two machines have a note of it.
+//! So whoever has read the notes of all log machines but one has seen a note of each such change.
+
+use serde::{Deserialize, Serialize};
+use tidewell_core::DatabaseId;
+
+use crate::fleet::Progress;
+use crate::rebuild::Uploaded;
+use crate::row::Row;
+
+/// A catalog or a backup that has come as far as `progress` knows `fact`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    pub progress: Progress,
+    pub fact: Fact,
+}
+
+impl Note {
+    /// The progress of a fact that no backup is yet known to have.
+    pub const UNSAVED: Progress = Progress { era: u64::MAX, index: u64::MAX };
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    Mark(Mark),
+    /// The node has dropped a database's records for this upload.
+    Uploaded(DatabaseId, Uploaded),
+    /// This database was created while the backup was stalled.
+    Created(Box<Row>),
+}
+
+/// A fact of which a node keeps only the latest note.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Mark {
+    /// The catalog had come this far. [`crate::fleet::ReadProgress`] gives it, and no note that the node has taken is later.
+    Heard,
+    /// The backup took a change that it must hold.
+    Changed,
+    /// That change was a revocation.
+    Revoked,
+    /// The node overwrote a note of an upload.
+    Overwritten,
+}
+
+impl Mark {
+    pub fn at(self, progress: Progress) -> Note {
+        Note { progress, fact: Fact::Mark(self) }
+    }
+}
+
+/// Answered once the log node has them on disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AddNotes(pub Vec<Note>);
+
+crate::calls! {
+    0x02e1: AddNotes => Result<(), String>;
+}

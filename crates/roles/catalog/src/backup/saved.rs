@@ -1,0 +1,72 @@
+//! How far this leader's backup reaches, for the answers that wait for it.
+//!
+//! A change counts as saved once the store has it and, if the backup [must hold](tidewell_catalog_state::backup::Musts)
+//! it, log nodes on two machines have a note of that. One note covers all the changes before it, so the log nodes get one
+//! for each piece of the backup at most, and the next piece is written meanwhile.
+
+use std::time::Duration;
+
+use tidewell_catalog_state::backup::Musts;
+use tidewell_catalog_state::read;
+use tidewell_wire::catalog::{Answer, CatalogError};
+use tidewell_wire::fleet::{Progress, Role};
+use tidewell_wire::rebuild::BackupReach;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::leader::Leader;
+use crate::member::Member;
+
+/// Just under the time after which a sender gives up on one copy of a call.
+const WAIT_MAX: Duration = Duration::from_secs(4);
+const NOTE_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Saved {
+    /// The store has every change up to this index, and these are the last that it must hold.
+    pub(super) stored: watch::Sender<(u64, Musts)>,
+    /// The log nodes have noted those too.
+    pub(super) through: watch::Sender<u64>,
+    pub(super) wanted: Notify,
+}
+
+pub async fn progress(member: &Member, era: u64) -> Answer<BackupReach> {
+    member.barrier.pass().await?;
+    let backup = member.state.read(read::backup).unwrap_or_default();
+    let stored = backup.through.map(|index| Progress { era, index }).unwrap_or_default();
+    Ok(BackupReach {
+        era,
+        applied: member.state.applied_index(),
+        saved: *member.saved.through.borrow(),
+        stored,
+    })
+}
+
+/// Waits until every change so far is saved.
+pub async fn catch_up(member: &Member) -> Answer<()> {
+    member.barrier.pass().await?;
+    let (applied, mut through) = (member.state.applied_index(), member.saved.through.subscribe());
+    member.saved.wanted.notify_one();
+    match timeout(WAIT_MAX, through.wait_for(|through| *through >= applied)).await {
+        Ok(_) => Ok(()),
+        Err(_) if member.saved.stored.borrow().0 >= applied => Err(CatalogError::NotesStalled),
+        Err(_) => Err(CatalogError::BackupStalled),
+    }
+}
+
+/// Has the log nodes note what the store takes.
+pub(super) async fn note(leader: &Leader) -> ! {
+    let Member { saved, node, .. } = &*leader.member;
+    // A new leader can't know what the last had noted.
+    let (mut stored, mut noted) = (saved.stored.subscribe(), Musts::default());
+    loop {
+        let (through, musts) = *stored.borrow_and_update();
+        if musts != noted && !node.leave_notes(&leader.nodes(Role::Log), musts.notes()).await {
+            sleep(NOTE_PAUSE).await;
+            continue;
+        }
+        noted = musts;
+        saved.through.send_replace(through);
+        stored.changed().await.expect("the member has the sender");
+    }
+}

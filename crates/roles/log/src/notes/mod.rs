@@ -1,0 +1,178 @@
+//! The node's [notes](tidewell_wire::notes) of the catalog, in the file `notes`.
+//!
+//! The file is made once, at its full size, and then overwritten in place, which needs no room on the disk. It is written
+//! beside the log, so no commit waits for it. `sheet` lays it out, and `released` reads the files that came before it.
+
+mod released;
+mod sheet;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewell_core::DatabaseId;
+use tidewell_node::{Node, write_atomically};
+use tidewell_wire::catalog::Answer;
+use tidewell_wire::fleet::Progress;
+use tidewell_wire::notes::{Fact, Mark, Note};
+use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra, Uploaded};
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use self::sheet::{Layout, Sheet};
+
+const FILE: &str = "notes";
+const PAUSE: Duration = Duration::from_secs(1);
+/// Notes of uploads wait this long for others, so that few syncs compete with the log's.
+const GATHERING_TIME: Duration = Duration::from_millis(20);
+
+pub struct Notes {
+    folder: PathBuf,
+    sheet: Mutex<Sheet>,
+    /// Whether the file exists in the sheet's layout. It is locked for each write, so callers who wait together share one.
+    is_made: Arc<tokio::sync::Mutex<bool>>,
+    awaits_backup: Notify,
+}
+
+impl Notes {
+    pub fn open(folder: &Path, disk_limit_bytes: u64) -> io::Result<Arc<Self>> {
+        let layout = Layout::for_disk_limit(disk_limit_bytes);
+        let (bytes, older) = (read_if_there(&folder.join(FILE))?, released::read(folder)?);
+        let is_made = bytes.len() == layout.bytes() && older.is_empty();
+        let sheet = match is_made {
+            true => Sheet::load(layout, bytes),
+            false => Sheet::lay_out(layout, &bytes, older),
+        };
+        let is_made = Arc::new(is_made.into());
+        Ok(Arc::new(Self {
+            folder: folder.into(),
+            sheet: sheet.into(),
+            is_made,
+            awaits_backup: Notify::new(),
+        }))
+    }
+
+    /// Makes the file if there is room, and keeps the notes in step with the catalog from then on.
+    pub async fn start(self: &Arc<Self>, node: &Arc<Node>) {
+        self.sync().await.ok();
+        self.sheet.lock().mark(Mark::Heard).inspect(|heard| node.witness.recall(*heard));
+        tokio::spawn(self.clone().follow_leader(node.clone()));
+        tokio::spawn(self.clone().follow_backup(node.clone()));
+    }
+
+    pub fn list(&self) -> Vec<Note> {
+        self.sheet.lock().list()
+    }
+
+    /// Returns once they are on disk.
+    pub async fn add(self: Arc<Self>, notes: Vec<Note>) -> Result<(), String> {
+        notes.into_iter().try_for_each(|note| self.put(note))?;
+        self.sync().await.map_err(|error| error.to_string())
+    }
+
+    /// Returns once the records under these uploads may go. A failure must not keep a full disk from being freed, so it is
+    /// left to the next sync.
+    pub async fn add_uploads(self: &Arc<Self>, uploads: impl IntoIterator<Item = (DatabaseId, Uploaded)>) {
+        for (database, uploaded) in uploads {
+            let note = Note { progress: Note::UNSAVED, fact: Fact::Uploaded(database, uploaded) };
+            self.put(note).expect("an upload takes the place of another");
+        }
+        sleep(GATHERING_TIME).await;
+        self.sync().await.ok();
+    }
+
+    fn put(&self, note: Note) -> Result<(), String> {
+        let mut sheet = self.sheet.lock();
+        let outcome = sheet.add(note);
+        if sheet.awaits_backup() {
+            self.awaits_backup.notify_one();
+        }
+        outcome
+    }
+
+    /// Writes every note so far. Progress that was merely heard within an era isn't synced, since its loss only proves less.
+    async fn sync(self: &Arc<Self>) -> io::Result<()> {
+        // The lock goes with the write, which can't be cancelled, so that no older block lands after a newer one.
+        let (mut is_made, notes) = (self.is_made.clone().lock_owned().await, self.clone());
+        if *is_made && !self.sheet.lock().has_changes() {
+            return Ok(());
+        }
+        let write = move || {
+            let outcome = if *is_made { notes.overwrite() } else { notes.make() };
+            *is_made |= outcome.is_ok();
+            outcome.inspect_err(|error| tracing::warn!(%error, "can't write the notes"))
+        };
+        tokio::task::spawn_blocking(write).await?
+    }
+
+    fn make(&self) -> io::Result<()> {
+        let bytes = self.sheet.lock().take_whole();
+        write_atomically(&self.folder.join(FILE), &bytes)?;
+        released::remove(&self.folder)
+    }
+
+    fn overwrite(&self) -> io::Result<()> {
+        let changes = self.sheet.lock().take_changes();
+        let write = || {
+            let file = OpenOptions::new().write(true).open(self.folder.join(FILE))?;
+            for (offset, bytes) in &changes.blocks {
+                file.write_all_at(bytes, *offset as u64)?;
+                // The marks come first, and must say that a note is overwritten before it is.
+                if *offset == 0 && changes.blocks.len() > 1 {
+                    file.sync_data()?;
+                }
+            }
+            if changes.need_sync { file.sync_data() } else { Ok(()) }
+        };
+        write().inspect_err(|_| self.sheet.lock().put_back(&changes))
+    }
+
+    /// Each heartbeat's answer has the latest marks, so they outlast the log nodes that first took them.
+    async fn follow_leader(self: Arc<Self>, node: Arc<Node>) {
+        let mut heard = node.witness.watch_notes();
+        while heard.changed().await.is_ok() {
+            let notes = heard.borrow_and_update().clone();
+            self.clone().add(notes).await.ok();
+            sleep(PAUSE).await;
+        }
+    }
+
+    async fn follow_backup(self: Arc<Self>, node: Arc<Node>) {
+        loop {
+            while !self.sheet.lock().awaits_backup() {
+                self.awaits_backup.notified().await;
+            }
+            let unsaved = self.sheet.lock().unsaved();
+            match caught_up(&node).await {
+                Ok(Some(reach)) => {
+                    self.sheet.lock().saved(unsaved, reach);
+                    self.sync().await.ok();
+                }
+                _ => sleep(PAUSE).await,
+            }
+        }
+    }
+}
+
+/// Gives how far the backup reaches, once it has every change from before the call. A catalog of a later era has taken
+/// those in, from this node or from others.
+async fn caught_up(node: &Node) -> Answer<Option<Progress>> {
+    let era = node.catalog.call(&ReadEra).await?;
+    if !node.catalog.call(&AwaitBackup { era }).await? {
+        return Ok(None);
+    }
+    Ok(Some(node.catalog.call(&ReadBackup).await?.stored))
+}
+
+fn read_if_there(path: &Path) -> io::Result<Vec<u8>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        bytes => bytes,
+    }
+}

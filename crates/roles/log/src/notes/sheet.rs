@@ -1,0 +1,271 @@
+//! The bytes of the file of notes, and which note gives way to which.
+//!
+//! ```text
+//! | marks: one cell each, in the first block | uploads: one cell each | creations: as many cells as each needs |
+//! ```
+//!
+//! A cell has 64 bytes, so none crosses a sector. A note starts a cell, and zeros fill its last. The uploads are a ring with a
+//! cell for each recent database. A new one takes the oldest cell that the backup has or, while that is stalled, the
+//! oldest of all, and [`Mark::Overwritten`] then says how far a backup must reach to make up for it. A creation may be the
+//! only copy of its row, so it stays until the backup has it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidewell_core::{DatabaseId, Format};
+use tidewell_wire::fleet::Progress;
+use tidewell_wire::notes::{Fact, Mark, Note};
+use tidewell_wire::rebuild::Uploaded;
+
+pub const CELL_BYTES: usize = 64;
+/// Those that are written together.
+const BLOCK_CELLS: usize = 64;
+const BLOCK_BYTES: usize = BLOCK_CELLS * CELL_BYTES;
+
+#[derive(Serialize, Deserialize)]
+pub struct Stored(pub Note);
+
+impl Format for Stored {
+    const NAME: &'static str = "note";
+    const MAGIC: [u8; 4] = *b"TWnt";
+    const VERSION: u16 = 1;
+}
+
+/// The cells of each part.
+#[derive(Clone)]
+pub struct Layout {
+    uploads: Range<usize>,
+    creations: Range<usize>,
+}
+
+impl Layout {
+    /// Both parts fit in what the limit leaves beside the log's files.
+    pub fn for_disk_limit(limit_bytes: u64) -> Self {
+        let cells = |share: usize, most: usize| (limit_bytes as usize / share / CELL_BYTES).clamp(256, most);
+        let uploads_end = BLOCK_CELLS + cells(1024, 8192).next_multiple_of(BLOCK_CELLS);
+        let end = uploads_end + cells(128, 32_768).next_multiple_of(BLOCK_CELLS);
+        Self { uploads: BLOCK_CELLS..uploads_end, creations: uploads_end..end }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.creations.end * CELL_BYTES
+    }
+}
+
+pub struct Sheet {
+    layout: Layout,
+    bytes: Vec<u8>,
+    /// Each by its first cell.
+    notes: BTreeMap<usize, Note>,
+    uploads: HashMap<DatabaseId, usize>,
+    /// The uploads' cells that wait for the backup.
+    waiting: BTreeSet<usize>,
+    /// Where in the ring the search for a cell starts, so that the oldest goes first.
+    hand: usize,
+    /// How many notes have been overwritten while they waited.
+    overwritten_unsaved: u64,
+    changed_blocks: BTreeSet<usize>,
+    needs_sync: bool,
+}
+
+/// What waited for the backup at one moment.
+pub struct Unsaved {
+    notes: Vec<(usize, Note)>,
+    overwritten: u64,
+}
+
+pub struct Changes {
+    /// Each with its offset, in order.
+    pub blocks: Vec<(usize, Vec<u8>)>,
+    pub need_sync: bool,
+}
+
+fn cells_of(note: &Note) -> usize {
+    Stored(note.clone()).encode().len().div_ceil(CELL_BYTES)
+}
+
+/// Damage costs only the note that it hits.
+fn decode(bytes: &[u8]) -> BTreeMap<usize, Note> {
+    let at = |cell: usize| Some((cell, Stored::decode_first(&bytes[cell * CELL_BYTES..]).ok()?.0.0));
+    (0..bytes.len() / CELL_BYTES).filter_map(at).collect()
+}
+
+impl Sheet {
+    /// Leaves each note where it is.
+    pub fn load(layout: Layout, bytes: Vec<u8>) -> Self {
+        let (notes, uploads, waiting, changed_blocks) = Default::default();
+        let found = decode(&bytes);
+        let hand = layout.uploads.clone().position(|cell| !found.contains_key(&cell)).unwrap_or(0);
+        let mut sheet = Self {
+            layout,
+            bytes,
+            notes,
+            uploads,
+            waiting,
+            hand,
+            overwritten_unsaved: 0,
+            changed_blocks,
+            needs_sync: false,
+        };
+        found.into_iter().for_each(|(cell, note)| sheet.set(cell, Some(note)));
+        sheet.take_changes();
+        sheet
+    }
+
+    /// Takes the notes from a file of another layout, if there is one, and these besides. It has room for every creation.
+    pub fn lay_out(mut layout: Layout, bytes: &[u8], besides: Vec<Note>) -> Self {
+        let mut notes = Vec::from_iter(decode(bytes).into_values().chain(besides));
+        // So those that wait for the backup come last, and push out the others.
+        notes.sort_by_key(|note| note.progress);
+        let cells: usize =
+            notes.iter().filter(|note| matches!(note.fact, Fact::Created(_))).map(cells_of).sum();
+        layout.creations.end =
+            layout.creations.end.max(layout.creations.start + cells.next_multiple_of(BLOCK_CELLS));
+        let mut sheet = Self::load(layout.clone(), vec![0; layout.bytes()]);
+        if bytes.is_empty() {
+            // From now on only damage can leave one of these out.
+            let marks = [Mark::Changed, Mark::Revoked, Mark::Overwritten];
+            marks.into_iter().for_each(|mark| sheet.set_mark(mark, Progress::default()));
+        }
+        notes.into_iter().for_each(|note| sheet.add(note).expect("there is room"));
+        sheet
+    }
+
+    pub fn list(&self) -> Vec<Note> {
+        self.notes.values().cloned().collect()
+    }
+
+    pub fn mark(&self, mark: Mark) -> Option<Progress> {
+        self.notes.get(&(mark as usize)).map(|note| note.progress)
+    }
+
+    /// Refuses only a creation for which there is no room.
+    pub fn add(&mut self, note: Note) -> Result<(), String> {
+        if note.progress != Note::UNSAVED && note.progress != Progress::default() {
+            self.raise(Mark::Heard, note.progress);
+        }
+        match &note.fact {
+            Fact::Mark(mark) => self.raise(*mark, note.progress),
+            Fact::Uploaded(database, uploaded) => self.add_upload(*database, *uploaded, note.progress),
+            Fact::Created(_) => {
+                let Range { start, end } = self.layout.creations;
+                let last = self.notes.range(start..).next_back();
+                let cell = last.map_or(start, |(cell, note)| cell + cells_of(note));
+                if cell + cells_of(&note) > end {
+                    return Err("it has no room for another creation".into());
+                }
+                self.set(cell, Some(note));
+            }
+        }
+        Ok(())
+    }
+
+    fn raise(&mut self, mark: Mark, progress: Progress) {
+        if self.mark(mark) < Some(progress) {
+            self.set_mark(mark, progress);
+        }
+    }
+
+    fn set_mark(&mut self, mark: Mark, progress: Progress) {
+        // A rebuild that no log node has heard of counts as another cluster's, so a new era is synced.
+        let is_hearsay = mark == Mark::Heard && self.mark(mark).is_some_and(|old| old.era == progress.era);
+        let needs_sync = self.needs_sync || !is_hearsay;
+        self.set(mark as usize, Some(mark.at(progress)));
+        self.needs_sync = needs_sync;
+    }
+
+    fn add_upload(&mut self, database: DatabaseId, uploaded: Uploaded, progress: Progress) {
+        let cell = self.uploads.get(&database).copied().unwrap_or_else(|| self.spare_cell());
+        match self.notes.get(&cell) {
+            Some(Note { fact: Fact::Uploaded(id, known), .. }) if *id == database && *known >= uploaded => {
+                return;
+            }
+            Some(&Note { fact: Fact::Uploaded(id, _), progress: its }) if id != database => {
+                self.overwritten_unsaved += u64::from(its == Note::UNSAVED);
+                self.raise(Mark::Overwritten, its);
+            }
+            _ => {}
+        }
+        self.set(cell, Some(Note { progress, fact: Fact::Uploaded(database, uploaded) }));
+    }
+
+    fn spare_cell(&mut self) -> usize {
+        let (start, count) = (self.layout.uploads.start, self.layout.uploads.len());
+        let mut places = (self.hand..self.hand + count).map(|place| place % count);
+        let is_stalled = self.waiting.len() == count;
+        let place = places.find(|place| is_stalled || !self.waiting.contains(&(start + place)));
+        self.hand = place.expect("one doesn't wait") + 1;
+        start + self.hand - 1
+    }
+
+    fn set(&mut self, cell: usize, note: Option<Note>) {
+        let mut bytes = note.clone().map(|note| Stored(note).encode()).unwrap_or_default();
+        let old = self.notes.remove(&cell);
+        bytes.resize(bytes.len().max(old.as_ref().map_or(0, cells_of) * CELL_BYTES), 0);
+        if let Some(Note { fact: Fact::Uploaded(database, _), .. }) = old {
+            self.uploads.remove(&database);
+            self.waiting.remove(&cell);
+        }
+        if let Some(Note { fact: Fact::Uploaded(database, _), progress }) = note {
+            self.uploads.insert(database, cell);
+            self.waiting.extend((progress == Note::UNSAVED).then_some(cell));
+        }
+        self.notes.extend(note.map(|note| (cell, note)));
+        let range = cell * CELL_BYTES..cell * CELL_BYTES + bytes.len();
+        self.changed_blocks.extend(range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES));
+        self.bytes[range].copy_from_slice(&bytes);
+        self.needs_sync = true;
+    }
+
+    /// Whether it is time to ask how far the backup has come.
+    pub fn awaits_backup(&self) -> bool {
+        2 * self.waiting.len() >= self.layout.uploads.len()
+            || self.notes.range(self.layout.creations.start..).next().is_some()
+            || self.mark(Mark::Overwritten) == Some(Note::UNSAVED)
+    }
+
+    pub fn unsaved(&self) -> Unsaved {
+        let uploads = self.waiting.iter().map(|cell| (cell, &self.notes[cell]));
+        let notes = uploads.chain(self.notes.range(self.layout.creations.start..));
+        let notes = notes.map(|(cell, note)| (*cell, note.clone())).collect();
+        Unsaved { notes, overwritten: self.overwritten_unsaved }
+    }
+
+    /// A backup that has come as far as `reach` has those notes' facts, though not any that have taken their place since.
+    pub fn saved(&mut self, unsaved: Unsaved, reach: Progress) {
+        for (cell, note) in unsaved.notes {
+            if self.notes.get(&cell) == Some(&note) {
+                let stays = matches!(note.fact, Fact::Uploaded(..));
+                self.set(cell, stays.then_some(Note { progress: reach, ..note }));
+            }
+        }
+        if unsaved.overwritten == self.overwritten_unsaved
+            && self.mark(Mark::Overwritten) == Some(Note::UNSAVED)
+        {
+            self.set_mark(Mark::Overwritten, reach);
+        }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changed_blocks.is_empty()
+    }
+
+    pub fn take_changes(&mut self) -> Changes {
+        let offsets = std::mem::take(&mut self.changed_blocks).into_iter().map(|block| block * BLOCK_BYTES);
+        let blocks =
+            offsets.map(|offset| (offset, self.bytes[offset..offset + BLOCK_BYTES].to_vec())).collect();
+        Changes { blocks, need_sync: std::mem::take(&mut self.needs_sync) }
+    }
+
+    /// For changes that weren't written.
+    pub fn put_back(&mut self, changes: &Changes) {
+        self.changed_blocks.extend(changes.blocks.iter().map(|(offset, _)| offset / BLOCK_BYTES));
+        self.needs_sync = true;
+    }
+
+    pub fn take_whole(&mut self) -> Vec<u8> {
+        self.take_changes();
+        self.bytes.clone()
+    }
+}
