@@ -13,6 +13,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} found damaged frames. Unless it has just lost power, replace its disk."
+      - alert: TidewellLogDiskWentBack
+        expr: tidewell_log_old_disks_total > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} started on an older state of its disk. A second such disk can stop databases."
       - alert: TidewellCommitsMayBeLost
         expr: tidewell_compute_doubtful_take_overs_total > 0
         labels: { severity: page }

@@ -37,6 +37,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Where a writer's time goes when the cluster is short of CPU](starvation.md)
 - [How a log node writes its files](log-files.md)
 - [Who slows when the log fills](log-admission.md)
+- [Knowing that a log disk is old](disk-stamps.md)
 - [Where a roll-over closes the old segment](roll-over.md)
 
 ## Pages and history

@@ -1,6 +1,6 @@
 # Two log disks that go back lose commits with no report
 
-Fixed wherever another disk or process has a record of the commits. Found by an independent test of the log and the catalog.
+[Stamps](disk-stamps.md) have since narrowed this to recent copies. Fixed wherever another disk or process has a record of the commits. Found by an independent test of the log and the catalog.
 
 **How it showed.** One member is down while ten rows commit. All machines lose power, and the other two members' disks are put back to before those rows. The database started without them, and nothing said so.
 
@@ -44,4 +44,4 @@ So it was not kept: it stops commits, for a report that saves no row. A wait wit
 That costs another 512 KiB on each compute and page server, and a second version of the list. Its scene is `..._though_their_take_overs_disk_is_full`. A disk that fails every write, or was full at the node's first start, still saves neither.
 
 **What can't be fixed.** If the compute's disk is lost too, and the page server has restarted, every disk and process that knew of the commits has forgotten them. The cluster then holds the same bytes as if they had never been sent, and no rule can tell the two apart.
-A further witness would only raise the number of disks that this takes. `known-issues/two_old_log_disks_lose_commits.py` shows it.
+A further witness would only raise the number of disks that this takes.

@@ -188,25 +188,6 @@ class Cluster:
                 file=self.relay.stdin,
             )
 
-    def wipe(self, *names):
-        for n in names:
-            shutil.rmtree(self.nodes[n]["data_dir"], ignore_errors=True)
-
-    def snapshot(self, n):
-        """A crash-consistent copy of the node's folder."""
-        to = f"{self.root}/old-{n}"
-        shutil.rmtree(to, ignore_errors=True)
-        was = n in self.paused
-        self.send(n, signal.SIGSTOP)
-        time.sleep(0.05)
-        subprocess.run(["cp", "-a", self.nodes[n]["data_dir"], to], check=True)
-        if not was:
-            self.send(n, signal.SIGCONT)
-
-    def put_back(self, n):
-        self.wipe(n)
-        os.rename(f"{self.root}/old-{n}", self.nodes[n]["data_dir"])
-
     def api(self, method, path, body=None, timeout=70, token=None):
         for g, n in zip(self.gateways, self.role("gateway")):
             if n in self.paused:

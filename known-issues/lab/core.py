@@ -1,7 +1,5 @@
 """What the checks of the log and the catalog share."""
 
-import glob
-import re
 import time
 
 from lab.clusters import now
@@ -26,13 +24,6 @@ def values(cluster, db, **k):
     """The set of x in table t, or the error as text."""
     rows = cluster.read(db, "SELECT x FROM t", **k)
     return rows if isinstance(rows, str) else {r[0] for r in rows}
-
-
-def reported(cluster, db):
-    """Whether a rebuild's report or a node's log names the database as having lost something."""
-    files = glob.glob(cluster.dir + "/catalog-*/*.txt") + glob.glob(cluster.dir + "/logs/*")
-    lines = (line for f in files for line in open(f, errors="replace"))
-    return any(re.search(rf"\b{db}\b", line) and re.search("los[st]|lack|missing", line) for line in lines)
 
 
 TABLE = "CREATE TABLE t (x, pad)"

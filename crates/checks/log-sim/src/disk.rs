@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use tidewell_core::DiskId;
+use tidewell_core::{DiskId, Timestamp};
 use tidewell_log_state::{DiskOp, FileId, frame};
 
 use crate::env::Rng;
@@ -16,12 +16,17 @@ const SECTOR_BYTES: usize = 64;
 #[derive(Clone)]
 pub struct Disk {
     pub id: DiskId,
+    pub stamp: Timestamp,
     pub files: BTreeMap<FileId, Vec<u8>>,
 }
 
 impl Disk {
     pub fn empty(rng: &mut Rng) -> Self {
-        Self { id: DiskId(rng.random()), files: BTreeMap::new() }
+        Self { id: DiskId(rng.random()), stamp: Timestamp(0), files: BTreeMap::new() }
+    }
+
+    pub fn when_new(&self) -> Self {
+        Self { id: self.id, stamp: Timestamp(0), files: BTreeMap::new() }
     }
 
     pub fn allocated_bytes(&self) -> u64 {

@@ -2,12 +2,14 @@
 //!
 //! Crashes, pauses and cuts come in any number. Faults that lose data come one at a time, as the promise allows:
 //! the next may come once the catalog itself calls every log node healthy, so that judgement is tested too.
+//! Some seeds break that rule once, with two old disks. A database may then stop, but never goes on without a commit.
 
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidewell_catalog_state::leader::{Standing, lost_by};
+use tidewell_catalog_state::read;
 use tidewell_core::{DatabaseId, SegmentId, Term};
 use tidewell_wire::catalog::Command;
 
@@ -75,6 +77,7 @@ pub struct Losses {
     /// The node kept running, so nothing tells the catalog.
     silent: bool,
     count: u32,
+    pub has_two_old_disks: bool,
     pub destroyed: Option<NodeId>,
 }
 
@@ -118,6 +121,9 @@ impl World {
         if self.env.healed || !self.may_lose_data() {
             return;
         }
+        if self.env.weather.has_two_old_disks {
+            return self.put_back_both(compute, holders);
+        }
         holders.shuffle(&mut self.env.rng);
         self.inject(Fault::CrashCompute, compute);
         self.inject(Fault::Damage, holders[0]);
@@ -125,6 +131,28 @@ impl World {
         for compute in self.compute_ids() {
             self.cut(holders[1], compute, self.env.now + STRANDED_FOR, false);
         }
+    }
+
+    /// Each gets a copy from before a stamp that the catalog has, since a more recent one can't be told from the disk.
+    fn put_back_both(&mut self, compute: NodeId, holders: [NodeId; 2]) {
+        let copy_of = |id: NodeId| {
+            let log = &self.logs[id - 1];
+            let is_stale = |copy: &Disk| {
+                copy.id == log.disk.id && copy.stamp < read::stamp(&self.catalog.table, copy.id)
+            };
+            log.backup.iter().cloned().chain([log.disk.when_new()]).find(is_stale)
+        };
+        let [Some(one), Some(other)] = holders.map(copy_of) else { return };
+        if self.env.rng.random() {
+            self.inject(Fault::CrashCompute, compute);
+        }
+        for (id, copy) in holders.into_iter().zip([one, other]) {
+            self.inject(Fault::CrashLog, id);
+            self.env.note(format_args!("fault: {} goes back", self.env.names[id]));
+            (self.logs[id - 1].disk, self.logs[id - 1].is_old) = (copy, true);
+        }
+        self.losses.has_two_old_disks = true;
+        self.env.mark(Mark::TwoOldDisks, true);
     }
 
     fn inject(&mut self, fault: Fault, node: NodeId) {
@@ -211,8 +239,9 @@ impl World {
         match fault {
             Fault::OldDisk => {
                 // With no backup of this disk, it goes back to when it was new.
-                let new = Disk { id: log.disk.id, files: Default::default() };
+                let new = log.disk.when_new();
                 let old = log.backup.take().filter(|backup| backup.id == new.id).unwrap_or(new);
+                log.is_old = true;
                 let later = std::mem::replace(&mut log.disk, old);
                 // The backup may have been copied over the folder, which leaves the later files there too.
                 let fits = log.disk.allocated_bytes() + later.allocated_bytes()
@@ -224,7 +253,7 @@ impl World {
                         .for_each(|(file, bytes)| _ = log.disk.files.entry(file).or_insert(bytes));
                 }
             }
-            Fault::EmptyDisk => log.disk = Disk::empty(&mut self.env.rng),
+            Fault::EmptyDisk => (log.disk, log.is_old) = (Disk::empty(&mut self.env.rng), false),
             Fault::Damage => log.disk.damage(&mut self.env.rng),
             _ => self.losses.destroyed = Some(id),
         }
@@ -237,6 +266,9 @@ impl World {
     }
 
     fn may_lose_data(&self) -> bool {
+        if self.losses.has_two_old_disks {
+            return false;
+        }
         let catalog = &self.catalog;
         let known = |id: NodeId| {
             let info = &self.nodes[id].info;

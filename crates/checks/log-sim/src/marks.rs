@@ -40,6 +40,8 @@ marks! {
     BadFrameAtRecovery,
     BadFrameAtRead,
     OldDisk,
+    OldDiskFound,
+    TwoOldDisks,
     EmptyDisk,
     RetiredDisk,
     SecondDiskFault,

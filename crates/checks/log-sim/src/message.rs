@@ -1,7 +1,8 @@
 //! Everything that can happen to a node: a message from another, or a timer of its own.
 
 use tidewell_catalog_state::Op;
-use tidewell_core::{DatabaseId, Incarnation, NodeName, SegmentId};
+use tidewell_core::{DatabaseId, Incarnation, NodeName, SegmentId, Timestamp};
+use tidewell_log_state::StampTask;
 use tidewell_wire::catalog::{Applied, Command};
 use tidewell_wire::fleet::{FleetUpdate, FleetVersion, NodeInfo};
 use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog};
@@ -30,6 +31,10 @@ pub enum Message {
     StartReplica(Box<Row>, NodeName),
     Upload(DatabaseId),
 
+    /// The tasks of a process's stamps that need the catalog. The answer has the stamp that it records.
+    Stamp(Incarnation, StampTask),
+    Stamped(Incarnation, StampTask, Timestamp),
+
     Beat,
     /// The node's periodic work.
     Tick,
@@ -38,6 +43,9 @@ pub enum Message {
     /// The next request of the client of the primary with this tag.
     Client(u64),
     Synced,
+    /// A log node has written its stamp or its label.
+    StampSynced(StampTask),
+    StampAgain,
 }
 
 impl Message {

@@ -13,6 +13,9 @@ use crate::faults::Fault;
 /// Seeds from here on also have slow disks, slow records and aimed damage. Those below are as they would be without.
 pub const HARSH_SEEDS_FROM: u64 = 1_000_000_000;
 
+/// Seeds from here on put back the only two disks that have a commit. Its database must then stop, so they needn't converge.
+pub const OLD_DISKS_SEEDS_FROM: u64 = 2_000_000_000;
+
 #[derive(Debug)]
 pub struct Weather {
     pub log_nodes: usize,
@@ -36,6 +39,8 @@ pub struct Weather {
     pub ambush: f64,
     /// The chance, for each commit that only two disks have as it is acknowledged, that both are put at risk.
     pub stranding: f64,
+    /// Both then go back.
+    pub has_two_old_disks: bool,
 
     /// The least that a sync takes. Healing doesn't end this, nor the next.
     pub sync_time_min: Duration,
@@ -65,7 +70,11 @@ pub struct Weather {
 impl Weather {
     pub fn draw(seed: u64, rng: &mut Rng) -> Self {
         let usual = Self::usual(rng);
-        if seed < HARSH_SEEDS_FROM { usual } else { usual.harsher(rng) }
+        match seed {
+            ..HARSH_SEEDS_FROM => usual,
+            HARSH_SEEDS_FROM..OLD_DISKS_SEEDS_FROM => usual.harsher(rng),
+            OLD_DISKS_SEEDS_FROM.. => Self { stranding: 0.1, has_two_old_disks: true, ..usual },
+        }
     }
 
     /// The slow disks and links outlast a writer's first patience, which is a second.
@@ -111,6 +120,7 @@ impl Weather {
             lost_news: pick(&[0.0, 0.7, 1.0]),
             ambush: pick(&[0.0, 0.1, 0.4]),
             stranding: 0.0,
+            has_two_old_disks: false,
             sync_time_min: Duration::ZERO,
             record_byte_time: Duration::ZERO,
             latency: ms(pick(&[0.2, 2.0, 10.0])),

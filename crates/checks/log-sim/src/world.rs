@@ -20,6 +20,8 @@ const INSPECT_EVERY: Duration = Duration::from_millis(250);
 const CONVERGENCE_TIME_MAX: Duration = Duration::from_secs(180);
 /// Where disks or links stay slow, a record can take seconds, and each database has dozens waiting.
 const SLOW_CONVERGENCE_TIME_MAX: Duration = Duration::from_secs(900);
+/// How long a run is watched in which two old disks may have stopped a database.
+const STOPPED_TIME: Duration = Duration::from_secs(10);
 /// A machine that asks to be woken now, for ever, stops time.
 const STEPS_MAX: u64 = 5_000_000;
 
@@ -118,6 +120,12 @@ impl World {
                 }
                 Event::Inspect => match self.unfinished() {
                     None => break,
+                    Some(_)
+                        if self.losses.has_two_old_disks
+                            && self.env.now >= self.env.weather.storm + STOPPED_TIME =>
+                    {
+                        return Report { marks: self.env.marks, ..report };
+                    }
                     Some(what) => {
                         assert!(!self.is_late(), "no progress: {what}");
                         self.env.schedule(self.env.now + INSPECT_EVERY, Event::Inspect);
@@ -176,7 +184,7 @@ impl World {
         self.env.note(format_args!("{} starts", node.info.name));
         let (host, mut io) = self.host(id);
         host.start(&mut io);
-        if id != CATALOG {
+        if !matches!(io.node.info.role, Role::Catalog | Role::Log) {
             io.timer(io.env.now, Message::Beat);
         }
     }
@@ -196,12 +204,21 @@ impl World {
                 .nodes
                 .extend(update.changed.iter().map(|state| (state.info.name.clone(), state.clone())));
         }
+        let is_judged =
+            |world: &Self| !world.log_ids().contains(&to) || world.logs[to - 1].judged_disk().is_some();
+        let was_judged = is_judged(self);
         let (host, mut io) = self.host(to);
-        if let Message::Beat = message {
-            io.send(CATALOG, Message::Heartbeat(io.node.info.clone().into(), io.node.fleet.version));
-            io.timer(io.env.now + HEARTBEAT_EVERY, Message::Beat);
-        } else {
-            host.handle(&mut io, from, message);
+        match message {
+            Message::Beat => {
+                io.send(CATALOG, Message::Heartbeat(io.node.info.clone().into(), io.node.fleet.version));
+                io.timer(io.env.now + HEARTBEAT_EVERY, Message::Beat);
+            }
+            message => host.handle(&mut io, from, message),
+        }
+        if !was_judged && is_judged(self) {
+            self.nodes[to].info.disk = self.logs[to - 1].disk.id;
+            let (_, mut io) = self.host(to);
+            io.timer(io.env.now, Message::Beat);
         }
     }
 }

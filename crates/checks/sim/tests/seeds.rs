@@ -25,6 +25,12 @@ fn undeleting_cancelling_damaged_objects_and_ending_tokens_keep_the_promises() {
 }
 
 #[test]
+fn two_old_log_disks_lose_no_commit_unseen() {
+    let output = simulate(&["--seeds=2", "--jobs=2", "--episodes=two-old-log-disks"]);
+    assert!(output.starts_with("2 seeds kept every promise"));
+}
+
+#[test]
 fn fixed_seeds_keep_the_promises_with_detours_everywhere() {
     let output = simulate(&["--from=100", "--seeds=12", "--jobs=4", "--detours-everywhere"]);
     assert!(output.starts_with("12 seeds kept every promise"));

@@ -4,17 +4,21 @@
 //! replies carry it back on the connection that last spoke for that tag.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
-    DatabaseId, DiskId, Generation, Handle, Incarnation, NodeName, Position, SegmentId, Term,
+    DatabaseId, DiskId, Generation, Handle, Incarnation, NodeName, Position, SegmentId, Term, Timestamp,
 };
 
 use crate::Notice;
 use crate::catalog::Answer;
 use crate::rebuild::Uploaded;
 use crate::row::{Row, Segment};
+
+/// How long a log node heeds a [`Request::Hurry`].
+pub const HURRY_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ToLog {
@@ -38,6 +42,8 @@ pub enum Request {
     Confirm { handle: Handle, nonce: u64 },
     /// The writer waits for an allowance of `bytes`. Answered by `Synced` at once, and again when it is granted.
     Want { handle: Handle, bytes: u64 },
+    /// The writer's commits lack their third copy, so the node should stamp its disk more often for a while. No answer.
+    Hurry,
     /// The row shows the segment closed at `end`, or will never list it (no `end`). No answer.
     Closed { end: Option<Position> },
     /// Ends all appends and confirmations for the segment. Answered by `Sealed`.
@@ -190,7 +196,20 @@ pub struct UntrustedEnd {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckReceipts(pub Vec<UntrustedEnd>);
 
+/// Reads the latest stamp that the catalog has of a log disk, linearizably. It is zero if there is none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadStamp(pub DiskId);
+
+/// Has the catalog record a stamp that a log disk has synced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordStamp {
+    pub disk: DiskId,
+    pub stamp: Timestamp,
+}
+
 crate::calls! {
+    0x012a: ReadStamp => Answer<Timestamp>;
+    0x012b: RecordStamp => Answer<()>;
     0x0204: CheckReceipts => ();
     0x0203: ReadFollowed => Option<Position>;
     0x0120: PollRows => Answer<Vec<Option<Row>>>;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DiskId, Format};
 
+const LABEL: &str = "disk";
 const ROOM_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -29,6 +30,26 @@ pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.as_file().sync_all()?;
     file.persist(&path)?;
     File::open(folder)?.sync_all()
+}
+
+/// Replaces a file of one sector durably. That needs no room if the file exists, and a power cut leaves it old or new.
+pub fn write_in_place(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    match File::options().write(true).open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => write_atomically(path, bytes),
+        opened => {
+            let mut file = opened?;
+            file.write_all(bytes)?;
+            if file.metadata()?.len() > bytes.len() as u64 {
+                file.set_len(bytes.len() as u64)?;
+            }
+            file.sync_data()
+        }
+    }
+}
+
+/// Gives a folder that this process has claimed another id.
+pub fn relabel(folder: &Path, disk: DiskId) -> io::Result<()> {
+    write_in_place(&folder.join(LABEL), &DiskLabel(disk).encode())
 }
 
 /// Has `fill` make a file under another name, unless it exists, so that a crash leaves it whole or absent.
@@ -81,7 +102,7 @@ fn try_to_claim(folder: &Path) -> anyhow::Result<(DiskId, File)> {
         anyhow::ensure!(Instant::now() < until, "another node is using it: {error}");
         std::thread::sleep(Duration::from_millis(20));
     }
-    let path = folder.join("disk");
+    let path = folder.join(LABEL);
     // A disk that damaged its label counts as another disk, which is the cautious reading.
     if let Some(DiskLabel(disk)) = read_label(&path)? {
         return Ok((disk, lock));

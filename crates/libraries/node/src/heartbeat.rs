@@ -45,11 +45,12 @@ async fn run(node: Arc<Node>) {
     }
     let heard_version = tokio::sync::watch::Sender::new(None);
     tokio::spawn(version::remember(node.clone(), heard_version.subscribe()));
+    node.is_disk_judged.subscribe().wait_for(|is_judged| *is_judged).await.ok();
     let mut attended = HashSet::new();
     loop {
         let began = Instant::now();
         let heartbeat = Heartbeat {
-            info: node.info.clone(),
+            info: node.present_info(),
             vitals: node.vitals(),
             links: node.links.bad.lock().clone(),
             stall: *node.links.stall.lock(),

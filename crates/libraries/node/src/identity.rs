@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{ClusterId, Format, Incarnation};
+use tidewell_core::{ClusterId, DiskId, Format, Incarnation};
 use tidewell_net::Link;
 use tidewell_wire::fleet::{Greet, NodeInfo};
 
@@ -35,7 +35,8 @@ pub fn refuse(reason: impl Display) -> ! {
 }
 
 pub(crate) struct Allegiance {
-    info: NodeInfo,
+    /// What the node says of itself now.
+    info: RwLock<NodeInfo>,
     folder: PathBuf,
     cluster: OnceLock<ClusterId>,
     store: Arc<StoreCheck>,
@@ -49,11 +50,21 @@ impl Allegiance {
     pub fn load(folder: &Path, info: NodeInfo, store: Arc<StoreCheck>) -> io::Result<Self> {
         let label = read_label(&folder.join(LABEL))?;
         let cluster = label.map_or_else(OnceLock::new, |ClusterLabel(cluster)| cluster.into());
-        Ok(Self { info, folder: folder.into(), cluster, store, greeted: RwLock::default() })
+        Ok(Self { info: info.into(), folder: folder.into(), cluster, store, greeted: RwLock::default() })
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {
         self.cluster.get().copied()
+    }
+
+    pub fn info(&self) -> NodeInfo {
+        self.info.read().clone()
+    }
+
+    /// Each member of the catalog is greeted again, under that id.
+    pub fn relabel(&self, disk: DiskId) {
+        self.info.write().disk = disk;
+        self.greeted.write().clear();
     }
 
     /// Whether the catalog member at the other end is known to be of this node's cluster, and to have its store.
@@ -61,7 +72,7 @@ impl Allegiance {
         if let Some(ours) = link.peer().and_then(|peer| self.greeted.read().get(&peer.incarnation).copied()) {
             return ours;
         }
-        let greeting = Greet { info: self.info.clone(), cluster: self.cluster() };
+        let greeting = Greet { info: self.info(), cluster: self.cluster() };
         let (Ok(Some(theirs)), Some(peer)) = (link.call(&greeting).await, link.peer()) else {
             return false;
         };

@@ -28,7 +28,7 @@ mod witness;
 pub use args::{NodeArgs, StoreArgs};
 pub use catalog::{Catalog, Delivered};
 pub use credentials::Credentials;
-pub use disk::{create_atomically, read_label, write_atomically};
+pub use disk::{create_atomically, read_label, write_atomically, write_in_place};
 pub use identity::refuse;
 pub use late_uploads::Uploading;
 pub use node::Node;

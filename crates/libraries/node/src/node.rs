@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use tidewell_core::{ClusterId, Incarnation, NodeName};
+use tidewell_core::{ClusterId, DiskId, Incarnation, NodeName};
 use tidewell_executor::Executor;
 use tidewell_net::{Identity, Network, Router};
 use tidewell_store_client::Client;
@@ -40,6 +40,7 @@ type VitalsSource = Box<dyn Fn() -> Vitals + Send + Sync>;
 
 pub struct Node {
     pub args: NodeArgs,
+    /// As it was at the start. A log node's disk may [get another id](Self::present_info).
     pub info: NodeInfo,
     pub credentials: Credentials,
     pub network: Network,
@@ -54,6 +55,8 @@ pub struct Node {
     pub(crate) clock: Clock,
     pub witness: Witness,
     pub(crate) allegiance: Arc<Allegiance>,
+    /// A log node sends no heartbeat before this, so the leader knows each process under one disk.
+    pub(crate) is_disk_judged: watch::Sender<bool>,
     cpu: CpuMeter,
     vitals: OnceLock<VitalsSource>,
     pub(crate) has_said_ready: AtomicBool,
@@ -138,6 +141,7 @@ impl Node {
             fleet,
             stamp: Stamp::new(),
             beat_now: Notify::new(),
+            is_disk_judged: watch::Sender::new(role != Role::Log),
             cpu: CpuMeter::default(),
             vitals: OnceLock::new(),
             has_said_ready: AtomicBool::new(false),
@@ -205,6 +209,24 @@ impl Node {
     /// The cluster that this node's folder belongs to. A new folder joins the first that answers.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.allegiance.cluster()
+    }
+
+    /// What the node says of itself now.
+    pub fn present_info(&self) -> NodeInfo {
+        self.allegiance.info()
+    }
+
+    /// Gives a log node's disk another id, durably. It may be called only before [`Self::vouch_for_disk`].
+    pub fn relabel(&self, disk: DiskId) -> std::io::Result<()> {
+        assert!(!*self.is_disk_judged.borrow(), "the leader knows this process under one disk");
+        disk::relabel(&self.args.data_dir, disk)?;
+        self.allegiance.relabel(disk);
+        Ok(())
+    }
+
+    /// Says that a log node's disk is no old copy of the one that it names, which lets its heartbeats begin.
+    pub fn vouch_for_disk(&self) {
+        self.is_disk_judged.send_replace(true);
     }
 
     pub fn process(&self) -> &Process {

@@ -59,7 +59,7 @@ impl Node {
             if update.version <= fleet.version {
                 return;
             }
-            let is_about_this = |node: &&NodeState| node.info == self.info;
+            let is_about_this = |node: &&NodeState| node.info.incarnation == self.info.incarnation;
             if update.changed.iter().find(is_about_this).is_some_and(|node| !node.alive) {
                 self.refresh_fleet();
             }

@@ -27,13 +27,14 @@
 //! | `Q` | nothing: the totals count databases' sizes |
 //! | `u` team or all, hour | usage |
 //! | `N` node | [`crate::NodeRecord`] |
+//! | `M` disk | the latest stamp of a log disk |
 //! | `V` | how many times a node's record has changed |
 //! | `B` | [`crate::Backup`] |
 //! | `M` | [`crate::backup::Musts`] |
 //! | `C` | the cluster's id |
 //! | `Y` | the cluster's version |
 
-use tidewell_core::{DatabaseId, NodeName, PinId, Timestamp};
+use tidewell_core::{DatabaseId, DiskId, NodeName, PinId, Timestamp};
 use tidewell_wire::audit::{CallId, CallKind};
 use tidewell_wire::team::Scope;
 
@@ -196,6 +197,10 @@ pub fn usage(scope: &Scope, hour: u32) -> Vec<u8> {
 
 pub fn last_hour(key: &[u8]) -> u32 {
     u32::from_be_bytes(*key.last_chunk().expect("it ends with an hour"))
+}
+
+pub fn stamp(disk: DiskId) -> Vec<u8> {
+    [&b"M"[..], &disk.0.to_be_bytes()].concat()
 }
 
 pub fn node(name: &NodeName) -> Vec<u8> {

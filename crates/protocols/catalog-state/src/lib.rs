@@ -20,6 +20,7 @@ mod pins;
 mod quota;
 pub mod read;
 mod rows;
+mod stamps;
 mod table;
 mod trash;
 mod version;

@@ -1,7 +1,7 @@
 //! What Raft replicates, and the one path by which every change reaches the table.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{ClusterId, DatabaseId, Format, Generation, NodeName, SegmentId, Timestamp};
+use tidewell_core::{ClusterId, DatabaseId, DiskId, Format, Generation, NodeName, SegmentId, Timestamp};
 use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::row::{Process, Row};
@@ -62,6 +62,11 @@ pub enum Op {
     RaiseVersion(ClusterVersion),
     /// A `BackedUp` that also records the last changes that the backup must hold.
     Saved(Backup, crate::backup::Musts),
+    /// A log disk has synced this stamp.
+    Stamp {
+        disk: DiskId,
+        stamp: Timestamp,
+    },
 }
 
 impl From<Command> for Op {
@@ -151,6 +156,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }),
             Op::Node { info, alive } => {
                 self.record_node(info, alive);
+                Ok(())
+            }
+            Op::Stamp { disk, stamp } => {
+                crate::stamps::record(self.table, disk, stamp);
                 Ok(())
             }
             Op::CountSizes => {

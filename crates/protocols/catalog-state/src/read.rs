@@ -17,6 +17,7 @@ pub use crate::loans::{borrowed, remains};
 pub use crate::losses::losses;
 use crate::pins::StoredPin;
 pub use crate::quota::{counts_sizes, storage_room};
+pub use crate::stamps::stamp;
 use crate::table::{collect, collect_from, decode, keys_between, load};
 pub use crate::trash::{list_trash, trashed};
 pub use crate::version::version;

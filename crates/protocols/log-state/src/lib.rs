@@ -10,6 +10,7 @@
 //! | `files` | which file each record goes to, the space that takes, and which records stay in memory |
 //! | `index` | where each of a segment's records is |
 //! | `admission` | how fast each database may write |
+//! | `stamps` | whether the disk has gone back |
 //! | `node` | the writer's requests and seals; its children serve reads, give space back, and make up for missing records |
 
 mod admission;
@@ -19,7 +20,9 @@ pub mod frame;
 mod index;
 mod node;
 mod segment;
+mod stamps;
 
 pub use config::Config;
 pub use files::{Batch, DiskOp, Extent, FileId};
 pub use node::{Concern, Damage, DiskRead, Full, LogNode, Output, Stats};
+pub use stamps::{StampTask, Stamps};

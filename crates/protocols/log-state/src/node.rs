@@ -1,7 +1,7 @@
 //! The log node's state, and its side of the protocol with writers.
 //!
 //! A handle lives only in memory, so a restart seals every segment, and a node that has forgotten a database
-//! still refuses its zombie. Nothing but records is ever written to disk.
+//! still refuses its zombie. Nothing but records is ever written to the log.
 
 mod read;
 mod reclaim;
@@ -17,17 +17,17 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 use tidewell_core::{DatabaseId, DiskId, Handle, Incarnation, Position, SegmentId, Term};
-use tidewell_wire::log::{FromLog, Reply, Request, SealAnswer, ToLog};
+use tidewell_wire::log::{FromLog, HURRY_LASTS, Reply, Request, SealAnswer, ToLog};
 use tidewell_wire::rebuild::{HeldSegment, Uploaded, lineage};
 
 pub use self::read::{Damage, DiskRead};
 pub use self::reclaim::{Concern, Full};
-use crate::Config;
 use crate::admission::{Credit, SLOW_FROM};
-use crate::files::{Batch, Claim, Extent, FileId, Files};
+use crate::files::{Batch, Claim, DiskOp, Extent, FileId, Files};
 use crate::frame::{Frame, Scan};
 use crate::index::{Index, Stored};
 use crate::segment::{Ack, Address, Database, Grant, Segment, Want};
+use crate::{Config, Stamps};
 
 /// A writer that still waits repeats its `Want` well within this.
 const WANT_LASTS: Duration = Duration::from_secs(10);
@@ -72,7 +72,7 @@ pub struct Stats {
 
 pub struct LogNode<P> {
     config: Config,
-    disk: DiskId,
+    pub stamps: Stamps,
     incarnation: Incarnation,
     rng: StdRng,
     files: Files,
@@ -102,12 +102,12 @@ pub struct LogNode<P> {
 impl<P: Clone + PartialEq> LogNode<P> {
     /// `seed` must be new for each process: handles and salts are drawn from it.
     /// Times are measured from any fixed moment.
-    pub fn new(config: Config, disk: DiskId, incarnation: Incarnation, seed: [u8; 32]) -> Self {
+    pub fn new(config: Config, stamps: Stamps, incarnation: Incarnation, seed: [u8; 32]) -> Self {
         let mut rng = StdRng::from_seed(seed);
         Self {
             files: Files::new(config.clone(), &mut rng),
             config,
-            disk,
+            stamps,
             incarnation,
             rng,
             segments: FxHashMap::default(),
@@ -205,6 +205,8 @@ impl<P: Clone + PartialEq> LogNode<P> {
         let ToLog { tag, segment: id, request } = message;
         let sender = Address { peer: peer.clone(), tag };
         let reply = match request {
+            // Their answers name the disk, which may be an old copy of that one. Both are sent again.
+            Request::Open { .. } | Request::Seal { .. } if self.stamps.disk().is_none() => None,
             Request::Open { database, term, first, recovering_to } => {
                 if !self.segments.contains_key(&id) {
                     let handle = Handle(self.rng.random());
@@ -256,6 +258,10 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 let open = self.hear_writer(now, id, handle, &sender);
                 Some(if open { self.want(now, id, bytes) } else { Reply::Rejected })
             }
+            Request::Hurry => {
+                self.stamps.hurried_until = now + HURRY_LASTS;
+                None
+            }
             Request::Closed { end } => {
                 self.close(id, end);
                 None
@@ -295,6 +301,9 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// The batch is durable: acknowledges its appends.
     pub fn synced(&mut self, now: Duration, batch: &Batch) {
         self.files.synced(&batch.ops);
+        if batch.ops.iter().any(|op| matches!(op, DiskOp::Write { .. })) {
+            self.stamps.renew();
+        }
         self.syncing_since = (self.files.unsynced_bytes > 0).then_some(now);
         while let Some(file) = self.files.file_to_uncache() {
             self.uncache_oldest(file);
@@ -347,11 +356,15 @@ impl<P: Clone + PartialEq> LogNode<P> {
         }
     }
 
+    fn disk(&self) -> DiskId {
+        self.stamps.disk().expect("the disk has been judged")
+    }
+
     fn opened(&mut self, now: Duration, id: SegmentId) -> Reply {
         let Some(grant) = self.grant_mut(id) else { return Reply::Rejected };
         Reply::Opened {
             handle: grant.handle,
-            disk: self.disk,
+            disk: self.disk(),
             incarnation: self.incarnation,
             allowance_bytes: self.allowance_bytes(now, id),
             record_bytes_max: self.config.record_bytes_max,
@@ -439,7 +452,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         let grant = segment.and_then(|segment| segment.grant.as_ref());
         SealAnswer {
             trusted: grant.is_some_and(|grant| grant.handle == handle),
-            disk: self.disk,
+            disk: self.disk(),
             held: segment.map(|segment| segment.records.ranges()).unwrap_or_default(),
             synced: segment
                 .map(|segment| segment.records.ranges_where(|extent| self.files.is_synced(extent)))

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tidewell_core::{NodeName, Position};
-use tidewell_wire::log::{Reply, Request};
+use tidewell_wire::log::{HURRY_LASTS, Reply, Request};
 use tidewell_wire::row::{Member, Segment};
 
 use crate::machine::{Context, Output, backoff, earliest};
@@ -54,6 +54,7 @@ pub struct Replication {
     unannounced_since: Option<Duration>,
     /// The commit point of the last [`Output::Receipt`].
     receipted: Position,
+    next_hurry: Duration,
 }
 
 #[derive(Default)]
@@ -104,7 +105,14 @@ impl Replication {
             time_max: SILENT_AFTER,
             ..Progress::default()
         });
-        Self { segment, record_bytes_max, members, unannounced_since: None, receipted: start }
+        Self {
+            segment,
+            record_bytes_max,
+            members,
+            unannounced_since: None,
+            receipted: start,
+            next_hurry: Duration::ZERO,
+        }
     }
 
     pub fn synced(&self) -> Position {
@@ -257,6 +265,14 @@ impl Replication {
         if commit > self.receipted && self.members.iter().any(|member| member.misses(commit, cx)) {
             self.receipted = commit;
             cx.out.push(Output::Receipt { segment: self.segment.id, commit });
+            if self.next_hurry <= cx.now {
+                self.next_hurry = cx.now + HURRY_LASTS / 2;
+                for (member, address) in self.members.iter().zip(&self.segment.members) {
+                    if member.synced >= commit {
+                        cx.send(&address.node, self.segment.id, Request::Hurry);
+                    }
+                }
+            }
         }
     }
 

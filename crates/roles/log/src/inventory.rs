@@ -62,7 +62,7 @@ impl Inventory {
         let stamped = stream::iter(segments).map(|segment| self.stamp(segment));
         let segments = stamped.buffer_unordered(SEGMENTS_IN_FLIGHT).try_collect().await?;
         Ok(Sealed {
-            node: self.server.node.info.clone(),
+            node: self.server.node.present_info(),
             segments,
             has_nameless_damage: self.server.apply(|state, _| state.has_nameless_damage()),
             notes: self.server.notes.list(),

@@ -10,6 +10,7 @@ mod inventory;
 mod metrics;
 mod notes;
 mod server;
+mod stamps;
 mod upkeep;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use crate::disk::Folder;
 use crate::inventory::Inventory;
 use crate::notes::Notes;
 use crate::server::Server;
+use crate::stamps::Stamper;
 
 const SHORT_SEGMENTS_QUEUED_MAX: usize = 4096;
 
@@ -46,7 +48,8 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let notes =
         Notes::open(&node.args.data_dir, options.log_disk_limit_mb << 20).context("can't read the notes")?;
     notes.start(&node).await;
-    let mut state = LogNode::new(config, node.info.disk, node.info.incarnation, rand::random());
+    let (stamper, stamps) = Stamper::open(&node).context("can't read the disk's stamp")?;
+    let mut state = LogNode::new(config, stamps, node.info.incarnation, rand::random());
     recover(&folder, &mut state).with_context(|| format!("can't recover the log in {folder}"))?;
 
     let (short, to_mend) = tokio::sync::mpsc::channel(SHORT_SEGMENTS_QUEUED_MAX);
@@ -80,6 +83,8 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
             .notice(move |reply: FromLog, _| replies.hear(reply))
             .call(move |request: CopySegment| copier.clone().copy(request)),
     )?;
+    // Beside the rest, since a catalog that has restarted or is being rebuilt asks this node before it answers.
+    tokio::spawn(stamper.run(server.clone()));
     tokio::spawn(upkeep::rewrite(server.clone()));
     metrics::report(server).await
 }

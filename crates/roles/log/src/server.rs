@@ -171,6 +171,11 @@ impl Server {
         }
     }
 
+    /// Changes after each batch.
+    pub fn watch_syncs(&self) -> watch::Receiver<u64> {
+        self.batches_synced.subscribe()
+    }
+
     /// Waits until everything queued so far is on disk.
     pub async fn durable(&self) {
         let last = {

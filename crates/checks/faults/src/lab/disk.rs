@@ -31,6 +31,18 @@ impl Lab {
         self.change_disk(id, |dir| copy(&self.saved_disk(id), dir));
     }
 
+    /// Kills the node, and has its disk and the one that was saved last change places.
+    pub fn swap_disk(&self, id: NodeId) {
+        let saved = self.saved_disk(id);
+        let aside = saved.with_extension("aside");
+        self.change_disk(id, |dir| {
+            copy(dir, &aside);
+            copy(&saved, dir);
+        });
+        remove(&saved);
+        fs::rename(aside, saved).expect("a folder can be moved");
+    }
+
     fn change_disk(&self, id: NodeId, change: impl FnOnce(&Path)) {
         self.kill(id);
         self.mend_disk(id);
@@ -78,6 +90,14 @@ impl Lab {
         }
         tokio::task::spawn_blocking(move || copy(&dir, &saved)).await.unwrap();
         self.resume(id);
+    }
+
+    /// The same for a log node, but the copy's stamp keeps up with the node's. So it passes as a copy does whose later
+    /// stamps the catalog never got, however long a test takes.
+    pub async fn save_recent_disk(&self, id: NodeId) {
+        self.save_disk(id).await;
+        let [stamp, saved] = [self.nodes[id].dir.clone(), self.saved_disk(id)].map(|dir| dir.join("stamp"));
+        fs::remove_file(&saved).and_then(|()| fs::hard_link(stamp, saved)).expect("a log node has a stamp");
     }
 
     pub fn has_saved_disk(&self, id: NodeId) -> bool {

@@ -24,6 +24,8 @@ pub enum Episode {
     LostCatalogDisks,
     /// Every catalog disk is emptied, and the store fails during the rebuild
     TroubledRebuild,
+    /// Two log disks go back to before commits that only they have, and one returns later
+    TwoOldLogDisks,
     /// Nothing is plainly down: single links are cut or slow, and disks are slow. Only in the simulator
     Gray,
     /// A database is deleted under its writers and brought back, at times under another name
@@ -45,6 +47,10 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         Episode::LostGateways => Some(lost_gateways(round, &mut rng)),
         Episode::LostCatalogDisks => Some(lost_catalog_disks(round, &mut rng)),
         Episode::TroubledRebuild => Some(troubled_rebuild(round, &mut rng)),
+        Episode::TwoOldLogDisks => {
+            let lag = || Step::Wait { ms: HEALTH_LAG_MS };
+            Some(vec![lag(), Step::PutBackTwoLogDisks, Step::Heal, lag()])
+        }
         Episode::Gray => Some(gray(&mut rng)),
         Episode::Undeletions => Some(errand(Errand::Undelete, &mut rng)),
         Episode::Cancellations => Some(errand(Errand::Cancel, &mut rng)),

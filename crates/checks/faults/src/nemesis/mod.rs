@@ -4,6 +4,7 @@
 mod aimed;
 mod catalog;
 mod errands;
+mod old_disks;
 mod plan;
 mod zombie;
 
@@ -111,6 +112,7 @@ impl<'a> Nemesis<'a> {
             Step::LeaveTraces { seed } => self.leave_traces(Rng::with_seed(seed)).await?,
             Step::LoseCatalog { emptied, put_back } => self.lose_catalog(&emptied, &put_back)?,
             Step::FindTraces => self.find_traces().await?,
+            Step::PutBackTwoLogDisks => self.put_back_two_log_disks().await?,
             Step::Errand { errand, seed, meanwhile } => {
                 self.note(format!("errand {errand:?}"));
                 let errand = errand.run(lab, self.workload, Rng::with_seed(seed));

@@ -56,6 +56,7 @@ pub enum Step {
         put_back: Vec<NodeId>,
     },
     FindTraces,
+    PutBackTwoLogDisks,
     /// The other steps go on beside it.
     Errand {
         errand: Errand,

@@ -12,6 +12,7 @@ use rand::seq::IteratorRandom;
 use tidewell_catalog_state::leader::{self, Chore, Liveness, Placer, Standing, Want};
 use tidewell_catalog_state::{Duty, Entry, MemoryTable, Op, apply, duties, read};
 use tidewell_core::{DatabaseId, NodeName, SegmentId};
+use tidewell_log_state::StampTask;
 use tidewell_wire::catalog::{Applied, Change, Command};
 use tidewell_wire::fleet::{Role, Vitals};
 use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog};
@@ -241,6 +242,12 @@ impl Host for CatalogHost {
                     },
                 };
                 io.send(from, Message::Answer(call, Ok(applied).into()));
+            }
+            Message::Stamp(process, task @ (StampTask::Ask(disk) | StampTask::Tell(disk, _))) => {
+                if let StampTask::Tell(disk, stamp) = task {
+                    self.apply(io, Op::Stamp { disk, stamp });
+                }
+                io.send(from, Message::Stamped(process, task, read::stamp(&self.table, disk)));
             }
             Message::Heartbeat(info, known) => {
                 let (name, incarnation) = (info.name.clone(), info.incarnation);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use tidewell_core::{DatabaseId, NodeName, Position, SegmentId, Term, Timestamp};
-use tidewell_log_state::{Batch, DiskOp, DiskRead, LogNode, Output, frame};
+use tidewell_core::{DatabaseId, DiskId, NodeName, Position, SegmentId, Term, Timestamp};
+use tidewell_log_state::{Batch, DiskOp, DiskRead, LogNode, Output, StampTask, Stamps, frame};
 use tidewell_wire::catalog::Applied;
 use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog, Until};
 use tidewell_wire::row::Row;
@@ -18,6 +18,7 @@ use crate::marks::Mark;
 use crate::message::{Asker, Message, Question};
 
 const HEARD_OF_A_KIND_MAX: usize = 6;
+const STAMP_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const UPKEEP_EVERY: Duration = Duration::from_millis(200);
 
 pub struct LogHost {
@@ -28,6 +29,8 @@ pub struct LogHost {
     pub touched: BTreeSet<(DatabaseId, SegmentId, Term)>,
     /// The latest `Open`s and other requests, for the network to repeat.
     pub heard: Vec<(NodeId, ToLog)>,
+    /// The disk has gone back since it got its id.
+    pub is_old: bool,
     process: Option<Process>,
 }
 
@@ -38,6 +41,8 @@ struct Process {
     reading: Vec<(NodeId, DiskRead)>,
     copies: BTreeMap<SegmentId, Copying>,
     alarm: Option<Duration>,
+    /// The task that it last began, unless it is time to begin it again.
+    stamping: Option<StampTask>,
 }
 
 struct Copying {
@@ -55,13 +60,22 @@ impl LogHost {
             backup: None,
             touched: BTreeSet::new(),
             heard: Vec::new(),
+            is_old: false,
             process: None,
         }
     }
 
+    /// The id under which its process sends heartbeats, once that has been judged.
+    pub fn judged_disk(&self) -> Option<DiskId> {
+        self.process.as_ref()?.state.stamps.disk()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.disk.files.is_empty()
-            && self.process.as_ref().is_some_and(|process| process.state.stats().segments == 0)
+            && self
+                .process
+                .as_ref()
+                .is_some_and(|process| process.state.stats().segments == 0 && process.stamping.is_none())
     }
 
     /// Loses power: some of the batch under way is durable, one operation is torn, and the rest is lost.
@@ -91,7 +105,12 @@ fn complete(disk: &mut Disk, env: &mut Env, id: NodeId, op: &DiskOp) {
 impl Host for LogHost {
     fn start(&mut self, io: &mut Io<'_>) {
         let (config, incarnation) = (io.env.weather.log.clone(), io.node.info.incarnation);
-        let mut state = LogNode::new(config, self.disk.id, incarnation, io.env.rng.random());
+        let mut state = LogNode::new(
+            config,
+            Stamps::unjudged(self.disk.id, self.disk.stamp),
+            incarnation,
+            io.env.rng.random(),
+        );
         for (file, bytes) in &self.disk.files {
             let scan = frame::scan(&Bytes::copy_from_slice(bytes), file.salt).expect("there is one version");
             io.env.mark(Mark::BadFrameAtRecovery, scan.skipped > 0);
@@ -99,7 +118,9 @@ impl Host for LogHost {
             state.recover(*file, bytes.len() as u64, &scan);
         }
         let (reading, copies) = Default::default();
-        self.process.insert(Process { state, writing: None, reading, copies, alarm: None }).carry_out(io);
+        self.process
+            .insert(Process { state, writing: None, reading, copies, alarm: None, stamping: None })
+            .carry_out(io);
         io.after(UPKEEP_EVERY, Message::Tick);
     }
 
@@ -151,6 +172,25 @@ impl Host for LogHost {
                 let batch = process.writing.take().expect("a batch was under way");
                 batch.ops.iter().for_each(|op| complete(&mut self.disk, io.env, io.id, op));
                 process.state.synced(now, &batch);
+            }
+            Message::Stamped(asker, task, recorded) if asker == io.node.info.incarnation => match task {
+                StampTask::Ask(_) => process.state.stamps.judge(recorded, DiskId(io.env.rng.random())),
+                _ => process.state.stamps.done(task),
+            },
+            Message::StampSynced(task) => {
+                match task {
+                    StampTask::Sync(stamp) => self.disk.stamp = stamp,
+                    StampTask::Relabel(id) => {
+                        assert!(std::mem::take(&mut self.is_old), "a sound disk is taken for an old one");
+                        io.env.mark(Mark::OldDiskFound, true);
+                        self.disk.id = id;
+                    }
+                    StampTask::Ask(_) | StampTask::Tell(..) => {}
+                }
+                process.state.stamps.done(task);
+            }
+            Message::StampAgain => {
+                process.stamping.take_if(|task| matches!(task, StampTask::Ask(_) | StampTask::Tell(..)));
             }
             Message::Alarm(READ_DONE) => {
                 let (peer, read) = process.reading.remove(0);
@@ -205,10 +245,25 @@ impl Process {
                 }
             }
         }
+        self.stamp(io);
         let deadline = self.state.deadline();
         if self.alarm.is_none_or(|alarm| deadline < alarm) {
             self.alarm = Some(deadline);
             io.timer(deadline, Message::Alarm(STATE_DUE));
+        }
+    }
+
+    fn stamp(&mut self, io: &mut Io<'_>) {
+        let task = self.state.stamps.task(io.env.timestamp());
+        match task.filter(|_| task != std::mem::replace(&mut self.stamping, task)) {
+            Some(task @ (StampTask::Sync(_) | StampTask::Relabel(_))) => {
+                io.after(io.env.weather.sync_time, Message::StampSynced(task))
+            }
+            Some(task) => {
+                io.send(CATALOG, Message::Stamp(io.node.info.incarnation, task));
+                io.timer(io.env.now + STAMP_AGAIN_AFTER, Message::StampAgain);
+            }
+            None => self.stamping = task,
         }
     }
 

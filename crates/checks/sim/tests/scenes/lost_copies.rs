@@ -28,12 +28,12 @@ fn a_member_that_misses_a_commit_and_the_close_of_its_segment_is_not_healthy_wit
     });
 }
 
-/// Commits ten rows that only two log nodes get, after saving their disks. Gives those two.
+/// Commits ten rows that only two log nodes get, after saving their disks as copies that no stamp gives away. Gives those two.
 pub async fn commit_to_two(lab: &Lab, shop: &Database, stop: fn(&Lab, NodeId)) -> Vec<NodeId> {
     let two = members(lab, "shop").await[..2].to_vec();
     stop_uploads(lab).await;
     for node in &two {
-        lab.save_disk(*node).await;
+        lab.save_recent_disk(*node).await;
     }
     // With no spare, the writer keeps its segment.
     lab.role("log").into_iter().filter(|node| !two.contains(node)).for_each(|node| stop(lab, node));
@@ -141,7 +141,7 @@ fn commits_that_two_old_disks_lose_beside_a_silent_third_are_reported() {
     });
 }
 
-/// An open bug. No answer waits for a receipt.
+/// A limit that only a wait for a third disk could lift. No answer waits for a stamp or a receipt.
 #[test]
 #[should_panic(expected = "commits are lost with no report")]
 fn commits_that_two_old_disks_lose_in_a_power_cut_right_after_them_are_reported() {

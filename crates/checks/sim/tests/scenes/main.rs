@@ -13,6 +13,7 @@ mod links;
 mod long_waits;
 mod lost_copies;
 mod lost_uploads;
+mod old_disks;
 mod old_disks_under_a_writer;
 mod orderly_stops;
 mod rebuilds;

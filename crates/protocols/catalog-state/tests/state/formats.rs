@@ -50,3 +50,15 @@ fn the_time_of_an_undeletion_is_read() {
     let table = MemoryTable::from([(key.into(), b"\0\0\0\0\0\0\x01\x2c".into())]);
     assert_eq!(read::named_at(&table, DB), Timestamp(300));
 }
+
+#[test]
+fn a_stamp_is_read_and_only_rises() {
+    let (disk, stamp) = (tidewell_core::DiskId(1), Timestamp(7));
+    is_stored_as(Op::Stamp { disk, stamp }, &[&[15], &DB_BYTES[..8], &[7]]);
+    let mut table = MemoryTable::from([(
+        b"M\0\0\0\0\0\0\0\x01".into(),
+        b"TWrs\x01\0\x02\0\0\0\xac\x02\x1f\x90\x27\x19".into(),
+    )]);
+    apply(&mut table, Timestamp(0), Op::Stamp { disk, stamp });
+    assert_eq!(read::stamp(&table, disk), Timestamp(300));
+}

@@ -27,7 +27,12 @@ struct Writer {
 
 impl Bench {
     fn new(limit_bytes: u64) -> Self {
-        let node = LogNode::new(Config::for_disk_limit(limit_bytes), DiskId(1), Incarnation(1), [0; 32]);
+        let node = LogNode::new(
+            Config::for_disk_limit(limit_bytes),
+            Stamps::trusted(DiskId(1)),
+            Incarnation(1),
+            [0; 32],
+        );
         Self { node, now: Duration::ZERO, writers: BTreeMap::new() }
     }
 

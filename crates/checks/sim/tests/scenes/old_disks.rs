@@ -1,0 +1,197 @@
+//! A log disk that has gone back is known by its stamp, before it answers a writer.
+
+use futures::future::join_all;
+use serde_json::json;
+use tidewell_faults::lab::{Lab, NodeId};
+use tidewell_faults::sleep_ms;
+use tidewell_testkit::{Database, eventually};
+
+use crate::lost_copies::{reports, rows, start};
+use crate::slow_logs::{AWAKE, SMALL, create, members, stop_uploads};
+use crate::{api, play_with};
+
+/// Commits ten rows that only two log nodes get, after saving their disks. `before` comes in between. Gives those two.
+async fn commit_after_copies(lab: &Lab, before: impl AsyncFnOnce(&[NodeId])) -> (Database, Vec<NodeId>) {
+    let shop = create(lab, "shop").await;
+    let two = members(lab, "shop").await[..2].to_vec();
+    stop_uploads(lab).await;
+    sleep_ms(1000).await;
+    for node in &two {
+        lab.save_disk(*node).await;
+    }
+    lab.role("log").into_iter().filter(|node| !two.contains(node)).for_each(|node| lab.kill(node));
+    before(&two).await;
+    for _ in 0..10 {
+        shop.run(SMALL).await;
+    }
+    (shop, two)
+}
+
+/// Cuts the power of all but the catalog, swaps those disks for their copies, and empties the computes' disks. Gives the
+/// nodes that are down.
+fn go_back(lab: &Lab, old: &[NodeId]) -> Vec<NodeId> {
+    let nodes = ["log", "page", "compute"].map(|role| lab.role(role)).concat();
+    lab.cut_power(&nodes);
+    old.iter().for_each(|node| lab.swap_disk(*node));
+    lab.role("compute").into_iter().for_each(|node| lab.wipe(node));
+    nodes
+}
+
+async fn found_old(lab: &Lab) -> f64 {
+    let count = |node| lab.metric(node, "tidewell_log_old_disks_total");
+    join_all(lab.role("log").into_iter().map(count)).await.into_iter().flatten().sum()
+}
+
+async fn assert_refuses(shop: &Database) {
+    let refusal =
+        async || shop.execute("SELECT count(*) FROM t", &[]).await.expect_err("it served an old state");
+    eventually("it says why", async || refusal().await.message.contains("a commit may be missing")).await;
+}
+
+#[test]
+fn two_old_disks_stop_the_database_through_restarts_until_a_right_one_returns() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = commit_after_copies(lab, async |_| ()).await;
+        sleep_ms(500).await;
+        start(lab, &go_back(lab, &two)).await;
+        assert_refuses(&shop).await;
+        assert_eq!(found_old(lab).await, 2.0);
+
+        start(lab, &go_back(lab, &[])).await;
+        assert_refuses(&shop).await;
+        assert_eq!(found_old(lab).await, 0.0);
+
+        lab.swap_disk(two[0]);
+        lab.heal().await;
+        assert_eq!(rows(&shop).await, 10);
+        assert_eq!(found_old(lab).await, 0.0);
+    });
+}
+
+/// The copies have the stamps of a commit, so at the usual pace the next stamps would come after the cut.
+#[test]
+fn commits_that_lack_their_third_copy_are_stamped_in_a_hurry() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let shop = create(lab, "shop").await;
+        let two = members(lab, "shop").await[..2].to_vec();
+        stop_uploads(lab).await;
+        sleep_ms(1000).await;
+        shop.run(SMALL).await;
+        sleep_ms(20).await;
+        join_all(two.iter().map(|node| lab.save_disk(*node))).await;
+        lab.role("log").into_iter().filter(|node| !two.contains(node)).for_each(|node| lab.kill(node));
+        for _ in 0..10 {
+            shop.run(SMALL).await;
+        }
+        sleep_ms(100).await;
+        start(lab, &go_back(lab, &two)).await;
+        assert_refuses(&shop).await;
+    });
+}
+
+#[test]
+fn one_old_disk_is_repaired_and_sound_ones_pass() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = commit_after_copies(lab, async |_| ()).await;
+        sleep_ms(500).await;
+        start(lab, &go_back(lab, &two[..1])).await;
+        assert_eq!((rows(&shop).await, reports(lab).await), (json!(10), 0.0));
+        assert!(lab.require_health().await);
+        assert_eq!(found_old(lab).await, 1.0);
+    });
+}
+
+#[test]
+fn full_disks_are_stamped_and_found_old() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let fill = |two: &[NodeId]| two.iter().for_each(|node| lab.fill_disk(*node));
+        let (shop, two) = commit_after_copies(lab, async |two| fill(two)).await;
+        sleep_ms(500).await;
+        let nodes = go_back(lab, &two);
+        fill(&two);
+        start(lab, &nodes).await;
+        assert_refuses(&shop).await;
+    });
+}
+
+#[test]
+fn commits_of_a_catalog_outage_are_stamped_once_it_is_over() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, members) = (&scene.lab, scene.lab.role("catalog"));
+        let (shop, two) = commit_after_copies(lab, async |_| lab.cut_power(&members)).await;
+        sleep_ms(30_000).await;
+        start(lab, &members).await;
+        sleep_ms(10_000).await;
+        start(lab, &go_back(lab, &two)).await;
+        assert_refuses(&shop).await;
+    });
+}
+
+/// The catalog's members wait for the log nodes' word, and the log nodes for the catalog's.
+#[test]
+fn old_disks_that_start_long_before_the_catalog_are_found_when_it_answers() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, members) = (&scene.lab, scene.lab.role("catalog"));
+        let (shop, two) = commit_after_copies(lab, async |_| ()).await;
+        sleep_ms(500).await;
+        lab.cut_power(&members);
+        start(lab, &go_back(lab, &two)).await;
+        sleep_ms(40_000).await;
+        start(lab, &members).await;
+        assert_refuses(&shop).await;
+    });
+}
+
+#[test]
+fn old_disks_that_cant_reach_the_catalog_answer_no_take_over() {
+    crate::play_without_detours(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = commit_after_copies(lab, async |_| ()).await;
+        sleep_ms(500).await;
+        let nodes = go_back(lab, &two);
+        lab.network.cut(&two, &lab.role("catalog"));
+        start(lab, &nodes).await;
+        sleep_ms(5000).await;
+        shop.execute("SELECT count(*) FROM t", &[]).await.expect_err("it served an old state");
+        lab.heal().await;
+        assert_refuses(&shop).await;
+    });
+}
+
+#[test]
+fn a_rebuilt_catalog_knows_old_disks_by_the_stamps_in_its_backup() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = commit_after_copies(lab, async |_| ()).await;
+        sleep_ms(500).await;
+        api(lab, 0).create("news").await;
+        sleep_ms(3000).await;
+        lab.role("catalog").into_iter().for_each(|node| lab.wipe(node));
+        lab.set_rebuilding(true);
+        start(lab, &[go_back(lab, &two), lab.role("catalog")].concat()).await;
+        sleep_ms(30_000).await;
+        assert_eq!(found_old(lab).await, 2.0);
+        assert_refuses(&shop).await;
+    });
+}
+
+#[test]
+fn a_log_node_makes_no_stamp_without_writes() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        let node = &lab.nodes[members(lab, "shop").await[0]].name;
+        let stamp = || std::fs::read(lab.dir.join(format!("{node}.volume/{node}/stamp"))).unwrap();
+        sleep_ms(1000).await;
+        let before = stamp();
+        rows(&shop).await;
+        sleep_ms(200_000).await;
+        assert_eq!(stamp(), before);
+        shop.run(SMALL).await;
+        sleep_ms(1000).await;
+        assert_ne!(stamp(), before);
+    });
+}

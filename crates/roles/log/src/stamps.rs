@@ -1,0 +1,148 @@
+//! Carries out the tasks of [`Stamps`]: the stamp's file, the disk's label, and the calls to the catalog.
+//!
+//! No commit waits for any of this. The file is one sector that is written in place, so it needs no room once it exists,
+//! and a power cut leaves it old or new.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewell_core::{DiskId, Format, Timestamp};
+use tidewell_log_state::{StampTask, Stamps};
+use tidewell_node::metrics::Counter;
+use tidewell_node::{Node, read_label, write_in_place};
+use tidewell_wire::fleet::Role;
+use tidewell_wire::log::{ReadStamp, RecordStamp};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::server::Server;
+
+const FILE: &str = "stamp";
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const GAP_MIN: Duration = Duration::from_millis(250);
+const GAP_MAX: Duration = Duration::from_secs(1);
+const GAP_FOR_EACH_NODE: Duration = Duration::from_millis(25);
+/// How many times shorter the gap is while commits lack their third copy.
+const HURRY_FACTOR: u32 = 10;
+
+#[derive(Serialize, Deserialize)]
+struct DiskStamp(Timestamp);
+
+impl Format for DiskStamp {
+    const NAME: &'static str = "disk stamp";
+    const MAGIC: [u8; 4] = *b"TWds";
+    const VERSION: u16 = 1;
+}
+
+/// A stamp that is missing or damaged counts as zero, which is the cautious reading.
+fn read(folder: &Path) -> io::Result<Timestamp> {
+    let path = folder.join(FILE);
+    let Some(DiskStamp(stamp)) = read_label(&path)? else { return Ok(Timestamp(0)) };
+    // The last process may have died before its sync.
+    File::open(path)?.sync_all()?;
+    Ok(stamp)
+}
+
+pub struct Stamper {
+    found: Timestamp,
+    old_disks: Counter,
+    recorded: Counter,
+}
+
+impl Stamper {
+    pub fn open(node: &Node) -> io::Result<(Self, Stamps)> {
+        let found = read(&node.args.data_dir)?;
+        let old_disks = node.metrics.counter("log_old_disks", "Starts on a disk that had gone back");
+        let recorded = node.metrics.counter("log_stamps", "Stamps of the disk that the catalog has recorded");
+        let stamps = match node.args.catalog.is_empty() {
+            true => Stamps::trusted(node.info.disk),
+            false => Stamps::unjudged(node.info.disk, found),
+        };
+        Ok((Self { found, old_disks, recorded }, stamps))
+    }
+
+    /// Has the disk judged, and then stamps it after writes, for ever.
+    pub async fn run(self, server: Arc<Server>) {
+        let (node, mut syncs) = (&server.node, server.watch_syncs());
+        let mut fleets = node.watch_fleet();
+        loop {
+            let era = fleets.borrow().version.era;
+            syncs.mark_unchanged();
+            let (task, disk) =
+                server.apply(|state, _| (state.stamps.task(Timestamp::now()), state.stamps.disk()));
+            if disk.is_some() {
+                node.vouch_for_disk();
+            }
+            let Some(task) = task else {
+                tokio::select! {
+                    _ = syncs.changed() => {}
+                    // The backup that a catalog is rebuilt from may lack the last stamp.
+                    _ = fleets.wait_for(|fleet| fleet.version.era != era) => server.apply(|state, _| state.stamps.renew()),
+                }
+                continue;
+            };
+            if let Err(error) = self.carry_out(&server, task).await {
+                tracing::warn!(%error, ?task, "can't check or stamp the disk yet");
+                sleep(RETRY_PAUSE).await;
+            } else if matches!(task, StampTask::Tell(..)) {
+                rest(&server).await;
+            }
+        }
+    }
+
+    async fn carry_out(&self, server: &Arc<Server>, task: StampTask) -> anyhow::Result<()> {
+        let node = server.node.clone();
+        match task {
+            StampTask::Ask(disk) => {
+                let recorded = node.catalog.call(&ReadStamp(disk)).await?;
+                server.apply(|state, _| state.stamps.judge(recorded, DiskId::random()));
+            }
+            StampTask::Relabel(new) => {
+                let (old, stamp) = (node.info.disk, self.found);
+                spawn_blocking(move || node.relabel(new)).await??;
+                self.old_disks.inc();
+                tracing::error!(%old, %new, %stamp, "this disk has gone back to an older state, and now counts as a replacement");
+            }
+            StampTask::Sync(stamp) => {
+                let path = node.args.data_dir.join(FILE);
+                spawn_blocking(move || write_in_place(&path, &DiskStamp(stamp).encode())).await??;
+            }
+            StampTask::Tell(disk, stamp) => {
+                node.catalog.call(&RecordStamp { disk, stamp }).await?;
+                self.recorded.inc();
+            }
+        }
+        server.apply(|state, _| state.stamps.done(task));
+        Ok(())
+    }
+}
+
+/// Spares the disk and the catalog after a stamp. A first write after that is stamped at once.
+async fn rest(server: &Arc<Server>) {
+    let fleet = server.node.fleet();
+    let log_nodes = fleet.nodes.values().filter(|node| node.info.role == Role::Log && node.alive).count();
+    let gap = (GAP_FOR_EACH_NODE * log_nodes as u32).clamp(GAP_MIN, GAP_MAX);
+    for _ in 0..HURRY_FACTOR {
+        sleep(gap / HURRY_FACTOR).await;
+        if server.apply(|state, now| state.stamps.is_hurried(now)) {
+            break;
+        }
+    }
+}
+
+#[test]
+fn the_first_version_is_read_and_a_damaged_stamp_is_zero_until_it_is_written_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, read) = (folder.path().join(FILE), || read(folder.path()).unwrap().0);
+    assert_eq!(read(), 0);
+    std::fs::write(&path, b"TWds\x01\0\x02\0\0\0\xac\x02\x3f\xb2\xbf\x24").unwrap();
+    assert_eq!(read(), 300);
+    std::fs::write(&path, [7; 100]).unwrap();
+    assert_eq!(read(), 0);
+    write_in_place(&path, &DiskStamp(Timestamp(5)).encode()).unwrap();
+    assert_eq!(read(), 5);
+}

@@ -1,0 +1,54 @@
+# Knowing that a log disk is old
+
+## The problem
+
+A log node whose disk had been put back to an older state answered a take-over under its old id, with fewer records. If two of a commit's three disks did that, and the third never had the commit,
+the take-over ended the log too early. [Four fixes](bug-two-old-log-disks-lose-commits.md) each added a witness, and none covered a compute that had lost its disk too. The copies could be of any age.
+
+A disk can't prove itself current, because the proof goes back with it. It can prove itself no older than something else remembers.
+
+## The choice
+
+The catalog remembers a stamp for each disk, and a disk that starts with a lower one takes a new id. [log.md](../docs/log.md#old-disks) has the steps. Existing rules do the rest: one changed disk is repaired, and two stop the take-over.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| when is a stamp sent? | after its sync | before it: a power cut then condemns sound disks |
+| may a node stamp before it is judged? | no | an old disk would climb past the record, crash, and pass |
+| where is the verdict kept? | on the disk, as its new id, before the node answers | in the catalog's record of the node: a second write that says no more. The old id's stamp stays in the catalog, so the same copy is found again if it is put back again |
+| what is the key? | the disk's id | the node's name: a disk can move to another name, and the right disk must pass when it returns after its copy has been in use |
+| what is a stamp? | the time, or one above the last | a counter: a recent copy that has passed and written could have a lower count than the disk that it replaced, which would then pass without those writes |
+| how does the process change its id? | it holds its heartbeats until it is judged, and greets the catalog again | ending the process needs a supervisor. Judging before it listens deadlocks, since a restarted catalog and a rebuild ask log nodes before they answer |
+| which requests wait for the verdict? | `Open` and `Seal`, whose answers name the disk. Both are useless without a catalog anyway | all: an old disk's records are still true, and followers can use them during an outage |
+| where does the stamp lie? | in a file of one sector, written in place | in the disk's label: a damaged or unknown label changes the id at once. In the log's frames: an idle node has no files |
+
+Each start makes one stamp, since the last process may have ended between a write and its stamp. So does each rebuild, whose backup may lack the last one.
+
+**Cost.** A node that writes all the time makes four small syncs and four catalog commands a second, and one in fleets of 40 or more. Stamps set off no backup. Two old disks now stop a database even if its third disk has everything, since nothing shows that it has.
+
+## The window
+
+A copy passes if no later stamp was recorded. What counts is not the copy's age, but the time from the node's first write after the copy to its end.
+
+| step | the window, besides one sync and one catalog command |
+| --- | --- |
+| a stamp each second, and one catalog entry each second for all | up to 2 s |
+| a first write is stamped at once, and each stamp is its own command | 0 after a quiet spell, and otherwise up to 0.25 s |
+| the writer hurries its two nodes while a third copy is missing | up to 25 ms after the writer has noticed, which it does at once for a broken link, and after 40 to 150 ms for a silent node |
+
+These follow from the timers, for up to 10 log nodes. Only commits with two copies are at risk, so the hurry costs nothing while all members keep up.
+
+Computes could also remember the stamps that they hear, to cover a catalog outage. That was not built. A compute's receipt already reports that case, so it would add only the outage in which that compute's disk is lost too.
+And a log node would have to wait at its start for witnesses that may be gone, or else prove nothing.
+
+## What no rule can do
+
+A commit is answered once two disks have it. Until some third disk records anything that depends on it, putting those two back leaves every disk in the cluster exactly as if it had never been sent.
+No rule can then refuse the one history and serve the other. So the window closes only if the answer waits for a third disk, which [was tried](bug-two-old-log-disks-lose-commits.md), and stopped commits beside one dead log node and one stalled disk.
+The same holds for as long as the third disks are out of reach or lost: during a catalog outage, with the compute's disk lost too.
+
+`commits_that_two_old_disks_lose_in_a_power_cut_right_after_them_are_reported` shows the limit, and is expected to fail.
+
+## Receipts stay
+
+Receipts report what stamps miss during a catalog outage, so deleting them would have lost reports. Their scenes now use copies whose stamps are current.
