@@ -161,17 +161,17 @@ impl Client {
         attempt: impl Fn(Arc<Payload>, Duration) -> F,
     ) -> Result<T> {
         let payload = Arc::new(Payload { sent: self.counters().bytes_sent.clone(), ..Payload::new(pieces) });
-        let under_way = self.pace.uploads.begin(key, &payload);
+        let _under_way = self.pace.uploads.begin(key, &payload);
         let answer =
             self.call(Access::Write, name, key, |patience| attempt(payload.clone(), patience)).await?;
         self.counters().bytes_written.fetch_add(payload.length(), Relaxed);
-        under_way.succeed();
         Ok(answer)
     }
 
-    /// Returns once the uploads under a prefix have not got on for about this long, unless others may be holding them up.
+    /// Returns once the uploads under a prefix have not got on for this long, nor for as long as the slowest store
+    /// would need for all uploads under way.
     pub async fn until_uploads_stall(&self, prefix: &str, time: Duration) {
-        self.pace.uploads.until_stalled(self.counters(), prefix, time).await;
+        self.pace.uploads.until_stalled(prefix, time).await;
     }
 
     /// Starts a multipart upload, and gives its id. No listing shows it until it is complete.

@@ -42,11 +42,7 @@ pub struct Counters {
 impl Counters {
     /// Changes for as long as any transfer is getting on.
     pub fn progress(&self) -> u64 {
-        self.bytes_read.load(Relaxed) + self.upload_progress()
-    }
-
-    fn upload_progress(&self) -> u64 {
-        self.bytes_sent.load(Relaxed) + self.bytes_written.load(Relaxed)
+        self.bytes_read.load(Relaxed) + self.bytes_sent.load(Relaxed) + self.bytes_written.load(Relaxed)
     }
 }
 

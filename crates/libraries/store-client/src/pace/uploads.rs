@@ -1,7 +1,7 @@
 //! The uploads under way, and whether some of them have hung.
 //!
-//! Megabytes of each lie unseen in buffers, so on a slow store one can seem still for long while the others move. They
-//! excuse it only while they are there to share the bandwidth, and only until they have shown that there is enough.
+//! Megabytes of each lie unseen in buffers, so a slow store and a hung one look alike for a while. Still uploads are
+//! therefore given the time that a store of the least speed would need for all that are under way.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,34 +9,25 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
-use super::Counters;
 use crate::backend::Payload;
 
-/// Three requests' worth. The first may have begun long before, and the others show that one had time to finish.
-const OVERTAKING_BYTES: u64 = 24 << 20;
-/// How many looks make up the time after which uploads count as stalled.
+/// Half of the 1 MiB/s that a store must take, since a request that seems silent is sent once more.
+const LEAST_BYTES_PER_S: f64 = (512 << 10) as f64;
+/// How many looks make up the least time after which uploads count as stalled.
 const LOOKS: u32 = 20;
 
 #[derive(Default)]
 pub(crate) struct Uploads {
     under_way: Mutex<BTreeMap<u64, (String, Arc<Payload>)>>,
     begun: AtomicU64,
-    /// The most bytes in any series of finished uploads, of which each began after the last had ended.
-    series_bytes: AtomicU64,
 }
 
 /// An upload is under way until this is dropped.
 pub(crate) struct UnderWay<'a> {
     uploads: &'a Uploads,
     number: u64,
-    series_bytes: u64,
-}
-
-impl UnderWay<'_> {
-    pub fn succeed(self) {
-        self.uploads.series_bytes.fetch_max(self.series_bytes, Relaxed);
-    }
 }
 
 impl Drop for UnderWay<'_> {
@@ -49,41 +40,29 @@ impl Uploads {
     pub fn begin(&self, key: &str, payload: &Arc<Payload>) -> UnderWay<'_> {
         let number = self.begun.fetch_add(1, Relaxed);
         self.under_way.lock().insert(number, (key.into(), payload.clone()));
-        UnderWay { uploads: self, number, series_bytes: self.series_bytes.load(Relaxed) + payload.length() }
+        UnderWay { uploads: self, number }
     }
 
     pub fn bytes(&self) -> u64 {
         self.under_way.lock().values().map(|(_, payload)| payload.length()).sum()
     }
 
-    /// How far each upload under a prefix has come, and whether there are such uploads and no others.
-    fn look(&self, prefix: &str) -> (Vec<(u64, u64)>, bool) {
+    /// How far each upload under a prefix has come.
+    fn look(&self, prefix: &str) -> Vec<(u64, u64)> {
         let all = self.under_way.lock();
         let own = all.iter().filter(|(_, (key, _))| key.starts_with(prefix));
-        let own: Vec<_> =
-            own.map(|(&number, (_, payload))| (number, payload.furthest.load(Relaxed))).collect();
-        let are_alone = !own.is_empty() && own.len() == all.len();
-        (own, are_alone)
+        own.map(|(&number, (_, payload))| (number, payload.furthest.load(Relaxed))).collect()
     }
 
-    pub async fn until_stalled(&self, counters: &Counters, prefix: &str, time: Duration) {
-        let (mut all_seen, mut all_still) = (counters.upload_progress(), 0);
-        let (mut own_seen, mut own_still, mut alone) = (self.look(prefix).0, 0, 0);
-        let mut series_seen = self.series_bytes.load(Relaxed);
-        loop {
-            tokio::time::sleep(time / LOOKS).await;
-            let all = counters.upload_progress();
-            all_still = if std::mem::replace(&mut all_seen, all) == all { all_still + 1 } else { 0 };
-            let ((own, are_alone), series) = (self.look(prefix), self.series_bytes.load(Relaxed));
-            if own.is_empty() || own != own_seen {
-                (own_seen, own_still, alone, series_seen) = (own, 0, 0, series);
-            } else {
-                (own_still, alone) = (own_still + 1, alone + u32::from(are_alone));
+    pub async fn until_stalled(&self, prefix: &str, least: Duration) {
+        let (mut seen, mut moved_at, mut time) = (self.look(prefix), Instant::now(), least);
+        while moved_at.elapsed() < time {
+            sleep(least / LOOKS).await;
+            let own = self.look(prefix);
+            if own != seen {
+                (seen, moved_at, time) = (own, Instant::now(), least);
             }
-            let is_overtaken = series - series_seen >= OVERTAKING_BYTES;
-            if all_still >= LOOKS || alone >= LOOKS || own_still >= LOOKS && is_overtaken {
-                return;
-            }
+            time = time.max(Duration::from_secs_f64(self.bytes() as f64 / LEAST_BYTES_PER_S));
         }
     }
 }
@@ -91,7 +70,7 @@ impl Uploads {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
-    use tokio::time::{sleep, timeout};
+    use tokio::time::timeout;
 
     use super::*;
 
@@ -101,13 +80,13 @@ mod tests {
     /// Other uploads: how many at once, their size, and the milliseconds that each takes and that follow it.
     struct Others(usize, usize, u64, u64);
 
-    /// Whether an upload that takes a byte each `step` is found to have stalled in one and a half times the limit.
+    /// Whether an upload that takes a byte each `step` is found to have stalled within a minute.
     async fn stalls(step: Duration, others: Others) -> bool {
         stalls_among(&Uploads::default(), step, others).await
     }
 
     async fn stalls_among(uploads: &Uploads, step: Duration, others: Others) -> bool {
-        let (Others(lanes, bytes, take_ms, pause_ms), counters) = (others, Counters::default());
+        let Others(lanes, bytes, take_ms, pause_ms) = others;
         let payload = |bytes| Arc::new(Payload::new(vec![vec![0; bytes].into()]));
         let (own, other) = (payload(PACK_BYTES), payload(bytes));
         let _own = uploads.begin("own/pack", &own);
@@ -121,15 +100,14 @@ mod tests {
             loop {
                 let upload = uploads.begin("other/pack", &other);
                 sleep(Duration::from_millis(take_ms)).await;
-                counters.bytes_written.fetch_add(other.length(), Relaxed);
-                upload.succeed();
+                drop(upload);
                 if pause_ms > 0 {
                     sleep(Duration::from_millis(pause_ms)).await;
                 }
             }
         };
         tokio::select! {
-            found = timeout(TIME * 3 / 2, uploads.until_stalled(&counters, "own/", TIME)) => found.is_ok(),
+            found = timeout(3 * TIME, uploads.until_stalled("own/", TIME)) => found.is_ok(),
             _ = join_all((0..lanes).map(lane)) => unreachable!(),
             _ = trickle => unreachable!(),
         }
@@ -143,7 +121,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "one hung upload excuses another")]
     async fn a_hung_upload_is_found_beside_another_that_has_hung() {
         let uploads = Uploads::default();
         let _hung = uploads.begin("hung/pack", &Arc::new(Payload::new(vec![vec![0; PACK_BYTES].into()])));
@@ -168,19 +145,18 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn still_uploads_are_waited_for_while_the_store_finishes_them_in_turn() {
-        let (uploads, counters) = (Uploads::default(), Counters::default());
+        let uploads = Uploads::default();
         let pack = Arc::new(Payload::new(vec![vec![0; PACK_BYTES].into()]));
         let buffered = ["a/pack", "b/pack", "c/pack", "own/pack"].map(|key| uploads.begin(key, &pack));
         let store = async {
             for upload in buffered {
                 sleep(Duration::from_millis(9100)).await;
-                counters.bytes_written.fetch_add(pack.length(), Relaxed);
-                upload.succeed();
+                drop(upload);
             }
         };
         tokio::select! {
             () = store => {}
-            () = uploads.until_stalled(&counters, "own/", TIME) => panic!("it counts as stalled"),
+            () = uploads.until_stalled("own/", TIME) => panic!("it counts as stalled"),
         }
     }
 
@@ -188,20 +164,20 @@ mod tests {
     async fn slow_store_is_waited_for(buffer_bytes: u64) -> bool {
         const LANES: u64 = 6;
         const PIECE_BYTES: u64 = 256 << 10;
-        let (uploads, counters) = (Uploads::default(), Counters::default());
+        let uploads = Uploads::default();
         let lane = async |number| {
             let pack = Arc::new(Payload::new(vec![vec![0; PACK_BYTES].into()]));
             let upload = uploads.begin(&format!("{number}/pack"), &pack);
             for stored in (0..pack.length()).step_by(PIECE_BYTES as usize) {
                 let sent = pack.length().min(stored + buffer_bytes);
-                counters.bytes_sent.fetch_add(sent - pack.furthest.swap(sent, Relaxed), Relaxed);
+                pack.furthest.store(sent, Relaxed);
                 sleep(Duration::from_millis(1000 * LANES * PIECE_BYTES / (1 << 20))).await;
             }
-            upload.succeed();
+            drop(upload);
         };
         tokio::select! {
             _ = join_all((0..LANES).map(lane)) => true,
-            () = uploads.until_stalled(&counters, "0/", TIME) => false,
+            () = uploads.until_stalled("0/", TIME) => false,
         }
     }
 
@@ -211,8 +187,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a sound store counts as stalled")]
     async fn a_slow_store_behind_deep_buffers_is_waited_for() {
-        assert!(slow_store_is_waited_for(4 << 20).await, "a sound store counts as stalled");
+        for buffer_bytes in [4 << 20, PACK_BYTES as u64] {
+            assert!(slow_store_is_waited_for(buffer_bytes).await, "a sound store counts as stalled");
+        }
     }
 }

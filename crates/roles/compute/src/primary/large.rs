@@ -29,7 +29,7 @@ use crate::failure;
 use crate::pages::{Pages, Snapshot};
 use crate::requests::DURABLE_WAIT_MAX;
 
-/// A transaction's uploads are stuck if they don't move for this long, and the compute's others aren't the cause.
+/// A transaction's uploads are stuck if they don't move for this long, or longer if many bytes are under way.
 const STILL_TIME_MAX: Duration = Duration::from_secs(20);
 /// How long a large transaction waits for the catalog before it goes on without a pin.
 const PIN_WAIT_MAX: Duration = Duration::from_secs(2);
