@@ -1,7 +1,8 @@
 //! How long a writer waits for a log node's sync before it leaves for other nodes.
 //!
 //! Where every disk or link is slow, leaving helps nothing, and a fixed time would keep the writer leaving for ever. So
-//! the time grows with the record, doubles with each segment that is given up, and shrinks once syncs are quick again.
+//! the time grows with the record, doubles with each segment that is given up, and shrinks once commits are quick again.
+//! It starts afresh when any member's slow spell ends, since the other two may then have stalled.
 
 use std::time::Duration;
 
@@ -25,6 +26,11 @@ impl Default for Patience {
 impl Patience {
     pub fn for_record(self, bytes: u64) -> Duration {
         self.0 + Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_S)
+    }
+
+    /// Whether a node's sync shows that its slow spell is over. One that has always been quick says nothing of the others.
+    pub fn is_recovery(before: Duration, sync_time: Duration) -> bool {
+        SYNC_MARGIN * before > SILENT_AFTER && SYNC_MARGIN * sync_time <= SILENT_AFTER.min(before)
     }
 
     pub fn gave_up(&mut self) {

@@ -154,14 +154,24 @@ impl Replication {
         })
     }
 
-    pub fn hear(&mut self, from: &NodeName, reply: &Reply, end: Position, now: Duration) {
+    pub fn hear(
+        &mut self,
+        from: &NodeName,
+        reply: &Reply,
+        end: Position,
+        now: Duration,
+        patience: &mut Patience,
+    ) {
         let Some(member) = self.member(from) else { return };
         match *reply {
             Reply::Synced { synced, allowance_bytes } if (member.synced..=end).contains(&synced) => {
                 if synced > member.synced {
                     member.answered();
                     let since = earliest([member.syncing_since.take(), member.refusing_since.take()]);
-                    member.sync_time = now - since.unwrap_or(now);
+                    let sync_time = now - since.unwrap_or(now);
+                    if Patience::is_recovery(std::mem::replace(&mut member.sync_time, sync_time), sync_time) {
+                        *patience = Patience::default();
+                    }
                     member.cut_off = false;
                 }
                 if allowance_bytes > member.allowance_bytes {

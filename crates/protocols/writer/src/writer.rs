@@ -279,8 +279,10 @@ impl Writer {
         {
             audit.hear(from, reply);
         }
-        if let Some(replication) = self.segments().find(|replication| replication.segment.id == segment) {
-            return replication.hear(from, reply, end, now);
+        if let Some(replication) =
+            segments(&mut self.current, &mut self.phase).find(|it| it.segment.id == segment)
+        {
+            return replication.hear(from, reply, end, now, &mut self.patience);
         }
         if let Phase::Opening(opening) = &mut self.phase
             && opening.id == segment

@@ -69,9 +69,7 @@ fn a_writer_soon_leaves_two_stalled_disks() {
     });
 }
 
-/// An open bug. Only a quick commit shrinks a writer's patience.
 #[test]
-#[should_panic(expected = "its patience has outlasted the slow spell")]
 fn a_writer_soon_leaves_two_stalled_disks_after_a_slow_spell() {
     play_with(&[AWAKE], async |scene| {
         let time = time_to_leave_two_stalled_disks(&scene.lab, Duration::from_secs(4)).await;
