@@ -90,13 +90,20 @@ pub enum Need {
     FirstHead,
 }
 
-/// Asks a log node what a restarted catalog's rows must account for. Seals nothing.
+/// Asks a log node what a restarted catalog's rows must account for, once it has sealed these segments.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListWritten;
+pub struct ListWritten {
+    pub seal: Vec<SegmentId>,
+}
+
+/// Asks a page server for the version of each row that it remembers, which a restarted catalog's must have reached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListVersions;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Written {
-    /// Those that hold records, without stamps.
+    pub node: NodeInfo,
+    /// Empty ones too, without stamps.
     pub segments: Vec<HeldSegment>,
     /// The latest uploads that it has trimmed for.
     pub uploads: Vec<(DatabaseId, Uploaded)>,
@@ -151,4 +158,5 @@ crate::calls! {
     0x02e0: ListWritten => Written;
     0x0203: SealAll => Result<Sealed, String>;
     0x03f0: ListRows => Vec<Row>;
+    0x03f9: ListVersions => Vec<(DatabaseId, u64)>;
 }

@@ -10,6 +10,8 @@ use crate::table::load;
 use crate::{TableMut, keys};
 
 const EARLIER_DISKS_MAX: usize = 16;
+/// Far more changes than a fleet can have between two heartbeats.
+const FORGOTTEN_CHANGES_MAX: u64 = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeRecord {
@@ -80,6 +82,17 @@ impl<T: TableMut> Machine<'_, T> {
         (record.state.draining, record.ordered) = (draining, self.next_change());
         self.save_node(record);
         Ok(())
+    }
+
+    /// Nodes ask only for the changes after the last that they know, which may be one that the table has forgotten.
+    pub fn publish_nodes_again(&mut self) {
+        let mut count = self.next_change() + FORGOTTEN_CHANGES_MAX;
+        for record in crate::read::nodes(self.table) {
+            count += 1;
+            self.table
+                .put(&keys::node(&record.state.info.name), &NodeRecord { changed: count, ..record }.encode());
+        }
+        self.table.put(keys::NODE_CHANGES, &Changes(count).encode());
     }
 
     fn next_change(&self) -> u64 {

@@ -67,6 +67,9 @@ pub enum Op {
         disk: DiskId,
         stamp: Timestamp,
     },
+    /// A restarted catalog may have forgotten changes to the nodes, and to the rows whose segments it has sealed. Each
+    /// passes any version and generation that a node can have heard of.
+    Fenced(Vec<DatabaseId>),
 }
 
 impl From<Command> for Op {
@@ -137,6 +140,13 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 machine.drop_spent_pins(entry);
                 Ok(())
             }),
+            Op::Fenced(databases) => {
+                self.publish_nodes_again();
+                for database in databases {
+                    self.edit(database, |_, entry| entry.pass_the_forgotten()).ok();
+                }
+                Ok(())
+            }
             Op::Copied { database, segment, holder } => {
                 self.edit(database, |_, entry| entry.add_copy(segment, holder))
             }

@@ -44,6 +44,11 @@ pub fn row_or_tombstone(table: &impl Table, id: DatabaseId) -> Option<Row> {
     row(table, id).or_else(|| is_spent(table, id).then(|| Row::tombstone(id, Timestamp(0))))
 }
 
+/// The same, but absent for a database that was only announced. The table knows nothing of its creation.
+pub fn row_unless_intended(table: &impl Table, id: DatabaseId) -> Option<Row> {
+    row_or_tombstone(table, id).filter(|_| !entry(table, id).is_some_and(|entry| entry.is_intended()))
+}
+
 pub fn lookup(table: &impl Table, name: &str) -> Option<Entry> {
     let id = keys::last_id(&table.get(&keys::name(None, name))?);
     let entry = entry(table, id).filter(|entry| entry.row.name == name);

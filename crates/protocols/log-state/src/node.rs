@@ -165,6 +165,12 @@ impl<P: Clone + PartialEq> LogNode<P> {
         self.list_segments()
     }
 
+    /// Seals those of the segments that it has, and lists all.
+    pub fn seal_some(&mut self, ids: &[SegmentId]) -> Vec<HeldSegment> {
+        ids.iter().for_each(|id| self.stop_appends(*id));
+        self.list_segments()
+    }
+
     pub fn has_nameless_damage(&self) -> bool {
         self.has_nameless_damage
     }

@@ -25,6 +25,7 @@ use crate::raft::members::Directory;
 
 pub struct Member {
     pub node: Arc<Node>,
+    pub gate: Arc<Gate>,
     pub store: Store,
     pub options: Options,
     pub directory: Directory,
@@ -56,7 +57,7 @@ pub struct Metrics {
 }
 
 impl Member {
-    pub fn start(gate: &Gate, raft: Raft, options: Options, slot: &Slot) -> anyhow::Result<Arc<Self>> {
+    pub fn start(gate: &Arc<Gate>, raft: Raft, options: Options, slot: &Slot) -> anyhow::Result<Arc<Self>> {
         let node = gate.node.clone();
         let registry = &node.metrics;
         let metrics = Metrics {
@@ -81,6 +82,7 @@ impl Member {
         };
         Ok(Arc::new(Self {
             store: Store::new(node.store()?, StoreOptions::default()),
+            gate: gate.clone(),
             options,
             directory: gate.directory.clone(),
             behind: gate.behind.clone(),

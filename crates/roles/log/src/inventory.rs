@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewell_core::{Body, DatabaseId, PageChange, PageSize, Position, Record};
+use tidewell_core::{Body, DatabaseId, PageChange, PageSize, Position, Record, SegmentId};
 use tidewell_net::Router;
 use tidewell_wire::notes::AddNotes;
 use tidewell_wire::rebuild::{HeldSegment, ListWritten, Need, SealAll, Sealed, Stamp, Uploaded, Written};
@@ -38,7 +38,7 @@ impl Inventory {
                 server.notes.clone().add(notes)
             })
             .call(move |SealAll| sealed.clone().seal_all())
-            .call(move |ListWritten| std::future::ready(listed.written()))
+            .call(move |ListWritten { seal }| std::future::ready(listed.written(&seal)))
     }
 
     pub fn note_uploads(&self, heard: &[(DatabaseId, Uploaded)]) {
@@ -48,10 +48,9 @@ impl Inventory {
         uploads.drain(..excess);
     }
 
-    fn written(&self) -> Written {
-        let mut segments = self.server.apply(|state, _| state.list_segments());
-        segments.retain(|segment| !segment.held.is_empty());
-        Written { segments, uploads: self.uploads.lock().clone().into() }
+    fn written(&self, seal: &[SegmentId]) -> Written {
+        let segments = self.server.update(|state, _| state.seal_some(seal));
+        Written { node: self.server.node.info.clone(), segments, uploads: self.uploads.lock().clone().into() }
     }
 
     async fn seal_all(self: Arc<Self>) -> Result<Sealed, String> {

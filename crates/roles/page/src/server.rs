@@ -17,7 +17,7 @@ use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::fleet::Vitals;
 use tidewell_wire::log::{ReadFollowed, Trim};
 use tidewell_wire::page::{Clues, Evict, PageError, Prepare, RoomForWakes, UploadSoon, WakeRoom};
-use tidewell_wire::rebuild::{ListRows, Uploaded};
+use tidewell_wire::rebuild::{ListRows, ListVersions, Uploaded};
 use tidewell_wire::row::Row;
 use tokio::sync::Semaphore;
 
@@ -113,6 +113,11 @@ impl Server {
             }))
             .call(self.handler(|server, ListRows| async move {
                 server.all_attached().iter().map(|database| Row::clone(&database.row())).collect()
+            }))
+            .call(self.handler(|server, ListVersions| async move {
+                let attached =
+                    server.all_attached().into_iter().map(|it| it.row()).map(|row| (row.id, row.version));
+                attached.chain(server.released.iter().filter(|(_, version)| *version != GONE)).collect()
             }))
             .call(self.handler(|server, RowsChanged(rows)| async move {
                 rows.into_iter().for_each(|row| server.learn(row));

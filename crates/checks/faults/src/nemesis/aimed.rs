@@ -9,7 +9,7 @@ use super::errands::Errand;
 use super::plan::{HEALTH_LAG_MS, Harm, Plan, Step, Victims};
 use crate::lab::{every_node, nodes_of};
 
-/// The catalog's witnesses are up to a second behind it, so nothing can notice a disk that goes back by less.
+/// The catalog's witnesses have heard of a command by then.
 const WITNESS_LAG_MS: u64 = 2000;
 /// A call gives up waiting for the backup by then, and its client repeats it.
 const BACKUP_WAIT_MS: u64 = 10_000;
@@ -22,6 +22,8 @@ pub enum Episode {
     LostGateways,
     /// Two catalog members get empty or old disks, and the third lacks what they knew
     LostCatalogDisks,
+    /// The catalog's members restart without a wake that no witness has heard of, and whose writer lives on
+    ForgetfulCatalog,
     /// Every catalog disk is emptied, and the store fails during the rebuild
     TroubledRebuild,
     /// Two log disks go back to before commits that only they have, and one returns later
@@ -46,6 +48,7 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         Episode::Mixed => plan.next(),
         Episode::LostGateways => Some(lost_gateways(round, &mut rng)),
         Episode::LostCatalogDisks => Some(lost_catalog_disks(round, &mut rng)),
+        Episode::ForgetfulCatalog => Some(forgetful_catalog(round, &mut rng)),
         Episode::TroubledRebuild => Some(troubled_rebuild(round, &mut rng)),
         Episode::TwoOldLogDisks => {
             let lag = || Step::Wait { ms: HEALTH_LAG_MS };
@@ -89,6 +92,39 @@ fn lost_catalog_disks(round: usize, rng: &mut Rng) -> Vec<Step> {
         _ => (vec![one], vec![other]),
     };
     steps.push(Step::LoseCatalog { emptied, put_back });
+    steps.extend(ending());
+    steps
+}
+
+fn forgetful_catalog(round: usize, rng: &mut Rng) -> Vec<Step> {
+    let harm = |nodes, harm| Step::Harm(Victims::Nodes(nodes), harm);
+    let mut members = nodes_of(&["catalog"]);
+    rng.shuffle(&mut members);
+    let [survivor, one, other] = members[..] else { unreachable!("the catalog has three members") };
+    let others = nodes_of(&["store", "log"]);
+    let mut steps = vec![Step::HoldDefinitions, Step::EvictKnown, harm(vec![survivor], Harm::Pause)];
+    steps.extend([
+        wait(WITNESS_LAG_MS..WITNESS_LAG_MS + 1000, rng),
+        Step::SaveDisk(one),
+        Step::SaveDisk(other),
+    ]);
+    steps.push(harm(
+        members.clone(),
+        Harm::Cut { company: Vec::new(), others, outward: true, both_ways: true },
+    ));
+    steps.push(Step::ReadKnown);
+    // The load's own wakes, commits and uploads meanwhile are forgotten too.
+    steps.extend((round % 3 == 2).then(|| wait(0..400, rng)));
+    steps.push(Step::LoseCatalog { emptied: Vec::new(), put_back: vec![one, other] });
+    steps.push(harm(vec![survivor], Harm::Kill));
+    // A page server would give the wake away, and so would the answers that the cut has held up.
+    steps.extend(round.is_multiple_of(2).then(|| harm(nodes_of(&["page"]), Harm::Kill)));
+    steps.extend([
+        harm(members, Harm::BreakConnections { gaps_ms: [0; 5] }),
+        Step::Heal,
+        Step::CommitToKnown,
+    ]);
+    steps.push(harm(nodes_of(&["compute"]), Harm::Kill));
     steps.extend(ending());
     steps
 }

@@ -83,6 +83,27 @@ impl Nemesis<'_> {
         Some(())
     }
 
+    pub(super) async fn evict_known(&self) -> Option<()> {
+        let Traces { session, known, .. } = self.traces.as_ref()?;
+        session.evict_all(std::slice::from_ref(known)).await.then_some(())
+    }
+
+    /// Wakes it, if the faults allow, and leaves its segment empty.
+    pub(super) async fn read_known(&self) -> Option<()> {
+        self.note("wake a database by a read".into());
+        let Traces { session, known, .. } = self.traces.as_ref()?;
+        let _ = session.read(known, Source::Primary, 0..8, Transport::Pipeline).await;
+        Some(())
+    }
+
+    /// Waits for the catalog first, since an earlier commit would show it what it has forgotten.
+    pub(super) async fn commit_to_known(&self) -> Option<()> {
+        let Traces { session, known, .. } = self.traces.as_ref()?;
+        patiently(|| async { session.client.list("", 1).await.ok() }).await?;
+        self.note("commit to that database".into());
+        patiently(|| async { session.touch(known).await.ok() }).await.map(drop)
+    }
+
     /// Leaves commits in the store and in the log, of a database that the backup knows and of two that it may not.
     pub(super) async fn leave_traces(&mut self, mut rng: Rng) -> Option<()> {
         self.note("create, commit, evict, commit, delete and revoke".into());
@@ -144,7 +165,11 @@ impl Nemesis<'_> {
         session.record.add(lost_at, 0, What::LostCatalog);
         healthy.then_some(())?;
         self.note("look for the commits, and try the revoked tokens".into());
-        revoked_tokens.extend(tokio::time::timeout(PATIENCE, last_calls?).await.ok()?.unwrap());
+        if let Some(last_calls) = last_calls {
+            revoked_tokens.extend(tokio::time::timeout(PATIENCE, last_calls).await.ok()?.unwrap());
+        } else {
+            Operator::new(session.clone(), 600_000, 1000).delete(&doomed).await;
+        }
         let _ = session.read(&doomed, Source::Primary, 0..8, Transport::Pipeline).await;
         let names = patiently(|| async { session.client.list("", 1000).await.ok() }).await?;
         for (database, id) in late {

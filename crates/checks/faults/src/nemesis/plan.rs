@@ -48,6 +48,10 @@ pub enum Step {
     /// The steps around a loss of most catalog disks, in their order.
     HoldDefinitions,
     Revoke,
+    /// Each acts on the database that the backup knows.
+    EvictKnown,
+    ReadKnown,
+    CommitToKnown,
     LeaveTraces {
         seed: u64,
     },

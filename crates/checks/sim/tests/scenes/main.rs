@@ -4,6 +4,7 @@ mod cut_off;
 mod deletions;
 mod departed_clients;
 mod detours;
+mod forgetful_catalog;
 mod full_disks;
 mod hand_overs;
 mod heads;

@@ -52,6 +52,14 @@ impl Logged {
         damaged >= 2 || damaged == 1 && self.copies.len() < 3
     }
 
+    /// How far a take-over is sure to follow it. It may leave out a record that one node alone has.
+    fn sure_end(&self) -> Position {
+        let mut ends: Vec<_> =
+            self.copies.iter().filter_map(|(_, copy)| Some(*copy.held.last()?.end())).collect();
+        ends.sort();
+        ends.into_iter().rev().nth(1).unwrap_or_default().max(self.commit)
+    }
+
     /// Forgets the records from `first` to `last`.
     fn cut(&mut self, first: Position, last: Position) {
         self.stamps.retain(|at, _| !(first..=last).contains(at));
@@ -128,14 +136,16 @@ impl Holdings {
         self.0.values().flat_map(|logged| logged.stamps.values())
     }
 
-    /// Whether there are commits that follow a change of the row which this copy of it lacks.
+    /// Whether there may be commits that follow a change of the row which this copy of it lacks. Every record counts,
+    /// since a node hears of a commit only after the client does.
     pub fn outrun(&self, row: &Row) -> bool {
-        let listed = row.segments.iter().filter_map(|segment| self.0.get(&segment.id));
-        let ends = listed.flat_map(Logged::held).map(|held| *held.end());
-        let known = ends.fold(row.position.max(row.uploaded()), Ord::max);
-        self.0.iter().filter(|(_, logged)| logged.held().next().is_some()).any(|(id, logged)| {
+        let open = row.open_segment().and_then(|open| self.0.get(&open.id));
+        let known = row.position.max(row.uploaded()).max(open.map_or(Position(0), Logged::sure_end));
+        self.0.iter().any(|(id, logged)| {
             let is_listed = row.segments.iter().any(|segment| segment.id == *id);
-            logged.term > row.term || logged.term == row.term && !is_listed && logged.commit > known
+            let is_news =
+                |end| logged.term > row.term || logged.term == row.term && !is_listed && end > known;
+            logged.held().any(|held| is_news(*held.end()))
         })
     }
 

@@ -211,7 +211,13 @@ impl Writer {
                 self.drop_next(cx);
                 self.end(End::Fenced(None));
             }
-            Ok(Applied { row: Some(row), .. }) => self.see(row, cx),
+            Ok(Applied { row: Some(row), verdict }) => {
+                self.see(row.clone(), cx);
+                // The row shows neither this proposal nor a successor, so the catalog has forgotten an earlier one.
+                if verdict.is_err() && matches!(self.phase, Phase::Joint(_, Some(_)) | Phase::Closing(_)) {
+                    self.end(End::Fenced(Some(row.into())));
+                }
+            }
             Err(error @ (CatalogError::Overloaded | CatalogError::Unavailable(_)))
                 if waking && asking.is_first_attempt() =>
             {

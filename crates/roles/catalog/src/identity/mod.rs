@@ -12,8 +12,8 @@ use tidewell_catalog_state::{Op, read};
 
 use crate::backup::{self, insist, marker, reach};
 use crate::member::Member;
+use crate::raft::fence;
 use crate::raft::succession::store::minding;
-use crate::raft::witnesses;
 
 /// What a leader does before it answers anything: it founds or rebuilds the catalog if need be, and gives it an id.
 /// A later leader can carry on from any point. Gives the era.
@@ -24,7 +24,7 @@ pub async fn establish(member: &Member) -> anyhow::Result<u64> {
 async fn make_fit(member: &Member) -> anyhow::Result<u64> {
     let era = || member.state.read(read::backup).map(|backup| backup.era);
     if let Some(era) = era().filter(|era| !member.behind.is_in(*era)) {
-        witnesses::compare_rows(member, era).await?;
+        fence::raise(member, era).await?;
     }
     loop {
         let sound = era().filter(|era| !member.behind.is_in(*era));

@@ -21,7 +21,6 @@ const ASK_EVERY: Duration = Duration::from_millis(250);
 const SILENCE: Duration = Duration::from_millis(1200);
 /// A request to raise the epoch may land long after it was given up, and void a later pledge.
 const RENEW_EVERY: Duration = Duration::from_secs(5);
-const STORE_PATIENCE_MAX: Duration = Duration::from_secs(32);
 
 fn epoch_folder(id: u64) -> String {
     format!("catalog/pledges/{id}/")
@@ -41,11 +40,7 @@ async fn epoch(gate: &Gate, held: &Holdings, id: u64) -> anyhow::Result<u64> {
 }
 
 pub(super) async fn is_in_force(gate: &Gate, pledge: &Pledge) -> bool {
-    let patience = *gate.store_patience.lock();
-    let epoch = timeout(patience, epoch(gate, &pledge.held, pledge.by)).await;
-    if epoch.is_err() {
-        *gate.store_patience.lock() = STORE_PATIENCE_MAX.min(2 * patience);
-    }
+    let epoch = gate.within_patience(epoch(gate, &pledge.held, pledge.by)).await;
     matches!(epoch, Ok(Ok(epoch)) if epoch <= pledge.epoch)
 }
 

@@ -36,6 +36,7 @@ use crate::disk::{LogStore, State};
 use crate::identity::Callers;
 
 pub(super) const ANSWER_TIME: Duration = Duration::from_secs(1);
+const STORE_PATIENCE_MAX: Duration = Duration::from_secs(32);
 const PAUSE: Duration = Duration::from_millis(25);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 /// Long enough for a leader to miss a member, and to introduce itself.
@@ -57,7 +58,7 @@ pub struct Gate {
     /// Has no guard, since it serves to check the store.
     pub store: Client,
     /// How long a round waits for the store. It grows whenever that wasn't enough.
-    pub(super) store_patience: Mutex<Duration>,
+    store_patience: Mutex<Duration>,
     on_disk: Holdings,
     raft: OnceLock<Raft>,
     /// Absent once the gate is open.
@@ -151,11 +152,23 @@ impl Gate {
         Seat { name: self.node.info.name.to_string(), address: self.node.info.address.clone() }
     }
 
+    /// Gives a question to the store as long as a round may wait. If that is too short, it gives whether the next round
+    /// will wait longer.
+    pub(super) async fn within_patience<T>(&self, question: impl Future<Output = T>) -> Result<T, bool> {
+        let patience = *self.store_patience.lock();
+        timeout(patience, question).await.map_err(|_| {
+            *self.store_patience.lock() = STORE_PATIENCE_MAX.min(2 * patience);
+            patience < STORE_PATIENCE_MAX
+        })
+    }
+
     pub(super) async fn ask(&self, address: &str, told: Told) -> Option<Reply> {
         let nonce = rand::random();
         let ask = Ask { nonce, from: self.seat(), cluster: self.node.cluster(), told };
         let reply = timeout(ANSWER_TIME, self.node.network.link(address).call(&ask)).await.ok()?.ok()??;
         self.directory.learn(&reply.seat);
+        // The fence may still be due when every member has restarted again, in turn.
+        self.behind.note_restart(reply.restarted_at);
         (reply.nonce == nonce).then_some(reply)
     }
 
@@ -244,6 +257,7 @@ impl Gate {
     pub async fn start_raft(&self, may_found: impl Future<Output = u64>) -> anyhow::Result<Raft> {
         let (id, round) = self.enter().await?;
         self.stall.note_witnesses(Vec::new());
+        self.stall.note_store(false);
         if id == 1 && round.all.last_log.is_none() {
             let seat = |address| round.answered.get(address).cloned().unwrap_or_else(|| self.seat());
             let seats = self.node.args.catalog.iter().map(seat);
@@ -296,6 +310,7 @@ impl Gate {
         *self.floor.lock() = None;
         self.stall.note_awaited(Vec::new());
         self.stall.note_witnesses(Vec::new());
+        self.stall.note_store(false);
         self.raft.get().expect("Raft has started").runtime_config().elect(true);
         tracing::info!("caught up with the catalog");
         self.node.refresh_fleet();

@@ -4,6 +4,7 @@ pub mod absence;
 pub mod behind;
 mod counter;
 pub mod elections;
+pub mod fence;
 pub mod gate;
 pub mod history;
 mod holdings;
@@ -13,7 +14,7 @@ mod pledges;
 mod round;
 mod stall;
 pub mod succession;
-pub mod witnesses;
+mod witnesses;
 
 use std::fmt;
 

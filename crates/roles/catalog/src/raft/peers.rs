@@ -56,6 +56,7 @@ pub struct Reply {
     pub nonce: u64,
     pub seat: Seat,
     pub holdings: Holdings,
+    pub restarted_at: Option<u64>,
     /// Its own pledge, for the asker to hold.
     pub pledge: Option<Pledge>,
     /// The pledges that it holds for others.
@@ -132,7 +133,8 @@ pub fn routes(router: Router, gate: &Arc<Gate>) -> Router {
             let mut pledges = gate.pledges.lock();
             let pledge =
                 members::find(&holdings.membership, &from.name).and_then(|(id, _)| pledges.give_to(id));
-            Some(Reply { nonce, seat: gate.seat(), holdings, pledge, held: pledges.held() })
+            let restarted_at = gate.behind.restarted_at();
+            Some(Reply { nonce, seat: gate.seat(), holdings, restarted_at, pledge, held: pledges.held() })
         }))
         .call(with(gate, |gate, Forget(maker)| async move {
             gate.pledges.lock().forget(maker);

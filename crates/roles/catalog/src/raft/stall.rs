@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewell_wire::fleet::Unstall;
+use tidewell_core::DiskId;
+use tidewell_wire::fleet::{NodeInfo, Unstall};
 use tokio::time::timeout;
 
 use super::gate::{ANSWER_TIME, Gate};
@@ -24,12 +25,16 @@ struct Causes {
     /// The minority that the restart gate waits for, and since when.
     awaited: Option<(Vec<String>, Instant)>,
     /// The log nodes that it waits for, and since when.
-    witnesses: Option<(Vec<String>, Instant)>,
+    witnesses: Option<(Vec<NodeInfo>, Instant)>,
+    /// Since when it has waited for the store.
+    store: Option<Instant>,
     /// Those whose disks the operator has declared lost.
     given_up: BTreeSet<String>,
+    /// The same for log nodes, which may come back under their names.
+    lost_log_disks: Vec<DiskId>,
 }
 
-fn note(wait: &mut Option<(Vec<String>, Instant)>, names: Vec<String>) {
+fn note<T: PartialEq>(wait: &mut Option<(Vec<T>, Instant)>, names: Vec<T>) {
     if wait.as_ref().is_none_or(|(known, _)| *known != names) {
         *wait = (!names.is_empty()).then(|| (names, Instant::now()));
     }
@@ -44,20 +49,34 @@ impl Stall {
         note(&mut self.0.lock().awaited, names);
     }
 
-    pub(super) fn note_witnesses(&self, names: Vec<String>) {
-        note(&mut self.0.lock().witnesses, names);
+    pub(super) fn note_witnesses(&self, nodes: Vec<NodeInfo>) {
+        note(&mut self.0.lock().witnesses, nodes);
+    }
+
+    pub(super) fn note_store(&self, is_silent: bool) {
+        let since = &mut self.0.lock().store;
+        *since = is_silent.then(|| since.unwrap_or_else(Instant::now));
     }
 
     pub(super) fn is_given_up(&self, name: &str) -> bool {
         self.0.lock().given_up.contains(name)
     }
 
+    pub(super) fn is_lost(&self, log_node: &NodeInfo) -> bool {
+        self.0.lock().lost_log_disks.contains(&log_node.disk)
+    }
+
     fn give_up(&self, name: &str) {
-        let mut causes = self.0.lock();
+        let causes = &mut *self.0.lock();
+        let mut log_nodes = causes.witnesses.iter().flat_map(|(nodes, _)| nodes);
         if causes.awaited.as_ref().is_some_and(|(names, _)| names.iter().any(|it| it == name)) {
-            tracing::warn!(name, "taking this member's disk for lost, as the operator says");
             causes.given_up.insert(name.to_owned());
+        } else if let Some(node) = log_nodes.find(|node| node.name.as_str() == name) {
+            causes.lost_log_disks.push(node.disk);
+        } else {
+            return;
         }
+        tracing::warn!(name, "taking this node's disk for lost, as the operator says");
     }
 
     pub(super) fn advice(&self) -> Option<String> {
@@ -68,14 +87,20 @@ impl Stall {
                 "the catalog has no majority without {names}. Start them again, on empty folders if their disks are lost"
             ));
         }
-        if let (None, Some((names, since))) = (&causes.awaited, &causes.witnesses) {
-            let names = names.join(",");
+        if let (None, Some((nodes, since))) = (&causes.awaited, &causes.witnesses) {
+            let names = nodes.iter().map(|node| node.name.as_str()).collect::<Vec<_>>().join(", ");
             return (since.elapsed() > PATIENCE).then(|| {
                 format!(
-                    "the catalog waits for half of the log nodes to confirm that its members' disks aren't old. Start \
-                     them or, if they are lost for good, start every member with --rebuild-without {names}"
+                    "the catalog waits for the log nodes {names}, which may know of changes that its restarted members \
+                     lack. It can do without one machine. Start them or, for each disk that is lost for good, run \
+                     `tidewell nodes retire NAME --force`"
                 )
             });
+        }
+        if causes.awaited.is_none() && causes.store.is_some_and(|since| since.elapsed() > PATIENCE) {
+            return Some(
+                "the catalog waits for the store, whose backup may have changes that its restarted members lack".into(),
+            );
         }
         let (names, _) = causes.awaited.as_ref().filter(|(_, since)| since.elapsed() > PATIENCE)?;
         let name = &names[0];

@@ -1,0 +1,259 @@
+//! The catalog's members restart on disks that lack their last commands, of which no witness has heard.
+
+use serde_json::{Value, json};
+use tidewell_faults::lab::{Lab, NodeId};
+use tidewell_faults::{patiently, sleep_ms};
+use tidewell_testkit::{Database, eventually};
+use tokio::time::{Duration, timeout};
+
+use crate::slow_logs::{AWAKE, members};
+use crate::{api, play_without_detours};
+
+const READ: &str = "SELECT x FROM t";
+
+/// An idle database with the row 0, which every witness knows of.
+async fn shop(lab: &Lab) -> Database {
+    let shop = api(lab, 0).create("shop").await;
+    shop.run("CREATE TABLE t AS SELECT 0 AS x").await;
+    api(lab, 0).evict("shop").await;
+    sleep_ms(4000).await;
+    shop
+}
+
+/// Keeps the members' next commands from the backup, the log nodes' heartbeats and one follower, which it gives.
+async fn blind_the_witnesses(lab: &Lab) -> NodeId {
+    let catalog = lab.role("catalog");
+    let leader = patiently(|| lab.leader_among(&catalog)).await.unwrap();
+    let lagging = *catalog.iter().find(|member| **member != leader).unwrap();
+    lab.network.cut(&catalog, &[lab.role("store"), lab.role("log")].concat());
+    lab.pause(lagging);
+    for member in catalog.into_iter().filter(|member| *member != lagging) {
+        lab.save_disk(member).await;
+    }
+    lagging
+}
+
+/// Kills the members, and puts back the disks of the two that have gone on.
+fn forget(lab: &Lab, lagging: NodeId) {
+    for member in lab.role("catalog") {
+        if member == lagging {
+            lab.kill(member)
+        } else {
+            lab.put_back_disk(member)
+        }
+        lab.network.reset(member);
+    }
+    lab.network.heal();
+}
+
+async fn start(lab: &Lab, role: &str) {
+    for node in lab.role(role) {
+        lab.restart(node).await;
+    }
+}
+
+async fn serves(lab: &Lab) -> bool {
+    let answer = timeout(Duration::from_secs(10), api(lab, 0).call("GET", "databases", Value::Null)).await;
+    matches!(answer, Ok(Ok(_)))
+}
+
+async fn until_it_serves(lab: &Lab) {
+    eventually("the catalog serves", async || serves(lab).await).await;
+}
+
+fn was_rebuilt(lab: &Lab) -> bool {
+    let log = |id: NodeId| std::fs::read_to_string(lab.dir.join(format!("logs/{}.log", lab.nodes[id].name)));
+    lab.role("catalog").into_iter().any(|member| log(member).unwrap().contains("rebuilding the catalog"))
+}
+
+/// Commits the row 1, and reads it back once no compute remembers it, and then from cold.
+async fn keeps_its_commits(lab: &Lab, shop: &Database) {
+    eventually("it commits", async || shop.script("INSERT INTO t VALUES (1)").await.is_ok()).await;
+    start(lab, "compute").await;
+    lab.heal().await;
+    for _ in ["taken over", "cold"] {
+        eventually("it is read", async || shop.script(READ).await.is_ok()).await;
+        assert_eq!(shop.rows("SELECT DISTINCT x FROM t").await, json!([[0], [1]]), "a commit is lost");
+        api(lab, 0).evict("shop").await;
+    }
+}
+
+/// The page servers would know of the wake, so they restart too.
+async fn forget_a_wake(lab: &Lab) -> (Database, Vec<NodeId>) {
+    let shop = shop(lab).await;
+    let lagging = blind_the_witnesses(lab).await;
+    shop.run(READ).await;
+    let holders = members(lab, "shop").await;
+    forget(lab, lagging);
+    start(lab, "page").await;
+    (shop, holders)
+}
+
+#[test]
+fn the_writer_of_a_forgotten_wake_is_fenced() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, holders) = forget_a_wake(lab).await;
+        // One log machine isn't waited for.
+        lab.pause(holders[0]);
+        start(lab, "catalog").await;
+        until_it_serves(lab).await;
+        keeps_its_commits(lab, &shop).await;
+        assert!(!was_rebuilt(lab));
+    });
+}
+
+#[test]
+fn the_writer_of_a_forgotten_wake_is_fenced_after_a_member_is_given_up() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, _) = forget_a_wake(lab).await;
+        let catalog = lab.role("catalog");
+        let lost = *catalog.iter().find(|member| lab.has_saved_disk(**member)).unwrap();
+        for member in catalog.into_iter().filter(|member| *member != lost) {
+            lab.start_node(member).await;
+        }
+        retire(lab, lost).await;
+        lab.wipe(lost);
+        lab.nodes[lost].rename();
+        keeps_its_commits(lab, &shop).await;
+    });
+}
+
+async fn retire(lab: &Lab, node: NodeId) {
+    let (api, path) = (api(lab, 0), format!("nodes/{}/retire", lab.nodes[node].name));
+    eventually("it is retired", async || api.call("POST", &path, Value::Null).await.is_ok()).await;
+}
+
+#[test]
+fn a_catalog_waits_for_two_log_machines_that_could_commit_without_it() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, holders) = forget_a_wake(lab).await;
+        lab.network.cut(&lab.role("catalog"), &holders[..2]);
+        start(lab, "catalog").await;
+        sleep_ms(10_000).await;
+        assert!(!serves(lab).await, "it serves beside a writer that it can't fence");
+        lab.network.heal();
+        until_it_serves(lab).await;
+        keeps_its_commits(lab, &shop).await;
+    });
+}
+
+#[test]
+fn a_catalog_that_waits_for_log_nodes_goes_on_once_one_is_retired() {
+    play_without_detours(&[], async |scene| {
+        let lab = &scene.lab;
+        shop(lab).await;
+        let lost = &lab.role("log")[..2];
+        lost.iter().chain(&lab.role("catalog")).for_each(|node| lab.kill(*node));
+        start(lab, "catalog").await;
+        sleep_ms(5000).await;
+        let refusal = api(lab, 0).call("GET", "databases", Value::Null).await.unwrap_err();
+        assert!(refusal.message.contains("waits for the log nodes log-1, log-2"), "{refusal:?}");
+        retire(lab, lost[0]).await;
+        assert!(serves(lab).await);
+    });
+}
+
+#[test]
+fn a_page_server_that_was_away_does_not_keep_to_a_forgotten_row() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        let lagging = blind_the_witnesses(lab).await;
+        shop.run(READ).await;
+        // It learns a later version than the next wake would make.
+        shop.replica(None).run(READ).await;
+        forget(lab, lagging);
+        lab.role("page").into_iter().for_each(|node| lab.pause(node));
+        start(lab, "catalog").await;
+        until_it_serves(lab).await;
+        lab.heal().await;
+        eventually("it commits", async || shop.script("INSERT INTO t VALUES (1)").await.is_ok()).await;
+        let api = api(lab, 0);
+        eventually("it is uploaded", async || {
+            api.show("shop").await["uploaded_position"].as_u64() >= Some(2)
+        })
+        .await;
+        keeps_its_commits(lab, &shop).await;
+    });
+}
+
+/// No segment is left to show it, and the page server would take the next wake's row for an old one.
+#[test]
+fn a_page_server_shows_a_forgotten_wake_and_suspend() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        let lagging = blind_the_witnesses(lab).await;
+        shop.run(READ).await;
+        api(lab, 0).suspend("shop").await;
+        sleep_ms(100).await;
+        forget(lab, lagging);
+        start(lab, "catalog").await;
+        until_it_serves(lab).await;
+        assert!(was_rebuilt(lab));
+        keeps_its_commits(lab, &shop).await;
+    });
+}
+
+/// Has the writer leave a log node, and returns once it has.
+async fn roll_over(lab: &Lab) {
+    let left = members(lab, "shop").await[0];
+    api(lab, 0).post(&format!("nodes/{}/drain", lab.nodes[left].name), Value::Null).await;
+    eventually("it rolls over", async || !members(lab, "shop").await.contains(&left)).await;
+}
+
+#[test]
+fn the_writer_of_a_forgotten_roll_over_is_fenced() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        shop.run(READ).await;
+        sleep_ms(4000).await;
+        let lagging = blind_the_witnesses(lab).await;
+        roll_over(lab).await;
+        forget(lab, lagging);
+        start(lab, "page").await;
+        start(lab, "catalog").await;
+        until_it_serves(lab).await;
+        keeps_its_commits(lab, &shop).await;
+        assert!(!was_rebuilt(lab));
+    });
+}
+
+#[test]
+fn a_commit_after_a_forgotten_roll_over_counts_before_any_log_node_hears_its_fate() {
+    play_without_detours(&[AWAKE, "page=--upload-age-ms=600000"], async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        shop.run(READ).await;
+        sleep_ms(4000).await;
+        let lagging = blind_the_witnesses(lab).await;
+        roll_over(lab).await;
+        shop.run("UPDATE t SET x = 7").await;
+        for node in [lab.role("compute"), lab.role("page")].concat() {
+            lab.kill(node);
+        }
+        forget(lab, lagging);
+        lab.heal().await;
+        eventually("it is read", async || shop.script(READ).await.is_ok()).await;
+        assert_eq!(shop.rows(READ).await, json!([[7]]), "a commit is lost");
+    });
+}
+
+#[test]
+fn a_slow_store_is_waited_for_since_only_its_backup_knows_of_a_deletion() {
+    play_without_detours(&[], async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        let lagging = blind_the_witnesses(lab).await;
+        lab.network.heal();
+        lab.network.cut(&lab.role("catalog"), &lab.role("log"));
+        api(lab, 0).delete("shop").await;
+        forget(lab, lagging);
+        start(lab, "page").await;
+        lab.store_faults(json!({"latency_ms": [2500, 2500]})).await;
+        start(lab, "catalog").await;
+        sleep_ms(15_000).await;
+        lab.heal().await;
+        until_it_serves(lab).await;
+        assert_eq!(shop.script(READ).await.expect_err("the deletion is undone").status, 404);
+    });
+}

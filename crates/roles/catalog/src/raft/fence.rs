@@ -1,0 +1,116 @@
+//! What the first leader does after most members have restarted, before it answers anything.
+//!
+//! The [witnesses](super::witnesses) lag, so the members may have forgotten their last commands unnoticed. The writer of a
+//! forgotten wake or roll-over would go on committing to a segment that no row lists. So the leader seals every such
+//! segment, and only then looks at what the nodes hold. Whatever its rows can't account for has the catalog rebuilt.
+//!
+//! An unlisted segment may as well be one whose `Switch` is still on its way. A seal costs that writer a roll-over.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewell_catalog_state::backup::Holdings;
+use tidewell_catalog_state::{Op, read};
+use tidewell_core::{DatabaseId, SegmentId};
+use tidewell_wire::fleet::{NodeInfo, Role};
+use tidewell_wire::rebuild::{HeldSegment, ListVersions, ListWritten, Uploaded, Written};
+use tidewell_wire::row::Row;
+use tokio::time::sleep;
+
+use super::witnesses::{are_enough, present};
+use crate::backup::{batches, census, insist};
+use crate::member::Member;
+
+const PAUSE: Duration = Duration::from_millis(250);
+
+/// Returns once no segment that the rows lack can commit, or the catalog is recorded to be behind.
+pub async fn raise(member: &Member, era: u64) -> anyhow::Result<()> {
+    let Some(restart) = member.behind.restarted_at() else { return Ok(()) };
+    // A leader proposes nothing until it has been through this.
+    if batches(member, restart + 1, member.state.applied_index()).await?.is_none_or(|since| !since.is_empty())
+    {
+        return Ok(());
+    }
+    let (logs, versions) = tokio::join!(seal_unlisted(member), served_versions(member));
+    // Or what they hold may have come from a later leader.
+    insist("confirm that this member leads", || member.barrier.pass()).await;
+    let has_newer_copy = |(id, version): &(DatabaseId, u64)| {
+        row(member, *id).is_some_and(|row| !row.deleted && row.version < *version).then_some(*id)
+    };
+    if let Some(database) = outrun(member, &logs).or_else(|| versions.iter().find_map(has_newer_copy)) {
+        tracing::error!(%database, "the catalog lacks its latest changes, and will be rebuilt: a node is ahead of a row");
+        return Ok(member.behind.record(Some(era)).await?);
+    }
+    let mut fenced: Vec<_> = unlisted(member, &logs).map(|segment| segment.database).collect();
+    fenced.sort();
+    fenced.dedup();
+    tracing::info!(databases = fenced.len(), "sealed the segments that no row lists");
+    insist("record the seals", || member.proposer.propose(Op::Fenced(fenced.clone()))).await;
+    Ok(())
+}
+
+fn row(member: &Member, id: DatabaseId) -> Option<Row> {
+    member.state.read(|table| read::row_unless_intended(table, id))
+}
+
+/// The segments that a writer may hold under a `Switch` which the rows lack. A log node's restart seals all of its own.
+fn unlisted<'a>(member: &'a Member, logs: &'a [Written]) -> impl Iterator<Item = &'a HeldSegment> {
+    logs.iter().flat_map(|log| &log.segments).filter(|segment| {
+        let is_known =
+            |row: Row| row.term > segment.term || row.segments.iter().any(|it| it.id == segment.id);
+        segment.handle.is_some() && !row(member, segment.database).is_some_and(is_known)
+    })
+}
+
+/// Gives what the log nodes hold once those segments are sealed. A commit needs two machines, so one may be silent.
+async fn seal_unlisted(member: &Member) -> Vec<Written> {
+    let gate = &member.gate;
+    loop {
+        let nodes: Vec<_> = present(gate, Role::Log).into_iter().map(|(node, _)| node).collect();
+        let mut logs = list(member, &nodes, &[]).await;
+        let ids: Vec<_> = unlisted(member, &logs).map(|segment| segment.id).collect();
+        let answered = |logs: Vec<Written>| logs.into_iter().map(|log| log.node).collect::<Vec<_>>();
+        if !ids.is_empty() {
+            let sealed = answered(list(member, &answered(logs), &ids).await);
+            // A roll-over sends each record to both segments. Only by now is the listed one sure to be no shorter.
+            logs = list(member, &sealed, &[]).await;
+        }
+        if are_enough(gate, nodes.iter().filter(|node| logs.iter().all(|log| log.node.name != node.name))) {
+            return logs;
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+/// Gives the answers of those that answer.
+async fn list(member: &Member, nodes: &[NodeInfo], seal: &[SegmentId]) -> Vec<Written> {
+    let answers = join_all(nodes.iter().map(async |node| {
+        let log = census::ask(member, node, ListWritten { seal: seal.to_vec() }).await;
+        log.ok().filter(|log| log.node.name == node.name)
+    }));
+    answers.await.into_iter().flatten().collect()
+}
+
+/// The versions of the rows that page servers have seen. A silent one isn't waited for, since it holds no commit.
+async fn served_versions(member: &Member) -> Vec<(DatabaseId, u64)> {
+    let servers = present(&member.gate, Role::Page);
+    let answers = join_all(servers.iter().map(|(node, _)| census::ask(member, node, ListVersions))).await;
+    answers.into_iter().flatten().flatten().collect()
+}
+
+/// A database of which the log nodes hold records, or have seen an upload, that its row can't account for.
+fn outrun(member: &Member, logs: &[Written]) -> Option<DatabaseId> {
+    let mut holdings = BTreeMap::<DatabaseId, Holdings>::new();
+    for log in logs {
+        for segment in log.segments.iter().filter(|segment| !segment.held.is_empty()) {
+            holdings.entry(segment.database).or_default().add(&log.node, segment.clone());
+        }
+    }
+    let lags = |id: DatabaseId, lags: &dyn Fn(&Row) -> bool| {
+        row(member, id).is_none_or(|row| !row.deleted && lags(&row)).then_some(id)
+    };
+    let mut uploads = logs.iter().flat_map(|log| &log.uploads);
+    (holdings.iter().find_map(|(id, held)| lags(*id, &|row| held.outrun(row))))
+        .or_else(|| uploads.find_map(|(id, uploaded)| lags(*id, &|row| Uploaded::of(row) < *uploaded)))
+}
