@@ -79,6 +79,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Backing up and rebuilding the catalog](catalog-backup.md)
 - [Restarting one member while another is away](absent-members.md)
 - [Knowing that the catalog is behind](catalog-behind.md)
+- [Fencing what a restarted catalog has forgotten](catalog-fence.md)
 - [Tying nodes to their cluster and its store](cluster-identity.md)
 - [One clock for the cluster](cluster-clock.md)
 - [Revoking a team, and sharing its quota](leases-and-reservations.md)
@@ -132,9 +133,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [Writes that had timed out kept the lock behind HAProxy (open in part)](bug-timed-out-writes-keep-the-lock-behind-haproxy.md)
 - [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
-- [Hung uploads excuse each other (open)](bug-hung-uploads-excuse-each-other.md)
-- [A writer's patience outlasts the slow spell that raised it (open)](bug-patience-outlasts-a-slow-spell.md)
-- [A slow store behind deep buffers counts as stalled (open)](bug-slow-store-behind-buffers-counts-as-stalled.md)
 - [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [Knex failed for good after a large pipeline (open in part)](bug-knex-dies-after-a-large-pipeline.md)
@@ -253,6 +251,9 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild that found a head missing dropped the commits that only the log had](bug-headless-rebuild-drops-the-log.md)
 - [A held request reached an undeleted namesake](bug-held-request-reaches-an-undeleted-namesake.md)
 - [A hung cache disk stopped reads](bug-hung-cache-disk-stops-reads.md)
+- [Hung uploads excused each other](bug-hung-uploads-excuse-each-other.md)
+- [A writer's patience outlasted the slow spell that raised it](bug-patience-outlasts-a-slow-spell.md)
+- [A slow store behind deep buffers counted as stalled](bug-slow-store-behind-buffers-counts-as-stalled.md)
 - [A hung large upload outlasted its 20 s beside other transfers](bug-hung-large-upload-outlasts-its-limit.md)
 - [Uploads that hung raised no alert](bug-hung-uploads-raise-no-alert.md)
 - [Idle sockets held memory that no team paid for](bug-idle-sockets-hold-memory-that-no-team-pays-for.md)

@@ -1,4 +1,4 @@
-# Hung uploads excuse each other (open)
+# Hung uploads excused each other
 
 An independent test of storage found it. It is what the fix for [one hung upload](bug-hung-large-upload-outlasts-its-limit.md) leaves.
 
@@ -11,6 +11,6 @@ One alone is refused after 43 s, for two tries. Six commits on a store that took
 But it refuses sound commits that are waited for today: those that lie in buffers while a slow store finishes them in turn. `still_uploads_are_waited_for_while_the_store_finishes_them_in_turn` fails with it.
 That widens [another open bug](bug-slow-store-behind-buffers-counts-as-stalled.md), though four runs of that bug's case, with 3 of 24 refused, didn't show it.
 
-Not tried: the same rule, but only until one of the still uploads succeeds.
+**Fix.** There are no excuses now, only [a deadline](bug-slow-store-behind-buffers-counts-as-stalled.md) from the bytes under way. Two hung packs of 9 MiB are refused after 36 s, whatever else goes on.
 
-**Test.** The store client's `a_hung_upload_is_found_beside_another_that_has_hung` is expected to fail.
+**Test.** The store client's `a_hung_upload_is_found_beside_another_that_has_hung`.

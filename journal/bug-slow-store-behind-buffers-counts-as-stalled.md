@@ -1,4 +1,4 @@
-# A slow store behind deep buffers counts as stalled (open)
+# A slow store behind deep buffers counted as stalled
 
 Found while measuring the fix for [a hung large upload](bug-hung-large-upload-outlasts-its-limit.md). It is older than that fix.
 
@@ -23,4 +23,10 @@ The first leaves the main cause, and would let a hung upload's resend pass for p
 A store that has buffered the uploads and is working through them sends the compute just what one sends that has buffered them and hung. So no rule that only watches these uploads can wait for the one and refuse the other in 20 s.
 A limit on the bytes that a compute has under way might keep the ends short. It wasn't tried, and hung uploads would then hold up sound ones.
 
-**Test.** The store client's `a_slow_store_behind_deep_buffers_is_waited_for` is expected to fail. It models the buffers on simulated time, and passes with 2 MiB for each upload instead of 4.
+**Fix.** Since no rule can tell the two apart, the limit says how slow a store may be. A transaction is stuck once its own uploads have been still for the longer of 20 s and the time that all bytes under way would take at 512 KiB/s.
+That is half of the speed to be allowed for, because a request that seems silent is sent again. It differs from the second attempt in taking the longer time and not the sum, so up to 10 MiB keep their 20 s, and in that nothing else excuses an upload.
+The three rules that weighed other uploads' progress are gone.
+
+**Cost.** A hung store is found later when much is under way: after 108 s for six packs of 9 MiB.
+
+**Test.** The store client's `a_slow_store_behind_deep_buffers_is_waited_for`, which models the buffers on simulated time.

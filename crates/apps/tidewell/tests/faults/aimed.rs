@@ -34,6 +34,12 @@ async fn two_lost_catalog_disks_cost_no_commit() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_forgotten_wake_costs_no_commit() {
+    let report = run_of(Episode::ForgetfulCatalog, short_load(4)).await;
+    assert!(report.counts.contains_key("losses of the catalog"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn store_errors_during_a_rebuild_cost_no_commit_and_no_revocation() {
     let report = run_of(Episode::TroubledRebuild, short_load(3)).await;
     assert!(report.counts.contains_key("losses of the catalog"), "{report}");
