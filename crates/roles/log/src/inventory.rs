@@ -50,7 +50,11 @@ impl Inventory {
 
     fn written(&self, seal: &[SegmentId]) -> Written {
         let segments = self.server.update(|state, _| state.seal_some(seal));
-        Written { node: self.server.node.info.clone(), segments, uploads: self.uploads.lock().clone().into() }
+        Written {
+            node: self.server.node.present_info(),
+            segments,
+            uploads: self.uploads.lock().clone().into(),
+        }
     }
 
     async fn seal_all(self: Arc<Self>) -> Result<Sealed, String> {

@@ -257,3 +257,46 @@ fn a_slow_store_is_waited_for_since_only_its_backup_knows_of_a_deletion() {
         assert_eq!(shop.script(READ).await.expect_err("the deletion is undone").status, 404);
     });
 }
+
+/// The log nodes lose power too, and the store is down, so only their notes know of what the call has done.
+async fn forget_a_call(lab: &Lab, method: &str, path: &str, body: Value) {
+    let lagging = blind_the_witnesses(lab).await;
+    lab.network.heal();
+    api(lab, 0).call(method, path, body).await.unwrap();
+    lab.cut_power(&[lab.role("log"), lab.role("page")].concat());
+    forget(lab, lagging);
+    lab.store_faults(json!({"error_rate": 1.0})).await;
+    for role in ["log", "page", "catalog"] {
+        start(lab, role).await;
+    }
+    sleep_ms(15_000).await;
+    lab.heal().await;
+    until_it_serves(lab).await;
+}
+
+#[test]
+fn the_log_nodes_know_of_a_forgotten_branch_while_the_store_is_down() {
+    play_without_detours(&[], async |scene| {
+        let lab = &scene.lab;
+        shop(lab).await;
+        forget_a_call(lab, "POST", "databases", json!({"name": "twig", "from": {"database": "shop"}})).await;
+        keeps_row_0(&api(lab, 0).database("twig")).await;
+    });
+}
+
+async fn keeps_row_0(database: &Database) {
+    eventually("it is read", async || {
+        database.script(READ).await.map_or_else(|it| it.status == 404, |_| true)
+    })
+    .await;
+    assert_eq!(database.rows(READ).await, json!([[0]]));
+}
+
+#[test]
+fn the_log_nodes_know_of_a_forgotten_deletion_while_the_store_is_down() {
+    play_without_detours(&[], async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        forget_a_call(lab, "DELETE", "databases/shop", Value::Null).await;
+        assert_eq!(shop.script(READ).await.expect_err("the deletion is undone").status, 404);
+    });
+}
