@@ -245,9 +245,14 @@ fn a_slow_store_is_waited_for_since_only_its_backup_knows_of_a_deletion() {
         let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
         let lagging = blind_the_witnesses(lab).await;
         lab.network.heal();
-        lab.network.cut(&lab.role("catalog"), &lab.role("log"));
+        for node in lab.role("log") {
+            lab.save_disk(node).await;
+        }
         api(lab, 0).delete("shop").await;
+        // Their notes of it are gone too.
+        lab.role("log").into_iter().for_each(|node| lab.put_back_disk(node));
         forget(lab, lagging);
+        start(lab, "log").await;
         start(lab, "page").await;
         lab.store_faults(json!({"latency_ms": [2500, 2500]})).await;
         start(lab, "catalog").await;
