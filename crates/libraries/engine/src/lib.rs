@@ -26,6 +26,7 @@ mod sql;
 mod state;
 mod stopwatch;
 mod storage;
+mod vector;
 
 pub use budget::process_memory_bytes;
 pub use config::Config;
@@ -44,6 +45,7 @@ pub use sql::{Token, quoted, statements, tokens};
 pub use state::SessionState;
 pub use storage::{Snapshot, Storage, WriteLock};
 use tidewell_core::TreeShape;
+pub use vector::VectorIndex;
 
 /// Where SQLite's pages name other pages, for the roles that don't know SQLite.
 pub const TREE_SHAPE: TreeShape = TreeShape::SQLITE;

@@ -179,6 +179,7 @@ impl Connection {
         if kind.may_change_schema() {
             self.forget_source();
         }
+        let sql = &*crate::vector::complete(self.handle(), sql)?;
         let policy = &self.hooks().policy;
         policy.echo.set(None);
         policy.matches_patterns.set(false);

@@ -55,6 +55,7 @@ pub(super) fn register(handle: &Handle) -> Result<(), SqliteError> {
         unsafe { super::snippet::install(handle.db)? };
         // After `snippet`, which needs a function that this takes away, and before our own module.
         super::sandbox::apply(&to)?;
+        super::vector::register_table(handle)?;
         super::data_version::register(&to)
     };
     all().or_else(|code| handle.check(code))
@@ -133,6 +134,7 @@ fn register_additions(to: &Registry) -> Result<(), c_int> {
         unsafe { to.create(name, 0, 0, &(), uuid)? };
     }
     super::math::register(to)?;
+    super::vector::register_functions(to)?;
     super::regexp::register(to)
 }
 

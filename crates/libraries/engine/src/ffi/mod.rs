@@ -22,6 +22,7 @@ mod sandbox;
 mod snippet;
 mod statement;
 mod text;
+pub mod vector;
 mod vfs;
 
 use std::ffi::{CStr, c_char, c_int, c_void};

@@ -179,7 +179,7 @@ impl Descent {
     }
 
     /// The page after this one.
-    fn step(&mut self, page: u32, image: &Bytes) -> Option<u32> {
+    pub fn step(&mut self, page: u32, image: &Bytes) -> Option<u32> {
         let Some(interior) = Interior::new(page, image) else { return self.leave_index(image) };
         interior.child(self.child_index(&interior, image)?)
     }

@@ -24,10 +24,11 @@ pub enum Predictor {
     ScanInterior,
     Overflow,
     Nearby,
+    Vector,
 }
 
 impl Predictor {
-    pub const ALL: [(Self, &str); 8] = [
+    pub const ALL: [(Self, &str); 9] = [
         (Self::Route, "route"),
         (Self::Scout, "scout"),
         (Self::ScoutInLine, "scout_in_line"),
@@ -36,6 +37,7 @@ impl Predictor {
         (Self::ScanInterior, "scan_interior"),
         (Self::Overflow, "overflow"),
         (Self::Nearby, "nearby"),
+        (Self::Vector, "vector"),
     ];
 }
 

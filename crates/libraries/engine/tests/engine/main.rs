@@ -27,3 +27,4 @@ mod storage;
 mod streams;
 mod twins;
 mod urgency;
+mod vectors;

@@ -257,6 +257,11 @@ impl DatabaseFile {
         self.writes.is_some() && self.write_lock.is_none()
     }
 
+    /// Whether SQLite may hold pages that the snapshot lacks.
+    pub fn is_writing(&self) -> bool {
+        self.writes.is_some()
+    }
+
     pub fn is_writing_under_lock(&self) -> bool {
         self.writes.is_some() && self.write_lock.is_some()
     }

@@ -1,0 +1,166 @@
+//! What a code says of its row's distance from a query.
+//!
+//! The query is rotated like the rows, and rounded to 16 levels. That makes it a weighted sum of four corners of the cube,
+//! so its product with a code's corner takes four counts of differing bits. The cosine that follows is right on average,
+//! and its error is close to normal, with a deviation that the code gives: about 0.04 at 384 dimensions.
+
+use multiversion::multiversion;
+
+use crate::code::Code;
+use crate::encoding::bits;
+use crate::rotation::{Rotated, WORD_BITS, rotate};
+use crate::{Kind, Layout, Metric, Vector};
+
+const PLANES: usize = 4;
+/// The best distance between 16 levels for normal values, in their deviations.
+const LEVEL_STEP: f32 = 0.335;
+
+pub(crate) struct Estimator {
+    layout: Layout,
+    /// For each word of a code, that word of each of the four corners.
+    planes: Vec<[u64; PLANES]>,
+    /// The product of a code that has all the signs of all four, and what each weighted difference takes from that.
+    product_max: f32,
+    product_step: f32,
+    /// The shares of the variance that come from a code's stretch, and from rounding the query.
+    variance_a_stretch: f32,
+    rounding_variance: f32,
+    length: f64,
+    has_direction: bool,
+}
+
+/// The cosine between the query and a row.
+#[derive(Clone, Copy)]
+pub(crate) struct Estimate {
+    cosine: f32,
+    stretch: f32,
+    length: f32,
+}
+
+impl Estimator {
+    pub fn new(layout: Layout, query: &Vector<'_>) -> Self {
+        let Rotated { direction, length } = rotate(query);
+        let (count, has_direction) = ((layout.words() * WORD_BITS) as f32, direction.is_some());
+        let direction = direction.unwrap_or_else(|| vec![0.0; count as usize]);
+        let step = LEVEL_STEP / count.sqrt();
+        let level = |value: f32| ((value / step + 8.0) as u8).min(15);
+        let rounding = |value: &f32| (f32::from(level(*value)) - 7.5) * step - value;
+        let planes = |word: &[f32]| {
+            std::array::from_fn(|plane| bits(word.iter().map(|it| level(*it) >> plane & 1 == 1)))
+        };
+        Self {
+            layout,
+            planes: direction.chunks(WORD_BITS).map(planes).collect(),
+            product_max: 7.5 * step * count.sqrt(),
+            product_step: step / count.sqrt(),
+            variance_a_stretch: 1.0 / (count - 1.0),
+            rounding_variance: direction.iter().map(rounding).fold(0.0, |sum, it| sum + it * it) / count,
+            length: length.into(),
+            has_direction,
+        }
+    }
+
+    #[inline]
+    pub fn estimate(&self, Code { words, stretch, length }: Code<'_>) -> Estimate {
+        let product = self.product_max - self.product_step * weighted_differences(words, &self.planes) as f32;
+        Estimate { cosine: product * stretch, stretch, length }
+    }
+
+    /// The row's rank if its cosine is so many deviations above the estimate. A lower rank is nearer.
+    pub fn rank(&self, estimate: Estimate, deviations: f32) -> f64 {
+        // Only the part of the query that is square to the row causes any error.
+        let surely =
+            (estimate.cosine.abs() - deviations.abs() * self.deviation(estimate, 1.0)).clamp(0.0, 1.0);
+        self.rank_with(estimate, deviations * self.deviation(estimate, 1.0 - surely * surely))
+    }
+
+    /// Quicker, and no higher if `deviations` is positive.
+    #[inline]
+    pub fn rough_rank(&self, estimate: Estimate, deviations: f32) -> f64 {
+        self.rank_with(estimate, deviations * self.deviation(estimate, 1.0))
+    }
+
+    #[inline]
+    fn deviation(&self, Estimate { stretch, .. }: Estimate, sine_squared: f32) -> f32 {
+        let square = stretch * stretch;
+        ((square - 1.0).abs() * self.variance_a_stretch * sine_squared + square * self.rounding_variance)
+            .sqrt()
+    }
+
+    #[inline]
+    fn rank_with(&self, Estimate { cosine, stretch, length }: Estimate, error: f32) -> f64 {
+        let cosine = f64::from(cosine + error);
+        match self.layout.metric {
+            Metric::Cosine if stretch == 0.0 || !self.has_direction => f64::INFINITY,
+            Metric::Cosine => 1.0 - cosine,
+            Metric::L2 => {
+                let (a, b) = (self.length, f64::from(length));
+                // Of NaN and a number, `min` gives the number.
+                (a * a + b * b - 2.0 * a * b * cosine).min(f64::INFINITY)
+            }
+        }
+    }
+
+    /// The rank of a row whose distance is known. Rows that have none come last.
+    pub fn true_rank(&self, distance: f32) -> f64 {
+        let distance = f64::from(distance);
+        match self.layout {
+            _ if !distance.is_finite() => f64::INFINITY,
+            Layout { kind: Kind::Bit, dimensions, .. } => 2.0 * distance / dimensions as f64,
+            Layout { metric: Metric::Cosine, .. } => distance,
+            Layout { metric: Metric::L2, .. } => distance * distance,
+        }
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512vpopcntdq", "x86_64+avx2+popcnt", "x86_64+popcnt"))]
+fn weighted_differences(words: &[[u8; 8]], planes: &[[u64; PLANES]]) -> u32 {
+    let mut counts = [0; PLANES];
+    for (word, planes) in words.iter().zip(planes) {
+        let word = u64::from_le_bytes(*word);
+        for (count, plane) in counts.iter_mut().zip(planes) {
+            *count += u64::from((word ^ plane).count_ones());
+        }
+    }
+    (counts[0] + 2 * counts[1] + 4 * counts[2] + 8 * counts[3]) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// A search's recall rests on this. Vectors with few coordinates in use are the hardest to rotate well.
+    #[test]
+    fn errors_are_as_large_as_they_are_said_to_be() {
+        const PAIRS: usize = 1000;
+        let mut random = SmallRng::seed_from_u64(1);
+        for (dimensions, used) in
+            [64, 200, 384, 448, 800, 960, 1536].into_iter().flat_map(|it| [(it, it), (it, 20)])
+        {
+            let layout = Layout { kind: Kind::F32, dimensions, metric: Metric::Cosine };
+            let (mut sum, mut squares, mut far) = (0.0, 0.0, 0);
+            for _ in 0..PAIRS {
+                let start = random.random_range(0..=dimensions - used);
+                let [row, query] = [(); 2].map(|()| {
+                    let mut values = vec![0.0; dimensions];
+                    values[start..][..used].fill_with(|| random.random_range(-0.7..1.0));
+                    Vector::encode(Kind::F32, &values, false)
+                });
+                let estimator = Estimator::new(layout, &query);
+                let estimate = estimator.estimate(layout.read(&layout.code(&row).unwrap()).unwrap());
+                let cosine = 1.0 - Metric::Cosine.distance(&row, &query).unwrap();
+                let error = (estimate.cosine - cosine) / estimator.deviation(estimate, 1.0 - cosine * cosine);
+                (sum, squares, far) =
+                    (sum + error, squares + error * error, far + usize::from(error.abs() > 3.0));
+            }
+            let (bias, spread) = (sum / PAIRS as f32, (squares / PAIRS as f32).sqrt());
+            assert!(
+                bias.abs() < 0.15 && spread < 1.08 && far < 10,
+                "{used} of {dimensions}: {bias}, {spread}, {far}"
+            );
+        }
+    }
+}
