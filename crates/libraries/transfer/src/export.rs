@@ -10,8 +10,8 @@ use tidewell_core::{DatabaseId, HeadRef, PageNo, Position};
 use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{Audit, Spool, to_spool};
 
-use crate::file::{Pages, Verified, empty_database, normalize};
-use crate::{Error, resolve, walk, work};
+use crate::file::{Pages, VectorIndexes, Verified, empty_database, normalize, schema_rows};
+use crate::{Error, resolve, run_sql, walk, work};
 
 const CHUNK_BYTES: usize = 1 << 20;
 const CHUNKS_AHEAD: usize = 4;
@@ -61,6 +61,7 @@ pub async fn export(
         let file = empty_database();
         return Ok(Export { size_bytes: file.len() as u64, stream: stream::iter([Ok(file.into())]).boxed() });
     };
+    let page_count = set_vector_indexes_aside(&spool, page_count, temp_dir).await?;
     let chunk_pages = CHUNK_BYTES / page_bytes;
     let read_chunk = move |first: u32| {
         let spool = spool.clone();
@@ -77,6 +78,29 @@ pub async fn export(
     };
     let stream = stream::iter((1..=page_count).step_by(chunk_pages)).map(read_chunk).buffered(CHUNKS_AHEAD);
     Ok(Export { size_bytes: u64::from(page_count) * page_bytes as u64, stream: stream.boxed() })
+}
+
+/// Gives the page count afterwards. A file that is too damaged for this goes out as it is, so that it can be salvaged.
+async fn set_vector_indexes_aside(
+    spool: &Arc<Spool>,
+    page_count: u32,
+    temp_dir: &Path,
+) -> Result<u32, Error> {
+    let (spool, temp_dir) = (spool.clone(), temp_dir.to_owned());
+    let edit = async move {
+        let indexes = VectorIndexes::of(&schema_rows(&*spool, page_count)?);
+        if !indexes.need_setting_aside() {
+            return Ok(page_count);
+        }
+        indexes.set_aside(spool.clone(), &temp_dir).await.map(|()| spool.page_count())
+    };
+    match run_sql(edit).await {
+        Err(Error::Invalid(cause)) => {
+            tracing::warn!(cause, "a file is exported with any vector indexes as they are stored");
+            Ok(page_count)
+        }
+        outcome => outcome,
+    }
 }
 
 /// Rebuilds the database at its head's position, and verifies every page's checksum and the file's structure.

@@ -13,7 +13,7 @@ use tidewell_layer_reader::Store;
 use tidewell_layer_writer::{Import, Spool};
 use tokio::task::JoinSet;
 
-use crate::file::{HEADER_BYTES, Header, Pages, drop_vector_indexes, normalize};
+use crate::file::{HEADER_BYTES, Header, Pages, normalize};
 use crate::{Error, THREADS_MAX, resolve, run_sql, survey, walk, work};
 
 /// A whole number of pages of any size.
@@ -22,8 +22,8 @@ const CHUNK_BYTES: usize = 1 << 20;
 pub struct Imported {
     pub head: HeadRef,
     pub page_size: PageSize,
-    /// The names of libSQL's vector indexes, which were left out.
-    pub vector_indexes: Vec<String>,
+    /// What the user should know of changes that were made to it.
+    pub notes: Vec<String>,
 }
 
 /// Stores a SQLite file as `database`'s layers and head, at position 0.
@@ -41,10 +41,10 @@ pub async fn import(
     normalize(&mut first_page, page_count);
     spool.write(PageNo(1), &first_page)?;
     let (mut verified, mut doubts) = walk(&spool, page_count).await?;
-    let vector_indexes = verified.vector_indexes.clone();
-    if !vector_indexes.is_empty() {
+    let mut notes = Vec::new();
+    if verified.vector_indexes.need_building() {
         let (edited, indexes, temp_dir) = (spool.clone(), verified.vector_indexes, temp_dir.to_owned());
-        run_sql(async move { drop_vector_indexes(edited, &indexes, &temp_dir).await }).await?;
+        notes = run_sql(async move { indexes.build(edited, &temp_dir).await }).await?;
         (verified, doubts) = walk(&spool, spool.page_count()).await?;
     }
     resolve(&spool, doubts, temp_dir).await?;
@@ -52,7 +52,7 @@ pub async fn import(
     let import = Import::begin(store, database, spool, verified.roots).await?;
     let (trees, generation) = import.trees();
     let head = import.finish(survey(trees, generation, temp_dir).await?).await?;
-    Ok(Imported { head, page_size, vector_indexes })
+    Ok(Imported { head, page_size, notes })
 }
 
 async fn receive(

@@ -89,6 +89,8 @@ async fn resolve(spool: &Arc<Spool>, doubts: Vec<Doubts>, temp_dir: &Path) -> Re
 }
 
 /// On a thread of its own, since one tenant's SQL must not hold up the others' transfers.
-async fn run_sql(sql: impl Future<Output = Result<(), Error>> + Send + 'static) -> Result<(), Error> {
+async fn run_sql<T: Send + 'static>(
+    sql: impl Future<Output = Result<T, Error>> + Send + 'static,
+) -> Result<T, Error> {
     work_alone(move || Handle::current().block_on(sql)).await
 }

@@ -26,7 +26,7 @@ pub fn is_text(start: &[u8]) -> bool {
 
 pub fn load(text: impl Read, database: &mut Connection) -> Result<()> {
     tidewell_engine::add_functions(database)?;
-    // This lets a vector index be created, for the import to leave out as it does a file's.
+    // The import builds each vector index afresh, so its entries here needn't take any room.
     let pure = FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
     database.create_scalar_function(tidewell_transfer::VECTOR_INDEX_MARK, -1, pure, |_| Ok(Null))?;
     // As in sqlite3, since dumps list tables in any order.

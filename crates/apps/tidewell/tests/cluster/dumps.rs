@@ -79,10 +79,8 @@ async fn what_cannot_be_replayed_leaves_nothing_and_points_to_the_import() {
     let empty = cluster.api().create("empty").await;
     let full_text = "CREATE TABLE t (a);\nPRAGMA writable_schema=ON;
 INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table','f','f',0,'CREATE VIRTUAL TABLE f USING fts5vocab(g,row)');\n";
-    let vector = "CREATE TABLE t (v F32_BLOB(1));\nCREATE INDEX near ON t (libsql_vector_idx(v));\n";
     for (number, (input, cause)) in [
         (wrapped(full_text).into_bytes(), "virtual table"),
-        (wrapped(vector).into_bytes(), "libsql_vector_idx"),
         (format!("BEGIN TRANSACTION;\n{CHILD_FIRST}COMMIT;").into_bytes(), "Foreign keys are on"),
         (
             format!("{DEFER}{CHILD_FIRST}INSERT INTO trip VALUES(2);").into_bytes(),
@@ -102,7 +100,7 @@ INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table','f','f'
 }
 
 #[tokio::test]
-async fn a_vector_index_is_left_out_and_its_table_is_usable() {
+async fn a_vector_index_of_libsqls_is_built_afresh() {
     const TABLES: &str = "CREATE TABLE chart (id INTEGER PRIMARY KEY, shape F32_BLOB(1));
         CREATE TABLE libsql_vector_meta_shadow (name TEXT PRIMARY KEY, metadata BLOB) WITHOUT ROWID;
         CREATE TABLE near_shadow (index_key INTEGER, data BLOB, PRIMARY KEY (index_key));
@@ -126,16 +124,23 @@ async fn a_vector_index_is_left_out_and_its_table_is_usable() {
     ] {
         let output = fed(&cluster, &["db", "import", name, "-"], input).output().await.unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.success() && said.contains("vector index near was left out"), "{name}: {said}");
+        assert!(
+            output.status.success() && said.contains("vector indexes were built afresh"),
+            "{name}: {said}"
+        );
         succeeds(&mut cluster.command(&["check", name])).await;
         let database = cluster.api().database(name);
         assert_eq!(database.value("SELECT count(*) FROM chart").await, 2);
-        database.run("INSERT INTO chart VALUES (3, x'00'); DELETE FROM chart WHERE id = 1").await;
+        database.run("INSERT INTO chart VALUES (3, x'00004040'); DELETE FROM chart WHERE id = 1").await;
         assert_eq!(
             database.rows("SELECT id, hex(shape) FROM chart").await,
-            json!([[2, "00000040"], [3, "00"]])
+            json!([[2, "00000040"], [3, "00004040"]])
         );
-        assert_eq!(database.rows("SELECT name FROM sqlite_schema").await, json!([["chart"], ["kept"]]));
+        assert_eq!(database.rows("SELECT id FROM vector_top_k('near', '[9]', 5)").await, json!([[3], [2]]));
+        assert_eq!(
+            database.rows("SELECT name FROM sqlite_schema ORDER BY 1").await,
+            json!([["chart"], ["kept"], ["near"]])
+        );
         assert_eq!(database.value("PRAGMA integrity_check").await, "ok");
     }
 }

@@ -17,7 +17,7 @@ use super::definition::{Field, entries_query};
 use super::evaluate::{Doubts, Unmatched};
 use super::record::{Collation, Value};
 use super::schema::SchemaRow;
-use super::vector::is_vector_index;
+use super::vector::is_libsqls_index;
 
 /// The rules of one tree.
 #[derive(Default)]
@@ -229,7 +229,7 @@ pub fn rules(
                 ..Rules::default()
             };
             let definition = definitions.get(index).copied().unwrap_or_default();
-            if is_vector_index(definition) {
+            if is_libsqls_index(definition) {
                 all.push((index.clone(), of_index));
                 continue;
             }

@@ -18,8 +18,8 @@ pub use evaluate::{Doubts, evaluate};
 pub use header::{HEADER_BYTES, Header, empty_database, normalize};
 pub use schema::{SchemaRow, with_schema};
 pub use tree_page::TreePage;
-pub use vector::{VECTOR_INDEX_MARK, drop_vector_indexes};
-pub use verify::{Pages, SCHEMA_BYTES_MAX, Verified, verify};
+pub use vector::{VECTOR_INDEX_MARK, VectorIndexes};
+pub use verify::{Pages, SCHEMA_BYTES_MAX, Verified, schema_rows, verify};
 
 use crate::Error;
 

@@ -16,7 +16,7 @@ use super::index::{self, Rules};
 use super::record::{self, Value};
 use super::schema::{self, SchemaRow};
 use super::tree_page::{Payload, TreePage};
-use super::vector::is_vector_index;
+use super::vector::VectorIndexes;
 use super::{Header, damaged, u32_at};
 use crate::{Error, in_parallel};
 
@@ -34,8 +34,7 @@ pub struct Verified {
     pub roots: Vec<PageNo>,
     pub tables: usize,
     pub rows: u64,
-    /// The names of libSQL's vector indexes, which aren't compared with their tables.
-    pub vector_indexes: Vec<String>,
+    pub vector_indexes: VectorIndexes,
 }
 
 /// What a page is to the one that names it, numbered as in auto-vacuum's map.
@@ -80,6 +79,17 @@ struct Walk<'a> {
 
 /// Also gives what only SQL can resolve. The schema is loaded on the caller's thread.
 pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<(Verified, Vec<Doubts>), Error> {
+    let (walk, schema) = walk_schema(pages, page_count)?;
+    let rules = schema::load(&schema, &walk.header)?;
+    in_parallel(|| verify_trees(&walk, schema, rules))
+}
+
+/// Verifies only the schema's own tree.
+pub fn schema_rows(pages: &dyn Pages, page_count: u32) -> Result<Vec<SchemaRow>, Error> {
+    Ok(walk_schema(pages, page_count)?.1)
+}
+
+fn walk_schema(pages: &dyn Pages, page_count: u32) -> Result<(Walk<'_>, Vec<SchemaRow>), Error> {
     let header = Header::parse(&pages.read(PageNo(1))?)?;
     if header.page_count.is_some_and(|stated| stated != page_count) {
         return Err(damaged("its header has the wrong page count"));
@@ -96,8 +106,7 @@ pub fn verify(pages: &dyn Pages, page_count: u32) -> Result<(Verified, Vec<Doubt
     let top = Expected { in_schema: true, by_rowid: Some(true), ..Expected::default() };
     in_parallel(|| walk.tree(1, &Rules::default(), top))?;
     let schema: Vec<_> = std::mem::take(&mut *walk.schema.lock()).into_values().collect();
-    let rules = schema::load(&schema, &header)?;
-    in_parallel(|| verify_trees(&walk, schema, rules))
+    Ok((walk, schema))
 }
 
 fn verify_trees(
@@ -138,8 +147,7 @@ fn verify_trees(
     walk.account_for_the_rest()?;
     doubts.extend(tables.iter().filter_map(|table| index::doubts(&rules, table)));
     let rows = tables.iter().map(|table| entries[table]).sum();
-    let vector_indexes = schema.iter().filter(|row| row.kind == "index" && is_vector_index(&row.sql));
-    let vector_indexes = vector_indexes.map(|row| row.name.clone()).collect();
+    let vector_indexes = VectorIndexes::of(&schema);
     Ok((Verified { roots, tables: tables.len(), rows, vector_indexes }, doubts))
 }
 

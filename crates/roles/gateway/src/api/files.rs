@@ -192,12 +192,7 @@ impl Gateway {
             .record(&grant, with_head(Row { page_size: imported.page_size, ..row }, imported.head), None)
             .await?;
         intended.fulfil();
-        let note = |index| {
-            format!(
-                "the vector index {index} was left out, since there is no vector search here; its table keeps every row"
-            )
-        };
-        Ok((row, imported.vector_indexes.iter().map(note).collect()))
+        Ok((row, imported.notes))
     }
 }
 
