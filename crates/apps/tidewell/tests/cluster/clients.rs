@@ -7,6 +7,7 @@ mod failures;
 mod install;
 mod lost_gateway;
 mod overlapping;
+mod vectors;
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;

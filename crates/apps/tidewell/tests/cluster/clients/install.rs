@@ -20,6 +20,7 @@ pub async fn install(language: &str) -> PathBuf {
             // Generating needs no schema engine. Naming one keeps Prisma from downloading its own.
             "env CHECKPOINT_DISABLE=1 PRISMA_SCHEMA_ENGINE_BINARY=/bin/false node_modules/.bin/prisma generate",
         ],
+        "vectors" => &["sh node22.sh", "npm ci --ignore-scripts --no-audit --no-fund --prefer-offline"],
         "python" => &["python3 -m venv .venv", ".venv/bin/pip install --quiet -r requirements.txt"],
         _ => &["cargo build --locked --target-dir ."],
     };
