@@ -19,10 +19,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} started on an older state of its disk. A second such disk can stop databases."
       - alert: TidewellCommitsMayBeLost
-        expr: tidewell_compute_doubtful_take_overs_total > 0
+        expr: tidewell_compute_doubtful_take_overs_total > 0 or tidewell_log_lost_histories_total > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} took over a database whose last commits two bad disks may have lost. Its log names it."
+          summary: "{{ $labels.instance }} knows of a database whose last commits two bad disks may have lost. Its log names it."
+      - alert: TidewellDatabaseStopped
+        expr: tidewell_page_stopped_databases > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has a database that is stopped, since no log node has one of its commits. Its log names it."
       - alert: TidewellUploadsFailing
         expr: sum(rate(tidewell_page_upload_failures_total[5m])) > 0.1 or max(tidewell_page_failing_databases) > 0
         for: 10m

@@ -38,6 +38,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [How a log node writes its files](log-files.md)
 - [Who slows when the log fills](log-admission.md)
 - [Knowing that a log disk is old](disk-stamps.md)
+- [A position names one state: rewinds, holes and accepted losses](rewinds.md)
 - [Where a roll-over closes the old segment](roll-over.md)
 
 ## Pages and history
@@ -71,6 +72,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 
 ## The catalog
 
+- [A row that can gain fields](tagged-row-fields.md)
 - [Commands that are safe at any time](catalog-commands.md)
 - [The catalog's state: recent changes in memory, over redb](catalog-storage.md)
 - [Elections that are quick after a kill and still end on slow disks](catalog-elections.md)
@@ -119,15 +121,12 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
-- [A writer commits on top of commits that two old log disks have lost (open in part)](bug-live-writer-commits-over-a-hole.md)
-- [A page server or a replica mixes lost commits with later ones (open)](bug-followers-mix-two-histories.md)
 - [A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable (open in part)](bug-rebuild-pins-nothing-for-an-unreadable-branch.md)
 - [A rebuild without the end of the backup brought revoked tokens back (open in part)](bug-lost-end-of-the-backup-revives-tokens.md)
 - [A rebuild served an older state if the store had lost a head that the backup lacked (open in part)](bug-rebuild-misses-a-lost-head-that-the-backup-lacks.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
 - [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
-- [A take-over that lacked its head never ended (open in part)](bug-take-over-without-a-head-never-ends.md)
 - [After a rebuild, a page server's drain never ends (open)](bug-drain-never-ends-after-a-rebuild.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
@@ -146,6 +145,9 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 
 ### Fixed
 
+- [A writer commits on top of commits that two old log disks have lost](bug-live-writer-commits-over-a-hole.md)
+- [A page server or a replica mixes lost commits with later ones](bug-followers-mix-two-histories.md)
+- [A take-over that lacked its head never ended](bug-take-over-without-a-head-never-ends.md)
 - [A proxy's 404 was taken for damage](bug-a-proxys-404-is-taken-for-damage.md)
 - [ALTER COLUMN misread a number that ends in a dot](bug-alter-column-misreads-a-trailing-dot.md)
 - [ALTER COLUMN missed a natural join](bug-alter-column-misses-a-natural-join.md)

@@ -1,4 +1,6 @@
-# A page server or a replica mixes lost commits with later ones (open)
+# A page server or a replica mixes lost commits with later ones
+
+What this entry leaves open has since been fixed, by [rewinds](rewinds.md).
 
 Found by an independent test of the fixes to the log.
 

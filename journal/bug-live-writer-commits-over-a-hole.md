@@ -1,5 +1,7 @@
 # A writer commits on top of commits that two old log disks have lost
 
+What this entry leaves open has since been fixed, by [rewinds](rewinds.md).
+
 Fixed if the segment is open when one of them restarts. Open if it was closed before. Found by an independent test of the core.
 
 **How it showed.** One member is down for ten commits. The log nodes and page servers restart, the other two members on older disks, and the compute lives on.

@@ -1,5 +1,7 @@
 # A take-over that lacked its head never ended, and held a place in its team's quota
 
+What this entry leaves open has since been fixed, by [rewinds](rewinds.md).
+
 Found by an independent tester after a rebuild. It needed none, but [following a headless database's log](bug-headless-rebuild-drops-the-log.md) made it likelier there.
 
 **It showed** when a database had an open segment and no compute, and its head was missing or damaged. With no client it stayed `waking`, its term rose 7 to 10 times a second, and the catalog backed up every second. With a quota of one awake database, its team's others got 429.

@@ -56,6 +56,8 @@ marks! {
  SegmentMended,
     AbandonedReported,
     FollowerSkipped,
+    FollowerRewound,
+    HoleFound,
     ReplicaRead,
     DeleteWhileAwake,
 }

@@ -11,6 +11,7 @@ use crate::Report;
 use crate::env::{CATALOG, Env, Event, Io, Link, Node, NodeId};
 use crate::faults::Losses;
 use crate::hosts::{CatalogHost, ComputeHost, Host, LogHost, PageHost};
+use crate::marks::Mark;
 use crate::message::Message;
 
 const PAGE_SERVERS: usize = 2;
@@ -133,6 +134,8 @@ impl World {
                 },
             }
         }
+        let has_stopped = self.env.marks[Mark::HoleFound as usize] > 0;
+        assert!(!has_stopped || self.losses.has_two_old_disks, "one bad disk has stopped a database");
         for entry in self.catalog.entries.values().filter(|entry| !entry.row.deleted) {
             assert_eq!(entry.row.uploaded(), entry.row.position, "an idle database isn't all in the store");
             self.env.oracle.idle_at(entry.row.id, entry.row.position);

@@ -42,6 +42,9 @@ pub enum CatalogError {
     /// The store has every change, and the leader has waited some seconds for the log nodes.
     #[error("too few log nodes answer to take a note of the catalog's backup")]
     NotesStalled,
+    /// The database is stopped for a lost commit.
+    #[error("{0}")]
+    Damaged(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -271,6 +274,27 @@ pub enum Command {
         entry: Box<AuditEntry>,
         kind: CallKind,
     },
+    /// Stops a database, since every holder of a closed segment has said that it lacks `position`. They were asked
+    /// after the row had `version`, so if it still has, no upload or copy explains that.
+    Lose {
+        database: DatabaseId,
+        version: u64,
+        position: Position,
+    },
+    AcceptLoss {
+        database: DatabaseId,
+        loss: Loss,
+    },
+}
+
+/// What keeps a database stopped until its disks are back, or an operator accepts it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    /// Two disks of this open segment are changed or retired. Accepting that lets its take-over go by what is left.
+    Disks(SegmentId),
+    /// The row is marked lost at `position`. Accepting that rewinds it to its head, which must end just before, and
+    /// needs it to have no owner and still to be in `term`.
+    Commit { term: Term, position: Position },
 }
 
 /// Several `Switch`es, of different databases, answered in order. An error speaks for all of them.
@@ -324,6 +348,9 @@ pub enum Change {
     Roll { replaces: SegmentId, segment: Segment },
     /// Closes `replaces` at `end`, clears the owner, and meters `usage`, the claim's total.
     Suspend { replaces: SegmentId, end: Position, page_count: u32, usage: Usage },
+    /// A `Roll` that ends a take-over which couldn't trust two of its log nodes, and found the log to end at `end`.
+    /// It may have missed later commits, so it begins a new history. Superseded if the head is past `end`.
+    Rewind { replaces: SegmentId, segment: Segment, end: Position },
 }
 
 /// A command's result, with the row as the command left it. `row` is absent if there is no such row.
@@ -350,6 +377,9 @@ pub enum Refusal {
     Pinned { position: Position },
     #[error("{0}")]
     Quota(String),
+    /// The database is stopped for a lost commit.
+    #[error("{0}")]
+    Damaged(String),
 }
 
 /// Reads rows by id, tombstones too.

@@ -172,7 +172,7 @@ pub struct CopySegment {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PollRows(pub Vec<DatabaseId>);
 
-/// From a take-over that has found the log to end at `end`, on disks that it can't trust: how far has the page server
+/// From a take-over that can't trust its disks, and is sure of the log only up to `end`: how far has the page server
 /// followed it? If further, the server uploads what it has. It gives no position if its row has another generation or a
 /// later term.
 #[derive(Clone, Debug, Serialize, Deserialize)]

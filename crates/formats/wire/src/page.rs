@@ -9,7 +9,7 @@ use tidewell_core::{
 };
 
 use crate::Notice;
-use crate::row::Row;
+use crate::row::{History, Row};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum PageError {
@@ -82,6 +82,8 @@ pub struct EndWake {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadPages {
     pub database: DatabaseId,
+    /// That of the positions. A server that has another answers `NotHere`.
+    pub history: History,
     pub pages: Vec<(PageNo, Position)>,
     /// No page asked for changes between its own position and this one, so the server may read it anywhere in
     /// between, and needs no history for a page that last changed long ago. It must be committed: a later
@@ -107,6 +109,7 @@ pub struct Pages {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Describe {
     pub database: DatabaseId,
+    pub history: History,
     pub position: Position,
 }
 
@@ -137,6 +140,7 @@ pub struct Description {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Newest {
     pub database: DatabaseId,
+    pub history: History,
     /// A committed position, which the server waits for.
     pub at_least: Position,
 }

@@ -8,6 +8,8 @@ use tidewell_core::{
     SegmentId, Term, Timestamp,
 };
 
+use crate::rebuild::{LEAP, lineage};
+
 /// Its [stored form](stored) never changes. A new field goes into [`Extras`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
@@ -42,13 +44,31 @@ pub struct Row {
 stored::extras! {
     /// The latest point from which positions may have been given out again.
     1 => rewind: Option<Rewind>,
+    /// No log node has the commit at this position, so the database is stopped. The mark goes once the row has no
+    /// segment left: because the commit has turned up and all are uploaded, or because its loss has been accepted.
+    /// Until then `page_count` may be wrong.
+    2 => lost: Option<Position>,
+    /// An operator lets this open segment be taken over, although two of its disks are changed or retired.
+    3 => forsaken: Option<SegmentId>,
 }
 
-/// From `term` on, the positions after `end` may name other states than they did before.
+/// A position names one state within a history. Each rewind and each rebuild begins a greater one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct History(Term);
+
+/// From `term` and `generation` on, the positions after `end` may name other states than they did before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rewind {
     pub term: Term,
+    pub generation: Generation,
     pub end: Position,
+}
+
+impl Rewind {
+    /// Whether it has lost a position that was known to be committed in `term`.
+    pub fn loses(&self, term: Term, committed: Position) -> bool {
+        term < self.term && committed > self.end
+    }
 }
 
 impl Row {
@@ -89,6 +109,22 @@ impl Row {
     /// Every commit up to here is in the store.
     pub fn uploaded(&self) -> Position {
         self.head.as_ref().map_or(Position(0), |head| head.position)
+    }
+
+    pub fn history(&self) -> History {
+        let rebuilt = Term(lineage(self.term.0) * LEAP);
+        History(self.extras.rewind.map_or(rebuilt, |rewind| rewind.term.max(rebuilt)))
+    }
+
+    /// What its clients are told, if it is stopped for a lost commit.
+    pub fn damage(&self) -> Option<String> {
+        self.extras.lost.map(|position| {
+            format!(
+                "the database is stopped, since no log node has its commit at position {position}. Put back the \
+                 disk that has it, or run `tidewell db accept-loss {}` to go on without it and all later commits",
+                self.name
+            )
+        })
     }
 
     /// The oldest position in its history.

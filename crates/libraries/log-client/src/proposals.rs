@@ -26,7 +26,7 @@ impl Shared {
             Some(Change::Wake { .. }) => self.proposals.push(proposal, Duration::ZERO),
             Some(Change::Suspend { .. }) => self.proposals.push(proposal, SUSPEND_PATIENCE),
             // The leader may keep a roll-over waiting for seconds, and a take-over must wait for nothing.
-            Some(Change::Roll { .. }) | None => {
+            Some(Change::Roll { .. } | Change::Rewind { .. }) | None => {
                 let (shared, Proposal { tag, ticket, command }) = (self.clone(), proposal);
                 tokio::spawn(async move {
                     let answer = shared.node.catalog.call(&command).await;

@@ -130,11 +130,6 @@ impl Writer {
         self.0.read(|state| matches!(state.status(), Status::Ended(_)))
     }
 
-    /// Whether it has ended because its log nodes lack commits, whose positions may be given out again.
-    pub fn has_lost_commits(&self) -> bool {
-        self.0.read(State::has_lost_commits)
-    }
-
     /// Passes on a copy of the row. One with a later term fences the writer.
     pub fn row_changed(&self, row: Row) {
         self.0.with(|state, cx| state.step(Input::Row(row.into()), cx));

@@ -96,6 +96,11 @@ impl Entry {
         self.row.owner.is_some() || !self.row.replicas.is_empty()
     }
 
+    /// Whether its primary and its replicas must leave.
+    pub fn is_stopped(&self) -> bool {
+        self.is_trashed() || self.row.extras.lost.is_some()
+    }
+
     /// The nodes that may have it cached, or `None` if any may.
     pub fn cached_on(&self) -> Option<BTreeSet<&NodeName>> {
         let nodes = self.visited.iter().chain(&self.last_compute).chain(&self.last_page_server);

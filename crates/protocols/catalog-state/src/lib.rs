@@ -19,6 +19,7 @@ mod op;
 mod pins;
 mod quota;
 pub mod read;
+mod rewinds;
 mod rows;
 mod stamps;
 mod table;

@@ -291,6 +291,14 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::HandOnLosses { database, term, losses } => self.edit(database, |machine, entry| {
                 losses::note(machine.table, machine.now, &entry.row, term, losses)
             }),
+            Command::Lose { database, version, position } => {
+                self.edit(database, |_, entry| entry.lose(version, position))
+            }
+            Command::AcceptLoss { database, loss } => self.edit(database, |machine, entry| {
+                entry.accept_loss(loss)?;
+                machine.drop_spent_pins(entry);
+                Ok(())
+            }),
             Command::Pin(pin) => self.edit(pin.database, |machine, entry| machine.pin(entry, pin)),
             Command::Unpin { database, pin } => self.edit(database, |machine, entry| {
                 machine.unpin(entry, pin);

@@ -113,17 +113,15 @@ impl<T: TableMut> Machine<'_, T> {
             Change::Wake { owner, segment, page_server } => {
                 require(entry.row.owner.is_none() && segment.first == entry.row.position.next())?;
                 entry.require_untrashed()?;
+                entry.require_whole()?;
                 ledger::admit_wake(self.table, entry)?;
                 entry.row.term = term.next();
                 entry.row.owner = Some(owner);
                 entry.open(segment)?;
                 entry.serve_pages_from(page_server);
             }
-            Change::Roll { replaces, segment } => {
-                // The head may already be past this end: the new segment repeats the tail of the old one.
-                entry.close(replaces, segment.first.previous())?;
-                entry.open(segment)?;
-            }
+            Change::Roll { replaces, segment } => entry.roll(replaces, segment)?,
+            Change::Rewind { replaces, segment, end } => entry.roll_blindly(replaces, segment, end)?,
             Change::Suspend { replaces, end, page_count, usage } => {
                 require(end >= entry.row.uploaded())?;
                 entry.close(replaces, end)?;
@@ -192,6 +190,7 @@ impl<T: TableMut> Machine<'_, T> {
         entry.require_live()?;
         if !entry.row.replicas.contains(&replica) {
             entry.require_untrashed()?;
+            entry.require_whole()?;
             require(version > entry.replica_left)?;
             ledger::admit_wake(self.table, entry)?;
             // A compute runs one replica of a database, so an earlier registration of its own is a leftover.
@@ -259,6 +258,12 @@ impl Entry {
         self.row.term = term.next();
         self.row.owner = Some(Owner { taking_over: true, ..owner });
         Ok(())
+    }
+
+    /// The head may already be past the old segment's end: the new one repeats its tail.
+    pub(crate) fn roll(&mut self, replaces: SegmentId, segment: Segment) -> Verdict {
+        self.close(replaces, segment.first.previous())?;
+        self.open(segment)
     }
 
     fn open(&mut self, segment: Segment) -> Verdict {
@@ -353,6 +358,7 @@ impl Entry {
         self.row
             .segments
             .retain(|segment| segment.end.is_none_or(|end| end >= segment.first && end > uploaded));
+        self.tidy_losses();
         if !self.needs_page_server(now) {
             self.row.page_server = None;
         }

@@ -65,6 +65,7 @@ pub struct Stats {
     pub busy_appends: u64,
     pub rewritten_bytes: u64,
     pub damaged_frames: u64,
+    pub lost_histories: u64,
     /// Segments of which it should hold more than it does.
     pub short_segments: u64,
     pub is_stalled: bool,

@@ -11,7 +11,7 @@ use tidewell_wire::log::{Reply, Request};
 use tidewell_wire::row::Row;
 
 use crate::machine::{Context, Output, backoff};
-use crate::recovery::is_retired;
+use crate::recovery::{is_retired, run_after};
 use crate::replication::Replication;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -74,10 +74,7 @@ impl Audit {
         cx: &mut Context<'_>,
     ) -> Option<Finding> {
         let end = next.segment.first.previous();
-        let mut found = row.uploaded().max(old.segment.first.previous());
-        while let Some(range) = self.held.iter().find(|range| range.contains(&found.next())) {
-            found = *range.end();
-        }
+        let found = run_after(row.uploaded().max(old.segment.first.previous()), self.held.iter());
         if self.has_intact_holder || found >= end {
             return Some(Finding::Whole);
         }

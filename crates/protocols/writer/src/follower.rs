@@ -3,15 +3,20 @@
 //! It reads only from segments that it has seen in the row, and only up to a segment's own commit point or closed
 //! end. It asks one holder at a time, which waits for the next commit, and moves on from one that has nothing.
 //! It asks only when its consumer wants more, so a slow consumer leaves records on the log nodes.
+//!
+//! It keeps to one history, and ends when the row shows another. If no holder of a closed segment gives the next record,
+//! it [searches](crate::search) for it.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::{NodeName, Position, SegmentId};
+use tidewell_wire::catalog::Applied;
 use tidewell_wire::log::{Reply, Request, Until};
-use tidewell_wire::row::{Row, Segment};
+use tidewell_wire::row::{Rewind, Row, Segment};
 
-use crate::machine::{Asking, Context, Input, Machine, backoff, earliest};
+use crate::machine::{Asking, Context, Input, Machine, Output, backoff, earliest};
+use crate::search::Search;
 
 const READ_BYTES_MAX: u32 = 1 << 20;
 /// How long a node waits for a commit. It doubles while the database is quiet.
@@ -22,6 +27,8 @@ const WAIT_FOR_FIRST: Duration = Duration::from_secs(40);
 /// How long a node may take over a record that is known to be committed, before another is asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(40);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
+/// Reads that fail in a row before a search. A seal would stop the appends that a slow member has yet to get.
+const MISSES_BEFORE_SEARCH: u32 = 15;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Followed {
@@ -29,6 +36,8 @@ pub enum Followed {
     Records { first: Position, records: Vec<Bytes> },
     /// The log no longer holds the next record. Everything up to here is in the store, and it goes on from there.
     Skipped { uploaded: Position },
+    /// The row has begun another history, in which what was read so far may never have happened. Nothing follows.
+    Rewound,
 }
 
 pub struct Follower {
@@ -50,6 +59,7 @@ pub struct Follower {
     misses: u32,
     resume_at: Option<Duration>,
     rereading: Option<Asking>,
+    search: Option<Search>,
 }
 
 struct Asked {
@@ -76,6 +86,7 @@ impl Follower {
             misses: 0,
             resume_at: None,
             rereading: None,
+            search: None,
             row,
         }
     }
@@ -98,6 +109,9 @@ impl Follower {
     pub fn take(&mut self, cx: &mut Context<'_>) -> Option<Followed> {
         self.hungry = true;
         self.advance(cx);
+        if self.is_rewound() {
+            return Some(Followed::Rewound);
+        }
         self.ready.take().inspect(|_| self.hungry = false)
     }
 
@@ -113,18 +127,34 @@ impl Follower {
         self.advance(cx);
     }
 
+    fn is_rewound(&self) -> bool {
+        self.ready == Some(Followed::Rewound)
+    }
+
     fn segment(&self) -> Option<&Segment> {
         let holds_next =
             |segment: &&Segment| segment.first <= self.next && segment.end.is_none_or(|end| self.next <= end);
         self.row.segments.iter().find(holds_next)
     }
 
-    fn see(&mut self, row: Row) {
+    fn see(&mut self, row: Row, cx: &mut Context<'_>) {
         if row.id != self.row.id || row.version <= self.row.version {
             return;
         }
+        if row.history() != self.row.history() {
+            let is_new = |new: &Rewind| self.row.extras.rewind.is_none_or(|old| old.term < new.term);
+            if let Some(Rewind { end, .. }) = row.extras.rewind.filter(is_new)
+                && end.next() < self.next
+            {
+                let nodes =
+                    self.row.segments.last().into_iter().flat_map(Segment::holders).cloned().collect();
+                cx.out.push(Output::Doubt { position: end.next(), nodes });
+            }
+            (self.ready, self.asked, self.resume_at, self.rereading) =
+                (Some(Followed::Rewound), None, None, None);
+        }
         let before = self.segment().cloned();
-        self.row = row;
+        (self.row, self.search) = (row, None);
         if self.segment() != before.as_ref() {
             (self.asked, self.resume_at, self.misses, self.quiet) = (None, None, 0, 0);
         }
@@ -143,7 +173,7 @@ impl Follower {
             return false;
         }
         self.next = Position(first.0 + records.len() as u64);
-        self.ready = Some(Followed::Records { first, records });
+        (self.ready, self.search) = (Some(Followed::Records { first, records }), None);
         (self.asked, self.resume_at, self.misses, self.quiet) = (None, None, 0, 0);
         true
     }
@@ -162,6 +192,17 @@ impl Follower {
         self.misses += 1;
         if self.misses.is_multiple_of(3) {
             self.reread(cx);
+            self.start_search(cx);
+        }
+    }
+
+    /// Not for a replica, since the page server may have the record and go on to upload it.
+    fn start_search(&mut self, cx: &mut Context<'_>) {
+        if self.misses >= MISSES_BEFORE_SEARCH && !self.is_replica && self.row.extras.lost != Some(self.next)
+        {
+            self.nonce += 1;
+            let closed = self.segment().filter(|segment| segment.end.is_some());
+            self.search = closed.map(|segment| Search::start(segment, self.next, self.nonce, cx));
         }
     }
 
@@ -187,6 +228,7 @@ impl Follower {
             self.miss(cx);
         }
         self.resume_at.take_if(|at| *at <= cx.now);
+        self.search.take_if(|search| search.conclude(&self.row, cx));
         if !self.hungry || self.ready.is_some() || self.asked.is_some() || self.row.deleted {
             return;
         }
@@ -245,16 +287,20 @@ impl Machine for Follower {
                     self.miss(cx);
                 }
             }
+            Input::Log { from, reply: Reply::Sealed { nonce, answer }, .. } => {
+                self.search.iter_mut().for_each(|search| search.hear(&from, nonce, &answer));
+            }
             Input::LinkDown(node) if self.asked.as_ref().is_some_and(|asked| asked.node == node) => {
                 self.miss(cx)
             }
-            Input::Row(row) => self.see(*row),
+            Input::Row(row) => self.see(*row, cx),
+            Input::Applied { answer: Ok(Applied { row: Some(row), .. }), .. } => self.see(row, cx),
             Input::Read { ticket, answer }
                 if self.rereading.as_ref().is_some_and(|asking| asking.is(ticket)) =>
             {
                 self.rereading = None;
                 if let Ok(Some(row)) = answer {
-                    self.see(row);
+                    self.see(row, cx);
                 }
             }
             _ => {}

@@ -14,6 +14,7 @@ mod patience;
 mod placement;
 mod recovery;
 mod replication;
+mod search;
 mod tail;
 mod writer;
 

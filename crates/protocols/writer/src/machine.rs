@@ -65,7 +65,7 @@ pub enum Output {
         to: NodeName,
         question: ReadFollowed,
     },
-    /// A take-over has found no record at `position`, though these nodes may have acknowledged and then lost it.
+    /// A take-over has ended the log before `position`, though these nodes may have acknowledged that and then lost it.
     Doubt {
         position: Position,
         nodes: Vec<NodeName>,

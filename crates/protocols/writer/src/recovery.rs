@@ -1,10 +1,12 @@
 //! The first half of a take-over: raise the term, seal the open segment, decide where the log ends, and fetch the
 //! records that may or may not have committed. The writer then commits them all, in a segment of its own.
 //!
-//! Restarted log nodes can't tell whether their disks have gone back, so the page server is then asked too. If it has
-//! followed the log past that end, the take-over waits for its upload and decides again. Otherwise it goes on, and
-//! has the computes compare that end with their receipts.
+//! Restarted log nodes can't tell whether their disks have gone back, so a take-over with fewer than two trusted answers
+//! is *blind*, and ends in a rewind. That makes the page server drop what it has, so it is asked first. If it has records
+//! that the log may lack, the take-over waits for its upload and decides again. Otherwise it goes on, and
+//! has the computes compare its end with their receipts.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +38,8 @@ pub struct Recovery {
     late_fetches: u32,
     /// The page server's last word of how far it has followed the log.
     followed: Option<(Generation, Position)>,
+    /// It has waited for the page server to upload what the log nodes may lack.
+    has_awaited_upload: bool,
     has_reported_loss: bool,
     stage: Stage,
 }
@@ -53,8 +57,15 @@ enum Stage {
 /// In the order of the segment's members.
 type Answers = [Option<SealAnswer>; 3];
 
-/// Everything up to the first is known to be committed, and anything up to the second may be.
-type Ends = (Position, Position);
+#[derive(Clone, Copy)]
+struct Ends {
+    /// Everything up to here is known to be committed.
+    committed: Position,
+    /// Anything up to here may be.
+    end: Position,
+    /// The store and the log nodes are known to have everything up to here.
+    held: Position,
+}
 
 struct Sealing {
     answers: Answers,
@@ -81,6 +92,8 @@ pub struct Recovered {
     pub committed: Position,
     /// The records above that.
     pub tail: Tail,
+    /// Fewer than two answers were trusted, so there may have been later commits.
+    pub is_blind: bool,
 }
 
 type Outcome = Option<Result<Recovered, End>>;
@@ -89,9 +102,9 @@ impl Recovery {
     pub fn start(row: Row, owner: Owner, first_ticket: u64, cx: &mut Context<'_>) -> Self {
         let command = Command::RaiseTerm { database: row.id, term: row.term, owner: owner.clone() };
         let stage = Stage::Raising(Asking::start(first_ticket, Some(command), cx).into());
-        let (late_fetches, followed, has_reported_loss) = Default::default();
+        let (late_fetches, followed, has_awaited_upload, has_reported_loss) = Default::default();
         let (term, round) = (row.term.next(), first_ticket);
-        Self { term, row, owner, round, late_fetches, followed, has_reported_loss, stage }
+        Self { term, row, owner, round, late_fetches, followed, has_awaited_upload, has_reported_loss, stage }
     }
 
     pub fn step(&mut self, input: Input, cx: &mut Context<'_>) -> Outcome {
@@ -119,6 +132,8 @@ impl Recovery {
             {
                 return Some(Err(End::Fenced(row.map(Box::new))));
             }
+            (Stage::Sealing(_), Input::Read { answer: Ok(Some(row)), .. }) => self.see(row),
+            (Stage::Sealing(_), Input::Row(row)) => self.see(*row),
             (Stage::Rereading(answers, asking), Input::Read { ticket, answer }) if asking.is(ticket) => {
                 match answer {
                     Ok(row) => {
@@ -151,7 +166,7 @@ impl Recovery {
         let segment = self.row.open_segment();
         match &mut self.stage {
             Stage::Raising(asking) | Stage::Rereading(_, asking) => asking.tick(cx),
-            Stage::Sealing(sealing) if sealing.obstacle(segment?, cx).is_none() => {
+            Stage::Sealing(sealing) if sealing.obstacle(&self.row, cx).is_none() => {
                 // The row is read after the answers, so that its uploaded position covers whatever they had trimmed.
                 self.round += 1;
                 let answers = std::mem::take(&mut sealing.answers);
@@ -167,7 +182,8 @@ impl Recovery {
             Stage::Consulting(..) | Stage::AwaitingUpload(_) => {}
             Stage::Fetching(fetching) if fetching.tail.end() == fetching.end => {
                 let tail = std::mem::replace(&mut fetching.tail, Tail::after(fetching.end));
-                return Some(Ok(Recovered { row: self.row.clone(), committed: fetching.committed, tail }));
+                let (committed, is_blind) = (fetching.committed, is_blind(segment?, &fetching.answers));
+                return Some(Ok(Recovered { row: self.row.clone(), committed, tail, is_blind }));
             }
             Stage::Fetching(fetching) => {
                 let is_due = fetching.give_up_at <= cx.now;
@@ -187,6 +203,13 @@ impl Recovery {
         })
     }
 
+    /// A newer row may show that an operator has forsaken the disks that it waits for.
+    fn see(&mut self, row: Row) {
+        if row.version > self.row.version && self.is_mine(Some(&row)) {
+            self.row = row;
+        }
+    }
+
     fn seal(&mut self, needs_all: bool, cx: &Context<'_>) {
         self.round += 1;
         self.stage =
@@ -195,43 +218,44 @@ impl Recovery {
 
     /// Finds C, up to which everything is known to be committed, and E, up to which anything may be.
     fn decide(&mut self, answers: Answers, cx: &mut Context<'_>) {
-        let heard = answers.iter().flatten().map(|answer| answer.commit);
-        let known = heard.fold(open(&self.row).first.previous().max(self.row.uploaded()), Position::max);
-        let committed = synced_on_two(open(&self.row), &answers, known, cx);
-        let mut held: Vec<_> = answers.iter().flatten().flat_map(|answer| &answer.held).collect();
-        held.sort_by_key(|range| range.start());
-        let mut end = committed;
-        let mut gap = false;
-        for range in held {
-            gap |= *range.start() > end.next();
-            if !gap {
-                end = end.max(*range.end());
-            }
+        let start = open(&self.row).first.previous().max(self.row.uploaded());
+        let ranges = || answers.iter().flatten().flat_map(|answer| &answer.held);
+        let held = run_after(start, ranges());
+        let mut known = answers.iter().flatten().map(|answer| answer.commit).fold(start, Position::max);
+        if is_forsaken(&self.row) {
+            // Their loss is accepted already, so commits that nobody has needn't stop the database again.
+            known = known.min(held);
         }
+        let committed = synced_on_two(open(&self.row), &answers, known, cx);
+        let end = run_after(committed, ranges());
+        let gap = ranges().any(|range| *range.start() > end);
         // A retired disk can show nothing but the gap, as an empty one would.
         let mut members = open(&self.row).members.iter().zip(&answers);
         if gap && members.any(|(member, answer)| answer.is_none() && !is_retired(member, cx)) {
             return self.seal(true, cx);
         }
-        let is_trusted = untrusted(open(&self.row), &answers).len() < 2;
-        let Some(to) = self.row.page_server.clone().filter(|_| !is_trusted) else {
-            return self.conclude(answers, (committed, end), cx);
+        let doubted = self.row.segments.iter().find(|it| it.end.is_some() && !is_vouched_for(it, cx));
+        let held = doubted.map_or(held, |doubted| doubted.first.previous().max(self.row.uploaded()));
+        let ends = Ends { committed, end, held };
+        let Some(to) = self.row.page_server.clone().filter(|_| is_blind(open(&self.row), &answers)) else {
+            return self.conclude(answers, ends, cx);
         };
-        let question =
-            ReadFollowed { database: self.row.id, term: self.term, generation: self.row.generation, end };
+        let Row { id: database, generation, .. } = self.row;
+        let question = ReadFollowed { database, term: self.term, generation, end: held };
         cx.out.push(Output::AskPageServer { ticket: self.round, to, question });
-        self.stage = Stage::Consulting(answers, (committed, end), cx.now + CONSULT_TIME);
+        self.stage = Stage::Consulting(answers, ends, cx.now + CONSULT_TIME);
     }
 
-    /// The row's page server has records past `end`, which only it can save.
+    /// The row's page server has records past `end`.
     fn is_followed_past(&self, end: Position) -> bool {
         self.followed
             .is_some_and(|(generation, position)| generation == self.row.generation && position > end)
     }
 
-    fn conclude(&mut self, answers: Answers, (committed, end): Ends, cx: &mut Context<'_>) {
-        if self.is_followed_past(end) {
-            if !std::mem::replace(&mut self.has_reported_loss, true) {
+    fn conclude(&mut self, answers: Answers, Ends { committed, end, held }: Ends, cx: &mut Context<'_>) {
+        self.has_awaited_upload = self.is_followed_past(held);
+        if self.has_awaited_upload {
+            if self.is_followed_past(end) && !std::mem::replace(&mut self.has_reported_loss, true) {
                 let nodes = untrusted(open(&self.row), &answers);
                 cx.out.push(Output::Doubt { position: end.next(), nodes });
             }
@@ -274,11 +298,15 @@ impl Recovery {
                 "its log nodes have lost commits, and the take-over waits for the page server to upload them"
                     .to_owned()
             }
+            _ if self.has_awaited_upload && self.is_followed_past(self.row.uploaded()) => {
+                "its log nodes may have lost commits, and the take-over waits for them to be uploaded or copied"
+                    .to_owned()
+            }
             Stage::Consulting(..) | Stage::AwaitingUpload(_) => {
                 "the take-over waits for the page server".to_owned()
             }
             Stage::Raising(_) | Stage::Rereading(..) => "the take-over waits for the catalog".to_owned(),
-            Stage::Sealing(sealing) => sealing.obstacle(open(&self.row), cx).unwrap_or_default(),
+            Stage::Sealing(sealing) => sealing.obstacle(&self.row, cx).unwrap_or_default(),
             Stage::Fetching(_) => "the take-over is fetching the log's last records".to_owned(),
         }
     }
@@ -296,6 +324,34 @@ fn untrusted(segment: &Segment, answers: &Answers) -> Vec<NodeName> {
     let members = segment.members.iter().zip(answers);
     let doubted = members.filter(|(_, answer)| !answer.as_ref().is_some_and(|it| it.trusted));
     doubted.map(|(member, _)| member.node.clone()).collect()
+}
+
+fn is_blind(segment: &Segment, answers: &Answers) -> bool {
+    untrusted(segment, answers).len() >= 2
+}
+
+fn is_forsaken(row: &Row) -> bool {
+    row.extras.forsaken == Some(open(row).id)
+}
+
+/// Whether a closed segment's commits are all with processes that took them: any two members', or one further copy's.
+fn is_vouched_for(segment: &Segment, cx: &Context<'_>) -> bool {
+    let lives =
+        |node, process| cx.fleet.nodes.get(node).is_some_and(|it| it.alive && it.info.incarnation == process);
+    segment.members.iter().filter(|member| lives(&member.node, member.incarnation)).count() >= 2
+        || segment.copies.iter().any(|copy| lives(&copy.node, copy.incarnation))
+}
+
+/// The end of the unbroken run of positions after `start` that the ranges hold between them.
+pub fn run_after<'a>(
+    start: Position,
+    ranges: impl Iterator<Item = &'a RangeInclusive<Position>>,
+) -> Position {
+    let mut ranges: Vec<_> = ranges.collect();
+    ranges.sort_by_key(|range| range.start());
+    ranges
+        .into_iter()
+        .fold(start, |end, range| if *range.start() <= end.next() { end.max(*range.end()) } else { end })
 }
 
 pub fn is_retired(member: &Member, cx: &Context<'_>) -> bool {
@@ -364,8 +420,8 @@ impl Sealing {
     }
 
     /// Why the answers so far might miss a committed record, if they might.
-    fn obstacle(&self, segment: &Segment, cx: &Context<'_>) -> Option<String> {
-        let members = || segment.members.iter().zip(&self.answers);
+    fn obstacle(&self, row: &Row, cx: &Context<'_>) -> Option<String> {
+        let members = || open(row).members.iter().zip(&self.answers);
         let names = |which: &dyn Fn(&Member, Option<&SealAnswer>) -> bool| -> Vec<&str> {
             members().filter(|(m, answer)| which(m, answer.as_ref())).map(|(m, _)| m.node.as_str()).collect()
         };
@@ -374,9 +430,12 @@ impl Sealing {
             return None;
         }
         let gone = names(&|member, answer| is_gone(member, answer, cx));
-        if gone.len() >= 2 {
-            let gone = gone.join(" and ");
-            return Some(format!("the disks of {gone} are changed or retired, so a commit may be missing"));
+        if gone.len() >= 2 && !is_forsaken(row) {
+            let (gone, name) = (gone.join(" and "), &row.name);
+            return Some(format!(
+                "the disks of {gone} are changed or retired, so a commit may be missing: put one back or, to go on \
+                 with what is left, run `tidewell db accept-loss {name}`"
+            ));
         }
         let missing = names(&|member, answer| answer.is_none() && !retired(member));
         let (first, all) = (missing.first()?, missing.join(" and "));

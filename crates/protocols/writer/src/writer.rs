@@ -57,7 +57,7 @@ pub enum End {
     /// The catalog turned the wake down for now.
     #[error("{0}")]
     Overloaded(String),
-    /// The catalog turned the wake down, on a quota.
+    /// The catalog turned the wake down, on a quota or for a lost commit.
     #[error("{0}")]
     Refused(Refusal),
 }
@@ -75,7 +75,8 @@ pub struct Writer {
     current: Option<Replication>,
     /// Of `current`, while it holds up a roll-over's `Switch`.
     audit: Option<Box<Audit>>,
-    has_lost_commits: bool,
+    /// Where its take-over has ended the log, if that couldn't trust two answers.
+    blind_end: Option<Position>,
     tail: Tail,
     commit: Position,
     /// Rounds of confirmation: the latest asked for, sent and completed.
@@ -122,7 +123,7 @@ impl Writer {
             phase: Phase::New,
             current: None,
             audit: None,
-            has_lost_commits: false,
+            blind_end: None,
             tail: Tail::after(row.position),
             commit: row.position,
             nonce_wanted: 0,
@@ -158,11 +159,6 @@ impl Writer {
     /// Every record up to here is on two disks, and every later term will have it.
     pub fn committed(&self) -> Position {
         self.commit
-    }
-
-    /// Whether it has fenced itself because its log nodes lack commits. A take-over may give their positions out again.
-    pub fn has_lost_commits(&self) -> bool {
-        self.has_lost_commits
     }
 
     pub fn appended(&self) -> Position {
@@ -262,7 +258,8 @@ impl Writer {
     fn recover(&mut self, input: Input, cx: &mut Context<'_>) {
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         match recovery.step(input, cx) {
-            Some(Ok(Recovered { row, committed, tail })) => {
+            Some(Ok(Recovered { row, committed, tail, is_blind })) => {
+                self.blind_end = is_blind.then_some(tail.end());
                 (self.row, self.commit, self.tail) = (row, committed, tail);
                 self.phase = Phase::Due(cx.now, Trouble::Stuck);
             }

@@ -52,11 +52,13 @@ fn lane(op: &Op) -> Lane {
     let Op::Command(command) = op else { return Lane::TakeOvers };
     match command {
         Command::Switch(switch) => match switch.change {
-            Change::Roll { .. } => Lane::TakeOvers,
+            Change::Roll { .. } | Change::Rewind { .. } => Lane::TakeOvers,
             Change::Suspend { .. } => Lane::Suspends,
             Change::Wake { .. } => Lane::Wakes,
         },
         Command::RaiseTerm { .. }
+        | Command::Lose { .. }
+        | Command::AcceptLoss { .. }
         | Command::Crashed { .. }
         | Command::Drain { .. }
         | Command::Retire { .. } => Lane::TakeOvers,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use tidewell_core::DatabaseId;
-use tidewell_wire::row::Row;
+use tidewell_wire::row::{History, Row};
 use tokio::sync::watch;
 
 use crate::Key;
@@ -16,6 +16,8 @@ pub struct Claim {
     pub key: Key,
     /// As the row names it.
     pub id: u64,
+    /// That of all its positions.
+    pub history: History,
     row: watch::Sender<Arc<Row>>,
     pub ownership: Arc<Ownership>,
     /// It has asked for another page server, which it may do once.
@@ -35,6 +37,7 @@ impl Claim {
             context,
             key,
             id,
+            history: row.history(),
             row: watch::Sender::new(Arc::new(row)),
             ownership,
             has_left_page_server: false.into(),
@@ -57,7 +60,7 @@ impl Claim {
         self.row.subscribe()
     }
 
-    /// Keeps the newer row, and ends the claim if that no longer names it. This only spares time: what keeps a
+    /// Keeps the newer row, and ends the claim if that no longer names it or has another history. This only spares time: what keeps a
     /// superseded primary from answering is the log.
     pub fn observe(&self, row: &Row) {
         let newer = self.row.send_if_modified(|known| {
@@ -71,7 +74,7 @@ impl Claim {
             true => row.replicas.iter().any(|replica| replica.claim == self.id),
             false => row.owner.as_ref().is_some_and(|owner| owner.claim == self.id),
         };
-        if newer && (row.deleted || !named) {
+        if newer && (row.deleted || !named || row.history() != self.history) {
             self.end();
         }
     }

@@ -310,8 +310,7 @@ impl Host {
         }
         self.memory.keep(&database);
         self.unlist(key);
-        if database.claim().row().deleted || database.primary().is_some_and(|it| it.writer.has_lost_commits())
-        {
+        if database.claim().row().deleted {
             self.context.cache.evict(key);
         }
         database.ownership().note(Event::Unlisted { was_suspended: suspended });

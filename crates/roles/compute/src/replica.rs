@@ -62,6 +62,7 @@ impl Replica {
                 }
                 Err(Refusal::Superseded) if row.version > version => {}
                 Err(quota @ Refusal::Quota(_)) => return Err(failure::overloaded(quota)),
+                Err(Refusal::Damaged(damage)) => return Err(ComputeError::Damaged(damage)),
                 _ => return Err(ComputeError::NotHere),
             }
         }
@@ -77,7 +78,8 @@ impl Replica {
             })?,
         };
         let start = newest(&claim, current.position).await?;
-        let follower = claim.context.log.follow_closely(Row::clone(&claim.row()), start.position);
+        // The claim's newest row may be of another history than `start`.
+        let follower = claim.context.log.follow_closely(Row::clone(&row), start.position);
         Ok(Arc::new(Self {
             pages: Pages::new(claim, start),
             follower,
@@ -169,6 +171,10 @@ impl Replica {
                     claim.observe(&self.follower.row());
                     self.skip_to(uploaded).await;
                 }
+                Followed::Rewound => {
+                    claim.observe(&self.follower.row());
+                    std::future::pending::<()>().await;
+                }
             }
             self.applied.send_replace(self.pages.versions().committed());
         }
@@ -211,7 +217,7 @@ impl Replica {
 
 async fn newest(claim: &Claim, at_least: Position) -> Result<Snapshot, ComputeError> {
     let database = claim.database();
-    let answer = server::ask(claim, &Newest { database, at_least }).await;
+    let answer = server::ask(claim, &Newest { database, history: claim.history, at_least }).await;
     let (position, description) = answer.map_err(server::refusal)?;
     Ok(Snapshot { position, page_count: description.page_count })
 }

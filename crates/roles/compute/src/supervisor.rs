@@ -163,9 +163,14 @@ fn on_the_beat(time: Instant) -> Instant {
 /// Takes this compute out of the row, unless it is lost. Gives whether it left on its own terms.
 async fn give_up(database: &Database) -> bool {
     let claim = database.claim();
-    let Some(primary) = database.primary() else {
-        Replica::unregister(&claim.context, claim.database(), claim.id, database.usage()).await;
-        return claim.ownership.is(|phase| *phase == Phase::Leaving);
+    let primary = match &database.side {
+        Side::Primary(primary) => primary,
+        Side::Replica(replica) => {
+            // It reports a rewind that has lost what it read.
+            replica.follower.row_changed(Row::clone(&claim.row()));
+            Replica::unregister(&claim.context, claim.database(), claim.id, database.usage()).await;
+            return claim.ownership.is(|phase| *phase == Phase::Leaving);
+        }
     };
     let page_count = primary.stop();
     let is_leaving = claim.ownership.is(|phase| *phase == Phase::Leaving);

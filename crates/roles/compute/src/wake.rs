@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt};
 use tidewell_core::{Position, Record, Timestamp};
 use tidewell_hrana::Stmt;
 use tidewell_log_client::{End, Followed, Writer};
-use tidewell_wire::catalog::Placement;
+use tidewell_wire::catalog::{Placement, Refusal};
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_wire::page::{Clues, Description, Prepare};
@@ -24,6 +24,7 @@ use crate::replica::Replica;
 use crate::{Key, failure};
 
 const HOPE_LASTS: Duration = Duration::from_millis(250);
+const LOOK_FOR_LOSS_EVERY: Duration = Duration::from_secs(1);
 const LAST_RECORD_TIME_MAX: Duration = Duration::from_secs(25);
 
 /// Starts a primary's term: at once, unless it must wait for the store anyway.
@@ -95,32 +96,61 @@ async fn primary(
 ) -> Result<Arc<Primary>, ComputeError> {
     writer.serving().await.map_err(|end| match end {
         End::Suspended | End::Fenced(_) => ComputeError::NotHere,
+        End::Refused(Refusal::Damaged(damage)) => ComputeError::Damaged(damage),
         End::Overloaded(_) | End::Refused(_) => failure::overloaded(end),
     })?;
     let (row, position) = (writer.row(), writer.commit_point());
+    if row.term != writer.term() {
+        // Its position may not be of that row's history.
+        return Err(ComputeError::NotHere);
+    }
     let claim = Claim::new(context.clone(), ownership, false, writer.claim(), row);
     let Description { page_count, timestamp } = if placement.row.open_segment().is_some() {
         context.metrics.take_overs.inc();
-        match server::describe(&claim, position).await {
-            // Unless it starts, it can never be suspended. Its reads meet the damage, as they do after a wake.
-            Err(damage @ ComputeError::Damaged(_)) => {
-                describe_from_log(&claim, position).await.ok_or(damage)?
+        tokio::select! {
+            biased;
+            damage = until_lost(&claim) => {
+                // The page count may be lost too, and the catalog goes by none until the mark has gone.
+                writer.suspend(0, Usage::default()).await.ok();
+                return Err(ComputeError::Damaged(damage));
             }
-            described => described?,
+            described = describe(&claim, position) => described?,
         }
     } else {
         // The wake succeeded in the very term after this row's, so nothing was committed in between.
         assert_eq!(position, placement.row.position, "a wake starts where the row ends");
-        Description { page_count: placement.row.page_count, timestamp: Timestamp(0) }
+        Description { page_count: claim.row().page_count, timestamp: Timestamp(0) }
     };
     let primary = Primary::new(Pages::new(claim, Snapshot { position, page_count }), writer, timestamp);
     primary.start_quota(placement);
     Ok(primary)
 }
 
+/// Returns once the row shows a lost commit.
+async fn until_lost(claim: &Claim) -> String {
+    loop {
+        if let Some(damage) = claim.row().damage() {
+            return damage;
+        }
+        sleep(LOOK_FOR_LOSS_EVERY).await;
+        claim.refresh().await;
+    }
+}
+
+async fn describe(claim: &Claim, position: Position) -> Result<Description, ComputeError> {
+    match server::describe(claim, position).await {
+        // Unless it starts, it can never be suspended. Its reads meet the damage, as they do after a wake.
+        Err(damage @ ComputeError::Damaged(_)) => describe_from_log(claim, position).await.ok_or(damage),
+        described => described,
+    }
+}
+
 /// Describes a committed position without the store: by its record, or by the row if its head is there.
 async fn describe_from_log(claim: &Claim, position: Position) -> Option<Description> {
     let mut row = Row::clone(&claim.row());
+    if row.history() != claim.history {
+        return None;
+    }
     if row.uploaded() < position {
         let follower = claim.context.log.follow(row, position.previous());
         follower.want(position);
@@ -133,7 +163,8 @@ async fn describe_from_log(claim: &Claim, position: Position) -> Option<Descript
         }
         row = follower.row();
     }
-    let head = row.head.filter(|head| head.position == position)?;
+    let head =
+        row.head.as_ref().filter(|head| head.position == position && row.history() == claim.history)?;
     Some(Description { page_count: head.page_count, timestamp: Timestamp(0) })
 }
 

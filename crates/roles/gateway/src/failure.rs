@@ -156,6 +156,7 @@ impl From<CatalogError> for Failure {
     fn from(error: CatalogError) -> Self {
         match error {
             CatalogError::Overloaded | CatalogError::Quota(_) => Self::overloaded(error, RETRY_AFTER_MS),
+            CatalogError::Damaged(cause) => Self::damaged(cause),
             CatalogError::SetAside => Self::conflict("SET_ASIDE", error),
             CatalogError::NotLeader { .. }
             | CatalogError::Unavailable(_)
@@ -168,6 +169,7 @@ impl From<CatalogError> for Failure {
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         match refusal {
+            Refusal::Damaged(cause) => Self::damaged(cause),
             Refusal::NotFound => Self::not_found(refusal),
             Refusal::Protected => Self::conflict("PROTECTED", refusal),
             Refusal::NameTaken => Self::conflict("NAME_TAKEN", refusal),

@@ -25,12 +25,13 @@ const GAUGES: [Figure; 9] = [
     ("log_waiting_writers", "Writers that wait for an allowance", |stats| stats.waiting_writers),
 ];
 
-const COUNTERS: [Figure; 5] = [
+const COUNTERS: [Figure; 6] = [
     ("log_appends", "Records accepted", |stats| stats.appends),
     ("log_appended_bytes", "Their bytes", |stats| stats.appended_bytes),
     ("log_busy_appends", "Appends dropped for lack of room", |stats| stats.busy_appends),
     ("log_rewritten_bytes", "Live bytes moved out of sparse files", |stats| stats.rewritten_bytes),
     ("log_damaged_frames", "Damaged or torn frames found", |stats| stats.damaged_frames),
+    ("log_lost_histories", "Rewinds that have lost commits which it knew of", |stats| stats.lost_histories),
 ];
 
 fn permille(stats: &Stats) -> u64 {

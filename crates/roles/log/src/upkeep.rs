@@ -42,6 +42,9 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
             for (&database, row) in chunk.iter().zip(rows) {
                 let concern = server.update(|state, now| state.row_read(now, database, row.as_ref()));
                 let Some(row) = row else { continue };
+                if let Some((position, committed)) = concern.lost.map(|lost| lost.into_inner()) {
+                    tracing::error!(%database, %position, %committed, "commits from here on are lost: a take-over went on without them");
+                }
                 concern.copies.into_iter().for_each(|copy| drop(server.short.try_send(copy)));
                 if let Some(page_server) = row.page_server.clone().filter(|_| concern.upload) {
                     uploads.entry(page_server).or_default().push(database);

@@ -9,7 +9,7 @@ use tidewell_core::{DatabaseId, PinId, Position, ReadClass};
 use tidewell_layer_writer::Timeline;
 use tidewell_log_client::Follower;
 use tidewell_wire::page::PageError;
-use tidewell_wire::row::Row;
+use tidewell_wire::row::{History, Row};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -45,6 +45,8 @@ pub struct Progress {
 
 pub struct Database {
     pub id: DatabaseId,
+    /// That of its pages. Its last row, which takes it away, may have another.
+    pub history: History,
     pub row: watch::Sender<Arc<Row>>,
     pub progress: watch::Sender<Progress>,
     pub detached: CancellationToken,
@@ -83,6 +85,7 @@ impl Database {
         let (demands, wanted, holds, upload_failure) = Default::default();
         let database = Arc::new(Self {
             id: row.id,
+            history: row.history(),
             row: watch::Sender::new(Arc::new(row)),
             progress: watch::Sender::default(),
             detached: CancellationToken::new(),
@@ -179,6 +182,10 @@ impl Database {
             }
             opened = unawaited => opened,
         }?;
+        if row.history() != self.history {
+            // It is being detached.
+            return std::future::pending().await;
+        }
         let applied = timeline.applied().position;
         let loaded = Loaded { follower: server.log.follow(Row::clone(&row), applied), timeline };
         self.share.set(&loaded.timeline.backlog());
@@ -194,6 +201,8 @@ impl Database {
 
     pub fn row_changed(&self, row: Row) {
         self.row.send_replace(Arc::new(row.clone()));
+        // Those who wait for a lost commit hear of that.
+        self.progress.send_if_modified(|_| row.extras.lost.is_some());
         let loaded = self.progress.borrow().loaded.clone();
         loaded.inspect(|loaded| loaded.follower.row_changed(row));
         self.keeper_has_news.notify_one();
@@ -222,6 +231,7 @@ impl Database {
             match (loaded, failure) {
                 (Some(loaded), _) if applied >= position => return Ok(loaded.timeline),
                 (_, Some(failure)) => return Err(failure),
+                (Some(_), None) if let Some(damage) = self.hole(applied, position) => return Err(damage),
                 (Some(loaded), None) => {
                     let mut notes = self.notes.lock();
                     notes.wanted = notes.wanted.max(position);
@@ -233,6 +243,13 @@ impl Database {
             }
             self.detached.run_until_cancelled(progress.changed()).await.ok_or(PageError::NotHere)?.ok();
         }
+    }
+
+    /// Why it can't get from `applied` to `position`, if the commit that the row marks as lost lies between.
+    fn hole(&self, applied: Position, position: Position) -> Option<PageError> {
+        let row = self.row();
+        row.extras.lost.filter(|lost| applied < *lost && *lost <= position)?;
+        row.damage().map(PageError::Damaged)
     }
 
     pub fn wanted(&self) -> Position {

@@ -38,7 +38,7 @@ pub async fn rehearse_restore(
     server: Arc<Server>,
     RehearseRestore { target, pin }: RehearseRestore,
 ) -> Result<Rehearsed, PageError> {
-    let database = server.find(target.database).await?;
+    let database = server.find_in(target.database, target.history).await?;
     let begin = || {
         let reads = Arc::<AtomicU64>::default();
         let work = rehearse(server.clone(), database.clone(), target.position, reads.clone());

@@ -22,7 +22,7 @@ const STEP_BYTES: usize = 4 << 20;
 const PAUSE_MAX: Duration = Duration::from_secs(4);
 const MEMORY_PAUSE: Duration = Duration::from_millis(250);
 
-/// Ends if the log has been trimmed past this copy, or can't be applied. The database is then loaded again.
+/// Ends if the log has been trimmed past this copy or rewound, or can't be applied. The database is then loaded again.
 pub async fn run(server: Arc<Server>, database: Arc<Database>, Loaded { timeline, follower }: Loaded) {
     let (mut last_batch, mut pause) = (Instant::now(), Duration::ZERO);
     let mut unapplied = VecDeque::<Bytes>::new();

@@ -24,6 +24,7 @@ pub struct Metrics {
     pub upload_failures: Counter,
     pub uploads_waiting: Gauge,
     pub failing_databases: Gauge,
+    pub stopped_databases: Gauge,
     pub objects_deleted: Counter,
     pub loads: RecentTimes,
     window_bytes: Gauge,
@@ -63,6 +64,8 @@ impl Metrics {
                 .counter("page_upload_failures", "Uploads, deletions and probes that must be tried again"),
             uploads_waiting: registry
                 .gauge("page_uploads_waiting", "Uploads and deletions that wait for a turn at the store"),
+            stopped_databases: registry
+                .gauge("page_stopped_databases", "Databases that are stopped for a lost commit"),
             failing_databases: registry.gauge(
                 "page_failing_databases",
                 "Databases with commits to upload, whose last try failed for want of an answer",

@@ -56,7 +56,8 @@ async fn serve(
     request: &ReadPages,
     replies: &Replies<ReadPages>,
 ) -> Result<(), PageError> {
-    let database = within(request.patience, server, server.find(request.database)).await?;
+    let database =
+        within(request.patience, server, server.find_in(request.database, request.history)).await?;
     if let (Some(route), &[page]) = (&request.route, &request.pages[..]) {
         return crate::routes::serve(server, &database, request, page, route.clone(), replies).await;
     }

@@ -18,7 +18,7 @@ use tidewell_wire::fleet::Vitals;
 use tidewell_wire::log::{ReadFollowed, Trim};
 use tidewell_wire::page::{Clues, Evict, PageError, Prepare, RoomForWakes, UploadSoon, WakeRoom};
 use tidewell_wire::rebuild::{ListRows, ListVersions, Uploaded};
-use tidewell_wire::row::Row;
+use tidewell_wire::row::{History, Row};
 use tokio::sync::Semaphore;
 
 use crate::absentees::Absentees;
@@ -164,7 +164,10 @@ impl Server {
                 && matches!(database.upload_failure(), Some(PageError::Unavailable(_)))
         };
         loop {
-            self.metrics.failing_databases.set(self.all_attached().iter().filter(is_failing).count() as i64);
+            let all = self.all_attached();
+            self.metrics.failing_databases.set(all.iter().filter(is_failing).count() as i64);
+            let stopped = all.into_iter().filter(|database| database.row().extras.lost.is_some());
+            self.metrics.stopped_databases.set(stopped.count() as i64);
             tokio::time::sleep(COUNT_FAILING_EVERY).await;
         }
     }
@@ -193,7 +196,11 @@ impl Server {
                     self.node.link(&node).notify(&trim);
                 }
             }
-            let same = ours && (row.generation, row.deleted) == (known.generation, known.deleted);
+            let assignment = |row: &Row| (row.generation, row.history(), row.deleted);
+            let same = ours && assignment(&row) == assignment(&known);
+            if let Some(damage) = row.damage().filter(|_| row.extras.lost != known.extras.lost) {
+                tracing::error!(database = %row.id, damage, "a commit is lost");
+            }
             database.row_changed(row.clone());
             if same {
                 return;
@@ -272,6 +279,19 @@ impl Server {
             self.reread(id).await?;
         }
         self.attached(id).filter(|database| !database.row().deleted).ok_or(PageError::NotHere)
+    }
+
+    /// The same for a request that names positions.
+    pub async fn find_in(
+        self: &Arc<Self>,
+        id: DatabaseId,
+        history: History,
+    ) -> Result<Arc<Database>, PageError> {
+        if self.attached(id).is_none_or(|database| database.history < history) {
+            self.reread(id).await?;
+        }
+        let is_meant = |database: &Arc<Database>| database.history == history && !database.row().deleted;
+        self.attached(id).filter(is_meant).ok_or(PageError::NotHere)
     }
 
     pub fn store_for(&self, team: Option<&str>) -> Store {

@@ -8,7 +8,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::print::Report;
-use super::{Client, files};
+use super::{Client, files, losses};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -64,6 +64,14 @@ pub enum Command {
     },
     /// Let a database that was set aside for crashing computes run SQL again
     Reinstate { name: String },
+    /// Let a database go on without the commits that its log has lost. They can't be brought back afterwards
+    AcceptLoss {
+        #[arg(required_unless_present = "all")]
+        name: Option<String>,
+        /// Every database that waits for lost log disks
+        #[arg(long, conflicts_with = "name")]
+        all: bool,
+    },
     /// Create a database that starts from another and shares its stored pages
     Branch {
         source: String,
@@ -167,6 +175,7 @@ impl Command {
             | Self::Suspend { name, .. }
             | Self::Restore { name, .. }
             | Self::RevokeTokens { name }
+            | Self::AcceptLoss { name: Some(name), .. }
             | Self::Delete { name, .. }
             | Self::Branch { source: name, .. }
             | Self::Copy { source: name, .. } => Some(name),
@@ -229,6 +238,8 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             let answer = client.post(&["databases", &name, "reinstate"], json!({})).await?;
             Report::new(answer, format!("{name} is in service"))
         }
+        Command::AcceptLoss { name: Some(name), .. } => losses::accept(client, &name).await?,
+        Command::AcceptLoss { name: None, .. } => losses::accept_all(client).await?,
         Command::Restore { name, point } => {
             let answer = client.post(&["databases", &name, "restore"], json!(point)).await?;
             let text = format!("Restored {name}, as position {}", answer["position"]);

@@ -8,6 +8,7 @@ mod dump;
 mod encoding;
 mod files;
 mod literal;
+mod losses;
 pub mod nodes;
 mod print;
 pub mod shell;

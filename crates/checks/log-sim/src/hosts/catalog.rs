@@ -52,7 +52,10 @@ impl CatalogHost {
         let switch =
             if let Op::Command(Command::Switch(switch)) = &op { Some(switch.change.clone()) } else { None };
         let outcome = apply(&mut self.table, io.env.timestamp(), op);
-        if let Some(Change::Wake { segment, .. } | Change::Roll { segment, .. }) = &switch {
+        if let Some(
+            Change::Wake { segment, .. } | Change::Roll { segment, .. } | Change::Rewind { segment, .. },
+        ) = &switch
+        {
             let repeated = outcome.applied.verdict.is_err() && self.listed.contains(&segment.id);
             io.env.mark(Mark::RepeatedSwitch, repeated);
         }
@@ -74,6 +77,7 @@ impl CatalogHost {
 
     fn announce(&mut self, io: &mut Io<'_>, before: Option<&Row>, row: &Row) {
         io.env.oracle.history(row.id).deleted |= row.deleted;
+        io.env.mark(Mark::HoleFound, row.extras.lost.is_some());
         let heads = &io.env.oracle.history(row.id).heads;
         assert!(
             head_key(row).is_none_or(|recorded| heads.iter().any(|(_, key)| key == recorded)),

@@ -114,6 +114,7 @@ impl Cell<Follower> {
                     *position = uploaded;
                     io.env.mark(Mark::FollowerSkipped, true);
                 }
+                Followed::Rewound => return io.env.mark(Mark::FollowerRewound, true),
             }
         }
     }

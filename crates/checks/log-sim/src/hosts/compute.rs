@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use tidewell_core::{DatabaseId, NodeName, Position};
 use tidewell_wire::catalog::{Applied, Command};
-use tidewell_wire::row::{Replica, Row, Usage};
+use tidewell_wire::row::{History, Replica, Row, Usage};
 use tidewell_writer::{Follower, Writer};
 
 use super::Host;
@@ -28,6 +28,7 @@ pub struct ComputeHost {
 struct Reader {
     cell: Cell<Follower>,
     claim: u64,
+    history: History,
     position: Position,
 }
 
@@ -69,9 +70,13 @@ impl ComputeHost {
         let replica = Replica { process: io.process(), claim };
         let command = Command::AddReplica { database, version: row.version, replica, page_server };
         io.ask(database, Asker::Host, Question::apply(command));
-        let position = row.uploaded();
-        let mut reader =
-            Reader { cell: Cell::start(io, database, Follower::for_replica(row, position)), claim, position };
+        let (history, position) = (row.history(), row.uploaded());
+        let mut reader = Reader {
+            cell: Cell::start(io, database, Follower::for_replica(row, position)),
+            claim,
+            history,
+            position,
+        };
         reader.read(io);
         self.replicas.insert(database, reader);
     }
@@ -126,7 +131,8 @@ impl Reader {
     fn stays(&mut self, io: &mut Io<'_>) -> bool {
         let history = io.env.oracle.history(self.cell.database);
         let (end, deleted, recovered) = (history.end(), history.deleted, history.recovered);
-        if deleted || (recovered && self.position >= end) || io.env.mishap(0.1) {
+        let is_rewound = self.cell.machine.row().history() != self.history;
+        if deleted || is_rewound || (recovered && self.position >= end) || io.env.mishap(0.1) {
             leave(io, self.cell.database, self.claim);
             return false;
         }

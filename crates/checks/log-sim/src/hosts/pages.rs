@@ -42,6 +42,9 @@ impl PageHost {
                     io.send_to(node, Message::Trim(row.id, Uploaded::of(&row)));
                 }
             }
+            if row.history() != known.history() {
+                self.readers.remove(&row.id);
+            }
         }
         if row.page_server.as_ref() == Some(&io.node.info.name) {
             // It deletes what the recorded head has replaced, and what its predecessors never got recorded.

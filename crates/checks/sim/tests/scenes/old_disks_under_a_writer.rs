@@ -1,12 +1,9 @@
 //! The two log nodes that have a database's last commits restart, while its compute lives on.
 
-use std::time::Duration;
-
 use serde_json::{Value, json};
 use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::{Database, eventually};
-use tokio::time::timeout;
 
 use crate::lost_copies::{commit_to_two, reports, rows, start};
 use crate::slow_logs::{AWAKE, SMALL, create, members};
@@ -85,29 +82,5 @@ fn a_writer_goes_on_if_either_restarted_log_node_has_its_commits() {
         eventually("it rolls over", async || !members(lab, "shop").await.contains(&two[1])).await;
         assert_eq!((rows(&shop).await, reports(lab).await, fenced(lab, writer).await), (json!(10), 0.0, 0.0));
         assert_eq!(rows_with_one_more(lab, &shop).await, 11);
-    });
-}
-
-/// An open bug. The segment is closed while its holders are sound, and they go back before it is copied or uploaded.
-#[test]
-#[should_panic(expected = "commits are lost with no report")]
-fn commits_that_two_old_disks_lose_from_a_closed_segment_are_reported() {
-    play_with(&[AWAKE], async |scene| {
-        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
-        let two = commit_to_two(lab, &shop, Lab::kill).await;
-        // Its suspend waits for an upload, which can't be made.
-        let api = api(lab, 0);
-        timeout(Duration::from_secs(3), api.call("POST", "databases/shop/suspend", json!({}))).await.ok();
-        assert_eq!(api.show("shop").await["state"], "suspending");
-        [two.clone(), lab.role("page")].concat().into_iter().for_each(|node| lab.kill(node));
-        two.iter().for_each(|node| lab.put_back_disk(*node));
-        lab.heal().await;
-        shop.execute(SMALL, &[]).await.ok();
-        sleep_ms(60_000).await;
-        let position = api.show("shop").await["uploaded_position"].clone();
-        api.post("databases", json!({"name": "saved", "from": {"database": "shop", "position": position}}))
-            .await;
-        api.database("saved").run("CREATE TABLE u (x)").await;
-        assert!(reports(lab).await > 0.0, "commits are lost with no report");
     });
 }

@@ -165,19 +165,26 @@ mod tests {
     fn extras_keep_their_tags() {
         for (deleted, case) in [(false, 2), (true, 3)] {
             let mut row = row(deleted);
-            row.extras.rewind = Some(Rewind { term: Term(3), end: Position(300) });
-            assert_eq!(read(&[case, 1, 1, 4, 1, 3, 0xac, 2]), Ok(row));
+            row.extras.rewind = Some(Rewind { term: Term(3), generation: Generation(2), end: Position(300) });
+            assert_eq!(read(&[case, 1, 1, 5, 1, 3, 2, 0xac, 2]), Ok(row));
         }
     }
 
     #[test]
+    fn the_marks_of_a_loss_are_read() {
+        let extras =
+            read(b"\x02\x02\x02\x02\x01\x09\x03\x11\x01\x05\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0").unwrap().extras;
+        assert_eq!((extras.lost, extras.forsaken), (Some(Position(9)), Some(tidewell_core::SegmentId(5))));
+    }
+
+    #[test]
     fn a_later_releases_fields_are_passed_on() {
-        assert!(read(&[2, 2, 1, 3, 1, 3, 4, 120, 3, 1, 2, 3]).unwrap().extras.rewind.is_some());
+        assert!(read(&[2, 2, 1, 4, 1, 3, 2, 4, 120, 3, 1, 2, 3]).unwrap().extras.rewind.is_some());
     }
 
     #[test]
     fn a_field_of_another_type_is_refused() {
-        assert!(read(&[2, 1, 1, 4, 1, 3, 4, 4]).is_err());
+        assert!(read(&[2, 1, 1, 5, 1, 3, 2, 4, 4]).is_err());
         assert!(read(&[2, 1, 1, 0]).is_err());
     }
 }

@@ -27,7 +27,8 @@ pub enum Chore {
     Repair,
     /// Remove a dead replica's registration.
     DropReplica,
-    /// Suspend the primary or a replica on a compute that is leaving, or of a database that is in the trash.
+    /// Suspend the primary or a replica on a compute that is leaving, or of a database that is in the trash or has
+    /// lost a commit.
     Vacate,
     ExpirePins,
 }
@@ -68,7 +69,7 @@ pub fn chores(entry: &Entry, fleet: &Liveness, now: Timestamp) -> Vec<Chore> {
         }
         Chore::Repair => !entry.deleting && short_segment(row, fleet).is_some(),
         Chore::DropReplica => any_replica(Standing::Gone),
-        Chore::Vacate if entry.is_trashed() => {
+        Chore::Vacate if entry.is_stopped() => {
             owner.is_some_and(|it| it != Standing::Gone) || !row.replicas.is_empty()
         }
         Chore::Vacate => {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewell_core::Generation;
 use tidewell_core::format::append_postcard;
-use tidewell_wire::catalog::LostStream;
+use tidewell_wire::catalog::{Loss, LostStream};
 
 use super::*;
 
@@ -42,6 +42,20 @@ fn commands_keep_their_numbers_and_fields() {
     let loans = [(DB, [((Generation(3), 4), 5)].into())].into();
     let branch = Command::CreateBranch { row, parent: DB, position: Position(7), loans };
     is_stored_as(branch, &[&[0, 35], &row_bytes, DB_BYTES, &[7, 1], DB_BYTES, &[1, 3, 4, 5]]);
+}
+
+#[test]
+fn rewinds_and_losses_keep_their_numbers_and_fields() {
+    let (database, term, position) = (DB, Term(3), Position(9));
+    is_stored_as(Command::Lose { database, version: 7, position }, &[&[0, 39], DB_BYTES, &[7, 9]]);
+    let accept = |loss| Command::AcceptLoss { database, loss };
+    is_stored_as(accept(Loss::Disks(SegmentId(1))), &[&[0, 40], DB_BYTES, &[0], DB_BYTES]);
+    is_stored_as(accept(Loss::Commit { term, position }), &[&[0, 40], DB_BYTES, &[1, 3, 9]]);
+    let segment = segment(2, term, position);
+    let segment_bytes = append_postcard(&segment, Vec::new());
+    let change = Change::Rewind { replaces: SegmentId(1), segment, end: position };
+    let rewind = Command::Switch(Switch { database, term, change }.into());
+    is_stored_as(rewind, &[&[0, 5], DB_BYTES, &[3, 3], DB_BYTES, &segment_bytes, &[9]]);
 }
 
 #[test]

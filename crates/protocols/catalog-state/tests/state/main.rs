@@ -11,6 +11,7 @@ mod losses;
 mod pins;
 mod premises;
 mod repeats;
+mod rewinds;
 mod rows;
 mod teams;
 mod versions;

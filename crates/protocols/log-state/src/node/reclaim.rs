@@ -4,6 +4,7 @@
 //! A rebuild can take an upload back, so that fact holds only for its own lineage, which the node may hear of at any time.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -58,6 +59,8 @@ pub struct Concern {
     pub abandoned: bool,
     /// Closed segments that lack records here. Copy each from its other holders.
     pub copies: Vec<CopySegment>,
+    /// Positions that it knows to have been committed, and that a rewind has given out again.
+    pub lost: Option<RangeInclusive<Position>>,
 }
 
 impl<P: Clone + PartialEq> LogNode<P> {
@@ -134,12 +137,13 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// A catalog vouches only for what it has known. A rebuilt one may have missed a database, or a segment of an earlier
     /// catalog's, so their records stay for another rebuild, until an upload passes them or the database is deleted.
     pub fn row_read(&mut self, now: Duration, database: DatabaseId, row: Option<&Row>) -> Concern {
+        let mut concern =
+            Concern { lost: row.and_then(|row| self.lost_by_rewind(row)), ..Concern::default() };
         if let Some(row) = row {
             self.databases.entry(database).and_modify(|known| known.sealed_lineage = None);
             self.trim(now, database, Uploaded::of(row));
         }
-        let Some(known) = self.databases.get(&database) else { return Concern::default() };
-        let mut concern = Concern::default();
+        let Some(known) = self.databases.get(&database) else { return concern };
         for id in known.segments.clone() {
             let segment = &self.segments[&id];
             let silent = now >= segment.heard_at + self.config.stale_after;
@@ -177,6 +181,19 @@ impl<P: Clone + PartialEq> LogNode<P> {
         let live_bytes = self.databases.get(&database).map_or(0, |known| known.live_bytes);
         concern.upload |= self.is_urgent(live_bytes);
         concern
+    }
+
+    /// Compares the commit points that it has heard with the row's last rewind, once for each.
+    fn lost_by_rewind(&mut self, row: &Row) -> Option<RangeInclusive<Position>> {
+        let (rewind, mut last) = (row.extras.rewind?, None);
+        for id in &self.databases.get(&row.id)?.segments {
+            let segment = self.segments.get_mut(id).expect("a listed segment exists");
+            if rewind.loses(segment.term, segment.commit) {
+                last = last.max(Some(std::mem::replace(&mut segment.commit, rewind.end)));
+            }
+        }
+        self.counts.lost_histories += u64::from(last.is_some());
+        Some(rewind.end.next()..=last?)
     }
 
     /// Whether a database that holds this much should be uploaded now. Only those that hold at least the mean

@@ -165,7 +165,6 @@ impl Writer {
                 // So the take-over's end is reported, even if no member was known to miss a commit.
                 cx.out.push(Output::Receipt { segment: old.segment.id, commit: self.commit });
                 self.drop_next(cx);
-                self.has_lost_commits = true;
                 self.end(End::Fenced(Some(self.row.clone().into())));
             }
             None => {}
@@ -179,6 +178,8 @@ impl Writer {
             let wake =
                 Change::Wake { owner: self.owner.clone(), segment, page_server: self.page_server.clone() };
             self.propose(self.term.previous(), wake, cx)
+        } else if let Some(end) = self.blind_end {
+            self.propose(self.term, Change::Rewind { replaces: self.replaces(), segment, end }, cx)
         } else {
             self.propose(self.term, Change::Roll { replaces: self.replaces(), segment }, cx)
         };
@@ -200,7 +201,9 @@ impl Writer {
         asking.retry_later(cx);
         match answer {
             Ok(Applied { row: None, .. }) => self.end(End::Fenced(None)),
-            Ok(Applied { verdict: Err(refusal @ Refusal::Quota(_)), .. }) if waking => {
+            Ok(Applied { verdict: Err(refusal @ (Refusal::Quota(_) | Refusal::Damaged(_))), .. })
+                if waking =>
+            {
                 self.drop_next(cx);
                 self.end(End::Refused(refusal));
             }
@@ -245,12 +248,13 @@ impl Writer {
                     }
                     old.close(Some(end), cx);
                 }
-                self.failures = 0;
+                (self.failures, self.blind_end) = (0, None);
                 if self.status == Status::Starting {
                     self.status = Status::Serving;
                 }
             }
-            phase if mine => self.phase = phase,
+            // A head that is past a blind take-over's end refuses its `Switch` for good. The next one goes by that head.
+            phase if mine && self.blind_end.is_none_or(|end| row.uploaded() <= end) => self.phase = phase,
             Phase::Closing(_) => {
                 // Under a later term a take-over may have come first, and it needs the nodes to remember.
                 if let Some(current) = self.current.as_ref().filter(|_| row.term == self.term) {

@@ -160,14 +160,14 @@ impl Leader {
         let row = &entry.row;
         let primary = row.owner.iter().map(|owner| (&owner.process, false));
         for (process, replica) in primary.chain(row.replicas.iter().map(|replica| (&replica.process, true))) {
-            if self.is(process, Standing::Leaving) || entry.is_trashed() && !self.is(process, Standing::Gone)
+            if self.is(process, Standing::Leaving) || entry.is_stopped() && !self.is(process, Standing::Gone)
             {
                 let target = Target::awake(row.id, replica);
                 // An operator's drain can wait for long requests. Bad links and deletions can't.
                 let is_drained =
                     self.desk.lock().fleet.peer(&process.node).is_some_and(|peer| peer.state.draining);
                 self.keep_place(entry, CALL_TIME + RETURN_TIME);
-                if is_drained && !entry.is_trashed() {
+                if is_drained && !entry.is_stopped() {
                     self.call(&process.node, CALL_TIME, HandOn(target)).await??;
                 } else {
                     self.call(&process.node, CALL_TIME, Suspend(target)).await??;

@@ -220,6 +220,7 @@ impl Leader {
             {
                 Err(CatalogError::SetAside)
             }
+            Some(entry) if let Some(damage) = entry.row.damage() => Err(CatalogError::Damaged(damage)),
             Some(entry) => Ok(Ok(Some(self.place(&mut desk, entry, want, gateway)?))),
         }
     }

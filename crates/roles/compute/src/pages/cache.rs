@@ -14,8 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tidewell_core::Term;
-use tidewell_wire::rebuild::lineage;
+use tidewell_wire::row::History;
 use tokio::sync::{Notify, Semaphore};
 
 use super::ahead;
@@ -88,8 +87,8 @@ impl Budget {
     }
 }
 
-/// What one stay of a database has cached, and in which [`lineage`].
-type Stay = (u64, Arc<Mutex<Versions>>);
+/// What one stay of a database has cached, and in which history.
+type Stay = (History, Arc<Mutex<Versions>>);
 
 pub struct Cache {
     databases: Mutex<BTreeMap<Key, Stay>>,
@@ -111,13 +110,13 @@ impl Cache {
     /// The pages of a database that starts being served at `start`, which is committed.
     ///
     /// Pages from an earlier stay are kept if they are as of that very position. Only committed pages are ever
-    /// cached, and a committed position names one state until the catalog is rebuilt.
-    pub fn attach(&self, key: Key, term: Term, start: Snapshot) -> Arc<Mutex<Versions>> {
-        let earlier = self.remove(key).filter(|(of, _)| *of == lineage(term.0));
+    /// cached, and a committed position names one state within a history.
+    pub fn attach(&self, key: Key, history: History, start: Snapshot) -> Arc<Mutex<Versions>> {
+        let earlier = self.remove(key).filter(|(of, _)| *of == history);
         let earlier = earlier.and_then(|(_, earlier)| earlier.lock().take_pages_at(start.position));
         let resident = earlier.unwrap_or_else(|| Resident::new(self.budget.clone()));
         let versions = Arc::new(Mutex::new(Versions::new(start, resident)));
-        if self.databases.lock().insert(key, (lineage(term.0), versions.clone())).is_none() {
+        if self.databases.lock().insert(key, (history, versions.clone())).is_none() {
             self.budget.change(DATABASE_BYTES, 0);
         }
         versions

@@ -83,8 +83,8 @@ impl Pages {
         let call = |link, patience| {
             let left = wanted.iter().filter(|(_, fetch)| !fetch.image.initialized());
             let (pages, wanted) = left.map(|wanted| (wanted.0, wanted.clone())).unzip();
-            let (database, route) = (claim.database(), route.clone());
-            let request = ReadPages { database, pages, unchanged_until, class, patience, route };
+            let (database, history, route) = (claim.database(), claim.history, route.clone());
+            let request = ReadPages { database, history, pages, unchanged_until, class, patience, route };
             self.receive(link, request, snapshot, wanted)
         };
         let outcome = if class.blocks_a_statement() {

@@ -32,7 +32,7 @@ pub struct Pages {
 
 impl Pages {
     pub fn new(claim: Arc<Claim>, start: Snapshot) -> Arc<Self> {
-        let versions = claim.context.cache.attach(claim.key, claim.row().term, start);
+        let versions = claim.context.cache.attach(claim.key, claim.history, start);
         Arc::new(Self {
             page_size: claim.row().page_size,
             claim,

@@ -179,7 +179,9 @@ impl Drop for Timed<'_> {
 }
 
 pub async fn describe(claim: &Claim, position: Position) -> Result<Description, ComputeError> {
-    ask(claim, &Describe { database: claim.database(), position }).await.map_err(refusal)
+    ask(claim, &Describe { database: claim.database(), history: claim.history, position })
+        .await
+        .map_err(refusal)
 }
 
 pub fn refusal(error: PageError) -> ComputeError {

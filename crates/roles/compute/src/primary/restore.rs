@@ -56,7 +56,10 @@ impl Primary {
     /// Waits for as long as the page server's rehearsal gets further than it has been.
     async fn rehearse(&self, position: Position, pin: PinId) -> Result<Option<Description>, ComputeError> {
         let claim = &self.pages.claim;
-        let rehearsal = RehearseRestore { target: Describe { database: claim.database(), position }, pin };
+        let rehearsal = RehearseRestore {
+            target: Describe { database: claim.database(), history: claim.history, position },
+            pin,
+        };
         let (mut furthest, mut since) = (0, Instant::now());
         while since.elapsed() < STILL_TIME_MAX {
             match server::ask(claim, &rehearsal).await.map_err(server::refusal)? {

@@ -12,6 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::extract::{Caller, Database, Input, Query, cut_page, page_length, rfc3339};
+use super::losses::LossKind;
 use super::state::{Activity, Present};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
@@ -46,6 +47,9 @@ pub struct DatabaseSummary {
     /// As of its last suspend or upload, if its compute is slow to say.
     size_bytes: u64,
     team: Option<String>,
+    /// Present while it waits for lost log disks, or for `accept-loss`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    loss: Option<LossKind>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -59,6 +63,9 @@ pub struct DatabaseDetail {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(format = DateTime)]
     set_aside_at: Option<String>,
+    /// Present while it waits for lost log disks, or for `accept-loss`. Only a `GET` of the database looks this up.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    loss: Option<LossKind>,
     term: u64,
     /// While the state is `waking`, the newest position that is known to be committed.
     position: u64,
@@ -125,6 +132,7 @@ impl DatabaseDetail {
             id: row.id.to_string(),
             state: activity,
             set_aside_at: None,
+            loss: None,
             term: row.term.0,
             position: inspection.position.0,
             uploaded_position: row.uploaded().0,
@@ -160,6 +168,7 @@ pub async fn list(
     let summary = async |row: Row| DatabaseSummary {
         state: Activity::of(&row),
         size_bytes: size_bytes(&row, gateway.page_count(&row).await),
+        loss: gateway.kind_of_loss(&row),
         name: row.name,
         team: row.team,
     };
@@ -170,10 +179,10 @@ pub async fn list(
 #[utoipa::path(get, path = "/api/v1/databases/{name}", params(("name" = String, Path)),
     responses((status = 200, body = DatabaseDetail)))]
 pub async fn show(State(gateway): Shared, Database { grant, row }: Database) -> Result<Json<DatabaseDetail>> {
-    let crashes = ReadCrashes(row.id);
+    let (crashes, loss) = (ReadCrashes(row.id), gateway.kind_of_loss(&row));
     let (present, crashes) = tokio::join!(gateway.glance(row), gateway.node.catalog.call(&crashes));
     let Json(detail) = DatabaseDetail::new(present?, &grant);
-    Ok(Json(DatabaseDetail { set_aside_at: crashes?.set_aside.map(rfc3339), ..detail }))
+    Ok(Json(DatabaseDetail { set_aside_at: crashes?.set_aside.map(rfc3339), loss, ..detail }))
 }
 
 /// Change a database's settings

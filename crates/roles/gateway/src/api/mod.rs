@@ -9,6 +9,7 @@ mod deletion;
 mod extract;
 mod files;
 mod history;
+mod losses;
 mod nodes;
 mod set_aside;
 mod slow;
@@ -61,6 +62,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(files::import, files::export))
         .routes(routes!(suspend::suspend))
         .routes(routes!(set_aside::reinstate))
+        .routes(routes!(losses::accept))
         .routes(routes!(activity::statements))
         .routes(routes!(activity::running))
         .routes(routes!(slow::slow_requests))

@@ -126,7 +126,7 @@ impl Gateway {
         let Some(server) = row.page_server.as_ref().filter(|_| backoff.elapsed() > USUAL_WAIT) else {
             return Ok(());
         };
-        let newest = Newest { database: row.id, at_least: row.uploaded() };
+        let newest = Newest { database: row.id, history: row.history(), at_least: row.uploaded() };
         match timeout(ANSWER_TIME_MAX, self.peers.call(server, &newest)).await {
             Ok(Ok(Err(PageError::Damaged(cause)))) => Err(Failure::damaged(cause)),
             _ => Ok(()),

@@ -245,7 +245,7 @@ impl Routes {
         let (placement, route) = match self.ask(to).await {
             Ok(placed) => placed.ok_or_else(|| Failure::no_database(to.name))?,
             // It may tell of the database or its team, so only a request that may reach them hears it.
-            Err(refusal @ (CatalogError::Quota(_) | CatalogError::SetAside)) => {
+            Err(refusal @ (CatalogError::Quota(_) | CatalogError::SetAside | CatalogError::Damaged(_))) => {
                 return self.row(to).await.and(Err(refusal.into()));
             }
             Err(refusal @ CatalogError::Unavailable(_)) => {

@@ -7,7 +7,7 @@ use tidewell_testkit::{Cluster, eventually};
 use super::{fail_writes, head_of, id_of, with_new_token};
 use crate::log_disks::{restart_after, spoil, wait_for_three_copies};
 use crate::rebuilds::{STAY_AWAKE, create, holds, kill_all, restart_all};
-use crate::start;
+use crate::{start, succeeds};
 
 /// Each leaves another page count than the head's, or than the commit before it.
 const GROWTH: [&str; 2] =
@@ -99,9 +99,8 @@ async fn it_can_be_deleted_and_comes_back_if_no_commit_follows_its_damaged_head(
     is_deleted_and_comes_back_whole(Head::CutShort, &[]).await;
 }
 
-/// An open bug. Only the head or that record has the page count, without which it can't be suspended.
+/// Only the head or that record has the page count.
 #[tokio::test]
-#[should_panic(expected = "the take-over is tried again")]
 async fn it_goes_to_sleep_if_no_log_node_can_give_its_last_record() {
     let mut cluster = start(&[&STAY_AWAKE[..], &["--log-nodes", "3", "--computes", "1"]].concat()).await;
     let api = cluster.api();
@@ -117,6 +116,8 @@ async fn it_goes_to_sleep_if_no_log_node_can_give_its_last_record() {
     })
     .await;
     wait_for_three_copies(&cluster).await;
+    let bucket = cluster.store().bucket();
+    let bytes = bucket.get(&head).await.unwrap().bytes().await.unwrap();
     restart_after(&mut cluster, async |cluster| {
         cluster.store().bucket().delete(&head).await.unwrap();
         for name in cluster.names("log") {
@@ -134,4 +135,17 @@ async fn it_goes_to_sleep_if_no_log_node_can_give_its_last_record() {
         api.call("GET", "databases/shop", Value::Null).await.is_ok_and(|it| it["state"] == "suspending")
     })
     .await;
+    let read = async || api.database("shop").execute("SELECT x FROM t", &[]).await;
+    assert_eq!(read().await.unwrap_err().code, "DAMAGED");
+
+    fail_writes(&cluster, None).await;
+    bucket.put(&head, bytes.into()).await.unwrap();
+    let team = with_new_token(&api, "teams", json!({"name": "red"})).await;
+    create(&team, "sound").await;
+    assert_eq!(team.call("POST", "databases/sound/accept-loss", json!({})).await.unwrap_err().status, 403);
+    let accept = async |what| succeeds(&mut cluster.command(&["db", "accept-loss", what])).await;
+    assert_eq!(accept("--all").await.trim(), "shop goes on from position 2");
+    assert_eq!(accept("shop").await.trim(), "shop has no loss to accept");
+    holds(&api, "shop", 1).await;
+    assert!(api.get("audit").await.to_string().contains("/api/v1/databases/shop/accept-loss"));
 }

@@ -1,0 +1,173 @@
+//! Commits that no log node has any longer stop their database, until a disk is back or an operator accepts the loss.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tidewell_faults::lab::{Lab, NodeId};
+use tidewell_faults::sleep_ms;
+use tidewell_testkit::{Database, Failure, eventually};
+use tokio::time::timeout;
+
+use crate::lost_copies::{commit_to_two, rows, start};
+use crate::slow_logs::{AWAKE, SMALL, create, members, stop_uploads};
+use crate::two_histories::go_on;
+use crate::{api, play_with};
+
+pub async fn accept_loss(lab: &Lab) -> Result<Value, Failure> {
+    api(lab, 0).call("POST", "databases/shop/accept-loss", json!({})).await
+}
+
+/// Commits three rows to all of a segment's members and ten to two, which it gives, and closes it with none uploaded.
+async fn close_segment(lab: &Lab) -> (Database, Vec<NodeId>) {
+    let (api, shop) = (api(lab, 0), create(lab, "shop").await);
+    stop_uploads(lab).await;
+    for _ in 0..3 {
+        shop.run(SMALL).await;
+    }
+    let two = commit_to_two(lab, &shop, Lab::kill).await;
+    // Its suspend waits for an upload, which can't be made.
+    timeout(Duration::from_secs(3), api.call("POST", "databases/shop/suspend", json!({}))).await.ok();
+    assert_eq!(api.show("shop").await["state"], "suspending");
+    (shop, two)
+}
+
+async fn until_stopped(lab: &Lab, shop: &Database) {
+    let api = api(lab, 0);
+    eventually("it is stopped", async || {
+        let shown = api.show("shop").await;
+        shown["loss"] == "commit" && shown["compute"].is_null()
+    })
+    .await;
+    for side in [shop, &shop.replica(None)] {
+        let refusal = side.execute("SELECT count(*) FROM t", &[]).await.expect_err("it serves");
+        assert!(refusal.code == "DAMAGED" && refusal.message.contains("accept-loss shop"), "{refusal:?}");
+    }
+}
+
+/// It has these rows, takes another, and has them all in the store. No log node misses anything.
+async fn goes_on_with(lab: &Lab, shop: &Database, count: u64) {
+    assert_eq!(rows(shop).await, count);
+    assert_eq!(shop.run(SMALL).await, count + 2);
+    let api = api(lab, 0);
+    api.evict("shop").await;
+    assert_eq!((rows(shop).await, &api.show("shop").await["loss"]), (json!(count + 1), &Value::Null));
+    assert_eq!(accept_loss(lab).await.unwrap()["accepted"], false);
+}
+
+#[test]
+fn commits_that_two_old_disks_lose_from_a_closed_segment_are_reported() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = close_segment(lab).await;
+        [two.clone(), lab.role("page")].concat().into_iter().for_each(|node| lab.kill(node));
+        two.iter().for_each(|node| lab.put_back_disk(*node));
+        lab.heal().await;
+        shop.execute(SMALL, &[]).await.ok();
+        until_stopped(lab, &shop).await;
+        sleep_ms(60_000).await;
+        until_stopped(lab, &shop).await;
+        let suspend = api(lab, 0).call("POST", "databases/shop/suspend", json!({})).await;
+        assert_eq!(suspend.unwrap_err().code, "DAMAGED");
+
+        let answer = accept_loss(lab).await.unwrap();
+        assert_eq!((&answer["accepted"], &answer["position"]), (&json!(true), &json!(4)));
+        goes_on_with(lab, &shop, 3).await;
+        api(lab, 0).wait_until_healthy().await;
+    });
+}
+
+#[test]
+fn a_writer_over_a_hole_is_stopped() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = close_segment(lab).await;
+        [two.clone(), lab.role("page")].concat().into_iter().for_each(|node| lab.kill(node));
+        two.iter().for_each(|node| lab.put_back_disk(*node));
+        start(lab, &lab.role("log")).await;
+        // No page server is there to find the hole yet, and the compute has kept its pages.
+        eventually("it commits", async || shop.execute(SMALL, &[]).await.is_ok()).await;
+        lab.heal().await;
+        until_stopped(lab, &shop).await;
+        accept_loss(lab).await.unwrap();
+        goes_on_with(lab, &shop, 3).await;
+    });
+}
+
+#[test]
+fn a_hole_waits_for_a_silent_holder_and_mends_if_a_retired_one_returns() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let (shop, two) = close_segment(lab).await;
+        [two.clone(), lab.role("page")].concat().into_iter().for_each(|node| lab.kill(node));
+        lab.put_back_disk(two[0]);
+        start(lab, &lab.except(&two[1..])).await;
+        lab.store_faults(json!({"put_error_rate": 0.0})).await;
+        sleep_ms(60_000).await;
+        assert_eq!(accept_loss(lab).await.unwrap()["accepted"], false);
+
+        api.post(&format!("nodes/{}/retire", lab.nodes[two[1]].name), json!({})).await;
+        until_stopped(lab, &shop).await;
+        lab.start_node(two[1]).await;
+        goes_on_with(lab, &shop, 13).await;
+    });
+}
+
+#[test]
+fn a_rewind_waits_for_the_upload_of_a_closed_segment_that_only_the_page_server_has() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = close_segment(lab).await;
+        two.iter().for_each(|node| lab.kill(*node));
+        two.iter().for_each(|node| lab.put_back_disk(*node));
+        start(lab, &lab.role("log")).await;
+        assert_eq!(rows(&shop).await, 13);
+        let nodes = [lab.role("log"), lab.role("compute")].concat();
+        lab.cut_power(&nodes);
+        start(lab, &nodes).await;
+        sleep_ms(20_000).await;
+        lab.heal().await;
+        goes_on_with(lab, &shop, 13).await;
+    });
+}
+
+#[test]
+fn a_take_over_without_two_of_its_disks_waits_until_that_is_accepted() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        stop_uploads(lab).await;
+        shop.run(SMALL).await;
+        let two = commit_to_two(lab, &shop, Lab::kill).await;
+        [lab.role("compute"), lab.role("page")].concat().into_iter().for_each(|node| lab.kill(node));
+        two.iter().for_each(|node| lab.wipe(*node));
+        lab.heal().await;
+        sleep_ms(60_000).await;
+        let refusal = shop.execute("SELECT 1", &[]).await.expect_err("it serves");
+        assert!(refusal.status == 503 && refusal.message.contains("accept-loss shop"), "{refusal:?}");
+        assert_eq!(api(lab, 0).get("databases").await["databases"][0]["loss"], "disks");
+
+        assert_eq!(accept_loss(lab).await.unwrap()["accepted"], true);
+        goes_on_with(lab, &shop, 1).await;
+    });
+}
+
+#[test]
+fn a_log_node_that_returns_with_commits_past_a_rewind_reports_them() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        let two = commit_to_two(lab, &shop, Lab::kill).await;
+        [two.clone(), lab.role("compute"), lab.role("page")].concat().into_iter().for_each(|it| lab.kill(it));
+        lab.put_back_disk(two[0]);
+        start(lab, &lab.except(&two[1..])).await;
+        api(lab, 0).post(&format!("nodes/{}/retire", lab.nodes[two[1]].name), json!({})).await;
+        go_on(lab).await;
+        assert_eq!(rows(&shop).await, 0);
+        assert!(!members(lab, "shop").await.contains(&two[1]));
+
+        lab.start_node(two[1]).await;
+        sleep_ms(120_000).await;
+        for node in lab.role("log") {
+            let reports = lab.metric(node, "tidewell_log_lost_histories_total").await;
+            assert_eq!(reports, Some(f64::from(node == two[1])));
+        }
+    });
+}

@@ -1,0 +1,46 @@
+# A position names one state: rewinds, holes and accepted losses
+
+**The problem.** A take-over on two bad disks gives positions out again, and nothing that remembered positions was told. [Followers mixed two histories](bug-followers-mix-two-histories.md).
+[A hole in a closed segment](bug-live-writer-commits-over-a-hole.md) stopped a database for good, with no report. [A take-over with no head and no last record](bug-take-over-without-a-head-never-ends.md) never ended. Expected failures showed each.
+
+## Rewinds
+
+Earlier fixes tried to find out whether commits were lost, which the row can't show. They needn't: every take-over with fewer than two trusted answers now begins a new history.
+An exhaustive model of that rule (three positions, two take-overs, 200,684 states) finds no mix. It finds one in each of these:
+
+| naive version | what goes wrong |
+| --- | --- |
+| rewind only if a loss is known | all of the below |
+| a hash chain in the records | a head of lost commits is still recorded, and the primary gets lost pages |
+| the catalog doesn't compare the end with the head | the head is of another history |
+| reads don't name their history | the primary gets lost pages |
+
+**A term, not a count.** The model counts rewinds. A rebuilt catalog could give a count out twice, so the row records the rewind's term, which a rebuild leaps past.
+A history is named by the later of that term and the lineage's first, so one comparison covers rebuilds too. It replaced the cache's key of lineages, and the eviction after a failed audit.
+
+**What the model missed.** A rewind makes the page server drop records that it hasn't uploaded. Those may be the last copy of a commit *below* the take-over's end: in a closed segment, or under a commit point that a lagging member had heard.
+So a blind take-over waits for an upload whenever the page server is past what the log is known to hold, and not only past the end. A closed segment counts as held if two members, or one further copy, are still the processes that took it.
+The repair makes such a copy, so the wait ends even while the store is down. Letting the page server keep its records across a rewind would spare that wait, but its chores can be cut off anywhere only because their state is dropped.
+
+**A refused `Switch` ends the writer.** Going back to the seal would need the recovery's state kept through the opening of a segment. The next take-over is the same work, and this needs two bad disks and a race.
+
+**Cost.** Nothing on a wake or a commit. After a blind take-over the page server loads the database again, and replicas restart. Such a row keeps about 7 more bytes.
+
+## Holes
+
+The first plan had the leader audit a segment whose repair had failed. But no repair runs if the holders are alive and all their frames have rotted, and the leader can't see whether the page server has the record.
+The follower knows both, so it searches, and the log's simulator checks that it never stops a database beside one bad disk. The command names the row's version, which stands for reading the row again afterwards.
+
+The mark doesn't drop the owner itself, since only a seal stops a writer. The leader has the database suspended, as for one in the trash. A take-over that can't learn its page count suspends with none.
+So the mark lasts until *everything* is uploaded, when the head gives the count, and not only until the hole is filled.
+
+## Accepting a loss
+
+The first plan was a take-over that ends before the hole. That would reopen closed segments, and need a page count at a position that only the log has.
+Instead the page server uploads all that comes before the hole, and one command rewinds the idle row to its head. It needs the store, without which the database has worse troubles.
+
+For two changed disks the operator's word is kept in the row, for that one segment, so that it outlives the compute and can't excuse a later loss.
+
+Commits that were made on top of a hole go with it. Their records are differences from the lost pages, so they can't be kept.
+
+**Tests.** The scenes in `two_histories` and `holes`, the catalog's `rewinds::*`, and the teeth named "Rewinds" and "Holes".
