@@ -27,6 +27,17 @@ The greeting demanded an equal protocol version, and a new leader proposed new c
 
 A second build would double CI's longest step. The hidden option `--newest-version` makes a node claim one more version, which exercises every step but the changed formats themselves. Those need two real commits, and a check that no message changes without a new version. Neither exists yet: messages still change freely.
 
+## The last full restart
+
+The old release does the stopping, so only the order can help. One run each, from 3674eee to this code, in unoptimized builds on a busy machine, with 18 nodes and 300 databases that commit once a second:
+
+| order | stopping | every database back | commits in doubt |
+| --- | --- | --- | --- |
+| SIGTERM to all at once | 10.6 s | 2.8 s later | 30 |
+| SIGTERM to the gateways, and then SIGKILL to the rest | 0.1 s | 2.5 s later | 0 |
+
+Every acknowledged commit was read back in both. The manual gives the second order.
+
 ## Left
 
 A rebuild by an old release, with every folder emptied, reads a newer backup before it has heard of any version.
