@@ -87,6 +87,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Revoking a team, and sharing its quota](leases-and-reservations.md)
 - [Is an idle database's memory a cache or a leak?](idle-memory.md)
 - [The cluster's version](cluster-version.md)
+- [Probes, orderly stops and rotated secrets](supervisors.md)
 
 ## Machines that half fail
 

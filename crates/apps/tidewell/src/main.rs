@@ -43,7 +43,7 @@ enum Command {
     Upgrade(cli::Manage<cli::upgrade::Command>),
     /// Rebuild a database from the store alone, and verify it
     Check(cli::check::Options),
-    /// Create the credentials file of a cluster on real machines
+    /// Create the credentials file of a cluster on real machines, or rotate its secrets
     Credentials(credentials::Options),
     /// Run one node
     #[command(subcommand)]

@@ -96,8 +96,8 @@ pub struct InvalidBaton;
 pub struct BatonKey(Signer);
 
 impl BatonKey {
-    pub fn new(cluster_secret: &[u8]) -> Self {
-        Self(Signer::new(cluster_secret, "tidewell baton"))
+    pub fn new(secrets: &[&str]) -> Self {
+        Self(Signer::new(secrets, "tidewell baton"))
     }
 
     pub fn seal(&self, baton: &Baton) -> String {
@@ -152,11 +152,11 @@ mod tests {
 
         #[test]
         fn opens_only_unchanged_with_its_key_and_database(session: Vec<u8>, at: prop::sample::Index, by in 1..=255_u8) {
-            let (key, baton) = (BatonKey::new(b"secret"), held(session));
+            let (key, baton) = (BatonKey::new(&["secret"]), held(session));
             let text = key.seal(&baton);
             prop_assert_eq!(key.open(&text, DATABASE), Ok(baton));
             prop_assert_eq!(key.open(&text, DatabaseId(8)), Err(InvalidBaton));
-            prop_assert_eq!(BatonKey::new(b"other").open(&text, DATABASE), Err(InvalidBaton));
+            prop_assert_eq!(BatonKey::new(&["other"]).open(&text, DATABASE), Err(InvalidBaton));
             prop_assert_eq!(key.open(&text[..at.index(text.len())], DATABASE), Err(InvalidBaton));
             let mut bytes = URL_SAFE_NO_PAD.decode(&text).unwrap();
             *at.get_mut(&mut bytes) ^= by;
@@ -165,7 +165,7 @@ mod tests {
 
         #[test]
         fn refuses_any_other_text(text: String) {
-            prop_assert_eq!(BatonKey::new(b"secret").open(&text, DATABASE), Err(InvalidBaton));
+            prop_assert_eq!(BatonKey::new(&["secret"]).open(&text, DATABASE), Err(InvalidBaton));
         }
     }
 }

@@ -169,6 +169,10 @@ pub struct Suspect {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListNodes;
 
+/// One entry of [`ListNodes`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadNode(pub NodeName);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub state: NodeState,
@@ -274,4 +278,5 @@ crate::calls! {
     0x0181: Suspect => Answer<bool>;
     0x0183: Attend => Summons;
     0x0182: ListNodes => Answer<Vec<NodeReport>>;
+    0x0172: ReadNode => Answer<Option<NodeReport>>;
 }

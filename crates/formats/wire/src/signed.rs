@@ -13,18 +13,20 @@ use tidewell_core::Format;
 const TAG_BYTES: usize = 16;
 
 #[derive(Clone)]
-pub struct Signer(Hmac<Sha256>);
+pub struct Signer(Vec<Hmac<Sha256>>);
 
 impl Signer {
     /// Each purpose gets a key of its own, so that a value signed for one is worthless for another.
-    pub fn new(cluster_secret: &[u8], purpose: &str) -> Self {
+    /// The first secret signs, and any of them opens.
+    pub fn new(secrets: &[&str], purpose: &str) -> Self {
         let keyed = |key: &[u8]| Hmac::<Sha256>::new_from_slice(key).expect("HMAC takes a key of any length");
-        Self(keyed(&keyed(cluster_secret).chain_update(purpose).finalize().into_bytes()))
+        let derived = |secret: &&str| keyed(secret.as_bytes()).chain_update(purpose).finalize().into_bytes();
+        Self(secrets.iter().map(|secret| keyed(&derived(secret))).collect())
     }
 
     pub fn seal<T: Format>(&self, value: &T) -> String {
         let mut bytes = value.encode();
-        let tag = self.0.clone().chain_update(&bytes).finalize().into_bytes();
+        let tag = self.0[0].clone().chain_update(&bytes).finalize().into_bytes();
         bytes.extend_from_slice(&tag[..TAG_BYTES]);
         URL_SAFE_NO_PAD.encode(bytes)
     }
@@ -33,7 +35,7 @@ impl Signer {
     pub fn open<T: Format>(&self, text: &str) -> Option<T> {
         let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
         let (envelope, tag) = bytes.split_last_chunk::<TAG_BYTES>()?;
-        self.0.clone().chain_update(envelope).verify_truncated_left(tag).ok()?;
+        self.0.iter().find(|&key| key.clone().chain_update(envelope).verify_truncated_left(tag).is_ok())?;
         T::decode(envelope).ok()
     }
 }

@@ -34,7 +34,8 @@ pub type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 #[derive(Clone)]
 pub struct Identity {
     pub process: Process,
-    pub secret: Vec<u8>,
+    /// It proves that it knows the first, and takes a proof of any.
+    pub secrets: Vec<Vec<u8>>,
     /// Skips TLS even between machines.
     pub plaintext: bool,
     /// Rises with the cluster's version.
@@ -44,7 +45,7 @@ pub struct Identity {
 impl Identity {
     /// A process of this release that has no folder, and encrypts between machines.
     pub fn new(process: Process, secret: impl Into<Vec<u8>>) -> Self {
-        Self { process, secret: secret.into(), plaintext: false, versions: watch::Sender::default() }
+        Self { process, secrets: vec![secret.into()], plaintext: false, versions: watch::Sender::default() }
     }
 }
 
@@ -90,7 +91,7 @@ pub struct Handshaker {
 
 impl Handshaker {
     pub fn new(identity: Identity, executor: Executor) -> Self {
-        let (connector, acceptor) = tls(&identity.secret).expect("any seed makes a valid key");
+        let (connector, acceptor) = tls(&identity.secrets).expect("any seed makes a valid key");
         Self { identity, executor, connector, acceptor }
     }
 
@@ -153,11 +154,11 @@ impl Handshaker {
         reader.read_exact(&mut theirs).await?;
         let hello = Hello::decode(&theirs).map_err(io::Error::other)?;
 
-        writer.write_all(&sign(&self.identity.secret, &[my_side, &mine, &theirs])).await?;
+        writer.write_all(&sign(&self.identity.secrets[0], &[my_side, &mine, &theirs])).await?;
         writer.flush().await?;
         let mut proof = [0; 32];
         reader.read_exact(&mut proof).await?;
-        if !verify(&self.identity.secret, &[their_side, &theirs, &mine], &proof) {
+        if !self.identity.secrets.iter().any(|secret| verify(secret, &[their_side, &theirs, &mine], &proof)) {
             return Err(io::Error::other("the peer has other credentials"));
         }
         let refusal = |node, misfit| io::Error::other(format!("{node} can't take part: {misfit}"));
@@ -167,12 +168,18 @@ impl Handshaker {
     }
 }
 
-fn tls(secret: &[u8]) -> Result<(TlsConnector, TlsAcceptor), Box<dyn std::error::Error>> {
+fn certify(secret: &[u8]) -> Result<(rcgen::Certificate, PrivatePkcs8KeyDer<'static>), rcgen::Error> {
     let key = PrivatePkcs8KeyDer::from([&ED25519_PREFIX[..], &sign(secret, &[b"tls key"])].concat());
     let pair = rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?;
-    let certificate = rcgen::CertificateParams::new([TLS_NAME.to_owned()])?.self_signed(&pair)?;
+    Ok((rcgen::CertificateParams::new([TLS_NAME.to_owned()])?.self_signed(&pair)?, key))
+}
+
+fn tls(secrets: &[Vec<u8>]) -> Result<(TlsConnector, TlsAcceptor), Box<dyn std::error::Error>> {
+    let (certificate, key) = certify(&secrets[0])?;
     let mut roots = rustls::RootCertStore::empty();
-    roots.add(certificate.der().clone())?;
+    for secret in secrets {
+        roots.add(certify(secret)?.0.into())?;
+    }
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let client = rustls::ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -209,10 +216,11 @@ fn split_tls(stream: TlsStream<impl AsyncRead + AsyncWrite + Send + Unpin + 'sta
 mod tests {
     use super::*;
 
-    async fn tls_connects(client_secret: &[u8], server_secret: &[u8]) -> bool {
+    async fn tls_connects(client: &[&str], server: &[&str]) -> bool {
+        let tls = |secrets: &[&str]| tls(&secrets.iter().map(|&it| it.into()).collect::<Vec<_>>());
         let (near, far) = tokio::io::duplex(1 << 16);
-        let dial = tls(client_secret).unwrap().0.connect(TLS_NAME.try_into().unwrap(), near);
-        let (dialed, _accepted) = tokio::join!(dial, tls(server_secret).unwrap().1.accept(far));
+        let dial = tls(client).unwrap().0.connect(TLS_NAME.try_into().unwrap(), near);
+        let (dialed, _accepted) = tokio::join!(dial, tls(server).unwrap().1.accept(far));
         dialed.is_ok()
     }
 
@@ -226,8 +234,10 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn tls_trusts_only_the_key_of_the_same_secret() {
-        assert!(tls_connects(b"one", b"one").await);
-        assert!(!tls_connects(b"one", b"two").await);
+    async fn tls_trusts_only_the_keys_of_its_own_secrets() {
+        assert!(tls_connects(&["one"], &["one"]).await);
+        assert!(!tls_connects(&["one"], &["two"]).await);
+        assert!(tls_connects(&["one", "two"], &["two", "one"]).await);
+        assert!(tls_connects(&["two", "one"], &["two"]).await);
     }
 }

@@ -14,7 +14,7 @@ pub struct NodeArgs {
     /// The address that other nodes dial [default: the one that it listens on]
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
-    /// The address to serve /metrics on
+    /// The address to serve /metrics, /live and /ready on
     #[arg(long, value_name = "IP:PORT")]
     pub metrics_listen: Option<SocketAddr>,
     /// The node's own folder, created if it is missing
@@ -50,6 +50,12 @@ pub struct NodeArgs {
     /// machine with fewer than 8 cores]
     #[arg(long, value_name = "MICROSECONDS")]
     pub spin_us: Option<u32>,
+    /// At SIGTERM, first move the node's work away, for up to this long. A gateway serves on for this long, while it
+    /// tells its balancer that it isn't ready
+    // Off by default, since it delays a stop of the whole cluster, where work has nowhere to go. Turn it on under a
+    // supervisor that restarts one node at a time: no request then fails. See journal/supervisors.md.
+    #[arg(long, value_name = "MS")]
+    pub drain_ms: Option<u64>,
     /// Claim to know versions up to this one
     // Off by default, since the claim is untrue. It lets tests roll a cluster from one version to the next with one
     // binary. See journal/cluster-version.md.

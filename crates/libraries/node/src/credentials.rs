@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use tidewell_store_client::{KeyProvider, Keys};
 use tokio::time::Instant;
 
+use crate::rotation::Rotation;
+
 const SECRET_CHARS_MIN: usize = 16;
 const STORE_KEYS_LAST: Duration = Duration::from_secs(1);
 
@@ -26,6 +28,8 @@ pub struct Credentials {
     /// For temporary keys.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store_session_token: Option<String>,
+    #[serde(flatten)]
+    pub(crate) rotation: Rotation,
     #[serde(skip)]
     loaded_from: Option<PathBuf>,
 }
@@ -39,6 +43,7 @@ impl Credentials {
             store_access_key: "tidewell".to_owned(),
             store_secret_key: random(),
             store_session_token: None,
+            rotation: Rotation::default(),
             loaded_from: None,
         }
     }
@@ -46,8 +51,9 @@ impl Credentials {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let read = || -> anyhow::Result<Self> {
             let credentials: Self = serde_json::from_slice(&std::fs::read(path)?)?;
+            let secrets = [credentials.signing_secrets(), credentials.admin_tokens()].concat();
             anyhow::ensure!(
-                credentials.secret.len().min(credentials.admin_token.len()) >= SECRET_CHARS_MIN,
+                secrets.iter().all(|secret| secret.len() >= SECRET_CHARS_MIN),
                 "secret and admin_token need at least {SECRET_CHARS_MIN} characters"
             );
             Ok(Self { loaded_from: Some(path.into()), ..credentials })

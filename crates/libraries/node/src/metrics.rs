@@ -11,7 +11,6 @@ pub use prometheus_client::metrics::gauge::Gauge;
 pub use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::metrics::histogram::exponential_buckets;
 use prometheus_client::registry::{Metric, Registry};
-use tokio::net::TcpListener;
 
 /// Every name gets the prefix `tidewell_`.
 #[derive(Clone)]
@@ -47,13 +46,6 @@ impl Metrics {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &self.0.lock()).expect("a string can grow");
         text
-    }
-
-    pub(crate) fn serve(&self, listener: TcpListener) {
-        let metrics = self.clone();
-        let kind = [("content-type", "application/openmetrics-text; version=1.0.0; charset=utf-8")];
-        let page = axum::routing::get(move || std::future::ready((kind, metrics.text())));
-        tokio::spawn(axum::serve(listener, axum::Router::new().route("/metrics", page)).into_future());
     }
 }
 

@@ -29,6 +29,7 @@ use crate::identity::Allegiance;
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::store_check::StoreCheck;
+use crate::supervision::Supervision;
 use crate::view::Stamp;
 use crate::witness::Witness;
 use crate::{Catalog, Credentials, NodeArgs, disk, heartbeat, joined, version};
@@ -61,6 +62,7 @@ pub struct Node {
     vitals: OnceLock<VitalsSource>,
     pub(crate) has_said_ready: AtomicBool,
     suspected: Mutex<HashMap<NodeName, Instant>>,
+    pub(crate) supervision: Supervision,
     _folder_lock: File,
 }
 
@@ -105,7 +107,7 @@ impl Node {
             executor,
             Identity {
                 process: Process { node: info.name.clone(), incarnation: info.incarnation },
-                secret: credentials.secret.clone().into(),
+                secrets: credentials.node_secrets().into_iter().map(Into::into).collect(),
                 plaintext: args.plaintext,
                 versions: watch::Sender::new(versions),
             },
@@ -119,13 +121,10 @@ impl Node {
             });
         }
         let metrics = Metrics::default();
-        if let Some(address) = args.metrics_listen {
-            metrics.serve(bind(address)?);
-        }
         tracing::info!(name = %info.name, role = role.as_str(), address = info.address, %disk, "starting");
         let members =
             [args.catalog.clone(), joined::remembered(&args.data_dir).with_context(unusable)?].concat();
-        Ok(Arc::new(Self {
+        let node = Arc::new(Self {
             catalog: Catalog::new(network.clone(), &members).bound_by(allegiance.clone()),
             store_check,
             clock: Clock::start(),
@@ -146,8 +145,16 @@ impl Node {
             vitals: OnceLock::new(),
             has_said_ready: AtomicBool::new(false),
             suspected: Mutex::default(),
+            supervision: Supervision::default(),
             _folder_lock: folder_lock,
-        }))
+        });
+        if let Some(address) = node.args.metrics_listen {
+            node.serve_probes(bind(address)?)?;
+        }
+        if matches!(role, Role::Log | Role::Page | Role::Catalog) {
+            node.exit_once_drained()?;
+        }
+        Ok(node)
     }
 
     /// Listens for other nodes, and starts heartbeats.
@@ -193,6 +200,10 @@ impl Node {
     /// it, and the leader takes it away again as soon as an earlier heartbeat arrives.
     pub fn has_said_ready(&self) -> bool {
         self.has_said_ready.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn reports(&self) -> bool {
+        self.vitals.get().is_some()
     }
 
     pub(crate) fn vitals(&self) -> Vitals {

@@ -16,7 +16,7 @@ use tidewell_wire::catalog::{
     ReadBorrowed, ReadPins, ReadRemains, ReadRows, Route, Spread,
 };
 use tidewell_wire::crashes::ReadCrashes;
-use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, Role, Suspect};
+use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, ReadNode, Role, Suspect};
 use tidewell_wire::log::{PollRows, ReadStamp, RecordStamp};
 use tidewell_wire::names::{ListOwned, ReadOusted, ReadUnnamed, Resolve};
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra};
@@ -116,7 +116,8 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             leader.member.proposer.propose(Op::Stamp { disk, stamp }).await.map(drop)
         })
         .read(|table, ReadStamp(disk)| read::stamp(table, disk))
-        .call(|leader, ListNodes| async move { Ok(leader.list_nodes().await) })
+        .call(|leader, ListNodes| async move { Ok(leader.list_nodes(None).await) })
+        .call(|leader, ReadNode(name)| async move { Ok(leader.list_nodes(Some(&name)).await.pop()) })
         .call(|leader, join: Join| async move {
             leader.member.barrier.pass().await?;
             members::join(&leader.member.raft, join).await

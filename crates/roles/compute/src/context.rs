@@ -72,7 +72,7 @@ impl Context {
             lateness: Mutex::default(),
             cache: Cache::new(options.cache_mb << 20),
             spares: Spares::new(engine.with_threads(node.args.thread_count()?).into()),
-            batons: BatonKey::new(node.credentials.secret.as_bytes()),
+            batons: BatonKey::new(&node.credentials.signing_secrets()),
             gateways: Gateways::default(),
             teams: TeamEpochs::new(node.catalog.clone()),
             parts: Parts::default(),

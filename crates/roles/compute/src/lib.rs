@@ -88,7 +88,7 @@ pub async fn run(
     let (reporter, context) = (host.clone(), host.context.clone());
     node.report(move || reporter.vitals());
     tokio::spawn(async move { context.cache.run_clock().await });
-    hog::watch_until(&host, terminated).await;
+    hog::watch_until(&host, node.drained_after(terminated)).await;
     departure::leave(&host).await;
     Ok(())
 }

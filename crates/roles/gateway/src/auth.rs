@@ -139,7 +139,7 @@ pub fn bearer_in(authorization: &[u8]) -> Option<&str> {
 }
 
 pub struct Authority {
-    admin_token: String,
+    admin_tokens: Vec<String>,
     signer: Signer,
     teams: TeamEpochs,
 }
@@ -147,8 +147,8 @@ pub struct Authority {
 impl Authority {
     pub fn new(credentials: &Credentials, catalog: Catalog) -> Self {
         Self {
-            admin_token: credentials.admin_token.clone(),
-            signer: Signer::new(credentials.secret.as_bytes(), "tidewell token"),
+            admin_tokens: credentials.admin_tokens().into_iter().map(Into::into).collect(),
+            signer: Signer::new(&credentials.signing_secrets(), "tidewell token"),
             teams: TeamEpochs::new(catalog),
         }
     }
@@ -180,10 +180,12 @@ impl Authority {
             let message = "the request has no token: send `Authorization: Bearer TOKEN`";
             return Err(Failure::unauthorized(AUTH_JWT_MISSING, message));
         }
-        if token.as_bytes().ct_eq(self.admin_token.as_bytes()).into() {
+        if self.admin_tokens.iter().any(|admin| token.as_bytes().ct_eq(admin.as_bytes()).into()) {
             return Ok(Grant::Admin);
         }
-        token.strip_prefix(PREFIX).and_then(|text| self.signer.open(text)).ok_or_else(invalid)
+        // No such token is ever signed, and a retired secret must not be a way to make one.
+        let grant = token.strip_prefix(PREFIX).and_then(|text| self.signer.open(text));
+        grant.filter(|grant| *grant != Grant::Admin).ok_or_else(invalid)
     }
 
     /// Whether the grant still stands, as far as that can be told without its database's row.
@@ -256,10 +258,10 @@ mod tests {
 
         #[test]
         fn a_changed_token_grants_nothing(epoch: u32, at: prop::sample::Index, other in "[A-Za-z0-9_-]") {
-            let signer = Signer::new(b"secret", "tidewell token");
+            let signer = Signer::new(&["secret"], "tidewell token");
             let token = signer.seal(&database_grant(epoch));
             prop_assert_eq!(signer.open(&token), Some(database_grant(epoch)));
-            prop_assert_eq!(Signer::new(b"secret", "tidewell baton").open::<Grant>(&token), None);
+            prop_assert_eq!(Signer::new(&["secret"], "tidewell baton").open::<Grant>(&token), None);
             let (mut changed, at) = (token.clone(), at.index(token.len()));
             changed.replace_range(at..=at, &other);
             prop_assert!(changed == token || signer.open::<Grant>(&changed).is_none());

@@ -42,7 +42,7 @@ impl Gateway {
         let metrics = Arc::new(Metrics::new(&node.metrics));
         Ok(Arc::new(Self {
             authority: Authority::new(&node.credentials, node.catalog.clone()),
-            batons: BatonKey::new(node.credentials.secret.as_bytes()),
+            batons: BatonKey::new(&node.credentials.signing_secrets()),
             bodies: Bodies::new(Duration::from_millis(options.client_stall_ms)),
             routes: Routes::new(node.clone(), &options, metrics.clone()),
             peers: Peers::new(node.clone(), metrics.clone()),

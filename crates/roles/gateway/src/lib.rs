@@ -85,5 +85,5 @@ pub async fn run(
     let leaving = gateway.leaving.clone();
     node.join(Router::new().call(move |IsServing| std::future::ready(!leaving.is_cancelled())))?;
     node.report(move || gateway.vitals());
-    server.run(terminated).await
+    server.run(node.drained_after(terminated)).await
 }

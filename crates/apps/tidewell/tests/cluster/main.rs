@@ -42,6 +42,7 @@ mod sleep;
 mod storage;
 mod storage_faults;
 mod streams;
+mod supervised;
 mod tenants;
 mod up;
 mod upgrades;

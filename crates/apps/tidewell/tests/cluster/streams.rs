@@ -287,7 +287,7 @@ async fn a_stream_carries_on_from_an_earlier_releases_baton() {
             session: state.concat(),
         };
         let mut stream = shop.stream();
-        stream.baton = Signer::new(secret.as_bytes(), "tidewell baton").seal(&baton).into();
+        stream.baton = Signer::new(&[&secret], "tidewell baton").seal(&baton).into();
         stream
     };
     // 73f3dc6 ends the state with a count of the stream's commits, and 4866da0 doesn't.

@@ -77,7 +77,7 @@ impl Fleet {
             let network = Network::new(Identity {
                 versions: Default::default(),
                 process,
-                secret: members.credentials.secret.clone().into(),
+                secrets: vec![members.credentials.secret.clone().into()],
                 plaintext: true,
             });
             network.route(Router::new().call(|Ping| async { INCARNATION }).call(|_: RowsChanged| async {}));

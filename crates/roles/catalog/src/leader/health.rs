@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tidewell_catalog_state::backup::Musts;
-use tidewell_catalog_state::leader::Probe;
+use tidewell_catalog_state::leader::{Peer, Probe};
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::{
     FleetVersion, Heartbeat, HeartbeatReply, NodeInfo, NodeReport, Progress, Role, Summon, Summons, Suspect,
@@ -168,10 +168,11 @@ impl Leader {
     }
 
     /// Dials each node too: its last heartbeat may be from a process that has just been killed.
-    pub async fn list_nodes(&self) -> Vec<NodeReport> {
+    pub async fn list_nodes(&self, only: Option<&NodeName>) -> Vec<NodeReport> {
+        let is_wanted = |peer: &&Peer| only.is_none_or(|name| *name == peer.state.info.name);
         let alive: Vec<_> = {
             let desk = self.desk.lock();
-            let alive = desk.fleet.peers().filter(|peer| peer.state.alive);
+            let alive = desk.fleet.peers().filter(is_wanted).filter(|peer| peer.state.alive);
             alive.map(|peer| (peer.state.info.clone(), peer.is_still_in_use())).collect()
         };
         let answers = alive.into_iter().map(async |(info, is_draining)| {
@@ -190,7 +191,7 @@ impl Leader {
             |name: &&NodeName| desk.fleet.peer(name).is_some_and(|peer| peer.state.info.role == Role::Log);
         unrepaired.extend(desk.to_scan.iter().chain(&desk.scanning).filter(is_log));
         let mut links = desk.fleet.links_at_both_ends();
-        let reports = desk.fleet.peers().map(|peer| {
+        let reports = desk.fleet.peers().filter(is_wanted).map(|peer| {
             let NodeInfo { name, incarnation, role, .. } = &peer.state.info;
             let seated =
                 *role != Role::Catalog || members::voter_id(&self.member.raft, name.as_str()).is_some();

@@ -1,0 +1,51 @@
+# Built from the Dockerfile, such as registry.example.com/tidewell:0.3.0. Required.
+image: ""
+# A Secret whose key credentials.json holds the file that `tidewell credentials` makes. Required.
+credentialsSecret: ""
+# The URL by which clients reach the gateways. Required.
+publicUrl: ""
+# A Secret of type kubernetes.io/tls. Without one the gateways serve plain HTTP, for an ingress that ends TLS.
+tlsSecret: ""
+serviceType: ClusterIP
+storageClassName: ""
+
+store:
+  # The S3 endpoint. Required.
+  url: ""
+  bucket: tidewell
+  region: us-east-1
+
+# drainSeconds bounds how long a stopping pod moves its work away. A gateway serves on for all of that time.
+roles:
+  catalog:
+    # Fixed at the first install.
+    replicas: 3
+    disk: 20Gi
+    drainSeconds: 10
+    options: []
+    resources: { requests: { cpu: 1, memory: 1Gi } }
+  log:
+    # Two in each of three zones, so that three are left when a zone is lost.
+    replicas: 6
+    disk: 50Gi
+    drainSeconds: 120
+    options: [--log-disk-limit-mb=40000]
+    resources: { requests: { cpu: 1, memory: 1Gi } }
+  page:
+    replicas: 3
+    disk: 100Gi
+    drainSeconds: 120
+    options: []
+    resources: { requests: { cpu: 2, memory: 4Gi } }
+  compute:
+    replicas: 3
+    disk: 50Gi
+    drainSeconds: 120
+    options: []
+    resources: { requests: { cpu: 2, memory: 4Gi } }
+  gateway:
+    replicas: 2
+    disk: 50Gi
+    drainSeconds: 15
+    options: []
+    resources: { requests: { cpu: 1, memory: 3Gi } }
