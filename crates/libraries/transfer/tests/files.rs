@@ -182,7 +182,7 @@ async fn another_programs_definitions_are_kept_or_named_and_never_called_damage(
         ("p", "INDEX p ON t (b) WHERE a MATCH 'x'", Some("MATCH")),
         ("t", "TABLE t (a COLLATE unicode, b DEFAULT (uuid7()))", None),
         ("w", "TABLE w (a COLLATE unicode PRIMARY KEY, b) WITHOUT ROWID", None),
-        ("g", "TABLE g (a, b AS (vector_extract(a)))", None),
+        ("g", "TABLE g (a, b AS (sqlean_median(a)))", None),
         ("f", "VIRTUAL TABLE f USING spellfix1", None),
         ("f", "VIRTUAL TABLE f USING fts5 (a, future = 1)", None),
         ("t", "TABLE t (a, b) RANDOM ROWID", Some("libSQL's RANDOM ROWID")),
