@@ -59,6 +59,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [A stream lives in its baton](batons.md)
 - [The gateway forwards bytes, and translates everything else into them](gateway-forwarding.md)
 - [A transaction ends at any sign of a lost request](lost-requests.md)
+- [Half transactions: refuse instead of guessing](half-transactions.md)
 - [A held request, and a name that is used again](reused-names.md)
 - [Databases that crash computes](crashes.md)
 - [An allow-list for SQL, and fuzzing the engine](sql-sandbox.md)
@@ -109,16 +110,16 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 ## Bugs
 
 Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its fix, what that cost, and its test. [What the fixes cost](cost-of-the-fixes.md) has their sum.
-[Programs that no server can tell apart](twin-programs.md) has the evidence for the clients' bugs that stay open.
+[Programs that no server can tell apart](twin-programs.md) has the evidence for the clients' bugs, and [Half transactions](half-transactions.md) the rule and the packages that ended them.
 
 ### Open, in whole or in part
 
 - [The serverless client committed half after a network error](bug-serverless-commits-half-after-a-network-error.md)
 - [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
 - [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
-- [The serverless client's second straggler committed alone (open in part)](bug-serverless-second-straggler-commits-alone.md)
-- [The serverless client committed half when its `close` was late (open in part)](bug-serverless-commits-half-when-its-close-is-late.md)
-- [The serverless client commits half under a tracer (open)](bug-serverless-commits-half-under-a-tracer.md)
+- [The serverless client's second straggler committed alone](bug-serverless-second-straggler-commits-alone.md)
+- [The serverless client committed half when its `close` was late](bug-serverless-commits-half-when-its-close-is-late.md)
+- [The serverless client commits half under a tracer](bug-serverless-commits-half-under-a-tracer.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)

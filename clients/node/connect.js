@@ -19,6 +19,10 @@ export const connect = {
     }
     return { transaction, run: (sql) => db.execute(sql) };
   },
+  async tidewell() {
+    const [db, { transaction }] = [await serverless(), await import("@tidewell/serverless")];
+    return { transaction: (work) => transaction(db, (tx) => work(tx.run)), run: (sql) => db.run(sql) };
+  },
   async serverless() {
     const db = await serverless();
     return { transaction: (work) => db.transactionAsync((open) => work((sql) => open.run(sql)))(), run: (sql) => db.run(sql) };

@@ -3,6 +3,7 @@
 import logging
 import os
 from contextlib import contextmanager
+from importlib import import_module
 
 url, token = os.environ["DATABASE_URL"], os.environ["DATABASE_TOKEN"]
 
@@ -17,15 +18,28 @@ def sqlalchemy_engine():
 
 def connect(name):
     """Gives a context manager for a transaction, which gives a function that runs a statement there."""
-    if name == "libsql":
-        import libsql
+    if name == "tidewell":
+        import tidewell
 
-        db = libsql.connect(url, auth_token=token)
+        @contextmanager
+        def whole():
+            with tidewell.transaction(url, token) as tx:
+                yield tx.execute
+
+        return whole
+
+    if name in ("libsql", "turso_serverless"):
+        db = import_module(name).connect(url, auth_token=token)
 
         @contextmanager
         def transaction():
-            with db:
-                yield db.execute
+            try:
+                with db:
+                    yield db.execute
+            finally:
+                # Its `with` leaves a transaction open whose commit has failed.
+                if name == "turso_serverless":
+                    db.rollback()
 
         return transaction
 

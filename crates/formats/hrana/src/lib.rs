@@ -8,6 +8,7 @@
 
 mod batch;
 mod cursor;
+mod dialect;
 mod error;
 mod json;
 mod parts;
@@ -20,6 +21,7 @@ mod value;
 
 pub use batch::{Batch, BatchResult, Condition, ConditionKind, Step};
 pub use cursor::{CursorEntry, CursorRequest, CursorResponse};
+pub use dialect::{Dialect, Form, Manner, Mark, NoUrl};
 pub use error::{Error, code};
 pub use json::{from_json, json_bytes, to_json, write_json_line};
 pub use parts::{PART_BYTES, json_parts};
@@ -28,6 +30,6 @@ pub use pipeline::{
     is_script_in_a_batch,
 };
 pub use socket::{ClientMessage, ServerMessage, SocketRequest, SocketResponse};
-pub use standing::{Manner, Remains, Ruling, Standing, Verb, refuse_to_close};
+pub use standing::{Event, Remains, Ruling, Standing, StreamState, Verb, refuse_to_close};
 pub use stmt::{Col, DescribeParam, DescribeResult, NamedArg, Stmt, StmtResult};
 pub use value::Value;

@@ -1,44 +1,51 @@
-//! What a failure does to a stream.
+//! A stream's state machine: what a failure does to a stream.
 //!
 //! A stream's state must be what its client believes, or part of a transaction commits alone, or a write is
-//! acknowledged inside a transaction that nobody will commit. The engine follows these rules for the statements that it
-//! runs, and the gateway for those that it must answer itself. docs/transactions.md gives them as a table.
+//! acknowledged inside a transaction that nobody will commit. Where two programs send the same bytes and believe
+//! different things, one rule decides: a client that may still be in a failed transaction writes nothing outside a new one.
+//!
+//! Only [`StreamState::step`] changes a state, and it knows no time. The engine takes the steps for the statements that
+//! it runs, and the gateway for those that it must answer itself. docs/transactions.md gives them as a table.
 
-use serde::{Deserialize, Serialize};
+use crate::{Dialect, Error, Form, Manner, StreamResponse, StreamResult};
 
-use crate::{Error, StreamResponse, StreamResult};
-
-/// Where a stream stands with its transaction. Batons hold it, so new cases go at the end.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Where a stream stands with its transaction. Batons hold these numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, prost::Enumeration)]
 pub enum Standing {
-    #[default]
-    Autocommit,
-    /// If its connection is gone, it was rolled back, or else committed by a request whose answer was lost.
-    Open,
-    /// The server rolled it back. Statements fail until the client ends it.
-    Aborted,
-    /// Autocommit, after a transaction that failed. Some clients follow that with `ROLLBACK`, and others never do.
-    Ended,
-    /// The same, but the `COMMIT` may have happened.
-    Unsettled,
-    /// Autocommit, after a transaction has failed to begin. The writes that were sent for it fail.
-    Forfeited,
-    /// The same, for a client that has lost its baton in a transaction. Its `COMMIT` may have happened.
-    Orphaned,
-    /// Forfeited, by SQLite's own rollback. Until a write is refused, later requests find what they would in SQLite.
-    Vanished,
-    /// Autocommit, after a transaction was lost with an error that its client may have hidden. The next statement fails.
-    Untold,
-    /// Autocommit, after a `ROLLBACK` that was sent as `@tursodatabase/serverless` sends it. Statements of the
-    /// transaction may be queued behind that, which only a compute can find out.
-    Dismissed,
+    Autocommit = 0,
+    /// A transaction is open. If its connection is gone, it was rolled back, or a request whose answer was lost
+    /// committed it.
+    Open = 1,
+    /// The server rolled the transaction back. Statements fail until the client ends it.
+    Aborted = 2,
+    /// The last transaction failed. Some clients follow that with `ROLLBACK`, and others never do.
+    Ended = 3,
+    /// The last transaction ended with a `COMMIT` that may have happened.
+    Unsettled = 4,
+    /// A transaction failed to begin. The writes that were sent for it fail.
+    Forfeited = 5,
+    /// The client lost its baton during a transaction. Its writes fail, and its `COMMIT` may have happened.
+    Orphaned = 6,
+    /// SQLite rolled the transaction back. The writes that were sent for it fail, and later requests find autocommit.
+    Vanished = 7,
+    /// A transaction was lost with an error that the client may have hidden. The next statement fails.
+    Untold = 8,
+}
+
+/// The default is the state of a new stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct StreamState {
+    pub standing: Standing,
+    /// The stream began as `transactionAsync` begins one, and has neither committed nor begun again. That function's
+    /// tasks can queue statements behind its `ROLLBACK`.
+    pub is_for_one_transaction: bool,
 }
 
 /// What a statement means to a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verb {
     Begin,
-    /// It begins a transaction unless one is open.
+    /// It begins a transaction unless one is open. A `BEGIN` that a driver adds by itself counts as one.
     Savepoint,
     Commit,
     Rollback,
@@ -72,23 +79,24 @@ pub enum Remains {
     Unknown,
 }
 
-/// What is known of a request's client.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manner {
-    /// It speaks version 1 or 2, and so can't ask whether a transaction is open.
-    pub is_blind: bool,
-    /// It sent this request before it could know that its transaction was forfeited.
-    pub expects_transaction: bool,
-    /// Its URL says that it was in a transaction, whatever its baton says.
-    pub is_marked: bool,
-    /// The stream that its URL says held that transaction.
-    pub marked_stream: Option<u64>,
-    /// Its URL also says that it had opened a stream for that transaction.
-    pub had_own_stream: bool,
-    /// It may be one that forgets its baton, and the gateway knows no URL to mark for it.
-    pub is_unmarkable: bool,
-    /// A gateway sends this for such a client, which has hung up in a transaction.
-    pub has_hung_up: bool,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A request arrives. See [`Manner::expects_transaction`].
+    Request { expects_transaction: bool },
+    /// A statement is next. If it is to run, `Ran` or `Failed` follows.
+    Meets(Verb),
+    /// `is_open` says whether SQLite now has a transaction.
+    Ran { verb: Verb, is_open: bool },
+    /// Unless the stream is then `Open`, the transaction is to be rolled back, so a `ROLLBACK` succeeds after all.
+    Failed { verb: Verb, remains: Remains },
+    /// The client is given `OUTCOME_UNKNOWN` for a statement.
+    ToldOfDoubt,
+    /// A commit that had run may not have reached the log.
+    CommitDoubted,
+    /// The server has ended the client's transaction.
+    Aborted,
+    /// A script has left a savepoint open, on a stream that its client closes.
+    SavepointLost,
 }
 
 impl Standing {
@@ -97,64 +105,135 @@ impl Standing {
         matches!(self, Self::Open | Self::Aborted)
     }
 
+    /// The answer to `get_autocommit`. A driver that hears of its lost transaction lets its program roll that back.
+    pub fn shows_autocommit(self) -> bool {
+        !self.in_transaction() && self != Self::Orphaned
+    }
+
     /// Whether the writes that the client has already sent are to fail.
     pub fn is_forfeited(self) -> bool {
         matches!(self, Self::Forfeited | Self::Vanished)
     }
+}
 
-    /// As a request finds it.
-    #[must_use]
-    pub fn for_request(self, manner: Manner) -> Self {
-        match self {
-            Self::Autocommit if manner.is_marked => Self::Orphaned,
-            Self::Autocommit | Self::Vanished if manner.expects_transaction => Self::Forfeited,
-            Self::Vanished => Self::Autocommit,
-            Self::Forfeited if !manner.expects_transaction => Self::Ended,
-            Self::Orphaned if !manner.is_marked => Self::Autocommit,
-            _ => self,
+impl From<Standing> for StreamState {
+    fn from(standing: Standing) -> Self {
+        Self { standing, is_for_one_transaction: false }
+    }
+}
+
+impl StreamState {
+    /// The state that a request without a baton finds.
+    pub fn new(manner: Manner, form: Form) -> Self {
+        match manner.mark {
+            Some(mark) => Self::orphaned(mark.is_for_one_transaction),
+            None => Self {
+                standing: Standing::Autocommit,
+                is_for_one_transaction: manner.dialect.forgets_its_baton() && form.begins_async(),
+            },
         }
     }
 
-    /// Rules on a statement before it runs, and gives the standing from then on.
-    pub fn meet(self, verb: Verb) -> (Ruling, Self) {
-        match (self, verb) {
-            (Self::Autocommit | Self::Open | Self::Dismissed, _) => (Ruling::Run, self),
-            (_, Verb::Rollback) => (Ruling::Succeed, Self::Autocommit),
-            (Self::Unsettled | Self::Orphaned, Verb::Commit) => (Ruling::Fail, Self::Unsettled),
-            (_, Verb::Commit) => (Ruling::Fail, Self::Ended),
-            (Self::Aborted, _) | (Self::Forfeited | Self::Orphaned, Verb::Write | Verb::Savepoint) => {
-                (Ruling::Fail, self)
-            }
-            (Self::Vanished, Verb::Write | Verb::Savepoint) | (Self::Untold, _) => {
-                (Ruling::Fail, Self::Forfeited)
-            }
-            (_, Verb::Read) => (Ruling::Run, self),
-            _ => (Ruling::Run, Self::Autocommit),
+    pub fn orphaned(is_for_one_transaction: bool) -> Self {
+        Self { standing: Standing::Orphaned, is_for_one_transaction }
+    }
+
+    /// Whether its writes may be the rest of a failed transaction, and so fail until a `BEGIN` has succeeded.
+    pub fn awaits_begin(self) -> bool {
+        match self.standing {
+            Standing::Orphaned => true,
+            Standing::Ended | Standing::Unsettled => self.is_for_one_transaction,
+            _ => false,
         }
     }
 
-    /// The standing once a statement that was to run has failed. If that isn't `Open`, the transaction is to be rolled
-    /// back, so a `ROLLBACK` has succeeded after all.
+    /// Whether a client that lost its baton now must not be taken for a new one.
+    pub fn needs_mark(self) -> bool {
+        self.standing.in_transaction() || self.awaits_begin()
+    }
+
+    /// Gives the next state, and what becomes of the event's statement, if it has one.
     #[must_use]
-    pub fn after_failure(self, verb: Verb, remains: Remains, manner: Manner) -> Self {
-        match (verb, remains) {
-            (Verb::Begin | Verb::Savepoint, _) if self != Self::Open => Self::Forfeited,
-            _ if self != Self::Open => self,
-            (Verb::Rollback, _) => Self::Autocommit,
+    pub fn step(self, dialect: Dialect, event: Event) -> (Self, Ruling) {
+        use Standing::*;
+        let standing = match (event, self.standing) {
+            (Event::Meets(verb), _) => return self.meet(verb),
+            (Event::Failed { verb, remains }, _) => return self.fail(dialect, verb, remains),
+            (Event::Ran { verb, is_open }, _) => return (self.after_running(verb, is_open), Ruling::Run),
+            (Event::Request { expects_transaction: true }, Autocommit | Vanished) => Forfeited,
+            (Event::Request { expects_transaction: false }, Vanished) => Autocommit,
+            (Event::Request { expects_transaction: false }, Forfeited) => Ended,
+            (Event::ToldOfDoubt, Ended) | (Event::CommitDoubted, Autocommit) => Unsettled,
+            (Event::Aborted, _) => Aborted,
+            (Event::SavepointLost, _) => Untold,
+            (_, unchanged) => unchanged,
+        };
+        let is_for_one_transaction = self.is_for_one_transaction && dialect.forgets_its_baton();
+        (Self { standing, is_for_one_transaction }, Ruling::Run)
+    }
+
+    /// The state once the client has been given `error` for a statement.
+    #[must_use]
+    pub fn having_told(self, dialect: Dialect, error: &Error) -> Self {
+        if error.code == crate::code::OUTCOME_UNKNOWN {
+            self.step(dialect, Event::ToldOfDoubt).0
+        } else {
+            self
+        }
+    }
+
+    fn at(self, standing: Standing) -> Self {
+        Self { standing, ..self }
+    }
+
+    fn rolled_back(self) -> Self {
+        self.at(if self.is_for_one_transaction { Standing::Ended } else { Standing::Autocommit })
+    }
+
+    fn meet(self, verb: Verb) -> (Self, Ruling) {
+        use Standing::*;
+        match (self.standing, verb) {
+            (Autocommit | Open, _) => (self, Ruling::Run),
+            (_, Verb::Rollback) => (self.rolled_back(), Ruling::Succeed),
+            (Unsettled | Orphaned, Verb::Commit) => (self.at(Unsettled), Ruling::Fail),
+            (_, Verb::Commit) => (self.at(Ended), Ruling::Fail),
+            (Aborted, _) | (Forfeited, Verb::Write | Verb::Savepoint) => (self, Ruling::Fail),
+            (Vanished, Verb::Write | Verb::Savepoint) | (Untold, _) => (self.at(Forfeited), Ruling::Fail),
+            (_, Verb::Write | Verb::Savepoint) if self.awaits_begin() => (self, Ruling::Fail),
+            (_, Verb::Begin) if self.awaits_begin() => (self, Ruling::Run),
+            (_, Verb::Read) => (self, Ruling::Run),
+            _ => (Self::default(), Ruling::Run),
+        }
+    }
+
+    fn after_running(self, verb: Verb, is_open: bool) -> Self {
+        match (self.standing, is_open) {
+            (Standing::Autocommit | Standing::Open, true) => self.at(Standing::Open),
+            (_, true) => Standing::Open.into(),
+            (Standing::Open, false) if verb == Verb::Rollback => self.rolled_back(),
+            (Standing::Autocommit | Standing::Open, false) => Self::default(),
+            (_, false) => self,
+        }
+    }
+
+    fn fail(self, dialect: Dialect, verb: Verb, remains: Remains) -> (Self, Ruling) {
+        use Standing::*;
+        let is_blind = dialect == Dialect::Blind;
+        let standing = match (verb, remains) {
+            (Verb::Begin | Verb::Savepoint, _) if self.standing != Open && !self.awaits_begin() => {
+                return (Forfeited.into(), Ruling::Fail);
+            }
+            _ if self.standing != Open => self.standing,
+            (Verb::Rollback, _) => return (self.rolled_back(), Ruling::Succeed),
             // Knex takes any answer to its COMMIT for the end, and would go on to write into the transaction.
-            (Verb::Commit, Remains::Unknown) if manner.is_blind => Self::Unsettled,
-            (Verb::Commit, _) if manner.is_blind => Self::Ended,
-            (Verb::Commit, Remains::Undone { .. }) => Self::Ended,
-            (_, Remains::Whole | Remains::Unknown) => Self::Open,
-            (_, Remains::Undone { is_heeded: true }) if !manner.is_blind => Self::Vanished,
-            (_, Remains::Undone { .. } | Remains::Lost) => Self::Aborted,
-        }
-    }
-
-    /// The standing once the client has been given `error`, which may leave a commit in doubt.
-    #[must_use]
-    pub fn having_told(self, error: &Error) -> Self {
-        if self == Self::Ended && error.code == crate::code::OUTCOME_UNKNOWN { Self::Unsettled } else { self }
+            (Verb::Commit, Remains::Unknown) if is_blind => Unsettled,
+            (Verb::Commit, _) if is_blind => Ended,
+            (Verb::Commit, Remains::Undone { .. }) => Ended,
+            (_, Remains::Whole | Remains::Unknown) => Open,
+            (_, Remains::Undone { is_heeded: true }) if !is_blind && !dialect.forgets_its_baton() => Vanished,
+            (_, Remains::Undone { .. } | Remains::Lost) => Aborted,
+        };
+        (self.at(standing), Ruling::Fail)
     }
 }
 

@@ -4,20 +4,22 @@
 //! client costs nothing, and its stream outlives any suspend or fail-over. Computes issue batons. A gateway opens
 //! one only to find a replica's stream, or to answer for a compute that didn't.
 
+mod encoding;
+
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, Format, Position};
-use tidewell_hrana::{Error, Standing, code};
+use tidewell_core::{DatabaseId, Position};
+use tidewell_hrana::{Dialect, Error, StreamState, code};
 
 use crate::row::Process;
 use crate::signed::Signer;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Baton {
     pub database: DatabaseId,
-    /// Drawn anew whenever the stream carries on from its baton alone. See [`Baton::next_stream`].
+    /// Drawn anew whenever the stream carries on from its baton alone.
     pub stream: u64,
     /// Rises with each answer, so that a held stream can refuse a repeated request.
     pub sequence: u64,
@@ -25,44 +27,32 @@ pub struct Baton {
     pub position: Position,
     /// The connection that the next request needs. Without one, any compute can carry on from `session`.
     pub held_by: Option<Process>,
-    pub standing: Standing,
+    pub state: StreamState,
+    /// A baton of version 2 names none.
+    pub dialect: Option<Dialect>,
     /// It has temporary objects, which are lost with its connection.
     pub temporary: bool,
     /// It was issued to a token that may write, so a read-only token can't reach its connection.
     pub writable: bool,
     /// PRAGMAs, stored SQL and the last rowid, as the engine encodes them.
     pub session: Bytes,
-}
-
-impl Format for Baton {
-    const NAME: &'static str = "baton";
-    const MAGIC: [u8; 4] = *b"TWbt";
-    const VERSION: u16 = 2;
+    /// `session` comes from a baton of version 2, and no compute has written it since.
+    pub has_untagged_session: bool,
 }
 
 impl Baton {
     /// Whether the client believes that it is in a transaction. If so, failures must reach it as errors of single
     /// statements under status 200, with a baton, and an unanswered request must not be sent again.
     pub fn in_transaction(&self) -> bool {
-        self.standing.in_transaction()
+        self.state.standing.in_transaction()
     }
 
-    /// Whether the stream was opened for its latest transaction, so that its client may mean to close it afterwards.
-    pub fn is_for_one_transaction(&self) -> bool {
-        self.stream & 1 == 1 && self.standing != Standing::Autocommit
-    }
-
-    /// Makes a stream's id from a random number. Its lowest bit says whether the stream is for one transaction.
-    pub fn next_stream(is_for_one_transaction: bool, random: u64) -> u64 {
-        random << 1 | u64::from(is_for_one_transaction)
-    }
-
-    /// The baton to hand back when a request failed as a whole, and so left its stream at `standing`. It leads to the
+    /// The baton to hand back when a request failed as a whole, and so left its stream in `state`. It leads to the
     /// old connection only if that has no transaction, and the request is known not to have run there.
     #[must_use]
-    pub fn after(self, error: &Error, standing: Standing) -> Self {
+    pub fn after(self, error: &Error, state: StreamState) -> Self {
         let is_intact = !self.in_transaction() && error.code != code::OUTCOME_UNKNOWN;
-        Self { standing, ..if is_intact { self } else { self.abandoned() } }
+        Self { state, ..if is_intact { self } else { self.abandoned() } }
     }
 
     /// The same stream, without its connection.
@@ -101,7 +91,7 @@ impl BatonKey {
     }
 
     pub fn seal(&self, baton: &Baton) -> String {
-        self.0.seal(baton)
+        encoding::seal(&self.0, baton)
     }
 
     /// Refuses a baton that is forged, damaged or another database's.
@@ -111,7 +101,7 @@ impl BatonKey {
 
     /// Reads any database's baton. A gateway must answer for a stream even when it can't find the database.
     pub fn read(&self, text: &str) -> Option<Baton> {
-        self.0.open(text)
+        encoding::open(&self.0, text)
     }
 }
 
@@ -122,6 +112,7 @@ mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
     use tidewell_core::Incarnation;
+    use tidewell_hrana::Standing;
 
     use super::*;
 
@@ -134,10 +125,12 @@ mod tests {
             sequence: 2,
             position: Position(4),
             held_by: Some(Process { node: "compute-1".into(), incarnation: Incarnation(3) }),
-            standing: Standing::Open,
+            state: StreamState { standing: Standing::Open, is_for_one_transaction: true },
+            dialect: Some(Dialect::Serverless),
             temporary: false,
             writable: true,
             session: session.into(),
+            has_untagged_session: false,
         }
     }
 
@@ -145,6 +138,31 @@ mod tests {
     fn an_abandoned_baton_stays_in_its_transaction_and_leads_to_no_connection() {
         let baton = held(vec![1]).abandoned();
         assert_eq!((baton.in_transaction(), baton.held_by), (true, None));
+    }
+
+    /// Release 0.2.0 issued these after `BEGIN ` and after its `ROLLBACK`. They are signed anew for this test's key.
+    #[test]
+    fn reads_version_2_and_seals_it_again_whole() {
+        let key = BatonKey::new(&["secret"]);
+        let [open, rolled_back] = [
+            "VFdidAIAOwAAAK1NZLv4sY2XlMFR9aLxKiux2emBgNicuOMBAQABCWNvbXB1dGUtMbco5_Ll-zZrAQABCAAAAAAAAQAAvkS2ofuH05fTZ6q5Hczz_S25COU",
+            "VFdidAIAPQAAAK1NZLv4sY2XlMFR9aLxKiux2emBgNicuOMBAwAACQABHAEScmVjdXJzaXZlX3RyaWdnZXJzAgAOAgIAAADoJp07ZvUT6OelFqJ7nnNJeBP4sw",
+        ]
+        .map(|text| key.read(text).unwrap());
+        assert_eq!(open.state, StreamState { standing: Standing::Open, is_for_one_transaction: true });
+        assert_eq!(open.held_by.as_ref().unwrap().node, "compute-1".into());
+        assert_eq!((&open.session[..], open.has_untagged_session), (&[0, 0, 0, 0, 0, 1, 0, 0][..], true));
+        assert!(rolled_back.state.awaits_begin());
+        assert_eq!((rolled_back.sequence, rolled_back.writable, rolled_back.dialect), (3, true, None));
+        for baton in [open, rolled_back] {
+            assert_eq!(key.read(&key.seal(&baton)), Some(baton));
+        }
+    }
+
+    #[test]
+    fn version_3_keeps_its_bytes() {
+        let text = "VFdidAMALwAAAC4RBwAAAAAAAAAZAQAAAAAAAAAgAigEMgljb21wdXRlLTE4A0ABSAFQA2ABagEB58FBONsoPvIym-UKUY_yeybbaeA";
+        assert_eq!(BatonKey::new(&["secret"]).seal(&held(vec![1])), text);
     }
 
     proptest! {

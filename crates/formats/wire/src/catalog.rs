@@ -262,8 +262,7 @@ pub enum Command {
         database: DatabaseId,
         version: u64,
     },
-    /// From the primary of `term`, before it gives the database up, for whichever compute wakes it. It replaces any
-    /// earlier term's list.
+    /// It does nothing. Only stored logs and backups hold it.
     HandOnLosses {
         database: DatabaseId,
         term: Term,
@@ -424,14 +423,11 @@ pub struct Placement {
     /// What is left of the team's quota of stored bytes, if it has one.
     pub storage_room: Option<u64>,
     pub naming: crate::names::Naming,
-    /// What is left of its last primary's [`Command::HandOnLosses`].
-    pub losses: Vec<LostStream>,
 }
 
-/// A transaction that has ended without its client, which may send the rest of it on a new stream.
+/// Part of [`Command::HandOnLosses`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostStream {
-    /// A take-over can't name those that it ended.
     pub stream: Option<u64>,
     pub age: Duration,
 }

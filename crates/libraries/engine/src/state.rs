@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use prost::Message;
+use serde::Deserialize;
 use tidewell_hrana::{Error, code};
 
 const STORED_TEXTS_MAX: usize = 256;
 const STORED_BYTES_MAX: usize = 1 << 20;
 
 /// A stream's state, for a baton. The default is that of a new stream.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SessionState {
     /// The PRAGMAs that differ from their defaults.
     pub(crate) pragmas: BTreeMap<String, i64>,
@@ -19,19 +20,42 @@ pub struct SessionState {
     pub(crate) in_transaction: bool,
     pub(crate) has_temp_objects: bool,
     /// For `PRAGMA data_version`. Too few only show a change that wasn't another's, but too many would hide one.
-    #[serde(deserialize_with = "default_if_absent")]
     pub(crate) own_commits: u64,
 }
 
-/// Clients keep their batons through an upgrade, and those of earlier releases end before the last field.
-fn default_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    from: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(from).unwrap_or_default())
+/// A [`SessionState`] in a baton. A later field takes the next number, and is zero in older batons.
+#[derive(Message)]
+struct Fields {
+    #[prost(btree_map = "string, sint64", tag = 1)]
+    pragmas: BTreeMap<String, i64>,
+    #[prost(btree_map = "sint32, string", tag = 2)]
+    stored_sql: BTreeMap<i32, String>,
+    #[prost(sint64, tag = 3)]
+    last_insert_rowid: i64,
+    #[prost(sint64, tag = 4)]
+    changes: i64,
+    #[prost(sint64, tag = 5)]
+    total_changes: i64,
+    #[prost(bool, tag = 6)]
+    in_transaction: bool,
+    #[prost(bool, tag = 7)]
+    has_temp_objects: bool,
+    #[prost(uint64, tag = 8)]
+    own_commits: u64,
+}
+
+/// The start of the state in a baton of version 2, as postcard. Later releases of that version add `own_commits`.
+#[derive(Deserialize)]
+struct Untagged {
+    pragmas: BTreeMap<String, i64>,
+    stored_sql: BTreeMap<i32, Arc<str>>,
+    counters: [i64; 3],
+    in_transaction: bool,
+    has_temp_objects: bool,
 }
 
 /// What SQL's functions of the same names give.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Counters {
     pub last_insert_rowid: i64,
     pub changes: i64,
@@ -49,13 +73,49 @@ impl SessionState {
         self.has_temp_objects
     }
 
-    /// Whether a new stream would serve as well as the one whose state starts `encoded`, once that has rolled back.
-    pub fn rolls_back_to_nothing(encoded: &[u8]) -> bool {
-        postcard::from_bytes(encoded).is_ok_and(|state: Self| {
-            state.pragmas.keys().all(|name| name == "defer_foreign_keys")
-                && state.stored_sql.is_empty()
-                && !state.has_temp_objects
-                && state.own_commits == 0
+    pub fn encode(&self) -> Vec<u8> {
+        let Self { ref pragmas, ref stored_sql, counters, in_transaction, has_temp_objects, own_commits } =
+            *self;
+        let Counters { last_insert_rowid, changes, total_changes } = counters;
+        let (pragmas, stored_sql) =
+            (pragmas.clone(), stored_sql.iter().map(|(id, sql)| (*id, sql.to_string())).collect());
+        Fields {
+            pragmas,
+            stored_sql,
+            last_insert_rowid,
+            changes,
+            total_changes,
+            in_transaction,
+            has_temp_objects,
+            own_commits,
+        }
+        .encode_to_vec()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let fields = Fields::decode(bytes).ok()?;
+        let Fields { last_insert_rowid, changes, total_changes, .. } = fields;
+        Some(Self {
+            pragmas: fields.pragmas,
+            stored_sql: fields.stored_sql.into_iter().map(|(id, sql)| (id, sql.into())).collect(),
+            counters: Counters { last_insert_rowid, changes, total_changes },
+            in_transaction: fields.in_transaction,
+            has_temp_objects: fields.has_temp_objects,
+            own_commits: fields.own_commits,
+        })
+    }
+
+    /// Reads the state in a baton of version 2.
+    pub fn decode_untagged(bytes: &[u8]) -> Option<Self> {
+        let (old, rest) = postcard::take_from_bytes::<Untagged>(bytes).ok()?;
+        let [last_insert_rowid, changes, total_changes] = old.counters;
+        Some(Self {
+            pragmas: old.pragmas,
+            stored_sql: old.stored_sql,
+            counters: Counters { last_insert_rowid, changes, total_changes },
+            in_transaction: old.in_transaction,
+            has_temp_objects: old.has_temp_objects,
+            own_commits: postcard::from_bytes(rest).unwrap_or_default(),
         })
     }
 
@@ -72,4 +132,19 @@ impl SessionState {
         self.stored_sql.insert(id, sql.into());
         Ok(())
     }
+}
+
+#[test]
+fn reads_the_bytes_of_each_version_of_the_baton() {
+    let state = SessionState {
+        pragmas: [("recursive_triggers".into(), 1)].into(),
+        counters: Counters { last_insert_rowid: 7, changes: 1, total_changes: 1 },
+        own_commits: 3,
+        ..SessionState::default()
+    };
+    // Release 0.2.0 could append notes of its own.
+    let untagged = b"\x01\x12recursive_triggers\x02\x00\x0e\x02\x02\x00\x00\x03\x00\x01\x05";
+    assert_eq!(SessionState::decode_untagged(untagged).as_ref(), Some(&state));
+    let tagged = b"\x0a\x16\x0a\x12recursive_triggers\x10\x02\x18\x0e\x20\x02\x28\x02\x40\x03";
+    assert_eq!((&state.encode()[..], SessionState::decode(tagged).as_ref()), (&tagged[..], Some(&state)));
 }

@@ -80,6 +80,7 @@ pub fn crashes(database: DatabaseId) -> Vec<u8> {
     with_id(b"k", database)
 }
 
+/// Release 0.2.0 wrote these records. Nothing reads them, and they are erased with their databases.
 pub fn losses(database: DatabaseId) -> Vec<u8> {
     with_id(b"s", database)
 }

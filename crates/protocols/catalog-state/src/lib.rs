@@ -13,7 +13,6 @@ mod keys;
 pub mod leader;
 mod ledger;
 mod loans;
-mod losses;
 mod nodes;
 mod op;
 mod pins;

@@ -7,7 +7,7 @@ use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::row::{Process, Row};
 use tidewell_wire::version::ClusterVersion;
 
-use crate::{Backup, Entry, TableMut, audit, crashes, entry, identity, keys, ledger, losses, quota, read};
+use crate::{Backup, Entry, TableMut, audit, crashes, entry, identity, keys, ledger, quota, read};
 
 /// A node's command, or one of the leader's own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -288,9 +288,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::Reinstate { database, since } => {
                 self.edit(database, |machine, _| crashes::reinstate(machine.table, database, since))
             }
-            Command::HandOnLosses { database, term, losses } => self.edit(database, |machine, entry| {
-                losses::note(machine.table, machine.now, &entry.row, term, losses)
-            }),
+            Command::HandOnLosses { database, .. } => self.edit(database, |_, _| Ok(())),
             Command::Lose { database, version, position } => {
                 self.edit(database, |_, entry| entry.lose(version, position))
             }

@@ -14,7 +14,6 @@ pub use crate::identity::{cluster, is_empty};
 use crate::ledger::StoredTeam;
 pub use crate::ledger::{admit_wake_beside, usage};
 pub use crate::loans::{borrowed, remains};
-pub use crate::losses::losses;
 use crate::pins::StoredPin;
 pub use crate::quota::{counts_sizes, storage_room};
 pub use crate::stamps::stamp;

@@ -19,7 +19,7 @@ use tokio::sync::Semaphore;
 use crate::Options;
 use crate::batches::Batches;
 use crate::pages::{Cache, Lateness, Meter};
-use crate::requests::{Bulk, Parts, Stragglers};
+use crate::requests::{Bulk, Parts};
 use crate::streams::Gateways;
 
 const SURVEYS_AT_ONCE: usize = 4;
@@ -43,7 +43,6 @@ pub struct Context {
     pub teams: TeamEpochs,
     pub parts: Parts,
     pub bulk: Bulk,
-    pub stragglers: Stragglers,
     /// Large requests in progress and answers not yet read, in all databases.
     pub buffered_bytes: AtomicUsize,
     /// Each team's databases that are listed, and its streams that are held.
@@ -77,7 +76,6 @@ impl Context {
             teams: TeamEpochs::new(node.catalog.clone()),
             parts: Parts::default(),
             bulk: Bulk::new(options.buffer_mb << 20),
-            stragglers: Stragglers::default(),
             buffered_bytes: AtomicUsize::new(0),
             databases: Shares::default(),
             streams: Shares::default(),

@@ -279,9 +279,6 @@ impl Host {
                 return;
             }
         };
-        if !key.replica {
-            database.streams.inherit_losses(&placement);
-        }
         database.note_naming(&placement);
         drop(placement);
         {
@@ -402,8 +399,8 @@ impl Host {
             } else if let Some(page_server) = row.page_server.clone() {
                 // Clients may come before it leaves again, and its team may have a quota.
                 let storage_room = row.team.as_ref().map(|_| 0);
-                let (compute, (naming, losses)) = (node.info.name.clone(), Default::default());
-                let placement = Placement { row, compute, page_server, storage_room, naming, losses };
+                let (compute, naming) = (node.info.name.clone(), Default::default());
+                let placement = Placement { row, compute, page_server, storage_room, naming };
                 host.recover(placement).await.ok();
             }
         });

@@ -10,11 +10,8 @@
 //! An open one can be `Paused` and resumed. Otherwise it never goes back: a database that returns has another ownership.
 
 use parking_lot::Mutex;
-use tidewell_core::Timestamp;
 use tidewell_wire::compute::ComputeError;
 use tokio::sync::Notify;
-
-use crate::streams::uptime;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Phase {
@@ -96,35 +93,27 @@ impl Phase {
 /// Its locks are taken last, and never held across anything else.
 pub struct Ownership {
     phase: Mutex<Phase>,
-    closed_at: Mutex<Option<Timestamp>>,
     changed: Notify,
 }
 
 impl Ownership {
     pub fn new() -> Self {
         let phase = Mutex::new(Phase::Starting { is_superseded: false });
-        Self { phase, closed_at: Mutex::default(), changed: Notify::new() }
+        Self { phase, changed: Notify::new() }
     }
 
     /// Gives whether that changed anything.
     pub fn note(&self, event: Event) -> bool {
         let mut phase = self.phase.lock();
         let Some(next) = phase.after(event) else { return false };
-        let mut closed_at = self.closed_at.lock();
-        *closed_at = (!next.admits(false)).then(|| closed_at.unwrap_or_else(uptime));
         *phase = next;
-        drop((closed_at, phase));
+        drop(phase);
         self.changed.notify_waiters();
         true
     }
 
     pub fn is(&self, test: impl FnOnce(&Phase) -> bool) -> bool {
         test(&self.phase.lock())
-    }
-
-    /// The [`uptime`] up to which it has admitted new requests.
-    pub fn closed_at(&self) -> Timestamp {
-        self.closed_at.lock().unwrap_or_else(uptime)
     }
 
     pub fn admit(&self, continues: bool) -> Result<(), ComputeError> {

@@ -18,7 +18,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::database::{Database, Side};
 use crate::lease::LEASE;
-use crate::requests::Suspicion;
 use crate::streams::Lineage;
 use crate::{failure, team};
 
@@ -39,16 +38,12 @@ pub struct Permit {
     vouched: Mutex<Instant>,
     has_allowed_commit: AtomicBool,
     lineage: OnceLock<Lineage>,
-    suspicion: OnceLock<Suspicion>,
 }
 
 /// The last check before a record of the running request goes to the log.
 pub async fn allow_commit() -> Result<(), ComputeError> {
     let permit = RUNNING.with(Arc::clone);
     permit.check().await?;
-    if let Some(suspicion) = permit.suspicion.get() {
-        permit.database.streams.refuse_orphan(suspicion.since())?;
-    }
     // Noted now, since the request may be cut off at any moment after its record is queued.
     if let Some(lineage) = permit.lineage.get() {
         let position = permit.database.pages.versions().tip().position.next();
@@ -120,7 +115,6 @@ impl Permit {
             vouched: Mutex::new(Instant::now()),
             has_allowed_commit: false.into(),
             lineage: OnceLock::new(),
-            suspicion: OnceLock::new(),
         })
     }
 
@@ -131,15 +125,6 @@ impl Permit {
     /// Names the stream whose transaction the request continues.
     pub fn commits_for(&self, lineage: Lineage) {
         self.lineage.get_or_init(|| lineage);
-    }
-
-    pub fn suspect(&self, suspicion: Suspicion) {
-        self.suspicion.get_or_init(|| suspicion);
-    }
-
-    /// A commit clears it, since no later refusal could keep a transaction whole.
-    pub fn suspicion(&self) -> Option<Suspicion> {
-        self.suspicion.get().copied().filter(|_| !self.has_allowed_commit.load(Relaxed))
     }
 
     /// The one check that the gateway may not have made before it sent the request.

@@ -57,7 +57,6 @@ async fn until_idle(database: &Database) {
         let census = database.streams.expire(database.writer_waits());
         let own_ms = rows.borrow_and_update().settings.idle_timeout_ms;
         let timeout = Duration::from_millis(own_ms.unwrap_or(database.context().options.idle_timeout_ms));
-        let refusing = database.streams.refusal_time_left();
         let left = {
             let activity = database.activity.lock();
             // A request that ended after the census may have left a transaction open, so idleness counts until then.
@@ -65,13 +64,13 @@ async fn until_idle(database: &Database) {
             let idle = since.map_or(Duration::ZERO, |since| census.taken_at.saturating_duration_since(since));
             let is_wanted = database.ownership().is(|phase| *phase != Phase::Open { is_wanted: false });
             let stay = if is_wanted { timeout.max(POLL_EVERY) } else { UNWANTED_STAY };
-            if idle >= stay && refusing.is_zero() && has_turn {
+            if idle >= stay && has_turn {
                 // Under the lock, so that no request enters meanwhile.
                 database.ownership().note(Event::Drained);
                 return;
             }
             // The first request may shorten the stay to `timeout`.
-            stay.saturating_sub(idle).min(timeout.max(POLL_EVERY)).max(refusing)
+            stay.saturating_sub(idle).min(timeout.max(POLL_EVERY))
         };
         has_turn = left.is_zero();
         if has_turn {
@@ -178,13 +177,7 @@ async fn give_up(database: &Database) -> bool {
         database.pages.end_trail().await;
     }
     primary.writer.row_changed(Row::clone(&claim.row()));
-    let suspend = async {
-        if is_leaving {
-            let closed_at = claim.ownership.closed_at();
-            database.streams.hand_on_losses(claim.database(), primary.writer.term(), closed_at).await;
-        }
-        primary.writer.suspend(page_count, primary.with_last_writes(database.usage())).await
-    };
+    let suspend = primary.writer.suspend(page_count, primary.with_last_writes(database.usage()));
     // Even when the row has gone, this is what ends the writer and so releases the requests that wait for it.
     let end = tokio::select! {
         end = suspend => end,

@@ -79,7 +79,14 @@ pub async fn run(
         args.listen.ip().is_loopback() || options.tls_cert.is_some() || options.plain_http || args.plaintext,
         "tokens would cross the network in the clear: give --tls-cert and --tls-key, or --plain-http behind a proxy"
     );
+    let knows_no_url =
+        !args.listen.ip().is_loopback() && options.tls_cert.is_none() && options.public_url.is_none();
     let node = Node::start(args, Role::Gateway).await?;
+    if knows_no_url {
+        tracing::warn!(
+            "without --public-url, the serverless drivers can send a transaction only as one batch"
+        );
+    }
     let gateway = Gateway::new(node.clone(), options)?;
     let server = server::Server::bind(gateway.clone())?;
     let leaving = gateway.leaving.clone();

@@ -120,6 +120,8 @@ fn the_manual_shows_the_code_that_is_tested() {
     let words = |lines: &mut dyn Iterator<Item = &str>| lines.map(str::trim).collect::<Vec<_>>().join("\n");
     let manual = words(&mut read("docs/clients.md").lines());
     for file in [
+        "node/tidewell.js",
+        "python/with_tidewell.py",
         "node/libsql.js",
         "node/serverless.js",
         "node/drizzle.js",

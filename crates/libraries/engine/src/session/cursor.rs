@@ -3,7 +3,7 @@
 use std::mem;
 
 use tidewell_core::Position;
-use tidewell_hrana::{Col, CursorEntry, Error, Standing, StmtResult, Value, code};
+use tidewell_hrana::{Col, CursorEntry, Error, StmtResult, StreamState, Value, code};
 use tokio::sync::mpsc;
 
 use super::room::Room;
@@ -15,7 +15,7 @@ pub(super) const CHUNK_BYTES: usize = 64 << 10;
 /// The stream as a batch leaves it. That is known as soon as only queries are left to run.
 pub struct Outcome {
     pub state: SessionState,
-    pub standing: Standing,
+    pub stream_state: StreamState,
     pub needs_connection: bool,
     pub holds_write_lock: bool,
 }

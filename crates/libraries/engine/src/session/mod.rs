@@ -34,7 +34,9 @@ use request::Request;
 pub use standing::{script_verb, verb};
 use tidewell_core::Position;
 use tidewell_core::activity::{RequestId, Spent};
-use tidewell_hrana::{Batch, CursorEntry, Error, Manner, Standing, StreamRequest, StreamResult, code};
+use tidewell_hrana::{
+    Batch, CursorEntry, Error, Event, Manner, Standing, StreamRequest, StreamResult, StreamState, code,
+};
 use tokio::sync::mpsc;
 use transcript::Transcript;
 
@@ -95,8 +97,8 @@ struct Stream {
     state: SessionState,
     connection: Option<Connection>,
     /// Never `Open`, which only the connection can tell.
-    standing: Standing,
-    /// The failure that led to `standing`, if it is known.
+    machine: StreamState,
+    /// The failure that led to `machine`'s standing, if it is known.
     reason: String,
     manner: Manner,
     has_lost_temp_objects: bool,
@@ -122,7 +124,7 @@ impl Session {
         let lookout = Arc::<Lookout>::default();
         let stream = Stream {
             tracker: Tracker::new(database.monitor().clone(), lookout.clone()),
-            standing: if state.in_transaction { Standing::Aborted } else { Standing::Autocommit },
+            machine: if state.in_transaction { Standing::Aborted } else { Standing::Autocommit }.into(),
             reason: String::new(),
             manner: Manner::default(),
             has_lost_temp_objects: state.has_temp_objects,
@@ -143,9 +145,11 @@ impl Session {
         Self { stream, cpu: Duration::ZERO }
     }
 
-    /// Gives a new session the standing in its baton, which a gateway may have changed since a compute wrote the state.
-    pub fn inherit(&mut self, standing: Standing) {
-        self.stream.stand(if standing == Standing::Open { Standing::Aborted } else { standing }, "");
+    /// Gives a new session the stream's state in its baton, which a gateway may have changed since a compute wrote the
+    /// session's. An open transaction has lost its connection.
+    pub fn inherit(&mut self, state: StreamState) {
+        let standing = if state.standing == Standing::Open { Standing::Aborted } else { state.standing };
+        self.stream.stand(StreamState { standing, ..state }, "");
     }
 
     /// Lets go of all that a session needn't hold while it waits. Its stored SQL is in its baton.
@@ -165,6 +169,15 @@ impl Session {
 
     pub fn standing(&self) -> Standing {
         self.stream.standing()
+    }
+
+    pub fn stream_state(&self) -> StreamState {
+        self.stream.stream_state()
+    }
+
+    /// A commit of the last request has an unknown outcome.
+    pub fn unsettle(&mut self) {
+        self.stream.pass(Event::CommitDoubted, "");
     }
 
     /// Runs a validated pipeline's requests. An `Err` speaks for the whole request: nothing was committed, no
@@ -198,13 +211,15 @@ impl Session {
         self.stream.commit_marks.clear();
         self.stream.answer = None;
         if !self.stream.has_live_transaction() {
-            self.stream.standing = self.stream.standing.for_request(self.stream.manner);
+            let expects_transaction = self.stream.manner.expects_transaction;
+            self.stream.machine = self.stream.step(Event::Request { expects_transaction }).0;
         }
         (self.stream.is_single, self.stream.may_commit) = (work.is_single(), OnceCell::new());
         self.stream.lookout.begin_request();
         // Writers queue before they have a fiber, so that they all use the same warm stack in turn.
         let is_fresh = self.stream.connection.is_none()
-            && !matches!(self.stream.standing, Standing::Aborted | Standing::Forfeited);
+            && !matches!(self.stream.machine.standing, Standing::Aborted | Standing::Forfeited)
+            && !self.stream.machine.awaits_begin();
         let locks_first = is_fresh
             && access == Access::ReadWrite
             && work.first().is_some_and(|sql| {
@@ -357,7 +372,7 @@ impl Stream {
     }
 
     fn abort(&mut self, reason: &str) {
-        self.stand(Standing::Aborted, reason);
+        self.pass(Event::Aborted, reason);
     }
 
     fn roll_back(&mut self) {

@@ -1,5 +1,6 @@
 //! One pipeline or cursor, from taking a connection to giving it back.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use tidewell_core::Position;
 use tidewell_hrana::{
     Batch, BatchResult, CursorEntry, Error, Standing, Stmt, StmtResult, StreamRequest, StreamResponse,
-    StreamResult, code, is_script_in_a_batch,
+    StreamResult, StreamState, code, is_script_in_a_batch,
 };
 
 use super::cursor::{Cursor, Outcome};
@@ -48,6 +49,8 @@ pub(super) struct Request<'a> {
     pub setback: Option<Error>,
     /// Its latest transaction was begun by `SAVEPOINT`, and no statement has failed since.
     pub trusts_savepoint: bool,
+    /// Its text begins a transaction that it doesn't end.
+    pub leaves_open: OnceCell<bool>,
     /// Present once a transaction has looked ahead in it.
     pub foresight: Option<Foresight<'a>>,
 }
@@ -63,7 +66,7 @@ impl<'a> Request<'a> {
         if let Some(connection) = &stream.connection {
             connection.file().report = stream.report;
         }
-        let (before, standing) = (stream.state.clone(), stream.standing);
+        let (before, machine) = (stream.state.clone(), stream.machine);
         let is_refusable = !before.in_transaction && !before.has_temp_objects;
         let mut held_up = Some(Duration::ZERO);
         let (answer, room) = loop {
@@ -83,6 +86,7 @@ impl<'a> Request<'a> {
                 continues_transaction: before.in_transaction,
                 setback: None,
                 trusts_savepoint: false,
+                leaves_open: OnceCell::new(),
                 foresight: None,
             };
             let answer = respond(&mut request);
@@ -90,16 +94,17 @@ impl<'a> Request<'a> {
                 break (answer, request.room);
             }
             assert!(is_refusable && stream.report().commits == 0, "a request that has left a trace gave way");
-            stream.go_back_to(&before, standing);
+            stream.go_back_to(&before, machine);
             stream.lookout.begin_request();
         };
         stream.answer = Some(room);
         if answer.is_err() && is_refusable {
-            stream.go_back_to(&before, standing);
+            stream.go_back_to(&before, machine);
         } else {
             if fiber::is_cancelled() && stream.has_live_transaction() {
                 stream.abort("its request was cancelled");
             }
+            stream.end_unmarked_transaction();
             stream.finish_request();
         }
         answer
@@ -147,7 +152,7 @@ impl<'a> Request<'a> {
                 // The clients that ask on their way out keep the answer for their next stream.
                 let is_leaving = self.asks_and_closes()
                     && matches!(self.work, Work::Pipeline(all) if all.len() == self.index as usize + 2);
-                StreamResponse::GetAutocommit { is_autocommit: is_leaving || self.stream.is_autocommit() }
+                StreamResponse::GetAutocommit { is_autocommit: is_leaving || self.stream.shows_autocommit() }
             }
             StreamRequest::Close => {
                 self.stream.is_closed = true;
@@ -193,7 +198,7 @@ impl<'a> Request<'a> {
         for step in &batch.steps {
             self.step = succeeded.len() as u32;
             let runs =
-                step.condition.as_ref().is_none_or(|it| it.holds(&succeeded, self.stream.is_autocommit()));
+                step.condition.as_ref().is_none_or(|it| it.holds(&succeeded, self.stream.shows_autocommit()));
             let (result, error) = match runs.then(|| self.execute(&step.stmt, None)) {
                 Some(Ok(result)) => (Some(result), None),
                 Some(Err(error)) if self.refuses(&error) => return Err(error),
@@ -234,7 +239,8 @@ impl<'a> Request<'a> {
                 let is_pinned = self.access == Access::ReadOnly && index + 1 < batch.steps.len();
                 self.pinned = is_pinned.then(|| self.stream.database.storage().snapshot().ok()).flatten();
             }
-            if step.condition.as_ref().is_some_and(|it| !it.holds(&succeeded, self.stream.is_autocommit())) {
+            if step.condition.as_ref().is_some_and(|it| !it.holds(&succeeded, self.stream.shows_autocommit()))
+            {
                 succeeded.push(None);
                 continue;
             }
@@ -292,7 +298,7 @@ impl<'a> Request<'a> {
     fn refuses(&self, error: &Error) -> bool {
         // A statement that the stream's standing rules out is no failure of the host's.
         let is_ruled_out = error.code == code::OUTCOME_UNKNOWN
-            && matches!(self.stream.standing, Standing::Unsettled | Standing::Orphaned);
+            && matches!(self.stream.machine.standing, Standing::Unsettled | Standing::Orphaned);
         self.must_run_again || is_hosts(error) && !is_ruled_out && self.has_left_no_trace()
     }
 
@@ -317,8 +323,8 @@ impl<'a> Request<'a> {
 
 impl Stream {
     /// Undoes a request that arrived with no transaction or temporary object, and has committed nothing.
-    fn go_back_to(&mut self, state: &SessionState, standing: Standing) {
-        (self.state, self.standing) = (state.clone(), standing);
+    fn go_back_to(&mut self, state: &SessionState, machine: StreamState) {
+        (self.state, self.machine) = (state.clone(), machine);
         (self.is_readonly_transaction, self.is_closed) = (false, false);
         self.drop_connection();
     }
@@ -350,7 +356,12 @@ impl Stream {
         self.state.in_transaction = !self.is_autocommit();
         let needs_connection =
             self.has_live_transaction() || self.state.has_temp_objects && self.connection.is_some();
-        Outcome { state: self.state.clone(), standing: self.standing(), needs_connection, holds_write_lock }
+        Outcome {
+            state: self.state.clone(),
+            stream_state: self.stream_state(),
+            needs_connection,
+            holds_write_lock,
+        }
     }
 
     /// Gives the connection back after a request, unless the stream needs it.
@@ -366,7 +377,7 @@ impl Stream {
         self.report = self.report();
         let is_needed = self.record_state().needs_connection && !self.is_closed;
         if self.is_closed {
-            (self.state, self.standing, self.has_lost_temp_objects) = Default::default();
+            (self.state, self.machine, self.has_lost_temp_objects) = Default::default();
         }
         if let Some(connection) = self.connection.take_if(|_| !is_needed) {
             self.database.pool().give_back(connection);

@@ -1,13 +1,17 @@
-//! Holds a stream to the rules of [`Standing`]: which statements may run, and what their failures leave.
+//! Holds a stream to the rules of [`StreamState`]: which statements may run, and what their failures leave.
 
-use tidewell_hrana::{Batch, Condition, StreamRequest, StreamResult, refuse_to_close};
+use std::collections::BTreeSet;
+
+use tidewell_hrana::{
+    Batch, Condition, Dialect, Event, Form, StreamRequest, StreamResult, StreamState, refuse_to_close,
+};
 use tidewell_hrana::{Error, Remains, Ruling, Standing, Stmt, StmtResult, Verb, code};
 
 use super::Stream;
 use super::request::Request;
 use crate::ffi::fiber;
 use crate::prefetch::Work;
-use crate::sql::{Kind, only_statement, tokens};
+use crate::sql::{Kind, only_statement, statements, tokens};
 
 /// A statement's failure.
 pub(super) struct Failed {
@@ -52,7 +56,7 @@ pub fn verb(text: &str) -> Verb {
 
 /// The same for a script that has failed, or never ran.
 pub fn script_verb(script: &str) -> Verb {
-    let mut verbs = crate::sql::statements(script).map(verb);
+    let mut verbs = statements(script).map(verb);
     match (verbs.next(), verbs.next()) {
         (Some(only), None) => only,
         (Some(Verb::Begin), _) => Verb::Begin,
@@ -62,22 +66,50 @@ pub fn script_verb(script: &str) -> Verb {
 
 impl Stream {
     pub(super) fn standing(&self) -> Standing {
-        if self.has_live_transaction() { Standing::Open } else { self.standing }
+        if self.has_live_transaction() { Standing::Open } else { self.machine.standing }
     }
 
-    /// Moves to a standing that has no live transaction.
-    pub(super) fn stand(&mut self, standing: Standing, reason: &str) {
+    pub(super) fn stream_state(&self) -> StreamState {
+        StreamState { standing: self.standing(), ..self.machine }
+    }
+
+    pub(super) fn shows_autocommit(&self) -> bool {
+        self.standing().shows_autocommit()
+    }
+
+    /// Where `event` would lead.
+    pub(super) fn step(&self, event: Event) -> (StreamState, Ruling) {
+        self.stream_state().step(self.manner.dialect, event)
+    }
+
+    /// Takes the step for an event that leaves no live transaction.
+    pub(super) fn pass(&mut self, event: Event, reason: &str) {
+        let next = self.step(event).0;
+        if next != self.stream_state() || event == Event::Aborted {
+            self.stand(next, reason);
+        }
+    }
+
+    /// Moves to a state that has no live transaction.
+    pub(super) fn stand(&mut self, next: StreamState, reason: &str) {
         self.roll_back();
-        if self.state.in_transaction && !standing.in_transaction() {
+        if self.state.in_transaction && !next.standing.in_transaction() {
             self.state.pragmas.remove("defer_foreign_keys");
         }
-        (self.standing, self.reason) = (standing, reason.to_owned());
-        self.state.in_transaction = standing.in_transaction();
+        (self.machine, self.reason) = (next, reason.to_owned());
+        self.state.in_transaction = next.standing.in_transaction();
+    }
+
+    /// A script that fails can leave open a transaction that it was to commit.
+    pub(super) fn end_unmarked_transaction(&mut self) {
+        if let Some(no_url) = self.manner.no_url.filter(|_| self.has_live_transaction()) {
+            self.abort(no_url.explanation());
+        }
     }
 
     /// Why the stream's standing keeps a statement from running.
     pub(super) fn objection(&self) -> Error {
-        let why = match self.standing {
+        let why = match self.machine.standing {
             Standing::Unsettled => {
                 let message = "this transaction has ended, with a COMMIT that happened whole or not at all";
                 return Error::new(code::OUTCOME_UNKNOWN, message);
@@ -86,6 +118,12 @@ impl Stream {
                 let message = "this statement did not run, since its client lost its stream in a transaction. That \
                     was rolled back, unless its COMMIT had been sent. Send ROLLBACK";
                 return Error::new(code::OUTCOME_UNKNOWN, message);
+            }
+            Standing::Ended if self.machine.awaits_begin() => {
+                let message = "this statement did not run, since it may belong to the transaction that this \
+                    stream began with, which was rolled back. Write in a new transaction, or reconnect. A \
+                    connection that runs a query before its first transaction is not held back like this";
+                return Error::new(code::TRANSACTION_ABORTED, message);
             }
             Standing::Untold => {
                 let message = "this statement did not run, since the script before it was rolled back: it left a \
@@ -107,21 +145,64 @@ impl Stream {
 
 impl Request<'_> {
     /// The statement's answer, if it isn't to run.
-    pub(super) fn rule_on(&mut self, text: &str) -> Option<Result<StmtResult, Error>> {
+    pub(super) fn rule_on(&mut self, text: &str, stmt: &Stmt) -> Option<Result<StmtResult, Error>> {
         let stream = &mut *self.stream;
-        if stream.standing == Standing::Autocommit {
+        if stream.machine.standing == Standing::Autocommit {
             return None;
         }
-        let (ruling, standing) = stream.standing.meet(verb(text));
+        let form = match self.work {
+            Work::Pipeline(requests) => Form::Pipeline(&requests[self.index as usize..]),
+            Work::Cursor(batch) => Form::Cursor(batch),
+        };
+        let verb = match verb(text) {
+            Verb::Begin if stmt.want_rows == Some(false) && stream.manner.dialect.adds_begin_to(form) => {
+                Verb::Savepoint
+            }
+            verb => verb,
+        };
+        let (next, ruling) = stream.step(Event::Meets(verb));
         let objection = (ruling == Ruling::Fail).then(|| stream.objection());
-        if standing != stream.standing {
-            stream.stand(standing, &stream.reason.clone());
+        if next != stream.machine {
+            stream.stand(next, &stream.reason.clone());
         }
         (ruling != Ruling::Run).then(|| objection.map_or(Ok(StmtResult::default()), Err))
     }
 
-    /// Deals with the failure of a statement that found the stream at `before`, and gives its answer.
-    pub(super) fn fail(&mut self, text: &str, before: Standing, failed: Failed) -> Result<StmtResult, Error> {
+    /// Refuses to begin a transaction that would outlast its request, if its client could lose it unseen.
+    pub(super) fn check_mark(&self, text: &str) -> Result<(), Error> {
+        let begins = || self.stream.is_autocommit() && matches!(verb(text), Verb::Begin | Verb::Savepoint);
+        let Some(no_url) = self.stream.manner.no_url.filter(|_| begins()) else { return Ok(()) };
+        let leaves_open = *self.leaves_open.get_or_init(|| {
+            let (texts, mut read) = (self.work.texts(&self.stream.state.stored_sql), BTreeSet::new());
+            let is_boundary = |kind: &Kind| kind.may_begin() || matches!(kind, Kind::Commit | Kind::Rollback);
+            let mut texts = texts.iter().rev().map(|text| text.sql()).filter(|sql| read.insert(sql.as_ptr()));
+            texts
+                .find_map(|sql| statements(sql).map(Kind::of).filter(is_boundary).last())
+                .is_none_or(Kind::may_begin)
+        });
+        if leaves_open { Err(Error::new(code::PUBLIC_URL_NEEDED, no_url.explanation())) } else { Ok(()) }
+    }
+
+    /// Notes the success of a statement that found the stream in the state `before`.
+    pub(super) fn succeed(&mut self, text: &str, before: StreamState) {
+        let stream = &mut *self.stream;
+        // An ordinary stream is open or not just as its connection is.
+        if stream.machine != StreamState::default() {
+            let event = Event::Ran { verb: verb(text), is_open: stream.has_live_transaction() };
+            stream.machine = before.step(stream.manner.dialect, event).0;
+            if stream.machine.standing == Standing::Open {
+                stream.machine.standing = Standing::Autocommit;
+            }
+        }
+    }
+
+    /// Deals with the failure of a statement that found the stream in the state `before`, and gives its answer.
+    pub(super) fn fail(
+        &mut self,
+        text: &str,
+        before: StreamState,
+        failed: Failed,
+    ) -> Result<StmtResult, Error> {
         let Failed { error, remains } = failed;
         // The rest of a transaction must not commit without a statement that the host failed.
         let remains = if remains == Remains::Whole && is_hosts(&error) { Remains::Lost } else { remains };
@@ -130,16 +211,18 @@ impl Request<'_> {
             Verb::Commit | Verb::Rollback if is_malformed => Verb::Write,
             verb => verb,
         };
-        let standing = match before {
+        let event = match before.standing {
             // The client will never hear of it.
-            Standing::Open if fiber::is_cancelled() => Standing::Aborted,
-            _ => before.after_failure(verb, remains, self.stream.manner).having_told(&error),
+            Standing::Open if fiber::is_cancelled() => Event::Aborted,
+            _ => Event::Failed { verb, remains },
         };
-        if standing != before {
-            self.stream.stand(standing, &error.message);
+        let dialect = self.stream.manner.dialect;
+        let (next, ruling) = before.step(dialect, event);
+        let next = next.having_told(dialect, &error);
+        if next != before {
+            self.stream.stand(next, &error.message);
         }
-        let has_rolled_back = before == Standing::Open && standing == Standing::Autocommit;
-        if has_rolled_back { Ok(StmtResult::default()) } else { Err(error) }
+        if ruling == Ruling::Succeed { Ok(StmtResult::default()) } else { Err(error) }
     }
 
     /// Follows what becomes of the transaction that the request arrived in.
@@ -178,7 +261,7 @@ impl Request<'_> {
             // Python's `connection.executescript` hides this error, but keeps the baton.
             (*is_autocommit, *close) = (Err(lost_savepoint()).into(), Err(lost_savepoint()).into());
             self.stream.is_closed = false;
-            self.stream.stand(Standing::Untold, "");
+            self.stream.pass(Event::SavepointLost, "");
         }
     }
 
@@ -209,7 +292,7 @@ impl Request<'_> {
     /// for its rows, and the client then carries on as if its transaction were open.
     pub(super) fn hides_rollback(&self, text: &str, stmt: &Stmt) -> bool {
         let is_lone_step = |requests: &[StreamRequest]| matches!(&requests[self.index as usize], StreamRequest::Batch { batch } if batch.steps.len() == 1);
-        self.stream.manner.is_blind
+        self.stream.manner.dialect == Dialect::Blind
             && stmt.want_rows == Some(true)
             && self.stream.has_live_transaction()
             && matches!(self.work, Work::Pipeline(requests) if is_lone_step(requests))

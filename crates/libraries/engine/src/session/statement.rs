@@ -80,17 +80,21 @@ impl Request<'_> {
         self.check_temp_objects()?;
         // This also stops the rest of a cancelled request, which must not end the transaction that was aborted.
         fiber::share_thread()?;
-        if let Some(answer) = self.rule_on(text) {
+        if let Some(answer) = self.rule_on(text, stmt) {
             return answer;
         }
         if self.hides_rollback(text, stmt) {
             self.stream.abort("it was given ROLLBACK as one of its statements");
             return Ok(StmtResult::default());
         }
-        let before = self.stream.standing();
+        let before = self.stream.stream_state();
         match self.run_admitted(text, stmt, cursor, early_lock) {
             Err(failed) if self.must_run_again => Err(failed.error),
-            result => result.or_else(|failed| self.fail(text, before, failed)),
+            Err(failed) => self.fail(text, before, failed),
+            Ok(result) => {
+                self.succeed(text, before);
+                Ok(result)
+            }
         }
     }
 
@@ -102,6 +106,7 @@ impl Request<'_> {
         early_lock: Option<Result<Box<dyn WriteLock>, Error>>,
     ) -> Result<StmtResult, Failed> {
         self.check_savepoint(text)?;
+        self.check_mark(text)?;
         let started = Instant::now();
         let access = if self.stream.is_readonly_transaction { Access::ReadOnly } else { self.access };
         let is_concurrent = access != Access::ReadOnly && self.stream.takes_for_concurrent(text, self.work);
@@ -182,7 +187,8 @@ impl Request<'_> {
         fiber::share_thread()?;
         let sql = sql::statements(text).next().ok_or_else(no_statement)?;
         let kind = Kind::of(sql);
-        if self.stream.standing == Standing::Aborted && !matches!(kind, Kind::Rollback | Kind::Commit) {
+        if self.stream.machine.standing == Standing::Aborted && !matches!(kind, Kind::Rollback | Kind::Commit)
+        {
             return Err(self.stream.objection());
         }
         if kind == Kind::AlterColumn {

@@ -73,5 +73,5 @@ async fn a_lost_commit_hides_no_other() {
 
 #[test]
 fn a_state_from_before_commits_were_counted_still_opens() {
-    assert_eq!(postcard::from_bytes(&[0; 7]), Ok(SessionState::default()));
+    assert_eq!(SessionState::decode_untagged(&[0; 7]), Some(SessionState::default()));
 }

@@ -29,7 +29,7 @@ async fn state_follows_its_stream_and_no_other() {
 }
 
 fn from_baton(state: &SessionState) -> SessionState {
-    tidewell_hrana::from_json(&tidewell_hrana::to_json(state)).unwrap()
+    SessionState::decode(&state.encode()).unwrap()
 }
 
 #[tokio::test]

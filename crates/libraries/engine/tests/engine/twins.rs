@@ -218,7 +218,7 @@ async fn run_seed(seed: u64) {
             if !pairs.iter().any(|pair| pair.stream.holds_connection()) {
                 db = TestDb::sharing(&spares, None, storage.clone());
                 for Pair { stream, .. } in &mut pairs {
-                    let standing = stream.standing();
+                    let standing = stream.stream_state();
                     *stream = db.database.session(stream.state().clone());
                     stream.inherit(standing);
                 }

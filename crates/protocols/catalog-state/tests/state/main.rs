@@ -7,7 +7,6 @@ mod formats;
 mod leader;
 mod lineages;
 mod links;
-mod losses;
 mod pins;
 mod premises;
 mod repeats;

@@ -243,8 +243,7 @@ impl Leader {
         let page_server = entry.row.page_server.clone().or_else(|| placer.page_server(fleet, &entry));
         let page_server = page_server.ok_or_else(|| none("page server"))?;
         let naming = self.naming(desk, entry.row.id);
-        let losses = self.member.state.read(|table| read::losses(table, entry.row.id, Timestamp::now()));
-        Ok(Placement { row: entry.row, compute, page_server, storage_room, naming, losses })
+        Ok(Placement { row: entry.row, compute, page_server, storage_room, naming })
     }
 
     pub fn resolve(&self, name: &str) -> Option<(Row, Naming)> {

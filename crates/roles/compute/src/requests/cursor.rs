@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tidewell_core::Position;
 use tidewell_engine::crash::blamed;
 use tidewell_engine::{CursorChunk, Outcome, Session};
-use tidewell_hrana::{Batch, CursorEntry, CursorRequest, CursorResponse, write_json_line};
+use tidewell_hrana::{Batch, CursorEntry, CursorRequest, CursorResponse, Form, write_json_line};
 use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Sql};
 use tokio::sync::{mpsc, oneshot};
@@ -18,7 +18,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::exchange::{Cut, Exchange};
 use super::parts::{Outlet, PART_BYTES, Reply};
-use super::sent::Sent;
 use super::{guess, parse};
 use crate::failure;
 use crate::host::Host;
@@ -36,7 +35,7 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link, paid: super::bulk
     crate::wake::send_clues(&host.context, &sql.target, batch.steps.iter().map(|step| &step.stmt));
     let likely_to_commit = |open| guess::likely_to_commit(open, batch.steps.iter().map(|step| &step.stmt));
     let (exchange, session) =
-        Exchange::begin(host, &sql, gateway, (baton.as_deref(), Sent::Cursor(&batch)), likely_to_commit)
+        Exchange::begin(host, &sql, gateway, (baton.as_deref(), Form::Cursor(&batch)), likely_to_commit)
             .await?;
     let (context, (first, reply)) = (host.context.clone(), oneshot::channel());
     host.context.spawn(async move {
@@ -201,7 +200,7 @@ impl Response<'_> {
         } else {
             self.exchange.unlist();
         }
-        Ok(self.exchange.baton(&outcome.state, outcome.needs_connection, outcome.standing, position))
+        Ok(self.exchange.baton(&outcome.state, outcome.needs_connection, outcome.stream_state, position))
     }
 
     fn gather(&mut self, entries: &[CursorEntry]) {

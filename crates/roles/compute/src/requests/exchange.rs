@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tidewell_core::Position;
 use tidewell_engine::{Access, CommitMark, Session, SessionState};
-use tidewell_hrana::{Error, Standing, code};
+use tidewell_hrana::{Dialect, Error, Form, Manner, Standing, StreamState, code};
 use tidewell_log_client::End;
 use tidewell_net::Link;
 use tidewell_wire::baton::Baton;
@@ -14,11 +14,7 @@ use tidewell_wire::compute::{ComputeError, Sql};
 use tokio::time::timeout;
 
 use super::DURABLE_WAIT_MAX;
-use super::notes::Notes;
 use super::resume::{Resumed, resume};
-use super::sent::Sent;
-use super::stragglers::dismissed_as;
-use super::suspicion::Suspicion;
 use crate::database::{Side, Visit};
 use crate::failure;
 use crate::host::Host;
@@ -40,9 +36,7 @@ pub struct Exchange {
     pub access: Access,
     /// The request's token may write.
     writable: bool,
-    /// Its client may forget its baton, and would then look like a new one.
-    is_forgetful: bool,
-    dismissed_as: Option<u64>,
+    dialect: Dialect,
     /// For the baton of this request's answer.
     pub ticket: Ticket,
     /// The stream is in the database's table, as running.
@@ -65,7 +59,7 @@ impl Exchange {
         host: &Arc<Host>,
         sql: &Sql,
         gateway: Link,
-        (baton, sent): (Option<&str>, Sent<'_>),
+        (baton, form): (Option<&str>, Form<'_>),
         likely_to_commit: impl FnOnce(bool) -> bool,
     ) -> Result<(Self, Session), ComputeError> {
         let context = &host.context;
@@ -73,22 +67,14 @@ impl Exchange {
         let baton = baton.map_err(|error| failure::invalid(400, code::STREAM_EXPIRED, error))?;
         // Even `COMMIT`, `ROLLBACK` or a PRAGMA would decide what becomes of a writer's transaction.
         let outranked = baton.as_ref().filter(|baton| baton.writable && sql.read_only);
-        if outranked.is_some_and(|baton| baton.held_by.is_some() || baton.standing == Standing::Open) {
+        if outranked.is_some_and(|baton| baton.held_by.is_some() || baton.state.standing == Standing::Open) {
             let why = "a read-only token can't continue a stream that a read-write token holds open";
             return Err(failure::invalid(403, "FORBIDDEN", why));
         }
-        let is_forgetful = sql.manner.is_unmarkable && !sql.read_only && sent.may_be_serverless();
-        // Dated before any wait, which may outlast the refusals.
-        let suspicion = is_forgetful.then(|| Suspicion::of(baton.as_ref(), sent)).flatten();
-        let judged = match baton.as_ref().filter(|baton| baton.standing == Standing::Dismissed) {
-            Some(baton) => Some(Box::pin(context.stragglers.judge(baton, sent)).await),
-            None => None,
-        };
-        // Its client may have sent later writes while it waited.
-        if judged.is_some() && !sent.is_close() && host.abandoned.has(sql.id) {
-            return Err(failure::unavailable("the client has gone"));
-        }
-        let dismissed_as = baton.as_ref().filter(|_| judged == Some(Standing::Dismissed)).map(dismissed_as);
+        let manner = sql.manner.recognise(baton.as_ref().and_then(|baton| baton.dialect), Some(form));
+        // A transaction that can't write has no half to commit.
+        let manner =
+            Manner { no_url: manner.no_url.filter(|_| !sql.read_only && !sql.target.replica), ..manner };
         let held = baton.as_ref().filter(|baton| baton.held_by.as_ref() == Some(context.node.process()));
         let mut visit = host.visit(&sql.target, held.map(|baton| baton.stream)).await?;
         visit.buffer(sql.body.len());
@@ -101,34 +87,16 @@ impl Exchange {
             permit.check_epoch().await?;
         }
 
-        if let Some(suspicion) = suspicion {
-            permit.suspect(suspicion);
-        }
-        if let Some(baton) = baton.as_ref().filter(|_| sql.manner.has_hung_up && !sql.read_only) {
-            visit.streams.note_hang_up(baton.stream);
-        }
         // Its client can never end that transaction, and a proxy may have hidden its hang-up.
-        if let Some(stream) = sql.manner.marked_stream.filter(|_| baton.is_none() && sent.may_be_serverless())
-        {
+        if let Some(stream) = manner.mark.filter(|_| baton.is_none()).and_then(|mark| mark.stream) {
             visit.streams.give_up(Ticket { stream, sequence: 0 }, Position::default(), !sql.read_only);
         }
-        let resumed = resume(&visit, sql, (baton.as_ref(), sent), &gateway).await;
-        if let Some(baton) = baton.as_ref().filter(|_| is_forgetful) {
-            visit.streams.note_return(baton.stream);
-        }
-        let Resumed { mut session, ticket, listed } = resumed?;
-        if let Some(baton) = baton.as_ref().filter(|_| listed) {
-            session.recall(postcard::from_bytes(&baton.session).expect("this process wrote it"));
-        }
-        if let Some(standing) = judged {
-            session.inherit(standing);
-        }
-        // Its transaction was on the stream that it has forgotten, where an earlier `COMMIT` may have run.
-        if is_forgetful && baton.is_none() && sent.is_commit() {
-            session.inherit(Standing::Unsettled);
+        let Resumed { mut session, ticket, listed } = resume(&visit, sql, baton.as_ref(), &gateway).await?;
+        if baton.is_none() {
+            session.inherit(StreamState::new(manner, form));
         }
         session.begin_request(sql.request);
-        session.expect(sql.manner);
+        session.expect(manner);
         let was_in_transaction = session.state().in_transaction();
         if let Some(baton) = baton.as_ref().filter(|_| listed || was_in_transaction) {
             let ticket = Ticket { stream: baton.stream, sequence: baton.sequence };
@@ -157,8 +125,7 @@ impl Exchange {
             permit,
             access,
             writable,
-            is_forgetful,
-            dismissed_as,
+            dialect: manner.dialect,
             ticket,
             listed,
             transaction_at,
@@ -234,8 +201,8 @@ impl Exchange {
         let failure = if undecided.is_some() { ComputeError::OutcomeUnknown } else { failure };
         session.doubt_commits();
         session.abort("the database moved, or lost its log nodes");
-        if failure == ComputeError::OutcomeUnknown && session.standing() == Standing::Autocommit {
-            session.inherit(Standing::Unsettled);
+        if failure == ComputeError::OutcomeUnknown {
+            session.unsettle();
         }
         Err(Cut { kept, failure })
     }
@@ -264,12 +231,7 @@ impl Exchange {
     /// Puts the stream in the database's table, if it isn't there.
     pub fn list(&mut self) -> Result<(), ComputeError> {
         if !self.listed {
-            self.visit.streams.reserve(
-                self.ticket,
-                self.permit.token(),
-                (self.writable, self.is_forgetful),
-                &self.gateway,
-            )?;
+            self.visit.streams.reserve(self.ticket, self.permit.token(), self.writable, &self.gateway)?;
             permit::watch_parked(&self.visit, self.ticket.stream);
             self.listed = true;
         }
@@ -302,8 +264,8 @@ impl Exchange {
             session.abort(&full.to_string());
         }
         let held = self.listed && session.holds_connection() && !session.is_closed();
-        let baton =
-            (!session.is_closed()).then(|| self.baton(session.state(), held, session.standing(), position));
+        let baton = (!session.is_closed())
+            .then(|| self.baton(session.state(), held, session.stream_state(), position));
         if held {
             self.park(session);
         } else {
@@ -312,21 +274,26 @@ impl Exchange {
         Ok(baton)
     }
 
-    pub fn baton(&self, state: &SessionState, held: bool, standing: Standing, position: Position) -> String {
+    pub fn baton(
+        &self,
+        session: &SessionState,
+        held: bool,
+        state: StreamState,
+        position: Position,
+    ) -> String {
         let context = self.visit.context();
-        // Its transaction may be found lost only later, so the suspicion is handed on.
-        let stands = |it: &Suspicion| self.visit.streams.may_be_orphan(self.ticket.stream, it.since());
-        let suspicion = self.permit.suspicion().filter(stands);
         context.batons.seal(&Baton {
             database: self.visit.claim().database(),
             stream: self.ticket.stream,
             sequence: self.ticket.sequence,
             position,
             held_by: held.then(|| context.node.process().clone()),
-            standing,
-            temporary: state.has_temp_objects(),
+            state,
+            dialect: Some(self.dialect),
+            temporary: session.has_temp_objects(),
             writable: self.writable,
-            session: Notes { suspicion, dismissed_as: self.dismissed_as }.after(state).into(),
+            session: session.encode().into(),
+            has_untagged_session: false,
         })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_engine::{CommitMark, Session};
 use tidewell_hrana::{
-    Error, PipelineRequest, Standing, StreamResponse, StreamResult, Verb, is_script_in_a_batch, to_json,
+    Error, Form, PipelineRequest, StreamResponse, StreamResult, is_script_in_a_batch, to_json,
 };
 use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Sql, SqlAnswer};
@@ -13,7 +13,6 @@ use tokio::sync::oneshot;
 
 use super::exchange::{Cut, Exchange};
 use super::parts::{PART_BYTES, Reply};
-use super::sent::Sent;
 use super::{guess, parse};
 use crate::failure;
 use crate::host::Host;
@@ -39,10 +38,10 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
         // Leaves its line, so that one database's readers can use many threads.
         tokio::task::yield_now().await;
     }
-    let sent = Sent::Pipeline(&request.requests);
+    let form = Form::Pipeline(&request.requests);
     let likely_to_commit = |open| guess::likely_to_commit(open, guess::statements(&request.requests));
     let (exchange, mut session) =
-        Exchange::begin(host, &sql, gateway, (request.baton.as_deref(), sent), likely_to_commit).await?;
+        Exchange::begin(host, &sql, gateway, (request.baton.as_deref(), form), likely_to_commit).await?;
     exchange.visit.pages.note_request(guess::statements(&request.requests));
     let is_futile = async {
         host.abandoned.wait(sql.id).await;
@@ -57,9 +56,6 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
         Ok(results) => results,
         Err(error) => return Err(exchange.refuse(session, error)),
     };
-    if sent.is_script(Verb::Rollback) && matches!(results[0], StreamResult::Ok { .. }) {
-        session.inherit(Standing::Dismissed);
-    }
     let is_divisible =
         session.commit_marks().first().is_some_and(|first| first.position < session.report().seen);
     let encoded = to_json(&results);

@@ -6,7 +6,6 @@ use tidewell_net::Link;
 use tidewell_wire::baton::{Baton, REPLAYED};
 use tidewell_wire::compute::{ComputeError, Sql};
 
-use super::sent::Sent;
 use crate::database::Database;
 use crate::streams::{Fate, Replayed, Ticket};
 use crate::{failure, permit};
@@ -22,22 +21,18 @@ pub struct Resumed {
 pub async fn resume(
     database: &Database,
     sql: &Sql,
-    (baton, sent): (Option<&Baton>, Sent<'_>),
+    baton: Option<&Baton>,
     gateway: &Link,
 ) -> Result<Resumed, ComputeError> {
     // A stream that carries on from its baton gets a new id, so that no older baton can reach its connection.
-    let fresh = |session| {
-        let is_for_one_transaction =
-            baton.map_or(sent.begins_async() || sql.manner.had_own_stream, Baton::is_for_one_transaction);
-        let ticket =
-            Ticket { stream: Baton::next_stream(is_for_one_transaction, rand::random()), sequence: 1 };
-        Resumed { session, ticket, listed: false }
-    };
+    let fresh =
+        |session| Resumed { session, ticket: Ticket { stream: rand::random(), sequence: 1 }, listed: false };
     let Some(baton) = baton else { return Ok(fresh(database.engine.session(SessionState::default()))) };
     let ticket = Ticket { stream: baton.stream, sequence: baton.sequence };
     if baton.held_by.as_ref() == Some(database.context().node.process()) {
         let held = database.streams.resume(ticket, sql, gateway).await.map_err(|Replayed| replayed(baton))?;
         if let Some((mut session, token)) = held {
+            session.recall(SessionState::decode(&baton.session).expect("this process wrote it"));
             if session.standing() == Standing::Open
                 && !permit::may_take_over(&sql.token, &token, database).await
             {
@@ -51,14 +46,16 @@ pub async fn resume(
         }
     }
 
-    let state: SessionState = postcard::from_bytes(&baton.session)
-        .map_err(|error| failure::invalid(400, code::STREAM_EXPIRED, error))?;
+    let decode =
+        if baton.has_untagged_session { SessionState::decode_untagged } else { SessionState::decode };
+    let state = decode(&baton.session)
+        .ok_or_else(|| failure::invalid(400, code::STREAM_EXPIRED, "the baton's session can't be read"))?;
     if baton.in_transaction() || baton.temporary {
         // A gateway may have given up on this stream's connection, and then nothing else will end its transaction.
         let fate = database.streams.give_up(ticket, baton.position, !sql.read_only);
         // The session would say that the transaction was rolled back, and should be run again. That must not be said of
         // one that may have committed, and a second copy of the request that committed must not run.
-        let may_have_committed = match baton.standing {
+        let may_have_committed = match baton.state.standing {
             _ if sql.target.replica => false,
             // The lost request may have come under another token than its baton was issued to.
             _ if !baton.writable && sql.read_only => fate == Fate::Committing,
@@ -72,7 +69,7 @@ pub async fn resume(
         }
     }
     let mut session = database.engine.session(state);
-    session.inherit(baton.standing);
+    session.inherit(baton.state);
     Ok(fresh(session))
 }
 

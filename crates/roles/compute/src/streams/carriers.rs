@@ -59,10 +59,6 @@ impl Carriers {
         self.latest.is_closed() || self.earlier.iter().any(Link::is_closed)
     }
 
-    pub fn latest_has_ended(&self) -> bool {
-        self.latest.is_closed()
-    }
-
     pub fn is_only(&self, gateway: &Link) -> bool {
         self.latest == *gateway && self.earlier.is_empty()
     }

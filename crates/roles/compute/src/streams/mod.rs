@@ -2,8 +2,6 @@
 
 mod carriers;
 mod endings;
-mod heirs;
-mod orphans;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,8 +20,6 @@ use self::carriers::Carriers;
 pub use self::carriers::Gateways;
 use self::endings::Endings;
 pub use self::endings::Fate;
-use self::orphans::Losses;
-pub use self::orphans::uptime;
 use crate::context::Context;
 use crate::failure;
 use crate::lease::LEASE;
@@ -79,8 +75,6 @@ struct Held {
     token: Token,
     /// A token that may write has used it, so no other may end it.
     writable: bool,
-    /// Its client may forget its baton, and would then look like a new one.
-    is_forgetful: bool,
     carriers: Carriers,
     inherit_until: Instant,
     _counted: Option<tidewell_shares::Permit>,
@@ -99,9 +93,6 @@ pub struct Replayed;
 struct Table {
     held: FxHashMap<u64, Held>,
     endings: Endings,
-    losses: Losses,
-    /// The catalog has losses from an earlier primary, which must not be inherited twice.
-    has_inherited: bool,
     /// [`Streams::expire`] will run again without being asked.
     watched: bool,
 }
@@ -124,13 +115,7 @@ pub struct Census {
 impl Streams {
     /// For a database that woke at `position`.
     pub fn new(context: Arc<Context>, group: Option<tidewell_core::TeamId>, position: Position) -> Self {
-        let table = Table {
-            held: FxHashMap::default(),
-            endings: Endings::new(position),
-            losses: Losses::default(),
-            has_inherited: false,
-            watched: false,
-        };
+        let table = Table { held: FxHashMap::default(), endings: Endings::new(position), watched: false };
         Self {
             share: group.map(|team| context.streams.of(team)),
             context,
@@ -162,15 +147,10 @@ impl Streams {
     ) -> Result<Option<(Session, Token)>, Replayed> {
         let (mut session, suspects, token) = loop {
             let changed = {
-                let Table { held, losses, .. } = &mut *self.table.lock();
+                let held = &mut self.table.lock().held;
                 let Some(held) = held.get_mut(&ticket.stream) else { return Ok(None) };
                 if held.sequence != ticket.sequence {
                     return Err(Replayed);
-                }
-                // A gateway is closing it for a client that has hung up.
-                if !sql.manner.is_unmarkable {
-                    losses.note(ticket.stream, held);
-                    held.is_forgetful = false;
                 }
                 if let Some((session, _)) = held.parked.take() {
                     let is_live = session.state().in_transaction() && !held.aborted;
@@ -229,7 +209,7 @@ impl Streams {
         &self,
         ticket: Ticket,
         token: &Token,
-        (writable, is_forgetful): (bool, bool),
+        writable: bool,
         gateway: &Link,
     ) -> Result<(), ComputeError> {
         let mut table = self.table.lock();
@@ -253,7 +233,6 @@ impl Streams {
                 given_up: false,
                 token: token.clone(),
                 writable,
-                is_forgetful,
                 carriers: Carriers::new(gateway),
                 inherit_until: Instant::now() + LEASE,
                 _counted: self.share.as_ref().map(|share| share.count(1)),
@@ -307,20 +286,13 @@ impl Streams {
 
     /// Rolls back the transaction that waits for `ticket`, unless its stream has moved on.
     pub fn abort_parked(&self, ticket: Ticket, reason: &str) {
-        let Table { held, endings, losses, .. } = &mut *self.table.lock();
+        let Table { held, endings, .. } = &mut *self.table.lock();
         if let Some(held) = held.get_mut(&ticket.stream).filter(|held| held.sequence == ticket.sequence) {
-            self.abort(held, ticket.stream, (endings, losses), reason);
+            self.abort(held, ticket.stream, endings, reason);
         }
     }
 
-    fn abort(
-        &self,
-        held: &mut Held,
-        stream: u64,
-        (endings, losses): (&mut Endings, &mut Losses),
-        reason: &str,
-    ) {
-        losses.note(stream, held);
+    fn abort(&self, held: &mut Held, stream: u64, endings: &mut Endings, reason: &str) {
         if let Some((session, _)) =
             held.parked.as_mut().filter(|(it, _)| it.state().in_transaction() && !held.aborted)
         {
@@ -338,8 +310,6 @@ impl Streams {
         if !may_write && table.held.get(&ticket.stream).is_some_and(|held| held.writable) {
             return Fate::Committing;
         }
-        let Table { held, losses, .. } = &mut *table;
-        held.get(&ticket.stream).inspect(|held| losses.note(ticket.stream, held));
         let running = table.held.get_mut(&ticket.stream).filter(|held| held.parked.is_none());
         if let Some(held) = running {
             held.given_up = true;
@@ -362,9 +332,6 @@ impl Streams {
     /// The caller drops the stream, once it has let go of the table.
     fn remove(&self, table: &mut Table, stream: u64) -> Option<Held> {
         let held = table.held.remove(&stream)?;
-        if held.is_cut_off() {
-            table.losses.note(stream, &held);
-        }
         self.context.metrics.held_streams.dec();
         if held.awaited {
             self.changed.notify_waiters();
@@ -376,7 +343,6 @@ impl Streams {
     pub fn discard_all(&self) {
         let mut table = self.table.lock();
         let parked: Vec<_> = table.held.extract_if(|_, held| held.parked.is_some()).collect();
-        parked.iter().for_each(|(stream, held)| table.losses.note(*stream, held));
         table.held.values_mut().for_each(|running| running.given_up = true);
         drop(table);
         self.context.metrics.held_streams.dec_by(parked.len() as i64);
@@ -388,7 +354,7 @@ impl Streams {
     pub fn expire(&self, writer_waits: bool) -> Census {
         let mut table = self.table.lock();
         let (before, mut transactions) = (table.held.len(), 0);
-        let Table { held: streams, endings, losses, .. } = &mut *table;
+        let Table { held: streams, endings, .. } = &mut *table;
         streams.retain(|&stream, held| {
             let Some((session, since)) = &mut held.parked else { return true };
             if !session.state().in_transaction() || held.aborted {
@@ -405,7 +371,7 @@ impl Streams {
                     .then(|| format!("it sat idle for {} s{blocking}", limit.as_secs())),
             };
             match reason {
-                Some(reason) => self.abort(held, stream, (endings, losses), &reason),
+                Some(reason) => self.abort(held, stream, endings, &reason),
                 None => transactions += 1,
             }
             let has_connection = held.parked.as_ref().is_some_and(|(session, _)| session.holds_connection());

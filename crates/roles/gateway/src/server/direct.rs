@@ -11,7 +11,6 @@ use std::io::Write;
 use std::mem::{self, MaybeUninit};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, ready};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -28,7 +27,7 @@ use super::{IDLE_TIME_MAX, Place};
 use crate::body::SMALL_BYTES;
 use crate::gateway::Gateway;
 use crate::routing::Meant;
-use crate::sql::{self, Caller};
+use crate::sql;
 
 const READ_BYTES: usize = 16 << 10;
 /// For the rest of a request, since many clients write the head and the body apart.
@@ -56,7 +55,6 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
         // A token of its own, since each look at one takes its lock.
         let stopping = gateway.stopping.child_token();
         let (mut stopped, mut idle) = (pin!(stopping.cancelled()), pin!(sleep(IDLE_TIME_MAX)));
-        let mut is_known = false;
         loop {
             if this.received.is_empty() {
                 tokio::select! {
@@ -68,12 +66,6 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
             }
             let (mut deadline, meant) = (None, Meant::AsOf(this.reads[0].0.into_std()));
             let mut request = loop {
-                if !is_known && let Some(caller) = plain::caller(&this.received) {
-                    is_known = true;
-                    place
-                        .is_from_fetch
-                        .store(matches!(caller, Caller::Other { is_direct: true, .. }), Relaxed);
-                }
                 match plain::sort(&this.received, gateway.options.domain.as_deref()) {
                     Sorted::Plain(request) => break request,
                     Sorted::Other => return Some((this.received, meant)),

@@ -53,8 +53,6 @@ pub struct Place {
     task: AtomicWaker,
     /// An answer has begun that only the connection's end delimits, so an early end must look like a failure.
     pub must_reset: AtomicBool,
-    /// Its first request was as `fetch` writes one. hyper loses the case of headers, which shows that.
-    pub is_from_fetch: AtomicBool,
     at_end: Mutex<Option<Box<dyn FnOnce() + Send>>>,
     _held: (OwnedSemaphorePermit, Counted),
 }
@@ -85,7 +83,6 @@ impl Places {
             is_cut_off: false.into(),
             task: AtomicWaker::new(),
             must_reset: false.into(),
-            is_from_fetch: false.into(),
             at_end: Mutex::default(),
             _held: (permit, Counted::by(&self.open)),
         });

@@ -11,7 +11,7 @@ use tidewell_wire::compute::Endpoint;
 
 use crate::auth::bearer_in;
 use crate::body::SMALL_BYTES;
-use crate::sql::{Address, Caller, MIN_POSITION};
+use crate::sql::{Address, MIN_POSITION};
 
 const HEAD_BYTES_MAX: usize = 8 << 10;
 const HEADERS_MAX: usize = 32;
@@ -52,14 +52,6 @@ pub fn sort(received: &[u8], domain: Option<&str>) -> Sorted {
     }
 }
 
-/// Who sent the first request, plain or not, once its head is whole.
-pub fn caller(received: &[u8]) -> Option<Caller> {
-    let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
-    let mut request = httparse::Request::new(&mut headers);
-    request.parse(received).ok().filter(|status| status.is_complete() && request.version == Some(1))?;
-    Some(Caller::of(|name| values(&request, name).next(), request.headers.first()?.name))
-}
-
 fn values<'a>(request: &httparse::Request<'_, 'a>, name: &'static str) -> impl Iterator<Item = &'a [u8]> {
     let named = request.headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name));
     named.map(|header| header.value)
@@ -88,7 +80,7 @@ fn recognise(
         None => None,
     };
     let mut address = Address::parse(path);
-    address.complete(|name| all(name).next(), request.headers.first()?.name, domain);
+    address.complete(|name| all(name).next(), request.headers.iter().map(|header| header.name), domain);
     let token = bearer_in(all("authorization").next()?).filter(|token| !token.is_empty())?;
     let token_start = token.as_ptr().addr() - received.as_ptr().addr();
     Some(Plain {

@@ -3,10 +3,11 @@
 use std::net::IpAddr;
 
 use axum::http::{Request, header};
-use tidewell_hrana::Manner;
+use tidewell_hrana::{Dialect, Manner};
 use tidewell_wire::compute;
 
-use super::caller::{Caller, Mark};
+use super::caller::Caller;
+use super::mark;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::names::{check_name, is_protocol_version};
@@ -48,7 +49,6 @@ pub struct Address {
     pub endpoint: Endpoint,
     pub manner: Manner,
     pub caller: Caller,
-    pub mark: Option<Mark>,
     /// As of when the request began to arrive.
     pub meant: Meant,
     /// Its [`DATABASE_ID`], as it was sent.
@@ -73,9 +73,8 @@ impl Address {
         let mut segments = path.split('/').filter(|segment| !segment.is_empty()).peekable();
         let name = segments.next_if_eq(&"db").and_then(|_| segments.next());
         let replica = segments.next_if_eq(&"replica").is_some();
-        let mark = segments.next_if_map(|segment| Mark::parse(segment).ok_or(segment));
-        let manner =
-            Manner { is_blind: matches!(segments.peek(), Some(&("v1" | "v2"))), ..Manner::default() };
+        let mark = segments.next_if_map(|segment| mark::parse(segment).ok_or(segment));
+        let manner = Manner { mark, ..Manner::of_version(matches!(segments.peek(), Some(&("v1" | "v2")))) };
         let endpoint = match (segments.next(), segments.next(), segments.next()) {
             _ if name.is_some_and(is_protocol_version) => Endpoint::MissingSlash,
             (Some("v2" | "v3"), Some("pipeline"), None) => Endpoint::Pipeline,
@@ -94,22 +93,21 @@ impl Address {
             endpoint,
             manner,
             caller: Caller::default(),
-            mark,
             meant: Meant::now(),
             id: None,
         }
     }
 
-    /// Fills in a name that the path left to the `x-namespace` header or the host, the id and the caller. `first`
-    /// names the first header.
-    pub fn complete<'a>(
+    /// Fills in a name that the path left to the `x-namespace` header or the host, the id and the caller. `names`
+    /// are the headers' names, in their order.
+    pub fn complete<'a, 'b>(
         &mut self,
         header: impl Fn(&'static str) -> Option<&'a [u8]>,
-        first: &str,
+        names: impl Iterator<Item = &'b str>,
         domain: Option<&str>,
     ) {
-        if !self.manner.is_blind && self.endpoint.forwarded().is_some() {
-            self.caller = Caller::of(&header, first);
+        if self.manner.dialect != Dialect::Blind && self.endpoint.forwarded().is_some() {
+            (self.manner.dialect, self.caller) = Caller::of(&header, names);
         }
         self.id = header(DATABASE_ID).map(Box::from);
         if self.name.is_none() {

@@ -1,194 +1,127 @@
-//! Keeps a client's lost request from splitting its transaction, where the client itself doesn't.
+//! What a request's headers say about its client, and about the URL by which that client reaches this gateway.
 //!
-//! After a network error or a time-out, `@tursodatabase/serverless` forgets its baton, and its next statement would
-//! commit alone. It does keep the `base_url` that it was last given. So inside a transaction it is given one with a
-//! mark, and a request that has the mark and no baton is known for what it is.
+//! A serverless driver follows any `base_url`, with its token. So it is sent only to an address that it has just used,
+//! or to `--public-url` if a proxy has hidden which address that was.
 //!
-//! The Rust and Python clients keep their baton instead, so if their `ROLLBACK` is lost too, their next try joins the
+//! The Rust and Python `libsql` clients keep their baton, so if their `ROLLBACK` is lost, their next try joins the
 //! first. They never close a connection after a pipeline, so the loss of one that comes straight from them ends the
 //! transaction. A proxy's connections come and go, and say nothing.
 
-use std::fmt;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use tidewell_core::Timestamp;
-use tidewell_hrana::{Standing, to_json};
-use tidewell_wire::baton::Baton;
+use axum::http::Uri;
+use axum::http::uri::Authority;
+use tidewell_hrana::{Dialect, NoUrl};
 use tidewell_wire::compute::Endpoint;
 
-use super::address::Address;
 use super::forward::Answer;
-use super::stranded::{leading_baton, starts_a_stream};
+use super::stranded::leading_baton;
 use crate::gateway::Gateway;
 use crate::routing::Destination;
 use crate::server::Place;
 
 const PROXY_HEADERS: [&str; 6] =
     ["via", "forwarded", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto", "x-real-ip"];
-const OWN_STREAM: &str = "own-";
-const NO_BASE_URL: &[u8] = br#""base_url":null"#;
-const REFUSAL: &[u8] = br#""code":"OUTCOME_UNKNOWN""#;
+/// An HTTP library sends one of these before `Content-Length`. nginx, which replaces `Host` and adds no header of a
+/// proxy's, sends them all after it.
+const CLIENT_HEADERS: [&str; 4] = ["accept", "accept-encoding", "content-type", "user-agent"];
 
-/// A client whose `ROLLBACK` was lost too never sends another, so its writes can't be refused for ever. Statements that
-/// it had queued come back to back, and the refusals end at the first gap after the shorter time.
-const REFUSAL_MS_MIN: u64 = 5_000;
-const REFUSAL_MS_MAX: u64 = 60_000;
-const GAP_MS: u64 = 200;
-
-/// A segment of a `base_url`'s path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Mark {
-    stage: Stage,
-    /// What the client's baton said, for the stream that it starts if it loses that.
-    pub is_for_one_transaction: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Stage {
-    /// With the stream that holds the transaction, while one does.
-    InTransaction(Option<u64>),
-    /// With the times of the first refusal and the latest answer since the client lost its baton.
-    Orphaned(Timestamp, Timestamp),
-    /// Statements may be queued behind its `ROLLBACK`. A compute judges those that still have their baton.
-    Dismissed,
-}
-
-impl Mark {
-    pub fn parse(segment: &str) -> Option<Self> {
-        let own = segment.strip_prefix(OWN_STREAM);
-        let stage = match own.unwrap_or(segment) {
-            "in-transaction" => Stage::InTransaction(None),
-            other if let Some(stream) = other.strip_prefix("in-transaction-") => {
-                Stage::InTransaction(Some(stream.parse().ok()?))
-            }
-            "rolled-back" => Stage::Dismissed,
-            other => {
-                let (first, latest) = other.strip_prefix("orphaned-")?.split_once('-')?;
-                Stage::Orphaned(Timestamp(first.parse().ok()?), Timestamp(latest.parse().ok()?))
-            }
-        };
-        Some(Self { stage, is_for_one_transaction: own.is_some() })
-    }
-
-    pub fn stream(self) -> Option<u64> {
-        if let Stage::InTransaction(stream) = self.stage { stream } else { None }
-    }
-
-    /// Whether a request that arrives now is taken to belong to the client's transaction.
-    pub fn holds(self, now: Timestamp, body: &[u8]) -> bool {
-        match self.stage {
-            Stage::InTransaction(_) => true,
-            Stage::Dismissed => starts_a_stream(body),
-            Stage::Orphaned(first, latest) => {
-                let [age, gap] = [first, latest].map(|time| now.0.saturating_sub(time.0));
-                age < REFUSAL_MS_MIN || age < REFUSAL_MS_MAX && gap < GAP_MS
-            }
-        }
-    }
-}
-
-impl fmt::Display for Mark {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(if self.is_for_one_transaction { OWN_STREAM } else { "" })?;
-        match self.stage {
-            Stage::InTransaction(None) => f.write_str("in-transaction"),
-            Stage::InTransaction(Some(stream)) => write!(f, "in-transaction-{stream}"),
-            Stage::Orphaned(first, latest) => write!(f, "orphaned-{}-{}", first.0, latest.0),
-            Stage::Dismissed => f.write_str("rolled-back"),
-        }
-    }
-}
-
-/// What a request's headers say about its client.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub enum Caller {
-    /// The Rust client, or one that is built on it.
-    KeepsBaton { is_direct: bool },
-    Other {
-        /// Absent if a proxy has shown itself.
-        host: Option<String>,
-        is_direct: bool,
-    },
-    /// It doesn't speak version 3 in JSON.
-    #[default]
-    Unconcerned,
+pub struct Caller {
+    /// The host that the client asked for, as far as the request tells.
+    host: Option<Authority>,
+    /// A proxy has passed that on as `X-Forwarded-Host`.
+    is_forwarded: bool,
+    /// The headers are as a client writes them, so at most a TCP proxy lies between.
+    pub is_direct: bool,
+}
+
+/// What a gateway knows of its own addresses.
+#[derive(Clone, Copy)]
+pub struct Whereabouts<'a> {
+    port: u16,
+    has_tls: bool,
+    public_url: Option<&'a str>,
+    domain: Option<&'a str>,
+}
+
+impl Gateway {
+    pub(super) fn whereabouts(&self) -> Whereabouts<'_> {
+        Whereabouts {
+            port: self.node.args.listen.port(),
+            has_tls: self.options.tls_cert.is_some(),
+            public_url: self.options.public_url.as_deref(),
+            domain: self.options.domain.as_deref(),
+        }
+    }
 }
 
 impl Caller {
-    /// `first` is the first header's name. A proxy that rewrites a request puts `Host` there, where the Rust client has
-    /// another and `fetch` has `host`.
-    pub fn of<'a>(header: impl Fn(&'static str) -> Option<&'a [u8]>, first: &str) -> Self {
+    /// For a request of version 3 in JSON. Also gives the dialect that its headers suggest.
+    pub fn of<'a, 'b>(
+        header: impl Fn(&'static str) -> Option<&'a [u8]>,
+        mut names: impl Iterator<Item = &'b str>,
+    ) -> (Dialect, Self) {
         let is_proxied = PROXY_HEADERS.into_iter().any(|name| header(name).is_some());
-        let connection = header("connection");
         if header("x-libsql-client-version").is_some() {
-            let is_direct = !is_proxied && connection.is_none() && !first.eq_ignore_ascii_case("host");
-            return Self::KeepsBaton { is_direct };
+            let is_rewritten = names.next().is_some_and(|first| first.eq_ignore_ascii_case("host"));
+            let is_direct = !is_proxied && !is_rewritten && header("connection").is_none();
+            return (Dialect::Libsql, Self { is_direct, ..Self::default() });
         }
-        let host = header("host").filter(|_| !is_proxied).map(|host| String::from_utf8_lossy(host).into());
-        Self::Other { host, is_direct: first == "host" && connection == Some(b"keep-alive") }
+        let is_direct = !is_proxied
+            && names
+                .take_while(|name| !name.eq_ignore_ascii_case("content-length"))
+                .any(|name| CLIENT_HEADERS.iter().any(|known| name.eq_ignore_ascii_case(known)));
+        // Each proxy may add a name, and the first is the client's.
+        let forwarded = header("x-forwarded-host").and_then(|hosts| hosts.split(|byte| *byte == b',').next());
+        let host = forwarded.or(header("host")).and_then(|host| Authority::try_from(host).ok());
+        let is_python = header("user-agent").is_some_and(|agent| agent.starts_with(b"Python-urllib"));
+        let dialect = if is_python { Dialect::ServerlessPython } else { Dialect::Serverless };
+        (dialect, Self { host, is_forwarded: forwarded.is_some(), is_direct })
     }
 
-    /// The gateway's URL as the client knows it. A wrong one would send its token elsewhere, so `Host` is used only if
-    /// nothing can have changed it, its port or its scheme. A client that `has_mark` got its URL from here.
-    pub fn root(&self, gateway: &Gateway, has_mark: bool) -> Option<String> {
-        let Self::Other { host, is_direct } = self else { return None };
-        if gateway.options.public_url.is_some() {
-            return gateway.options.public_url.clone();
+    /// The gateway's URL, for this client.
+    pub fn root(&self, here: Whereabouts) -> Result<String, NoUrl> {
+        let Some(public) = here.public_url else { return self.own_url(here).ok_or(NoUrl::Unknown) };
+        if self.has_used(public, here.domain) || self.is_host_hidden(here) {
+            return Ok(public.to_owned());
         }
-        let host = host.as_deref().filter(|_| *is_direct || has_mark)?;
-        let (name, port) = host.rsplit_once(':').unwrap_or((host, "443"));
-        let address = name.trim_matches(['[', ']']).parse::<IpAddr>();
-        let is_local = name == "localhost" || address.is_ok_and(|address| address.is_loopback());
-        let scheme = if gateway.options.tls_cert.is_some() { "https" } else { is_local.then_some("http")? };
-        (port.parse() == Ok(gateway.node.args.listen.port())).then(|| format!("{scheme}://{host}"))
+        self.own_url(here).ok_or(NoUrl::Elsewhere)
+    }
+
+    /// `Host` gives it only if nothing can have changed that header, its port or its scheme.
+    fn own_url(&self, here: Whereabouts) -> Option<String> {
+        let host = self.host.as_ref().filter(|_| self.is_direct)?;
+        let address = host.host().trim_matches(['[', ']']).parse::<IpAddr>();
+        let is_local =
+            is_within(host.host(), "localhost") || address.is_ok_and(|address| address.is_loopback());
+        let (scheme, usual_port) =
+            if here.has_tls { ("https", 443) } else { is_local.then_some(("http", 80))? };
+        (host.port_u16().unwrap_or(usual_port) == here.port).then(|| format!("{scheme}://{host}"))
+    }
+
+    /// Whether the client came by the public URL's host, or by a database's name under that or under `domain`.
+    fn has_used(&self, public: &str, domain: Option<&str>) -> bool {
+        let (Some(host), Ok(public)) = (&self.host, public.parse::<Uri>()) else { return false };
+        let port = public.port_u16().unwrap_or(if public.scheme_str() == Some("https") { 443 } else { 80 });
+        // Some proxies pass on the name alone.
+        host.port_u16().is_none_or(|used| used == port)
+            && [public.host(), domain].into_iter().flatten().any(|name| is_within(host.host(), name))
+    }
+
+    /// Whether a proxy has replaced `Host` with its own name for the gateways: their address, or one word.
+    fn is_host_hidden(&self, here: Whereabouts) -> bool {
+        let is_upstream =
+            |host: &Authority| host.port_u16().map_or(!host.host().contains('.'), |port| port == here.port);
+        !self.is_direct && !self.is_forwarded && self.host.as_ref().is_none_or(is_upstream)
     }
 }
 
-/// Gives the client a new `base_url`, if its mark is to change.
-pub fn direct(
-    gateway: &Gateway,
-    address: &Address,
-    (root, name): (&str, &str),
-    endpoint: Endpoint,
-    answer: &mut Answer,
-) {
-    let start = answer.start().unwrap_or_default();
-    let baton = leading_baton(gateway, &start);
-    let is_for_one_transaction = baton.as_ref().is_some_and(Baton::is_for_one_transaction);
-    let held = baton.as_ref().filter(|baton| baton.held_by.is_some()).map(|baton| baton.stream);
-    let standing = baton.map(|baton| baton.standing).unwrap_or_default();
-    // A batch's errors follow its rows, and the URL goes out before both.
-    let may_hide_refusal = endpoint == Endpoint::Pipeline && answer.has_later_parts();
-    let stage = match (standing, address.mark.map(|mark| mark.stage)) {
-        (Standing::Orphaned, Some(Stage::Orphaned(first, _))) => {
-            Some(Stage::Orphaned(first, Timestamp::now()))
-        }
-        (Standing::Orphaned, _) if may_hide_refusal || find(&start, REFUSAL).is_some() => {
-            Some(Stage::Orphaned(Timestamp::now(), Timestamp::now()))
-        }
-        // It has only read since, and so has been told nothing.
-        (Standing::Orphaned, stage) => {
-            stage.and(Some(Stage::InTransaction(address.mark.and_then(Mark::stream))))
-        }
-        (Standing::Dismissed, _) if is_for_one_transaction => Some(Stage::Dismissed),
-        _ => standing.in_transaction().then_some(Stage::InTransaction(held)),
-    };
-    let mark = stage.map(|stage| Mark { stage, is_for_one_transaction });
-    if mark == address.mark {
-        return;
-    }
-    let Some(at) = find(&start, NO_BASE_URL) else { return };
-    let mark = mark.map(|mark| mark.to_string());
-    let segments = [Some("db"), Some(name), address.replica.then_some("replica"), mark.as_deref()];
-    let url = segments.into_iter().flatten().fold(format!("{root}/"), |url, segment| url + segment + "/");
-    let (key, rest) = (&start[..at + NO_BASE_URL.len() - "null".len()], &start[at + NO_BASE_URL.len()..]);
-    answer.replace_start(Bytes::from([key, &to_json(&url), rest].concat()));
-}
-
-fn find(bytes: &[u8], part: &[u8]) -> Option<usize> {
-    bytes.windows(part.len()).position(|window| window == part)
+fn is_within(host: &str, domain: &str) -> bool {
+    let host = host.trim_end_matches('.');
+    host.eq_ignore_ascii_case(domain)
+        || host.split_once('.').is_some_and(|(_, rest)| rest.eq_ignore_ascii_case(domain))
 }
 
 /// Has the answer's transaction rolled back if the connection ends before it brings another request.
@@ -199,13 +132,69 @@ pub fn watch(gateway: &Arc<Gateway>, place: &Place, to: Destination, endpoint: E
     place.at_end(baton.and_then(|baton| gateway.closer(to, baton)));
 }
 
-#[test]
-fn an_orphan_is_refused_for_a_while_and_for_longer_if_it_never_pauses() {
-    let holds = |age: u64, gap: u64| {
-        let stage = Stage::Orphaned(Timestamp(100_000 - age), Timestamp(100_000 - gap));
-        let mark = Mark { stage, is_for_one_transaction: true };
-        Mark::parse(&mark.to_string()).unwrap().holds(Timestamp(100_000), b"")
-    };
-    assert!(holds(4_000, 4_000) && holds(59_000, 100));
-    assert!(!holds(6_000, 300) && !holds(61_000, 0));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE: &str = "host: HOST|connection: keep-alive|Content-Type: x|accept: x|content-length: 1";
+    const PYTHON: &str = "Accept-Encoding: x|Content-Length: 1|Host: HOST|User-Agent: Python-urllib/3.11";
+    const GO: &str = "Host: HOST|User-Agent: Go|Content-Length: 1";
+    const NGINX: &str = "X-Request-Id: 1|Host: HOST|Connection: keep-alive|Content-Length: 1|Content-Type: x";
+    const BALANCER: &str = "Host: HOST|Content-Type: x|Content-Length: 1|X-Forwarded-For: 10.0.0.1";
+    const FORWARDER: &str = "Host: 10.0.0.2:7070|X-Forwarded-Host: HOST, inner|Content-Length: 1";
+    const PUBLIC: &str = "https://db.example.com/sql";
+
+    fn root(request: &str, host: &str, has_tls: bool, public_url: Option<&str>) -> Result<String, NoUrl> {
+        let request = request.replace("HOST", host);
+        let headers: Vec<_> = request.split('|').map(|line| line.split_once(": ").unwrap()).collect();
+        let header =
+            |name: &str| headers.iter().find(|it| it.0.eq_ignore_ascii_case(name)).map(|it| it.1.as_bytes());
+        let (_, caller) = Caller::of(header, headers.iter().map(|it| it.0));
+        caller.root(Whereabouts { port: 7070, has_tls, public_url, domain: Some("apps.example") })
+    }
+
+    #[test]
+    fn a_client_that_comes_straight_to_the_gateway_stays_there() {
+        for (client, public_url) in
+            [NODE, PYTHON, GO].into_iter().flat_map(|it| [(it, None), (it, Some(PUBLIC))])
+        {
+            for host in ["127.0.0.1:7070", "localhost:7070", "[::1]:7070"] {
+                assert_eq!(root(client, host, false, public_url), Ok(format!("http://{host}")));
+            }
+            assert_eq!(root(client, "gateway:7070", true, public_url), Ok("https://gateway:7070".into()));
+        }
+    }
+
+    #[test]
+    fn no_url_is_guessed_where_a_proxy_may_have_changed_it() {
+        for (request, host) in [
+            (NGINX, "127.0.0.1:7070"),
+            (BALANCER, "127.0.0.1:7070"),
+            (FORWARDER, "127.0.0.1:7070"),
+            (NODE, "127.0.0.1:8443"),
+            (NODE, "db.example.com:7070"),
+        ] {
+            assert_eq!(root(request, host, false, None), Err(NoUrl::Unknown), "{request} {host}");
+        }
+    }
+
+    #[test]
+    fn the_public_url_is_only_for_a_client_that_may_have_used_it() {
+        for request in [NODE, NGINX, BALANCER, FORWARDER] {
+            for host in ["db.example.com", "DB.example.com:443", "shop.db.example.com", "shop.apps.example"] {
+                assert_eq!(root(request, host, false, Some(PUBLIC)), Ok(PUBLIC.into()), "{request} {host}");
+            }
+            for host in ["internal.example.com", "db.example.com:8443", "127.0.0.1:8080"] {
+                assert_eq!(
+                    root(request, host, false, Some(PUBLIC)),
+                    Err(NoUrl::Elsewhere),
+                    "{request} {host}"
+                );
+            }
+        }
+        for host in ["gateways", "10.0.0.2:7070"] {
+            assert_eq!(root(NGINX, host, false, Some(PUBLIC)), Ok(PUBLIC.into()));
+            assert_eq!(root(NODE, host, false, Some(PUBLIC)), Err(NoUrl::Elsewhere));
+        }
+    }
 }

@@ -75,7 +75,7 @@ impl Gateway {
         let errand = Forwarding { gateway: self, query: &query, baton: OnceLock::new() };
         // The client has gone, and can't know whether this ran. Its next request may be the start of another try.
         let unheard = scopeguard::guard((), |()| {
-            errand.baton().inspect(|baton| self.report_hang_up(&query, baton));
+            errand.baton().inspect(|baton| self.give_up(query.to, baton));
             self.note_if_slow((query.id, started), query.to, Err("abandoned"));
         });
         let outcome = self.deliver(query.to, &errand).await;
@@ -97,23 +97,13 @@ impl Gateway {
     /// Has the baton's transaction rolled back, if it has a live one, without waiting.
     pub fn give_up(self: &Arc<Self>, to: Destination, baton: &Baton) {
         if self.is_live(baton) {
-            self.close_later(to, baton.clone().abandoned(), Manner::default())();
-        }
-    }
-
-    /// The same. If the client may have forgotten its baton, the compute must hear of it even if the transaction is gone.
-    fn report_hang_up(self: &Arc<Self>, query: &Query, baton: &Baton) {
-        if query.manner.is_unmarkable && baton.in_transaction() && baton.writable && !query.to.replica {
-            let manner = Manner { has_hung_up: true, ..Manner::default() };
-            self.close_later(query.to, baton.clone().abandoned(), manner)();
-        } else {
-            self.give_up(query.to, baton);
+            self.close_later(to, baton.clone().abandoned())();
         }
     }
 
     /// Something that does the same when it is called, unless the baton has been used by then.
     pub fn closer(self: &Arc<Self>, to: Destination, baton: Baton) -> Option<Box<dyn FnOnce() + Send>> {
-        self.is_live(&baton).then(|| Box::new(self.close_later(to, baton, Manner::default())) as _)
+        self.is_live(&baton).then(|| Box::new(self.close_later(to, baton)) as _)
     }
 
     fn is_live(&self, baton: &Baton) -> bool {
@@ -122,30 +112,25 @@ impl Gateway {
 
     /// Closes a stream whose client is done with it.
     pub async fn close(self: &Arc<Self>, to: Destination<'_>, baton: &Baton) {
-        if self.send_close(to, baton, Manner::default()).await.is_err_and(|it| stranded::has_say(&it)) {
+        if self.send_close(to, baton).await.is_err_and(|it| stranded::has_say(&it)) {
             self.give_up(to, baton);
         }
     }
 
     /// This is an ordinary request, so it needs the same authority as the client's own `close`.
-    async fn send_close(self: &Arc<Self>, to: Destination<'_>, baton: &Baton, manner: Manner) -> Result<()> {
-        let (id, body, sender) = (Default::default(), self.closing(baton), Sender::Gateway);
+    async fn send_close(self: &Arc<Self>, to: Destination<'_>, baton: &Baton) -> Result<()> {
+        let ((id, manner), body, sender) = (Default::default(), self.closing(baton), Sender::Gateway);
         let query = &Query { id, to, endpoint: Endpoint::Pipeline, manner, body, min_position: None, sender };
         self.deliver(to, &Forwarding { gateway: self, query, baton: OnceLock::new() }).await.map(drop)
     }
 
-    fn close_later(
-        self: &Arc<Self>,
-        to: Destination,
-        baton: Baton,
-        manner: Manner,
-    ) -> impl FnOnce() + Send + use<> {
+    fn close_later(self: &Arc<Self>, to: Destination, baton: Baton) -> impl FnOnce() + Send + use<> {
         let (gateway, grant, name) = (self.clone(), to.grant.clone(), to.name.to_owned());
         let (meant, replica) = (to.meant, to.replica);
         move || {
             tokio::spawn(timeout(GIVE_UP_TIME_MAX, async move {
                 let to = Destination { grant: &grant, name: &name, meant, replica };
-                gateway.send_close(to, &baton, manner).await.ok();
+                gateway.send_close(to, &baton).await.ok();
             }));
         }
     }
@@ -189,9 +174,9 @@ impl Errand for Forwarding<'_> {
         self.baton.get_or_init(|| stranded::baton_in(self.gateway, &self.query.body)).as_ref()
     }
 
-    /// An idle database holds no stream to close. It must still hear of a client that may have forgotten its baton.
+    /// An idle database holds no stream to close.
     fn may_wake(&self) -> bool {
-        !matches!(self.query.sender, Sender::Gateway) || self.query.manner.has_hung_up
+        !matches!(self.query.sender, Sender::Gateway)
     }
 
     fn is_withdrawn(&self) -> bool {
@@ -251,10 +236,6 @@ impl Answer {
 
     pub fn replace_start(&mut self, start: Bytes) {
         self.first = Some(start);
-    }
-
-    pub fn has_later_parts(&self) -> bool {
-        self.rest.is_some()
     }
 
     pub fn is_done(&self) -> bool {

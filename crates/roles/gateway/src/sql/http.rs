@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -12,18 +11,16 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use hyper::body::Incoming;
+use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
-use tidewell_core::{Position, Timestamp};
-use tidewell_hrana::Manner;
+use tidewell_hrana::{Dialect, Manner};
 use tidewell_wire::compute;
 use tokio::time::timeout;
 
 use super::address::{Address, Endpoint};
-use super::caller::{self, Caller, Mark};
-use super::dismissal;
 use super::forward::{Answer, Query, Sender};
 use super::translate::Translator;
-use super::{protobuf, socket, stranded};
+use super::{caller, mark, protobuf, socket, stranded};
 use crate::auth::{Grant, bearer};
 use crate::body::{Allowance, Lingering, Payer, SMALL_BYTES, SQL_BYTES_MAX, Unread};
 use crate::failure::{Failure, Result};
@@ -49,10 +46,9 @@ pub async fn answer(
 ) -> Response {
     let (head, body) = request.into_parts();
     let body = Lingering::new(Body::new(body));
-    let host = if place.is_from_fetch.load(Relaxed) { "host" } else { "Host" };
     address.complete(
         |name| head.headers.get(name).map(HeaderValue::as_bytes),
-        head.headers.keys().next().map_or("", |name| if name == header::HOST { host } else { name.as_str() }),
+        head.headers.keys().map(HeaderName::as_str),
         gateway.options.domain.as_deref(),
     );
     let id = RequestId(rand::random());
@@ -168,13 +164,15 @@ pub async fn relay(
     body: Bytes,
     reading: Result<Option<Position>>,
 ) -> Result<Answer> {
-    let root = address.caller.root(gateway, address.mark.is_some());
-    // A client that can't be given its plain URL again must not be held to the mark.
-    let mark = address.mark.filter(|mark| root.is_some() && mark.holds(Timestamp::now(), &body));
-    let had_own_stream = mark.is_some_and(|mark| mark.is_for_one_transaction);
-    let is_unmarkable = root.is_none() && matches!(address.caller, Caller::Other { .. });
-    let (is_marked, marked_stream) = (mark.is_some(), mark.and_then(Mark::stream));
-    let manner = Manner { is_marked, marked_stream, had_own_stream, is_unmarkable, ..address.manner };
+    let root = address
+        .manner
+        .dialect
+        .forgets_its_baton()
+        .then(|| address.caller.root(gateway.whereabouts()))
+        .transpose();
+    // A client whose URL has a mark already is known by that.
+    let no_url = root.as_ref().err().copied().filter(|_| address.manner.mark.is_none());
+    let manner = Manner { no_url, ..address.manner };
     let to = match destination(address, &grant) {
         Ok(to) => to,
         Err(failure) => return stranded::answer(gateway, None, (endpoint, manner), &body, failure),
@@ -192,15 +190,10 @@ pub async fn relay(
         }
         Err(failure) => stranded::answer(gateway, Some(to), (endpoint, manner), &body, failure)?,
     };
-    if endpoint == compute::Endpoint::Pipeline
-        && !to.replica
-        && matches!(address.caller, Caller::Other { .. })
-    {
-        dismissal::close_if_done(gateway, &mut answer);
-    }
-    if let Some(root) = root {
-        caller::direct(gateway, address, (&root, to.name), endpoint, &mut answer);
-    } else if address.caller == (Caller::KeepsBaton { is_direct: true })
+    if let Ok(Some(root)) = root {
+        mark::direct(gateway, address, (&root, to.name), &mut answer);
+    } else if manner.dialect == Dialect::Libsql
+        && address.caller.is_direct
         && gateway.options.public_url.is_none()
     {
         caller::watch(gateway, place, to, endpoint, &answer);

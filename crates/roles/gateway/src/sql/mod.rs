@@ -5,9 +5,9 @@
 
 mod address;
 mod caller;
-mod dismissal;
 mod forward;
 mod http;
+mod mark;
 mod outline;
 mod protobuf;
 mod slow;
@@ -16,7 +16,6 @@ mod stranded;
 mod translate;
 
 pub use address::Address;
-pub use caller::Caller;
 pub use forward::trivial_query;
 pub use http::{MIN_POSITION, POSITION, admit, answer, identified, pass_through, relay};
 pub use slow::TRACES_AT_ONCE;

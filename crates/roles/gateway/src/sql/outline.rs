@@ -4,8 +4,8 @@ use serde::de::value::StringDeserializer;
 use serde::{Deserialize, Deserializer};
 use tidewell_engine::{script_verb, verb};
 use tidewell_hrana::{
-    BatchResult, ConditionKind, DescribeResult, Error, Manner, Remains, RequestKind as Kind, Ruling,
-    Standing, StmtResult, StreamRequest, StreamResponse, StreamResult, Verb, refuse_to_close,
+    BatchResult, ConditionKind, DescribeResult, Dialect, Error, Event, Manner, Remains, RequestKind as Kind,
+    Ruling, StmtResult, StreamRequest, StreamResponse, StreamResult, StreamState, Verb, refuse_to_close,
 };
 
 /// As much of a request as its answer depends on. That can often be read when the whole is malformed.
@@ -133,8 +133,8 @@ impl Condition {
 
 /// Takes a stream through the statements of a failed request.
 pub struct Walk<'a> {
-    pub standing: Standing,
-    manner: Manner,
+    pub state: StreamState,
+    dialect: Dialect,
     error: &'a Error,
     /// The client may decide what becomes of the transaction. Otherwise not even its `ROLLBACK` succeeds.
     has_say: bool,
@@ -143,14 +143,21 @@ pub struct Walk<'a> {
 }
 
 impl<'a> Walk<'a> {
-    pub fn new(standing: Standing, manner: Manner, error: &'a Error, has_say: bool) -> Self {
-        Self { standing: standing.for_request(manner), manner, error, has_say, first: None }
+    pub fn new(state: StreamState, manner: Manner, error: &'a Error, has_say: bool) -> Self {
+        let Manner { dialect, expects_transaction, .. } = manner;
+        Self {
+            state: state.step(dialect, Event::Request { expects_transaction }).0,
+            dialect,
+            error,
+            has_say,
+            first: None,
+        }
     }
 
     /// A pipeline's results, and whether its stream is closed.
     pub fn pipeline(&mut self, outline: &Outline) -> (Vec<StreamResult>, bool) {
         let Some(requests) = &outline.requests else { return (vec![Err(self.error.clone()).into()], false) };
-        let before = self.standing;
+        let before = self.state;
         let mut results: Vec<StreamResult> = requests.iter().map(|it| self.request(it).into()).collect();
         if let [
             _,
@@ -159,18 +166,12 @@ impl<'a> Walk<'a> {
             Request { kind: Some(Kind::Close), .. },
         ] = &requests[..]
         {
-            if before.in_transaction() && self.first == Some(false) {
+            if before.standing.in_transaction() && self.first == Some(false) {
                 refuse_to_close(&mut results, self.error);
-                self.standing = before;
+                self.state = before;
                 return (results, false);
             }
             results[requests.len() - 2] = Ok(StreamResponse::GetAutocommit { is_autocommit: true }).into();
-        }
-        if let [Request { kind: Some(Kind::Sequence), .. }, Request { kind: Some(Kind::GetAutocommit), .. }] =
-            &requests[..]
-            && self.first == Some(true)
-        {
-            self.standing = Standing::Dismissed;
         }
         (results, outline.closes())
     }
@@ -197,7 +198,7 @@ impl<'a> Walk<'a> {
                 StreamResponse::Describe { result: DescribeResult::default() }
             }
             (Some(Kind::GetAutocommit), _) => {
-                StreamResponse::GetAutocommit { is_autocommit: !self.standing.in_transaction() }
+                StreamResponse::GetAutocommit { is_autocommit: self.state.standing.shows_autocommit() }
             }
             (Some(Kind::Close), _) => StreamResponse::Close,
             // `store_sql` too: the baton doesn't hold its text, and the id may still name an older one.
@@ -207,7 +208,7 @@ impl<'a> Walk<'a> {
 
     /// `None` if it is skipped, by which clients learn whether they are in a transaction.
     fn step(&mut self, Step { condition, stmt }: &Step) -> Option<Result<StmtResult, Error>> {
-        match condition.as_ref().map_or(Some(true), |it| it.holds(!self.standing.in_transaction())) {
+        match condition.as_ref().map_or(Some(true), |it| it.holds(self.state.standing.shows_autocommit())) {
             Some(runs) => runs.then(|| self.statement(stmt.sql)),
             // Nothing is taken to have ended by a step that may not have been meant to run.
             None => Some(self.statement(stmt.sql.filter(|verb| *verb == Verb::Begin))),
@@ -216,13 +217,16 @@ impl<'a> Walk<'a> {
 
     fn statement(&mut self, verb: Option<Verb>) -> Result<StmtResult, Error> {
         let verb = verb.filter(|verb| self.has_say || *verb != Verb::Rollback).unwrap_or(Verb::Write);
-        let (ruling, before) = self.standing.meet(verb);
-        self.standing = match ruling {
-            Ruling::Run => before.after_failure(verb, Remains::Unknown, self.manner),
-            Ruling::Succeed | Ruling::Fail => before.having_told(self.error),
+        let (state, ruling) = match self.state.step(self.dialect, Event::Meets(verb)) {
+            // The connection is given up, so its transaction can never commit from now on.
+            (state, Ruling::Run) => {
+                state.step(self.dialect, Event::Failed { verb, remains: Remains::Unknown })
+            }
+            (state, Ruling::Fail) => (state.having_told(self.dialect, self.error), Ruling::Fail),
+            succeeded => succeeded,
         };
-        // The connection is given up, so its transaction can never commit from now on.
-        let succeeds = ruling == Ruling::Succeed || before == Standing::Open && verb == Verb::Rollback;
+        self.state = state;
+        let succeeds = ruling == Ruling::Succeed;
         self.first.get_or_insert(succeeds);
         if succeeds { Ok(StmtResult::default()) } else { Err(self.error.clone()) }
     }

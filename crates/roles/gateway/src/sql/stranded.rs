@@ -52,8 +52,10 @@ pub fn answer(
         (bytes <= ANSWER_BYTES_MAX).then(|| gateway.bodies.charge_if_large(payer, bytes).ok()).flatten();
     let outline = if charge.is_some() { outline } else { Outline::default() };
 
-    let mut walk = Walk::new(baton.standing, manner, &error, has_say);
-    let seal = |walk: &Walk| gateway.batons.seal(&baton.clone().after(&error, walk.standing));
+    let mut walk = Walk::new(baton.state, manner.recognise(baton.dialect, None), &error, has_say);
+    let dialect = baton.dialect.or(manner.mark.map(|_| manner.dialect));
+    let seal =
+        |walk: &Walk| gateway.batons.seal(&Baton { dialect, ..baton.clone().after(&error, walk.state) });
     let answer = chew(bytes, || match endpoint {
         Endpoint::Pipeline => {
             let (results, is_closed) = walk.pipeline(&outline);
@@ -65,7 +67,7 @@ pub fn answer(
         }
     });
     // Whoever got the answer to the first copy may carry on, unless this one ends the transaction.
-    if let Some(to) = to.filter(|_| !is_copy || outline.closes() || !walk.standing.in_transaction()) {
+    if let Some(to) = to.filter(|_| !is_copy || outline.closes() || !walk.state.standing.in_transaction()) {
         gateway.give_up(to, &baton);
     }
     Ok(Answer::whole(baton.position, charge.unwrap_or_default().attach(answer)))
@@ -84,7 +86,7 @@ fn error_for(baton: &Baton, may_commit: bool, failure: Failure) -> Error {
     if ![code::OVERLOADED, code::UNAVAILABLE].contains(&error.code.as_str()) {
         return error;
     }
-    if may_commit && matches!(baton.standing, Standing::Open | Standing::Unsettled) {
+    if may_commit && matches!(baton.state.standing, Standing::Open | Standing::Unsettled) {
         let message = "this request did not commit. If a COMMIT was sent before and its answer was lost, that happened \
             whole or not at all; if not, the transaction is rolled back. Send ROLLBACK";
         return Error::new(code::OUTCOME_UNKNOWN, format!("{message}: {}", error.message));

@@ -8,6 +8,7 @@
 mod defects;
 mod habits;
 mod network;
+mod packages;
 mod proxies;
 
 use std::path::Path;
@@ -50,18 +51,21 @@ enum Fault {
 /// Its name, its URL's scheme, its folder and its command.
 type Client<'a> = (&'static str, &'a str, &'a Path, &'a str);
 
-async fn clients() -> [Client<'static>; 12] {
+async fn clients() -> [Client<'static>; 15] {
     let (node, python, rust) = installed().await;
     [
         ("libsql-http", "http", node, "node failures.js libsql"),
         ("libsql-websocket", "ws", node, "node failures.js libsql"),
         ("serverless", "http", node, "node failures.js serverless"),
         ("serverless-shared", "http", node, "node failures.js serverless-shared"),
+        ("tidewell", "http", node, "node failures.js tidewell"),
         ("drizzle", "http", node, "node failures.js drizzle"),
         ("knex-http", "http", node, "node failures.js knex"),
         ("knex-websocket", "ws", node, "node failures.js knex"),
         ("prisma", "http", node, "node failures.js prisma"),
         ("python", "http", python, ".venv/bin/python -u failures.py libsql"),
+        ("python-tidewell", "http", python, ".venv/bin/python -u failures.py tidewell"),
+        ("turso-python", "http", python, ".venv/bin/python -u failures.py turso_serverless"),
         ("python-sqlalchemy", "http", python, ".venv/bin/python -u failures.py sqlalchemy"),
         ("python-sqlalchemy-held", "http", python, ".venv/bin/python -u failures.py sqlalchemy-held"),
         ("rust", "http", rust, "debug/failures"),
@@ -139,6 +143,11 @@ impl Tenant {
                 && failure != "ok"
             {
                 assert!(started.elapsed() < PATIENCE, "{name} doesn't work after {cell}: {failure}");
+                // The server can't know that this program has left its failed transaction, until it begins another.
+                let awaits_begin = ["lost its stream in a transaction", "Write in a new transaction"];
+                if name == "serverless-shared" && awaits_begin.iter().any(|words| failure.contains(words)) {
+                    self.changes_its_mind(cell).await;
+                }
                 sleep(Duration::from_millis(250)).await;
             }
             assert_eq!(

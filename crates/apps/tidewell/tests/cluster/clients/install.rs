@@ -17,11 +17,15 @@ pub async fn install(language: &str) -> PathBuf {
     let lines: &[&str] = match language {
         "node" => &[
             "npm install --ignore-scripts --no-audit --no-fund --prefer-offline",
+            "npm install --ignore-scripts --no-audit --no-fund --prefer-offline --no-save --install-links \"$CLIENTS/tidewell-js\"",
             // Generating needs no schema engine. Naming one keeps Prisma from downloading its own.
             "env CHECKPOINT_DISABLE=1 PRISMA_SCHEMA_ENGINE_BINARY=/bin/false node_modules/.bin/prisma generate",
         ],
         "vectors" => &["sh node22.sh", "npm ci --ignore-scripts --no-audit --no-fund --prefer-offline"],
-        "python" => &["python3 -m venv .venv", ".venv/bin/pip install --quiet -r requirements.txt"],
+        "python" => &[
+            "python3 -m venv .venv",
+            ".venv/bin/pip install --quiet -r requirements.txt \"$CLIENTS/tidewell-py\"",
+        ],
         _ => &["cargo build --locked --target-dir ."],
     };
     let scratch = Path::new(env!("CARGO_TARGET_TMPDIR")).join("clients");
@@ -30,7 +34,7 @@ pub async fn install(language: &str) -> PathBuf {
     let mut copy = Command::new("cp");
     copy.arg("-Rp").arg(format!("{ROOT}/clients/{language}")).arg(&scratch);
     for mut step in [copy].into_iter().chain(lines.iter().map(|line| command(&dir, line))) {
-        let output = step.output().await.unwrap();
+        let output = step.env("CLIENTS", format!("{ROOT}/clients")).output().await.unwrap();
         assert!(output.status.success(), "{step:?}: {output:?}");
     }
     dir

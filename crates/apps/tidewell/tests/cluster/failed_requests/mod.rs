@@ -3,11 +3,10 @@
 mod cursors;
 mod endings;
 mod lost;
-mod orphans;
 mod refusals;
 mod repeats;
 mod room;
-mod stragglers;
+mod serverless;
 mod tokens;
 
 use serde_json::{Value, json};

@@ -5,7 +5,6 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::orphans::exec;
 use super::*;
 
 #[tokio::test]
@@ -100,23 +99,6 @@ async fn a_repeated_commit_that_reaches_no_compute_is_not_called_refused() {
     cluster.kill("compute-1").await;
     assert_eq!(client.clone().run(&["COMMIT"]).await, [UNKNOWN]);
     assert_eq!(codes(&client.clone().send(leaving(&["COMMIT"])).await)[0], UNKNOWN);
-}
-
-/// `@tursodatabase/serverless` forgets its baton with the answer, and behind a proxy its URL has no mark.
-#[tokio::test]
-async fn a_commit_that_is_sent_again_without_its_baton_has_an_unknown_outcome() {
-    let (cluster, shop) = shop(&[]).await;
-    let api = cluster.api();
-    assert_eq!(exec(&mut Client::begun(&api, "v3").await, "COMMIT").await, OK);
-    let mut again = Client::new(&api, "v3");
-    for (sql, code) in [("COMMIT", UNKNOWN), ("COMMIT", UNKNOWN), ("ROLLBACK", OK), (CREDIT, OK)] {
-        assert_eq!(exec(&mut again, sql).await, code, "{sql}");
-    }
-    let probe = json!({"stmt": {"sql": "SELECT 1"}, "condition": {"type": "is_autocommit"}});
-    let entries =
-        Client::new(&api, "v3").cursor(json!({"steps": [{"stmt": {"sql": "COMMIT"}}, probe]})).await;
-    assert_eq!(entries[0]["error"]["code"], UNKNOWN);
-    assert_eq!(stored(&shop).await, "debit,credit");
 }
 
 #[tokio::test]

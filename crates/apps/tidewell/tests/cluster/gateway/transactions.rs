@@ -214,12 +214,18 @@ async fn no_fault_in_a_request_gets_an_open_transaction_an_http_error() {
         for endpoint in ["v3-protobuf/pipeline", "v3-protobuf/cursor"] {
             let stream = debit(&shop).await;
             let baton = stream.baton.as_str().unwrap().as_bytes();
-            assert!(baton.len() < 128, "its length must fit in one byte");
-            let answer = post(api, endpoint, [&[0x0a, baton.len() as u8], baton, rest].concat()).await;
+            let mut request = vec![0x0a];
+            prost::encode_length_delimiter(baton.len(), &mut request).unwrap();
+            let answer = post(api, endpoint, [&request, baton, rest].concat()).await;
             assert!(rest.is_empty() || String::from_utf8_lossy(&answer).contains(code));
             // A cursor's first message follows its length.
-            let field = &answer[usize::from(endpoint.ends_with("cursor"))..];
-            let next = Value::from(str::from_utf8(&field[2..][..field[1].into()]).unwrap());
+            let mut field = &answer[..];
+            if endpoint.ends_with("cursor") {
+                prost::decode_length_delimiter(&mut field).unwrap();
+            }
+            field = &field[1..];
+            let length = prost::decode_length_delimiter(&mut field).unwrap();
+            let next = Value::from(str::from_utf8(&field[..length]).unwrap());
             refused(with_baton(&shop, &next).execute("COMMIT", &[]).await, 200, ABORTED);
         }
     }

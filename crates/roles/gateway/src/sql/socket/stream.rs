@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewell_hrana::{
-    Batch, CursorEntry, CursorRequest, Error, Manner, PipelineRequest, ServerMessage, SocketResponse,
-    Standing, StreamRequest, StreamResponse, code,
+    Batch, CursorEntry, CursorRequest, Error, Event, Manner, PipelineRequest, ServerMessage, SocketResponse,
+    StreamRequest, StreamResponse, StreamState, code,
 };
 use tidewell_wire::baton::Baton;
 use tokio::sync::mpsc;
@@ -67,7 +67,7 @@ impl Work {
 pub struct Stream {
     socket: Arc<Socket>,
     baton: Option<String>,
-    standing: Standing,
+    state: StreamState,
     /// The ping that went out just before the latest answer that left the stream's transaction forfeited.
     forfeited_at: u64,
     /// For the request in hand.
@@ -88,11 +88,11 @@ impl Stream {
     pub fn start(socket: Arc<Socket>) -> mpsc::UnboundedSender<Job> {
         let (sender, jobs) = mpsc::unbounded_channel();
         let gateway = socket.gateway.clone();
-        let (standing, forfeited_at, manner) = Default::default();
+        let (state, forfeited_at, manner) = Default::default();
         let stream = Self {
             socket,
             baton: None,
-            standing,
+            state,
             forfeited_at,
             manner,
             grant: None,
@@ -110,11 +110,11 @@ impl Stream {
         {
             (self.meant, next) = (meant, jobs.try_recv().ok());
             let is_last = matches!(next, Some(Job { work: Work::Close, .. }));
-            let expects_transaction = self.standing.is_forfeited() && pong < self.forfeited_at;
-            self.manner = Manner { is_blind: self.socket.is_blind, expects_transaction, ..Manner::default() };
-            self.standing = self.standing.for_request(self.manner);
+            let expects_transaction = self.state.standing.is_forfeited() && pong < self.forfeited_at;
+            self.manner = Manner { expects_transaction, ..Manner::of_version(self.socket.is_blind) };
+            self.state = self.state.step(self.manner.dialect, Event::Request { expects_transaction }).0;
             let result = self.work(&token, work, is_last, &mut share.1).await;
-            if self.standing.is_forfeited() {
+            if self.state.standing.is_forfeited() {
                 self.forfeited_at = self.socket.ping().await;
             }
             self.socket.send(ServerMessage::response(request_id, result), share).await;
@@ -232,13 +232,13 @@ impl Stream {
         request: Option<outline::Request>,
         has_say: bool,
     ) -> Result<SocketResponse, Error> {
-        let mut walk = Walk::new(self.standing, self.manner, &error, has_say);
+        let mut walk = Walk::new(self.state, self.manner, &error, has_say);
         let response = request.map(|request| walk.request(&request));
-        self.standing = walk.standing;
+        self.state = walk.state;
         if let Some(baton) = self.read_baton() {
             let gateway = &self.socket.gateway;
             self.last_translator().inspect(|translator| gateway.give_up(translator.to, &baton));
-            self.baton = Some(gateway.batons.seal(&baton.after(&error, self.standing)));
+            self.baton = Some(gateway.batons.seal(&baton.after(&error, self.state)));
         }
         match response {
             Some(Ok(rolled_back @ (StreamResponse::Execute { .. } | StreamResponse::Sequence))) => {
@@ -250,7 +250,7 @@ impl Stream {
 
     fn take_baton(&mut self, baton: Option<String>) {
         self.baton = baton;
-        self.standing = self.read_baton().map(|baton| baton.standing).unwrap_or_default();
+        self.state = self.read_baton().map(|baton| baton.state).unwrap_or_default();
     }
 
     fn read_baton(&self) -> Option<Baton> {

@@ -21,12 +21,31 @@ async fn serverless_commits_no_task_of_a_transaction_that_has_failed_though_its_
     assert_eq!(total, 0, "a credit has committed alone");
 }
 
-/// Up to the write, it sends just what the failed tasks do.
+/// The wrapper puts off the client's `close` until a queued statement has left.
 #[tokio::test]
-async fn serverless_writes_on_after_rolling_back_its_connections_first_transaction() {
+async fn serverless_commits_no_task_of_a_failed_transaction_under_a_tracer() {
     let (node, ..) = installed().await;
-    let (_, hits) = run(node, "node after-rollback.js", "SELECT count(*) FROM hits").await;
-    assert_eq!(hits, 1);
+    let (said, total) = run(node, "node traced.js serverless", TOTAL).await;
+    assert!(said.contains("CHECK constraint failed"), "{said}");
+    assert_eq!(total, 0, "a credit has committed alone");
+}
+
+/// Up to its first write, it sends just what the failed tasks do.
+#[tokio::test]
+async fn serverless_is_told_how_to_write_on_after_rolling_back_its_connections_first_transaction() {
+    let (node, ..) = installed().await;
+    let (said, hits) = run(node, "node after-rollback.js", "SELECT count(*) FROM hits").await;
+    assert!(said.contains("Write in a new transaction, or reconnect"), "{said}");
+    assert_eq!(hits, 2);
+}
+
+/// The client knows of no transaction by then, and so wraps the batch in one.
+#[tokio::test]
+async fn serverless_commits_no_batch_of_a_transaction_that_has_timed_out() {
+    let (node, ..) = installed().await;
+    let (said, total) = run(node, "node timed-out.js", TOTAL).await;
+    assert_eq!(total, 0, "the credit has committed alone");
+    assert_eq!(said, "TIMEOUT OUTCOME_UNKNOWN");
 }
 
 #[tokio::test]

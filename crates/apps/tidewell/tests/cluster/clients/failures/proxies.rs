@@ -18,45 +18,45 @@ async fn behind_a_proxy(name: &str, headers: &'static str, has_public_url: bool)
     (cluster, tenant)
 }
 
-async fn serverless_loses_a_statement(has_public_url: bool, is_concurrent: bool) {
-    let (_cluster, mut tenant) = behind_a_proxy("serverless", FORWARDED, has_public_url).await;
-    let setting = json!({"concurrent_transactions": is_concurrent});
-    tenant.admin.call("PATCH", "databases/serverless", setting).await.unwrap();
-    assert_eq!(tenant.reach("statement", HARMLESS).await, None);
-    tenant.network.loses_one.store(true, Relaxed);
-    tenant.order("").await;
-    assert_eq!(tenant.transfers("a lost statement").await, 1);
-    tenant.goes_on("a lost statement").await;
+#[tokio::test]
+async fn serverless_commits_nothing_after_a_lost_statement_whether_or_not_it_holds_the_lock() {
+    let (_cluster, mut tenant) = behind_a_proxy("serverless", FORWARDED, true).await;
+    for is_concurrent in [false, true] {
+        let setting = json!({"concurrent_transactions": is_concurrent});
+        tenant.admin.call("PATCH", "databases/serverless", setting).await.unwrap();
+        let before = tenant.transfers("its start").await;
+        assert_eq!(tenant.reach("statement", HARMLESS).await, None);
+        tenant.network.loses_one.store(true, Relaxed);
+        tenant.order("").await;
+        assert_eq!(tenant.transfers("a lost statement").await, before);
+        tenant.goes_on("a lost statement").await;
+    }
 }
 
 #[tokio::test]
-async fn serverless_commits_nothing_after_a_lost_statement() {
-    serverless_loses_a_statement(false, false).await;
+async fn without_a_public_url_the_serverless_drivers_are_told_of_it_at_their_begin() {
+    let cluster = start(&[]).await;
+    let (_, near) =
+        Network::serve(TcpListener::bind("127.0.0.1:0").await.unwrap(), &cluster.api(), FORWARDED);
+    for (name, scheme, dir, line) in clients().await.into_iter().filter(|it| it.3.contains("serverless")) {
+        cluster.api().import(name, sqlite_file(SCHEMA)).await.unwrap();
+        let mut application = Application::on_existing(&near, name, scheme, dir, line).await;
+        application.say(&format!("statement {HARMLESS}")).await;
+        let said = application.hear().await.unwrap();
+        assert!(said.contains("Give the gateways --public-url"), "{name}: {said}");
+    }
 }
 
-/// An open bug: the client forgets its baton, the gateway knows no URL to mark, and no lock holds the next write back.
+/// Without the package, the gateway would get just what a program that debits twice sends.
 #[tokio::test]
-#[should_panic(expected = "half a transfer has committed after a lost statement")]
-async fn serverless_commits_nothing_after_a_lost_statement_of_a_transaction_that_holds_no_lock() {
-    serverless_loses_a_statement(false, true).await;
-}
-
-#[tokio::test]
-async fn with_a_public_url_serverless_commits_nothing_after_a_lost_statement() {
-    serverless_loses_a_statement(true, true).await;
-}
-
-/// An open bug: the gateway gets just what a program that debits twice would send.
-#[tokio::test]
-#[should_panic(expected = "half a transfer has committed after a lost ROLLBACK and a retry")]
 async fn pythons_retry_starts_afresh_after_a_lost_rollback() {
-    let (_cluster, mut tenant) = behind_a_proxy("python", FORWARDED, true).await;
+    let (_cluster, mut tenant) = behind_a_proxy("python-tidewell", FORWARDED, true).await;
     assert_eq!(tenant.reach("rollback", HARMLESS).await, None);
     tenant.network.loses_all.store(true, Relaxed);
     tenant.order("").await;
     tenant.network.loses_all.store(false, Relaxed);
-    tenant.order(&format!("none {HARMLESS}")).await;
-    tenant.transfers("a lost ROLLBACK and a retry").await;
+    assert_eq!(tenant.order(&format!("none {HARMLESS}")).await, "ok");
+    assert_eq!(tenant.transfers("a lost ROLLBACK and a retry").await, 2);
 }
 
 /// The proxy changes no header, like HAProxy by default.
@@ -70,7 +70,7 @@ async fn python_pauses_through_a_purge(has_public_url: bool) {
     assert_eq!((outcome.as_str(), tenant.transfers("a purge").await), ("ok", 2));
 }
 
-/// An open bug: such a proxy's connection is taken for the client's own.
+/// Why docs/deploy.md asks for `--public-url`: such a proxy's connection is taken for the client's own.
 #[tokio::test]
 #[should_panic(expected = "the purge has aborted it")]
 async fn pythons_transaction_outlives_a_proxys_idle_connection() {
@@ -82,7 +82,7 @@ async fn with_a_public_url_pythons_transaction_outlives_a_proxys_idle_connection
     python_pauses_through_a_purge(true).await;
 }
 
-/// An open bug: the gateway closes a socket that looks idle, and the client doesn't send its request again.
+/// A defect that docs/clients.md lists: the gateway closes a socket that looks idle, and the client doesn't send its request again.
 #[tokio::test]
 #[should_panic(expected = "closed with code 1001: the gateway is stopping")]
 async fn a_stopping_gateway_answers_a_write_that_is_on_its_way_down_a_socket() {

@@ -1,0 +1,42 @@
+import assert from "node:assert/strict";
+import { authToken, url } from "./script.js";
+
+// docs
+import { transaction } from "@tidewell/serverless";
+import { connect } from "@tursodatabase/serverless";
+
+const db = connect({ url, authToken });
+await transaction(db, async (tx) => {
+  await tx.run("UPDATE accounts SET n = n - ? WHERE id = 1", 10);
+  await tx.run("UPDATE accounts SET n = n + ? WHERE id = 2", 10);
+});
+// end
+
+const debit = "UPDATE accounts SET n = n - 10 WHERE id = 1";
+const broken = "UPDATE accounts SET n = 1";
+const endless = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT count(*) FROM n";
+const hit = "INSERT INTO hits VALUES (1)";
+
+// An error of SQL's may be caught, and the handle ends with its transaction.
+let kept;
+async function recovers(tx) {
+  kept = tx;
+  await assert.rejects(tx.run(broken), /CHECK/);
+  await tx.batch([hit]);
+  return (await tx.get("SELECT count(*) AS hits FROM hits")).hits;
+}
+assert.equal(await transaction(db, recovers, "immediate"), 1);
+await assert.rejects(kept.run(debit), { code: "TRANSACTION_CLOSED" });
+
+// A time-out may not be caught. The lost statement's stream holds no lock, so the next transactions don't wait for it.
+async function ignoresTimeOut(tx) {
+  await tx.get(endless, { queryTimeout: 100 }).catch(() => {});
+  await assert.rejects(tx.run(debit), { code: "TIMEOUT" });
+}
+await assert.rejects(transaction(db, ignoresTimeOut), { code: "TIMEOUT" });
+
+// A statement that isn't awaited is part of the transaction, and so is its failure.
+await transaction(db, (tx) => void tx.run(hit));
+const forgetful = (tx) => void Promise.allSettled([tx.run(debit), tx.run(broken)]);
+await assert.rejects(transaction(db, forgetful), /CHECK/);
+console.log("ok");

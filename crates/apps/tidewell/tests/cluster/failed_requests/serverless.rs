@@ -1,0 +1,235 @@
+//! A client that forgets its baton, sending what `@tursodatabase/serverless` sends.
+
+use super::*;
+
+const NO_URL: &str = "PUBLIC_URL_NEEDED";
+const SETTING: &str = "PRAGMA recursive_triggers = ON";
+
+struct Driver {
+    api: Api,
+    url: String,
+    baton: Value,
+    /// As a proxy adds it.
+    forwarded_host: Option<&'static str>,
+    /// The latest answer's.
+    results: Value,
+}
+
+impl Driver {
+    fn new(api: &Api) -> Self {
+        let url = format!("{}/db/shop/", api.url);
+        Self { api: api.clone(), url, baton: Value::Null, forwarded_host: None, results: Value::Null }
+    }
+
+    /// Each statement must succeed.
+    async fn after(api: &Api, statements: &[&str]) -> Self {
+        let mut driver = Self::new(api);
+        for sql in statements {
+            assert_eq!(driver.exec(sql).await, OK, "{sql}");
+        }
+        driver
+    }
+
+    /// As after a time-out.
+    fn forgetting(self) -> Self {
+        Self { baton: Value::Null, ..self }
+    }
+
+    /// Gives the first code. Every request goes to the gateway, whichever host its URL names.
+    async fn send(&mut self, first: Value) -> String {
+        let path = &self.url[self.url.find("/db/shop/").unwrap()..];
+        let mut request = self.api.request("POST", &format!("{path}v3/pipeline"));
+        if let Some(host) = self.forwarded_host {
+            request = request.header("x-forwarded-host", host);
+        }
+        let body = json!({"baton": self.baton, "requests": [first, {"type": "get_autocommit"}]});
+        let mut answer: Value = Api::send(request.json(&body)).await.unwrap().json().await.unwrap();
+        (self.baton, self.results) = (answer["baton"].take(), answer["results"].take());
+        answer["base_url"].as_str().inspect(|url| self.url = url.to_string());
+        codes(&self.results).remove(0)
+    }
+
+    async fn exec(&mut self, sql: &str) -> String {
+        self.send(json!({"type": "sequence", "sql": sql})).await
+    }
+
+    /// `batch([sql], "write")`, as the driver wraps it when it knows of no transaction.
+    async fn atomic(&mut self, sql: &str) -> String {
+        let step =
+            |sql, after: u32| json!({"stmt": {"sql": sql}, "condition": {"type": "ok", "step": after}});
+        let begin = json!({"stmt": {"sql": "BEGIN IMMEDIATE", "want_rows": false}});
+        self.send(json!({"type": "batch", "batch": {"steps": [begin, step(sql, 0), step("COMMIT", 1)]}}))
+            .await
+    }
+
+    fn message(&self) -> &str {
+        self.results[0]["error"]["message"].as_str().unwrap()
+    }
+
+    /// It may read, but every kind of write gets `code`, even after another loss.
+    async fn held_back_with(mut self, code: &str) -> Self {
+        for _ in 0..2 {
+            assert_eq!(self.exec("SELECT * FROM t").await, OK);
+            assert_eq!(self.exec(CREDIT).await, code);
+            assert_eq!(self.exec("SAVEPOINT nested").await, code);
+            assert_eq!(self.atomic(CREDIT).await, code);
+        }
+        self = self.forgetting();
+        assert_eq!(self.exec(CREDIT).await, UNKNOWN);
+        self
+    }
+}
+
+#[tokio::test]
+async fn a_lost_baton_stops_writes_until_the_program_ends_its_transaction_or_begins_another() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    for (cure, code) in [("ROLLBACK", OK), ("COMMIT", UNKNOWN), ("BEGIN; COMMIT", OK)] {
+        let driver = Driver::after(&api, &["BEGIN", DEBIT]).await.forgetting();
+        let mut driver = driver.held_back_with(UNKNOWN).await;
+        assert_eq!(driver.results[1]["response"]["is_autocommit"], false);
+        assert!(running(&api).await.is_empty(), "the lost transaction has kept its lock");
+        assert_eq!(driver.exec(cure).await, code);
+        assert_eq!(driver.url, shop.url());
+        assert_eq!(driver.exec("INSERT INTO t VALUES ('later')").await, OK);
+    }
+    assert_eq!(stored(&shop).await, "later,later,later");
+}
+
+#[tokio::test]
+async fn the_refusals_outlast_a_suspend_an_outage_and_a_failed_begin_and_reach_no_other_client() {
+    let (mut cluster, shop) = shop(&["--node-option", "gateway=--hold-ms=1000"]).await;
+    let api = cluster.api();
+    let mut driver = Driver::after(&api, &["BEGIN", DEBIT]).await.forgetting().held_back_with(UNKNOWN).await;
+    api.suspend("shop").await;
+    assert_eq!(driver.exec(CREDIT).await, UNKNOWN);
+    cluster.kill("compute-1").await;
+    assert_ne!(driver.atomic(CREDIT).await, OK);
+    assert_ne!(driver.exec("BEGIN").await, OK);
+    cluster.restart("compute-1").await;
+    eventually("it is taken over", async || shop.script("SELECT 1").await.is_ok()).await;
+    Driver::after(&api, &["INSERT INTO t VALUES ('other')"]).await;
+    driver.held_back_with(UNKNOWN).await;
+    assert_eq!(stored(&shop).await, "other");
+}
+
+#[tokio::test]
+async fn a_stream_that_was_opened_for_a_transaction_writes_nothing_behind_its_rollback() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let lost = async |before| {
+        let mut driver = Driver::after(&api, before).await.forgetting();
+        assert_eq!(driver.exec("ROLLBACK").await, OK);
+        driver
+    };
+    let mut refused = Driver::after(&api, &["BEGIN ", ORPHAN]).await;
+    assert_eq!([refused.exec("COMMIT").await, refused.exec("ROLLBACK").await], [CONSTRAINT, OK]);
+    for driver in [
+        refused,
+        Driver::after(&api, &["BEGIN ", DEBIT, "ROLLBACK"]).await,
+        Driver::after(&api, &["BEGIN IMMEDIATE", SETTING, DEBIT, "ROLLBACK", "ROLLBACK"]).await,
+        lost(&["BEGIN ", DEBIT]).await,
+    ] {
+        let mut driver = driver.held_back_with(ABORTED).await;
+        // A second transaction shows that the stream is a connection's.
+        for sql in ["BEGIN ", "ROLLBACK", "INSERT INTO t VALUES ('later')"] {
+            assert_eq!(driver.exec(sql).await, OK, "{sql}");
+        }
+    }
+    assert_eq!(stored(&shop).await, "later,later,later,later");
+}
+
+#[tokio::test]
+async fn any_other_stream_writes_after_its_rollback() {
+    let (cluster, shop) = shop(&[]).await;
+    for before in [&["BEGIN"][..], &["SELECT 1", "BEGIN "], &["BEGIN ", "COMMIT", "BEGIN "]] {
+        let driver = Driver::after(&cluster.api(), &[before, &[DEBIT, "ROLLBACK", CREDIT]].concat()).await;
+        assert_eq!(driver.url, shop.url());
+    }
+    assert_eq!(stored(&shop).await, "credit,credit,credit");
+}
+
+#[tokio::test]
+async fn a_rollback_that_only_the_gateway_answers_holds_writes_back_too() {
+    let (mut cluster, shop) = shop(&["--node-option", "gateway=--hold-ms=1000"]).await;
+    let mut driver = Driver::after(&cluster.api(), &["BEGIN ", DEBIT]).await;
+    cluster.kill("compute-1").await;
+    assert_eq!(driver.exec("ROLLBACK").await, OK);
+    cluster.restart("compute-1").await;
+    eventually("it is taken over", async || shop.script("SELECT 1").await.is_ok()).await;
+    driver.held_back_with(ABORTED).await;
+    assert_eq!(stored(&shop).await, "");
+}
+
+#[tokio::test]
+async fn a_commit_that_is_sent_again_without_its_baton_has_an_unknown_outcome() {
+    let (cluster, shop) = shop(&[]).await;
+    let mut driver = Driver::after(&cluster.api(), &["BEGIN", DEBIT]).await;
+    let url = driver.url.clone();
+    assert_eq!(driver.exec("COMMIT").await, OK);
+    let mut again = Driver { url, ..driver.forgetting() };
+    for (sql, code) in [("COMMIT", UNKNOWN), ("COMMIT", UNKNOWN), ("ROLLBACK", OK), (CREDIT, OK)] {
+        assert_eq!(again.exec(sql).await, code, "{sql}");
+    }
+    assert_eq!(stored(&shop).await, "debit,credit");
+}
+
+#[tokio::test]
+async fn a_gateway_that_knows_no_url_takes_only_transactions_that_end_in_their_request() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let proxied = |api| Driver { forwarded_host: Some("db.example.com"), ..Driver::new(api) };
+    let mut driver = proxied(&api);
+    for sql in
+        ["BEGIN ", "SAVEPOINT a", &format!("BEGIN; {DEBIT}"), &format!("BEGIN; {DEBIT}; COMMIT; BEGIN")]
+    {
+        assert_eq!(driver.exec(sql).await, NO_URL, "{sql}");
+        assert!(driver.message().contains("Give the gateways --public-url"), "{}", driver.message());
+    }
+    assert_eq!(
+        driver.exec(&format!("BEGIN; {DEBIT}; INSERT INTO t VALUES ('bad'); COMMIT")).await,
+        CONSTRAINT
+    );
+    assert_eq!([driver.exec(CREDIT).await, driver.exec("ROLLBACK").await], [ABORTED, OK]);
+    assert_eq!(stored(&shop).await, "");
+
+    assert_eq!(driver.exec(&format!("BEGIN; {DEBIT}; COMMIT")).await, OK);
+    assert_eq!([driver.atomic(CREDIT).await, driver.exec(CREDIT).await], [OK; 2]);
+    assert_eq!((stored(&shop).await, driver.url), ("debit,credit,credit".into(), shop.url()));
+    let reader = with_token(&api, "databases/shop/tokens", json!({"access": "read_only"})).await;
+    assert_eq!(proxied(&reader).exec("BEGIN ").await, OK);
+}
+
+#[tokio::test]
+async fn a_client_is_sent_to_the_public_url_only_if_it_came_by_it() {
+    let (cluster, shop) = shop(&["--node-option", "gateway=--public-url=https://db.example.com/sql/"]).await;
+    let via = |host| Driver { forwarded_host: host, ..Driver::new(&cluster.api()) };
+    for (host, root) in
+        [(Some("db.example.com"), "https://db.example.com/sql/db/shop/".into()), (None, shop.url())]
+    {
+        let mut driver = via(host);
+        assert_eq!(driver.exec("BEGIN").await, OK);
+        assert!(driver.url.starts_with(&format!("{root}in-transaction-")), "{}", driver.url);
+    }
+    let mut driver = via(Some("internal.example.com"));
+    assert_eq!(driver.exec("BEGIN").await, NO_URL);
+    assert!(
+        driver.message().contains("--public-url, but it came by another address"),
+        "{}",
+        driver.message()
+    );
+}
+
+/// hyper reads a large request, and the gateway's own server a small one.
+#[tokio::test]
+async fn only_such_a_client_gets_a_base_url_whatever_the_size_of_its_request() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    for padding in [0, 100_000] {
+        let begin = format!("BEGIN{}", " ".repeat(padding));
+        assert_ne!(Driver::after(&api, &[&begin]).await.url, shop.url());
+        let request =
+            api.request("POST", "/db/shop/v3/pipeline").json(&json!({"requests": [execute(&begin)]}));
+        assert_eq!(Api::send(request).await.unwrap().json::<Value>().await.unwrap()["base_url"], Value::Null);
+    }
+}
