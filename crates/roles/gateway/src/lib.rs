@@ -27,9 +27,9 @@ use crate::gateway::Gateway;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// Only hosts of the form NAME.DOMAIN name a database [default: any host's first label does]
-    #[arg(long)]
-    pub domain: Option<String>,
+    /// A host of the form NAME.DOMAIN names a database. No other does
+    #[arg(long, default_value = "localhost", value_parser = domain)]
+    pub domain: String,
     /// The URL by which clients reach the gateways through a proxy, such as https://db.example.com
     #[arg(long, value_name = "URL", value_parser = public_url)]
     pub public_url: Option<String>,
@@ -60,6 +60,14 @@ pub struct Options {
     /// How long after this gateway dies the objects of its unfinished imports, copies and branches are deleted, and the history that it was reading is let go
     #[arg(long, default_value_t = 300_000, value_name = "MS", value_parser = clap::value_parser!(u64).range(1000..))]
     pub abandon_ms: u64,
+}
+
+fn domain(text: &str) -> Result<String, &'static str> {
+    let domain = text.trim().trim_start_matches("*.").trim_matches('.');
+    let is_name = domain.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
+    (is_name && !domain.is_empty())
+        .then(|| domain.into())
+        .ok_or("it must be a name such as db.example.com, with no scheme or port")
 }
 
 fn public_url(text: &str) -> Result<String, &'static str> {

@@ -66,7 +66,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
             }
             let (mut deadline, meant) = (None, Meant::AsOf(this.reads[0].0.into_std()));
             let mut request = loop {
-                match plain::sort(&this.received, gateway.options.domain.as_deref()) {
+                match plain::sort(&this.received, &gateway.options.domain) {
                     Sorted::Plain(request) => break request,
                     Sorted::Other => return Some((this.received, meant)),
                     Sorted::Unfinished => {

@@ -37,7 +37,7 @@ pub enum Sorted {
     Other,
 }
 
-pub fn sort(received: &[u8], domain: Option<&str>) -> Sorted {
+pub fn sort(received: &[u8], domain: &str) -> Sorted {
     let mut headers = [MaybeUninit::uninit(); HEADERS_MAX];
     let mut request = httparse::Request::new(&mut []);
     let head = &received[..received.len().min(HEAD_BYTES_MAX)];
@@ -57,12 +57,7 @@ fn values<'a>(request: &httparse::Request<'_, 'a>, name: &'static str) -> impl I
     named.map(|header| header.value)
 }
 
-fn recognise(
-    received: &[u8],
-    request: &httparse::Request,
-    head_bytes: usize,
-    domain: Option<&str>,
-) -> Option<Plain> {
+fn recognise(received: &[u8], request: &httparse::Request, head_bytes: usize, domain: &str) -> Option<Plain> {
     let all = |name| values(request, name);
     let path = request.path?;
     let is_plain = (request.method, request.version) == (Some("POST"), Some(1))
@@ -109,10 +104,10 @@ mod tests {
     #[test]
     fn a_plain_request_is_known_once_it_is_whole() {
         for length in 0..PLAIN.len() {
-            assert_eq!(sort(&PLAIN.as_bytes()[..length], None), Sorted::Unfinished, "{length}");
+            assert_eq!(sort(&PLAIN.as_bytes()[..length], "example.com"), Sorted::Unfinished, "{length}");
         }
         let two = PLAIN.repeat(2);
-        let Sorted::Plain(plain) = sort(two.as_bytes(), None) else { panic!("it is plain") };
+        let Sorted::Plain(plain) = sort(two.as_bytes(), "example.com") else { panic!("it is plain") };
         assert_eq!((plain.address.name.as_deref(), plain.min_position), (Some("shop"), Some(Position(7))));
         assert_eq!((two[plain.token].trim(), plain.body.end, &two[plain.body]), ("tw_a", PLAIN.len(), "{}"));
     }
@@ -140,7 +135,11 @@ mod tests {
             ("Host", "Bad Name"),
             ("Host", &long),
         ] {
-            assert_eq!(sort(PLAIN.replacen(usual, other, 1).as_bytes(), None), Sorted::Other, "{other}");
+            assert_eq!(
+                sort(PLAIN.replacen(usual, other, 1).as_bytes(), "example.com"),
+                Sorted::Other,
+                "{other}"
+            );
         }
     }
 
@@ -151,7 +150,7 @@ mod tests {
         fn a_changed_request_never_reaches_outside_itself(at: prop::sample::Index, byte: u8) {
             let mut changed = PLAIN.as_bytes().to_vec();
             changed[at.index(PLAIN.len())] = byte;
-            if let Sorted::Plain(plain) = sort(&changed, None) {
+            if let Sorted::Plain(plain) = sort(&changed, "example.com") {
                 prop_assert!(plain.token.end <= plain.body.start && plain.body.end <= changed.len());
                 prop_assert!(str::from_utf8(&changed[plain.token]).is_ok());
             }

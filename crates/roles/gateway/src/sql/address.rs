@@ -1,7 +1,5 @@
 //! What a request's path and headers say about its database and its endpoint.
 
-use std::net::IpAddr;
-
 use axum::http::{Request, header};
 use tidewell_hrana::{Dialect, Manner};
 use tidewell_wire::compute;
@@ -104,7 +102,7 @@ impl Address {
         &mut self,
         header: impl Fn(&'static str) -> Option<&'a [u8]>,
         names: impl Iterator<Item = &'b str>,
-        domain: Option<&str>,
+        domain: &str,
     ) {
         if self.manner.dialect != Dialect::Blind && self.endpoint.forwarded().is_some() {
             (self.manner.dialect, self.caller) = Caller::of(&header, names);
@@ -135,16 +133,17 @@ impl Address {
             )),
             (Some(name), _) => check_name(name).map(|()| name),
             (None, _) => Err(Failure::bad_request(
-                "the request names no database: use a URL that ends in /db/NAME/, or a database's own token",
+                "the request names no database: use a URL that ends in /db/NAME/, or a database's own token. \
+                 A host names one only under the gateway's --domain",
             )),
         }
     }
 }
 
-fn name_in_host(host: &str, domain: Option<&str>) -> Option<String> {
+fn name_in_host(host: &str, domain: &str) -> Option<String> {
     let host = host.split(':').next()?.trim_end_matches('.');
-    let (label, rest) = host.split_once('.').filter(|_| host.parse::<IpAddr>().is_err())?;
-    domain.is_none_or(|domain| domain.eq_ignore_ascii_case(rest)).then(|| label.to_ascii_lowercase())
+    let (label, rest) = host.split_once('.')?;
+    domain.eq_ignore_ascii_case(rest).then(|| label.to_ascii_lowercase())
 }
 
 #[cfg(test)]
@@ -172,12 +171,13 @@ mod tests {
     #[test]
     fn hosts() {
         for (host, domain, name) in [
-            ("Shop.example.com:7070", None, Some("shop")),
-            ("shop.db.example.com.", Some("db.example.com"), Some("shop")),
-            ("db.example.com", Some("db.example.com"), None),
-            ("127.0.0.1:7070", None, None),
-            ("[::ffff:1.2.3.4]:7070", None, None),
-            ("localhost", None, None),
+            ("Shop.localhost:7070", "localhost", Some("shop")),
+            ("api.example.com", "localhost", None),
+            ("shop.db.example.com.", "db.example.com", Some("shop")),
+            ("db.example.com", "db.example.com", None),
+            ("127.0.0.1:7070", "localhost", None),
+            ("[::ffff:1.2.3.4]:7070", "localhost", None),
+            ("localhost", "localhost", None),
         ] {
             assert_eq!(name_in_host(host, domain).as_deref(), name, "{host}");
         }

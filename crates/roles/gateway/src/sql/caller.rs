@@ -52,7 +52,8 @@ impl Gateway {
             port: self.node.args.listen.port(),
             has_tls: self.options.tls_cert.is_some(),
             public_url: self.options.public_url.as_deref(),
-            domain: self.options.domain.as_deref(),
+            // A client of `localhost` may be unable to reach the public URL.
+            domain: Some(&*self.options.domain).filter(|domain| *domain != "localhost"),
         }
     }
 }

@@ -49,7 +49,7 @@ pub async fn answer(
     address.complete(
         |name| head.headers.get(name).map(HeaderValue::as_bytes),
         head.headers.keys().map(HeaderName::as_str),
-        gateway.options.domain.as_deref(),
+        &gateway.options.domain,
     );
     let id = RequestId(rand::random());
     let outcome = match address.endpoint {

@@ -137,3 +137,19 @@ async fn a_call_changes_only_the_settings_and_limits_that_it_names() {
         assert_eq!(api.get("teams/red").await["quota"], left);
     }
 }
+
+#[tokio::test]
+async fn a_gateways_own_host_name_is_not_taken_for_a_database() {
+    let cluster = start(&[]).await;
+    let admin = cluster.api();
+    let (bystander, shop) = (admin.create("api").await, admin.create("shop").await);
+    let token = admin.post("databases/shop/tokens", json!({"access": "read_write"})).await;
+    let write = async |api: &Api| {
+        let body = json!({"requests": [{"type": "execute", "stmt": {"sql": "CREATE TABLE t (x)"}}]});
+        Api::send(api.request("POST", "/v2/pipeline").header("host", "api.example.com").json(&body)).await
+    };
+    assert!(write(&admin).await.unwrap_err().message.contains("--domain"));
+    write(&admin.with_token(token["token"].as_str().unwrap())).await.unwrap();
+    let tables = "SELECT count(*) FROM sqlite_schema";
+    assert_eq!((bystander.rows(tables).await, shop.rows(tables).await), (json!([[0]]), json!([[1]])));
+}
