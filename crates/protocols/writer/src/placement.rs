@@ -29,12 +29,20 @@ pub fn candidates(
     let stretch = ring(Role::Compute).stretch_of(|node| node.name == *compute).unwrap_or(Stretch::WHOLE);
     let mut ring: Vec<_> = ring(Role::Log).from_point(stretch, database.0 as u64).copied().collect();
 
+    // A node that names no zone may be in any, so it comes last wherever three zones can be had without it.
+    let zones = || ring.iter().filter_map(|node| node.zone.as_ref()).collect::<BTreeSet<_>>().len();
+    let shuns_unzoned = ring.iter().any(|node| node.zone.is_none()) && zones() >= 3;
+
     let mut chosen: Vec<NodeInfo> = Vec::new();
     while !ring.is_empty() && chosen.len() < CANDIDATES_MAX {
         let drawbacks = |&index: &usize| {
             let node = ring[index];
             let machine = chosen.iter().any(|other| other.machine == node.machine);
-            let zone = node.zone.is_some() && chosen.iter().any(|other| other.zone == node.zone);
+            let zone = if node.zone.is_some() {
+                chosen.iter().any(|other| other.zone == node.zone)
+            } else {
+                shuns_unzoned
+            };
             (machine, avoid.contains(&node.name), zone)
         };
         let best =
@@ -65,26 +73,39 @@ mod tests {
 
     use super::*;
 
+    /// The first `zoned` of each role name their zones.
+    fn fleet(computes: usize, logs: usize, zoned: usize) -> Fleet {
+        let mut fleet = Fleet::default();
+        for (role, n) in (0..computes).map(|n| (Role::Compute, n)).chain((0..logs).map(|n| (Role::Log, n))) {
+            let name = format!("{}-{n}", role.as_str());
+            let info = NodeInfo {
+                name: name.as_str().into(),
+                role,
+                address: name.clone(),
+                machine: name,
+                zone: (n < zoned).then(|| format!("zone-{}", n % 3)),
+                incarnation: Incarnation(1),
+                disk: DiskId(1),
+            };
+            let state = NodeState { info, alive: true, draining: false, retired_disks: Vec::new() };
+            fleet.nodes.insert(state.info.name.clone(), state);
+        }
+        fleet
+    }
+
+    #[test]
+    fn a_node_that_names_no_zone_is_not_taken_for_a_third() {
+        let fleet = fleet(1, 8, 6);
+        for database in (0..64).map(DatabaseId) {
+            let triple = &candidates(&fleet, &"compute-0".into(), database, &[])[..3];
+            assert_eq!(triple.iter().flat_map(|node| &node.zone).collect::<BTreeSet<_>>().len(), 3);
+        }
+    }
+
     #[test]
     fn a_compute_uses_few_log_nodes_in_three_zones_and_their_load_is_even() {
         for (computes, logs) in [(2usize, 6usize), (20, 42), (40, 300), (356, 300)] {
-            let mut fleet = Fleet::default();
-            for (role, n) in
-                (0..computes).map(|n| (Role::Compute, n)).chain((0..logs).map(|n| (Role::Log, n)))
-            {
-                let name = format!("{}-{n}", role.as_str());
-                let info = NodeInfo {
-                    name: name.as_str().into(),
-                    role,
-                    address: name.clone(),
-                    machine: name,
-                    zone: Some(format!("zone-{}", n % 3)),
-                    incarnation: Incarnation(1),
-                    disk: DiskId(1),
-                };
-                let state = NodeState { info, alive: true, draining: false, retired_disks: Vec::new() };
-                fleet.nodes.insert(state.info.name.clone(), state);
-            }
+            let fleet = fleet(computes, logs, usize::MAX);
             let (mut load, each) = (BTreeMap::<_, usize>::new(), if computes > logs { 6 } else { logs });
             for compute in (0..computes).map(|n| NodeName::from(format!("compute-{n}").as_str())) {
                 let mut used = BTreeSet::new();
