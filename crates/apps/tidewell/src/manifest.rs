@@ -52,6 +52,7 @@ impl Manifest {
             store_url: value("--store-url")?.split(',').map(Into::into).collect(),
             store_bucket: value("--store-bucket")?,
             store_region: value("--store-region")?,
+            store_plain_http: command.iter().any(|word| word == "--store-plain-http"),
         })
     }
 

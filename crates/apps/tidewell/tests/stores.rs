@@ -36,6 +36,15 @@ fn free_ports<const N: usize>() -> [u16; N] {
         .map(|held| held.local_addr().unwrap().port())
 }
 
+async fn call(method: reqwest::Method, url: &str, body: String) -> reqwest::Result<reqwest::Response> {
+    let credential = AwsCredential { key_id: ACCESS_KEY.into(), secret_key: SECRET_KEY.into(), token: None };
+    let mut request = HttpRequest::new(HttpRequestBody::from(body.clone()));
+    (*request.method_mut(), *request.uri_mut()) = (method.clone(), url.parse().unwrap());
+    AwsAuthorizer::new(&credential, "s3", "us-east-1").try_authorize(&mut request, None).unwrap();
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    http.request(method, url).headers(request.headers().clone()).body(body).send().await
+}
+
 impl Server {
     /// Starts the program in an empty folder, and makes the bucket.
     async fn start(command: &mut Command, port: u16) -> Self {
@@ -44,16 +53,9 @@ impl Server {
         command.current_dir(&home).env("HOME", home.path()).stdout(Stdio::null()).stderr(Stdio::null());
         let mut process =
             command.kill_on_drop(true).spawn().unwrap_or_else(|error| panic!("{command:?}: {error}"));
-        let credential =
-            AwsCredential { key_id: ACCESS_KEY.into(), secret_key: SECRET_KEY.into(), token: None };
-        let (http, bucket) =
-            (reqwest::Client::builder().no_proxy().build().unwrap(), format!("{url}/tidewell"));
         eventually("the store makes a bucket", async || {
             assert_eq!(process.try_wait().unwrap(), None, "the store ended");
-            let mut request = HttpRequest::new(HttpRequestBody::empty());
-            (*request.method_mut(), *request.uri_mut()) = (reqwest::Method::PUT, bucket.parse().unwrap());
-            AwsAuthorizer::new(&credential, "s3", "us-east-1").try_authorize(&mut request, None).unwrap();
-            let answer = http.put(&bucket).headers(request.headers().clone()).send().await;
+            let answer = call(reqwest::Method::PUT, &format!("{url}/tidewell"), String::new()).await;
             answer.is_ok_and(|answer| matches!(answer.status().as_u16(), 200 | 409))
         })
         .await;
@@ -151,15 +153,50 @@ async fn every_use_works(store: Server) {
     eventually("no upload is left unfinished", async || !markers().await).await;
 }
 
-#[tokio::test]
-#[ignore = "needs minio"]
-async fn minio() {
+async fn start_minio() -> Server {
     let [port] = free_ports();
     let mut minio = Command::new("minio");
     minio.args(["server", "--address", &format!("127.0.0.1:{port}"), "data"]);
     minio.envs([("MINIO_ROOT_USER", ACCESS_KEY), ("MINIO_ROOT_PASSWORD", SECRET_KEY)]);
     minio.envs(["MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"].map(|name| (name, "off")));
-    every_use_works(Server::start(&mut minio, port).await).await;
+    Server::start(&mut minio, port).await
+}
+
+#[tokio::test]
+#[ignore = "needs minio"]
+async fn minio() {
+    every_use_works(start_minio().await).await;
+}
+
+#[tokio::test]
+#[ignore = "needs minio"]
+async fn minio_keeps_no_version_of_an_erased_database() {
+    let store = start_minio().await;
+    let mut cluster = cluster_on(&store.url, &["--node-option", "page=--grace-ms=250"]).await;
+    cluster.start_again().await;
+    let api = cluster.api();
+    api.import("kept", file_of(1)).await.unwrap();
+    let kept = summary(&api, "kept").await;
+    for status in ["Enabled", "Suspended"] {
+        let shop = api.import("shop", file_of(1)).await.unwrap();
+        let setting = format!("<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>");
+        let answer =
+            call(reqwest::Method::PUT, &format!("{}/tidewell?versioning=", store.url), setting).await;
+        answer.unwrap().error_for_status().unwrap();
+        shop.run(&fill(1)).await;
+        api.evict("shop").await;
+        let id = api.show("shop").await["id"].take();
+        let url = format!("{}/tidewell?prefix=db%2F{}&versions=", store.url, id.as_str().unwrap());
+        let has_versions = async || {
+            let listing = call(reqwest::Method::GET, &url, String::new()).await.unwrap();
+            listing.error_for_status().unwrap().text().await.unwrap().contains("<Version>")
+        };
+        assert!(has_versions().await);
+        api.erase("shop").await;
+        eventually("no version is left", async || !has_versions().await).await;
+    }
+    api.evict("kept").await;
+    assert_eq!(summary(&api, "kept").await, kept);
 }
 
 #[tokio::test]
@@ -245,17 +282,15 @@ async fn an_upload_that_is_changed_behind_tls_is_refused_and_sent_again() {
 
 #[tokio::test]
 async fn a_new_cluster_refuses_a_store_that_lacks_a_call_and_names_it() {
-    let (address, _dir) = stand_in(Faults { lacks: Some("CopyObject".into()), ..Faults::default() }).await;
-    let url = format!("http://{address}");
-    let cluster = cluster_on(&url, &[]).await;
-    let up = cluster
-        .command(&["up", "--port=0", "--store-url", &url, "--dir"])
-        .arg(cluster.dir())
-        .output()
-        .await
-        .unwrap();
-    let said = String::from_utf8_lossy(&up.stderr);
-    assert!(!up.status.success() && said.contains("lacks CopyObject"), "{said}");
+    for call in ["CopyObject", "ListObjectsV2"] {
+        let (address, _dir) = stand_in(Faults { lacks: Some(call.into()), ..Faults::default() }).await;
+        let url = format!("http://{address}");
+        let cluster = cluster_on(&url, &[]).await;
+        let mut up = cluster.command(&["up", "--port=0", "--store-url", &url, "--dir"]);
+        let up = up.arg(cluster.dir()).output().await.unwrap();
+        let said = String::from_utf8_lossy(&up.stderr);
+        assert!(!up.status.success() && said.contains(&format!("lacks {call}")), "{said}");
+    }
 }
 
 #[tokio::test]

@@ -396,6 +396,11 @@ fn about(key: &str) -> impl Fn(client::Error) -> Error {
     move |error| match error {
         client::Error::Missing => Error::Missing(ObjectName::of(key)),
         client::Error::CutShort => Error::damaged(ObjectName::of(key), "it is cut short"),
+        // Not damage, which a rebuild or a checkpoint would go round.
+        client::Error::Archived => Error::Unavailable(format!(
+            "{} is archived, and an operator must restore it",
+            ObjectName::of(key)
+        )),
         client::Error::Throttled => Error::Unavailable("it is limiting requests".into()),
         client::Error::Unavailable => Error::Unavailable("its requests are failing".into()),
     }

@@ -88,6 +88,9 @@ pub struct StoreArgs {
     /// The region that requests are signed for
     #[arg(long, value_name = "NAME", default_value = "us-east-1")]
     pub store_region: String,
+    /// Allow an http:// endpoint beyond loopback, on a network that you trust. A node's --plaintext allows it too
+    #[arg(long)]
+    pub store_plain_http: bool,
 }
 
 impl std::fmt::Display for StoreArgs {

@@ -35,5 +35,5 @@ pub use identity::refuse;
 pub use late_uploads::Uploading;
 pub use node::Node;
 pub use rotation::RotationStep;
-pub use store_check::probe_key;
+pub use store_check::{CHECK_FOLDER, probe_key};
 pub use team_epochs::{TEAM_LEASE, TeamEpochs, TeamReading};

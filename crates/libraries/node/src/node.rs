@@ -68,7 +68,8 @@ pub struct Node {
 
 impl Node {
     /// Starts logs and metrics, and claims the data folder. Other nodes don't hear of it yet.
-    pub async fn start(args: NodeArgs, role: Role) -> anyhow::Result<Arc<Self>> {
+    pub async fn start(mut args: NodeArgs, role: Role) -> anyhow::Result<Arc<Self>> {
+        args.store.store_plain_http |= args.plaintext;
         let filter = EnvFilter::try_from_env("TIDEWELL_LOG").unwrap_or_else(|_| "info,openraft=error".into());
         let logs = tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter);
         // A log line that can't be written, on a full disk or a closed pipe, must not end the node.

@@ -15,6 +15,7 @@ impl StoreArgs {
             name: &self.store_bucket,
             region: &self.store_region,
             keys: credentials.store_keys(),
+            allows_plain_http: self.store_plain_http,
         }
     }
 }

@@ -26,6 +26,9 @@ use crate::{Node, refuse};
 const PATIENCE: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(50);
 
+/// Where a new cluster tries the store's calls.
+pub const CHECK_FOLDER: &str = "catalog/check/";
+
 pub fn probe_key(probe: u128) -> String {
     format!("catalog/probe/{probe:032x}")
 }

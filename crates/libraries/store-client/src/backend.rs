@@ -21,6 +21,8 @@ pub(crate) enum Fault {
     Missing,
     #[error("it answered that the object ends before the range")]
     CutShort,
+    #[error("it answered that the object is archived")]
+    Archived,
     #[error("it answered 503 SlowDown or 429")]
     Throttled,
     #[error("it fell silent")]
@@ -36,7 +38,7 @@ pub(crate) enum Fault {
 impl Fault {
     /// Whether the store has given its word, which another attempt would only repeat.
     pub fn is_answer(&self) -> bool {
-        matches!(self, Self::Missing | Self::CutShort)
+        matches!(self, Self::Missing | Self::CutShort | Self::Archived)
     }
 
     /// Whether the store serves this client, if not just now.
@@ -56,6 +58,7 @@ impl From<&Fault> for Error {
         match fault {
             Fault::Missing => Self::Missing,
             Fault::CutShort => Self::CutShort,
+            Fault::Archived => Self::Archived,
             Fault::Throttled => Self::Throttled,
             Fault::Silent | Fault::Refused(_) | Fault::Failed(_) => Self::Unavailable,
         }

@@ -24,7 +24,9 @@ type Checked<T = ()> = Result<T, CheckError>;
 
 fn named<T>(call: &'static str, outcome: Attempt<T>) -> Checked<T> {
     outcome.map_err(|fault| match (fault.to_string(), fault) {
-        (cause, Fault::Refused(_) | Fault::Missing | Fault::CutShort) => CheckError::Lacks { call, cause },
+        (cause, Fault::Refused(_) | Fault::Missing | Fault::CutShort | Fault::Archived) => {
+            CheckError::Lacks { call, cause }
+        }
         (cause, Fault::Throttled | Fault::Silent | Fault::Failed(_)) => CheckError::Failed { call, cause },
     })
 }
@@ -40,6 +42,12 @@ struct Check<'a> {
 }
 
 impl Client {
+    /// Whether the store answers this client at all. It writes nothing.
+    pub async fn check_access(&self, prefix: &str) -> Checked {
+        let list = |patience| self.backend.list(prefix, &Cursor::Start, patience);
+        named("ListObjectsV2", self.pace.retry(Access::Read, list).await).map(drop)
+    }
+
     /// Works in a new folder under `prefix`, and empties it. It takes seven requests in series.
     pub async fn check_calls(&self, prefix: &str) -> Checked {
         let folder = format!("{prefix}{:016x}/", rand::random::<u64>());

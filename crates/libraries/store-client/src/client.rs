@@ -20,7 +20,7 @@ use crate::read::read;
 use crate::s3::S3;
 use crate::{Bucket, Counters, Error, Guard, Part, Result};
 
-const DELETE_KEYS_MAX: usize = 1000;
+pub(crate) const DELETE_KEYS_MAX: usize = 1000;
 /// In an outage thousands of calls fail for one cause.
 const LOG_EVERY: Duration = Duration::from_secs(1);
 
@@ -255,7 +255,7 @@ impl Client {
         pages.try_flatten().boxed()
     }
 
-    /// Deletes objects, whether or not they still exist.
+    /// Deletes objects with all their versions, whether or not they still exist.
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
         for keys in keys.chunks(DELETE_KEYS_MAX) {
             self.call(Access::Write, "DeleteObjects", &keys[0], |patience| {

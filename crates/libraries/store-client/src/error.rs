@@ -10,6 +10,9 @@ pub enum Error {
     /// The object ends before the range does.
     #[error("the object is cut short")]
     CutShort,
+    /// It is whole, but can't be read until an operator has restored it.
+    #[error("the object is archived")]
+    Archived,
     /// Send less, and try again later.
     #[error("the object store is limiting requests")]
     Throttled,

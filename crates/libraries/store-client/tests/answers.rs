@@ -45,8 +45,13 @@ async fn store_by(
             socket.write_all(answer.as_bytes()).await.unwrap();
         }
     });
-    let bucket =
-        Bucket { urls, name: "b", region: "r", keys: tidewell_store_client::fixed_keys("id", "secret") };
+    let bucket = Bucket {
+        urls,
+        name: "b",
+        region: "r",
+        allows_plain_http: false,
+        keys: tidewell_store_client::fixed_keys("id", "secret"),
+    };
     (Client::connect(&bucket).unwrap(), asked)
 }
 
@@ -108,9 +113,68 @@ async fn a_deletion_that_spares_a_key_is_repeated() {
     let result =
         |inside: &str| (200, format!("<DeleteResult><Deleted><Key>a</Key></Deleted>{inside}</DeleteResult>"));
     let (client, asked) =
-        store([result(&error(0, "InternalError").1), result(&error(0, "NoSuchKey").1)]).await;
+        store([result(""), result(&error(0, "InternalError").1), result(&error(0, "NoSuchKey").1)]).await;
     client.delete(&["a".into(), "b".into()]).await.unwrap();
-    assert_eq!(asked.lock().len(), 2);
+    // The first finds out whether the bucket is versioned.
+    assert_eq!(asked.lock().len(), 3);
+}
+
+const MARKED: &str =
+    "<DeleteResult><Deleted><Key>k</Key><DeleteMarker>true</DeleteMarker></Deleted></DeleteResult>";
+
+#[tokio::test]
+async fn in_a_versioned_bucket_each_version_is_deleted_and_none_is_hidden_first() {
+    let entry = |kind, key, id| {
+        format!("<{kind}><Key>d/{key}</Key><VersionId>{id}</VersionId><Owner><ID>o</ID></Owner></{kind}>")
+    };
+    let page = |next: Option<(&str, &str)>, entries: &[String]| {
+        let next = next.map(|(key, id)| {
+            format!("<IsTruncated>true</IsTruncated><NextKeyMarker>d/{key}</NextKeyMarker><NextVersionIdMarker>{id}</NextVersionIdMarker>")
+        });
+        format!(
+            "<ListVersionsResult><Name>b</Name>{}{}</ListVersionsResult>",
+            next.unwrap_or_default(),
+            entries.concat()
+        )
+    };
+    let mut pages = VecDeque::from([
+        page(
+            Some(("a1", "3")),
+            &[entry("Version", "a1", "1"), entry("DeleteMarker", "a1", "2"), entry("Version", "a1", "3")],
+        ),
+        page(Some(("b1", "5")), &[entry("Version", "a1", "null"), entry("Version", "b1", "5")]),
+        page(None, &[entry("Version", "z1", "6"), entry("Version", "z12", "7")]),
+    ]);
+    let deletions = Arc::new(Mutex::new(Vec::new()));
+    let sent = deletions.clone();
+    let (client, asked) = store_by(move |head, body| {
+        if head.starts_with("GET") {
+            return (200, pages.pop_front().unwrap());
+        }
+        let body = String::from_utf8(body).unwrap();
+        let texts = body.split('<').filter_map(|part| part.split_once('>')).map(|(_, text)| text);
+        sent.lock().push(texts.filter(|text| !text.is_empty()).collect::<Vec<_>>().join(" "));
+        (200, MARKED.into())
+    })
+    .await;
+    client.delete(&["d/a1".into(), "d/z1".into()]).await.unwrap();
+    assert_eq!(*deletions.lock(), ["d/a1.absent", "d/a1 1 d/a1 3 d/a1 null d/z1 6 d/a1 2"]);
+    let asked = asked.lock();
+    assert!(asked[2].contains("key-marker=d%2Fa1&prefix=d%2F&version-id-marker=3&"), "{}", asked[2]);
+    assert!(asked[3].contains("key-marker=d%2Fz&prefix=d%2F&versions="), "{}", asked[3]);
+}
+
+#[tokio::test]
+async fn a_deletion_fails_if_versions_must_stay() {
+    let client = store([(200, MARKED.into()), error(403, "AccessDenied")]).await.0;
+    assert_eq!(client.delete(&["a".into()]).await, Err(Error::Unavailable));
+}
+
+#[tokio::test]
+async fn an_archived_object_is_neither_missing_nor_an_outage() {
+    let (client, asked) = store([error(403, "InvalidObjectState")]).await;
+    assert_eq!(client.get("a", Urgency::Background).await, Err(Error::Archived));
+    assert_eq!(asked.lock().len(), 1);
 }
 
 #[tokio::test]

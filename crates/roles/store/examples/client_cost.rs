@@ -33,6 +33,7 @@ async fn main() -> anyhow::Result<()> {
         [&cluster["store_url"], &keys["store_access_key"], &keys["store_secret_key"]]
             .map(|field| field.as_str().unwrap_or_default());
     let bucket = Bucket {
+        allows_plain_http: false,
         urls: &[url.into()],
         name: "bench",
         region: "us-east-1",

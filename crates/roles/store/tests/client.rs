@@ -22,8 +22,13 @@ impl Fixture {
         let store: Arc<Store> = Store::open(dir.path(), keys, faults, None).unwrap();
         tokio::spawn(store.serve(listener));
         let urls = std::slice::from_ref(&url);
-        let bucket =
-            Bucket { urls, name: "b", region: "r", keys: tidewell_store_client::fixed_keys("id", "secret") };
+        let bucket = Bucket {
+            urls,
+            name: "b",
+            region: "r",
+            allows_plain_http: false,
+            keys: tidewell_store_client::fixed_keys("id", "secret"),
+        };
         Self { client: Client::connect(&bucket).unwrap(), url, _dir: dir }
     }
 

@@ -14,7 +14,12 @@ async fn copies_reach_every_store_and_each_fetches_the_source_once() {
         listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
     }
     let urls: Vec<_> = listeners.iter().map(|l| format!("http://{}", l.local_addr().unwrap())).collect();
-    let args = StoreArgs { store_url: urls.clone(), store_bucket: "b".into(), store_region: "r".into() };
+    let args = StoreArgs {
+        store_url: urls.clone(),
+        store_bucket: "b".into(),
+        store_region: "r".into(),
+        store_plain_http: false,
+    };
     let s3 = args.connect(&credentials).unwrap();
     for (n, listener) in listeners.into_iter().enumerate() {
         let keys = Keys {

@@ -117,7 +117,17 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
     }
     let mut ports = Ports::load(dir);
     let is_new = ports.count(Role::Catalog) == 0;
-    let Credentials { secret, admin_token, .. } = Credentials::load(&credentials)?;
+    let credentials = Credentials::load(&credentials)?;
+    if !options.s3.store_url.is_empty() {
+        let store = options.s3.connect(&credentials)?;
+        // Nodes take a refusal for an outage, which they outwait with only a line in their logs.
+        tokio::spawn(async move {
+            if let Err(trouble) = store.check_access(tidewell_node::CHECK_FOLDER).await {
+                say!("Check the store's options and keys: {trouble}");
+            }
+        });
+    }
+    let Credentials { secret, admin_token, .. } = credentials;
     let mut claims = twin::Claims::default();
     claims.take(&secret, ports.addresses(Role::Catalog))?;
     let manifest = plan::plan(options, dir, &mut ports, admin_token)?;

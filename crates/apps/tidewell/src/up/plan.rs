@@ -74,6 +74,8 @@ pub fn plan(options: &Options, dir: &Path, ports: &mut Ports, admin_token: Strin
         flags.extend(role_flags(*role, options));
         let mut command = vec![program.clone(), "node".into(), role.as_str().into()];
         command.extend(flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]));
+        // The stand-in speaks nothing else, wherever it is moved to.
+        command.extend((options.s3.store_plain_http || stand_ins > 0).then(|| "--store-plain-http".into()));
         let extra =
             options.node_option.iter().filter(|(target, _)| target == name || target == role.as_str());
         command.extend(extra.map(|(_, option)| option.clone()));

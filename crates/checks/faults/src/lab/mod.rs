@@ -266,6 +266,7 @@ impl Lab {
         words.push(format!("--metrics-listen={}", node.address(METRICS_PORT)));
         words.push(format!("--catalog={}", members.collect::<Vec<_>>().join(",")));
         words.push(format!("--store-url=http://{}", machines.store_for(id)));
+        words.push("--store-plain-http".into());
         words.extend(node.is_dialed().then(|| format!("--advertise={}", machines.advertised(id))));
         // Small caches and short timers, so that seconds of load reach what would otherwise take hours.
         let usual = [

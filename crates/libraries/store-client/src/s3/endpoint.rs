@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 
 use crate::http::Pool;
 
@@ -20,7 +20,7 @@ pub(super) struct Endpoint {
 }
 
 impl Endpoint {
-    pub fn new(url: &str) -> anyhow::Result<Self> {
+    pub fn new(url: &str, allows_plain_http: bool) -> anyhow::Result<Self> {
         let uri: http::Uri = url.trim().parse().with_context(|| format!("--store-url {url} is not a URL"))?;
         let is_https = match uri.scheme_str().map(str::to_ascii_lowercase).as_deref() {
             Some("https") => true,
@@ -31,6 +31,11 @@ impl Endpoint {
         let usual_port = if is_https { 443 } else { 80 };
         let (bare, port) = (name.trim_matches(['[', ']']), uri.port_u16().unwrap_or(usual_port));
         let is_loopback = bare.parse().map_or(bare == "localhost", |ip: IpAddr| ip.is_loopback());
+        ensure!(
+            is_https || is_loopback || allows_plain_http,
+            "databases' pages would cross the network in the clear to {url}: give --store-url an https:// endpoint, \
+             or add --store-plain-http on a network that you trust"
+        );
         let host = if port == usual_port { name.clone() } else { format!("{name}:{port}") };
         Ok(Self {
             pool: Pool::new(bare, port, is_https)?,
@@ -59,15 +64,27 @@ mod tests {
             "http://[::1]:9",
         ];
         assert_eq!(
-            urls.map(|url| Endpoint::new(url).unwrap().signs_uploads),
+            urls.map(|url| Endpoint::new(url, true).unwrap().signs_uploads),
             [true, true, true, false, false]
         );
     }
 
     #[test]
+    fn plain_http_leaves_the_machine_only_on_request() {
+        let urls = [
+            "https://s3.example",
+            "http://localhost:9",
+            "http://[::1]:9",
+            "HTTP://s3.example",
+            "http://192.0.2.1",
+        ];
+        assert_eq!(urls.map(|url| Endpoint::new(url, false).is_ok()), [true, true, true, false, false]);
+    }
+
+    #[test]
     fn a_url_may_have_a_path_a_slash_and_its_usual_port() {
-        let endpoint = Endpoint::new("HTTP://S3.example:80/storage/s3/").unwrap();
+        let endpoint = Endpoint::new("HTTP://S3.example:80/storage/s3/", true).unwrap();
         assert_eq!([endpoint.host, endpoint.url], ["s3.example", "http://s3.example/storage/s3"]);
-        assert!(Endpoint::new("s3.example:9000").is_err());
+        assert!(Endpoint::new("s3.example:9000", true).is_err());
     }
 }

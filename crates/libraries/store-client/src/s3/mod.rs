@@ -6,6 +6,7 @@
 //! Databases can be spread over several stand-in stores, since one process can't play S3 for a large fleet. A request
 //! then goes to the endpoint that its database's id picks.
 
+mod deletion;
 mod endpoint;
 mod xml;
 
@@ -26,6 +27,7 @@ use sha2::{Digest, Sha256};
 use tidewell_core::{DatabaseId, checksum};
 use tokio::sync::OnceCell;
 
+use self::deletion::Versioning;
 use self::endpoint::Endpoint;
 use self::xml::Document;
 use crate::Guard;
@@ -49,6 +51,8 @@ pub struct Bucket<'a> {
     pub name: &'a str,
     pub region: &'a str,
     pub keys: KeyProvider,
+    /// Whether an endpoint beyond loopback may be `http://`.
+    pub allows_plain_http: bool,
 }
 
 /// Asked for each signature, so temporary keys can be replaced at any time. It must be quick.
@@ -65,6 +69,7 @@ pub(crate) struct S3 {
     keys: KeyProvider,
     region: String,
     guard: Guard,
+    versioning: Versioning,
 }
 
 #[derive(Default)]
@@ -113,11 +118,16 @@ impl S3 {
         );
         anyhow::ensure!(in_header(bucket.region), "--store-region has a space or an unusual character");
         Ok(Self {
-            endpoints: bucket.urls.iter().map(|url| Endpoint::new(url)).collect::<anyhow::Result<_>>()?,
+            endpoints: bucket
+                .urls
+                .iter()
+                .map(|url| Endpoint::new(url, bucket.allows_plain_http))
+                .collect::<anyhow::Result<_>>()?,
             bucket: encode(bucket.name, IN_PATH).to_string(),
             keys: bucket.keys.clone(),
             region: bucket.region.into(),
             guard,
+            versioning: Versioning::default(),
         })
     }
 
@@ -228,23 +238,6 @@ impl S3 {
             return Err(lacks("a length"));
         }
         Ok(answer)
-    }
-
-    async fn delete_in_one_place(&self, keys: Vec<&String>, patience: Duration) -> Attempt<()> {
-        let xml = xml::deletion(&keys);
-        let payload = Some(&Payload::new(vec![xml.into()]));
-        let request = Request {
-            method: "POST",
-            shard: self.shard(keys[0]),
-            query: &[("delete", "")],
-            payload,
-            ..Request::default()
-        };
-        let Some(Document::Deleted { error: errors }) = self.document(request, patience).await? else {
-            return Err(lacks("the deletion's result"));
-        };
-        let fault = |error: &xml::Error| error.fault(if error.code == "AccessDenied" { 403 } else { 200 });
-        errors.iter().map(fault).find(|fault| !matches!(fault, Fault::Missing)).map_or(Ok(()), Err)
     }
 }
 
@@ -382,9 +375,7 @@ impl Backend for S3 {
     async fn delete(&self, keys: &[String], patience: Duration) -> Attempt<()> {
         let mut places = BTreeMap::<_, Vec<_>>::new();
         keys.iter().for_each(|key| places.entry(self.shard(key)).or_default().push(key));
-        try_join_all(places.into_values().map(|keys| self.delete_in_one_place(keys, patience)))
-            .await
-            .map(drop)
+        try_join_all(places.into_values().map(|keys| self.erase(keys, patience))).await.map(drop)
     }
 }
 
@@ -401,7 +392,13 @@ mod tests {
         let keys = |id: &str, token| Arc::new(Keys { key_id: id.into(), secret_key: "s".into(), token });
         let present = Arc::new(Mutex::new(keys("old", None)));
         let (urls, read) = (&["https://s3.example".into()], present.clone());
-        let bucket = Bucket { urls, name: "b", region: "r", keys: Arc::new(move || read.lock().clone()) };
+        let bucket = Bucket {
+            urls,
+            name: "b",
+            region: "r",
+            allows_plain_http: false,
+            keys: Arc::new(move || read.lock().clone()),
+        };
         let s3 = S3::new(&bucket, Guard::lifted()).unwrap();
         let sign = async || {
             let request = Request { method: "GET", key: "k", ..Request::default() };
@@ -418,7 +415,8 @@ mod tests {
     async fn a_silent_copy_is_given_minutes() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let urls = &[format!("http://{}", listener.local_addr().unwrap())];
-        let bucket = Bucket { urls, name: "b", region: "r", keys: fixed_keys("a", "s") };
+        let bucket =
+            Bucket { urls, name: "b", region: "r", allows_plain_http: false, keys: fixed_keys("a", "s") };
         let (s3, began) = (S3::new(&bucket, Guard::lifted()).unwrap(), Instant::now());
         let listen = async {
             let mut socket = listener.accept().await.unwrap().0;

@@ -28,10 +28,40 @@ pub(super) enum Document {
     },
     #[serde(rename = "DeleteResult")]
     Deleted {
-        #[serde(default)]
-        error: Vec<Error>,
+        #[serde(default, rename = "$value")]
+        entries: Vec<Entry>,
+    },
+    #[serde(rename = "ListVersionsResult")]
+    Versions {
+        #[serde(default, rename = "$value")]
+        entries: Vec<Entry>,
     },
     Error(Error),
+}
+
+/// An element of a document whose lists are interleaved.
+#[derive(Deserialize)]
+#[serde(rename_all_fields = "PascalCase")]
+pub(super) enum Entry {
+    Deleted {
+        #[serde(default)]
+        delete_marker: bool,
+    },
+    Error(Error),
+    Version(Version),
+    DeleteMarker(Version),
+    IsTruncated(bool),
+    NextKeyMarker(String),
+    NextVersionIdMarker(String),
+    #[serde(other)]
+    Other,
+}
+
+#[derive(Clone, Default, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(super) struct Version {
+    pub key: String,
+    pub version_id: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -61,7 +91,8 @@ impl Error {
             (429, _) => Fault::Throttled,
             // MinIO has SlowDownRead and SlowDownWrite.
             (_, code) if code.starts_with("SlowDown") => Fault::Throttled,
-            (_, "NoSuchKey" | "NoSuchUpload" | "NoSuchBucket") => Fault::Missing,
+            (_, "NoSuchKey" | "NoSuchVersion" | "NoSuchUpload" | "NoSuchBucket") => Fault::Missing,
+            (_, "InvalidObjectState") => Fault::Archived,
             (416, _) => Fault::CutShort,
             // A proxy with no route to the store answers 404 too.
             (404 | 408, _) | (_, "RequestTimeout") => Fault::Failed(said),
@@ -78,10 +109,13 @@ pub(super) fn completion(parts: &[Part]) -> String {
     document("CompleteMultipartUpload", (1..).zip(parts).map(part).collect())
 }
 
-pub(super) fn deletion(keys: &[&String]) -> String {
-    let objects: String =
-        keys.iter().map(|key| format!("<Object><Key>{}</Key></Object>", escape(*key))).collect();
-    document("Delete", objects + "<Quiet>true</Quiet>")
+/// Not quiet, since only the full result tells of a marker.
+pub(super) fn deletion(objects: &[Version]) -> String {
+    let object = |Version { key, version_id }: &Version| {
+        let version = version_id.as_ref().map(|id| format!("<VersionId>{}</VersionId>", escape(id)));
+        format!("<Object><Key>{}</Key>{}</Object>", escape(key), version.unwrap_or_default())
+    };
+    document("Delete", objects.iter().map(object).collect())
 }
 
 fn document(root: &str, content: String) -> String {

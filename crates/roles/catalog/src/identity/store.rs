@@ -14,7 +14,7 @@ use openraft::{EntryPayload, RaftLogReader};
 use serde::{Deserialize, Serialize};
 use tidewell_catalog_state::{Backup, Op, read};
 use tidewell_net::Router;
-use tidewell_node::{probe_key, refuse};
+use tidewell_node::{CHECK_FOLDER, probe_key, refuse};
 use tidewell_store_client::{CheckError, Client, Error};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Answer, CatalogError};
@@ -34,7 +34,6 @@ use crate::raft::{Seat, history};
 /// How long an answer waits for this member's own check.
 const OWN_CHECK_TIME: Duration = Duration::from_secs(1);
 const ANSWER_TIME: Duration = Duration::from_secs(30);
-const CHECK_FOLDER: &str = "catalog/check/";
 const PAUSE: Duration = Duration::from_millis(10);
 
 /// Asks a member whether its store holds another's probe.
@@ -174,9 +173,23 @@ async fn ask_voters(gate: &Gate, probe: u128) -> Option<bool> {
     None
 }
 
+/// Repeats a check while the store fails, and ends the process if the store refuses.
+async fn require<F: Future<Output = Result<(), CheckError>>>(gate: &Gate, check: impl Fn() -> F) {
+    let check = || async {
+        match check().await {
+            Err(lack @ CheckError::Lacks { .. }) => {
+                refuse(format_args!("Tidewell can't use {}: {lack}", gate.node.args.store))
+            }
+            outcome => outcome,
+        }
+    };
+    insist("check the store's calls", check).await;
+}
+
 /// Ends the process unless members that are all empty may start a catalog on this store. Gives the number of its
 /// history.
 pub async fn may_found(gate: &Gate, options: &Options) -> u64 {
+    require(gate, || gate.store.check_access(CHECK_FOLDER)).await;
     let is_used = insist("look for the cluster's marker", || marker::exists(&gate.store, None)).await;
     match (is_used, options.rebuild) {
         (true, false) => refuse(
@@ -188,15 +201,7 @@ pub async fn may_found(gate: &Gate, options: &Options) -> u64 {
             gate.node.args.store
         )),
         (false, false) => {
-            let check = || async {
-                match gate.store.check_calls(CHECK_FOLDER).await {
-                    Err(lack @ CheckError::Lacks { .. }) => {
-                        refuse(format_args!("Tidewell can't use {}: {lack}", gate.node.args.store))
-                    }
-                    outcome => outcome,
-                }
-            };
-            insist("check the store's calls", check).await;
+            require(gate, || gate.store.check_calls(CHECK_FOLDER)).await;
             0
         }
         (true, true) => history::draw(&gate.store).await,
