@@ -86,6 +86,9 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Tying nodes to their cluster and its store](cluster-identity.md)
 - [One clock for the cluster](cluster-clock.md)
 - [Revoking a team, and sharing its quota](leases-and-reservations.md)
+- [What the audit log keeps](audit-queues.md)
+- [One id for teams, and one type for their shares](team-shares.md)
+- [Defaults where a note stood in for a fix](safe-defaults.md)
 - [Is an idle database's memory a cache or a leak?](idle-memory.md)
 - [The cluster's version](cluster-version.md)
 - [Probes, orderly stops and rotated secrets](supervisors.md)
