@@ -7,6 +7,7 @@ mod alter;
 mod cursor;
 mod foresight;
 mod give_way;
+mod kept;
 mod rebuild;
 mod references;
 mod replay;

@@ -3,7 +3,7 @@
 //! With foreign keys on, SQLite's drop first deletes every row, and `ON DELETE` actions follow. But a rebuild also
 //! drops a table, and nothing tells it from a real drop until the name comes back. So a drop runs no action here. It
 //! is a deferred constraint instead: the transaction can't commit until the rows that referred to the table have their
-//! parents again, or are gone.
+//! parents again, or are gone. [`Kept`] refuses a transaction that counts on the actions.
 //!
 //! SQLite checks foreign keys by counting violations, and it never counted the orphans of such a drop. Mending one
 //! still takes from the count, which can hide a real violation. So the keys of any statement that could mend one are
@@ -17,12 +17,13 @@ use parking_lot::Mutex;
 use tidewell_hrana::Error;
 
 use super::Access;
-use super::references::{self, OldOrphans, Reference};
+use super::kept::Kept;
+use super::references::{self, OldOrphans, Reference, referring_to};
 use super::savepoints::Savepoints;
 use super::schema::{self, text, value_of};
 use crate::connection::Connection;
 use crate::ffi::{SqliteError, sys};
-use crate::sql::{Kind, Table, TableChange, sets_foreign_keys};
+use crate::sql::{Kind, Table, TableChange, Write, sets_foreign_keys};
 
 /// What the open transaction must make good before it commits.
 #[derive(Default)]
@@ -34,6 +35,7 @@ pub(crate) struct Drops {
     /// The sets of written tables that [`doubt_keys`] has seen since the schema last could change.
     examined: BTreeSet<BTreeSet<Table>>,
     pub(super) savepoints: Savepoints,
+    kept: Kept,
     /// SQLite has had a deferred violation on its count since a drop. The drop added nothing to that count, but filling
     /// the table again takes from it, so it can no longer be trusted.
     is_miscounted: bool,
@@ -86,8 +88,11 @@ pub(super) fn before(
     if !writes_rows {
         drops.borrow_mut().examined.clear();
     }
+    let follows_drop = writes_rows && !drops.borrow().tables.is_empty();
+    let writes = if follows_drop { connection.writes_of(sql)? } else { Vec::new() };
+    drops.borrow_mut().kept.before(connection, kind, sql, &writes)?;
     match kind {
-        _ if writes_rows && !drops.borrow().tables.is_empty() => doubt_keys(connection, sql)?,
+        _ if follows_drop => doubt_keys(connection, writes)?,
         Kind::Commit => check_commit(connection)?,
         Kind::Savepoint if drops.borrow().savepoints.commit_at(sql) => check_commit(connection)?,
         Kind::Other => {
@@ -127,6 +132,9 @@ pub(super) fn after(
     was_autocommit: bool,
 ) -> Result<(), Error> {
     let mut drops = connection.hooks().drops.borrow_mut();
+    if !connection.handle().is_autocommit() {
+        drops.kept.after(connection, kind, sql)?;
+    }
     match kind {
         Kind::Savepoint => drops.savepoints.follow(sql, was_autocommit),
         // References follow a table to its new name, and so do those to a virtual table's shadow tables.
@@ -195,8 +203,10 @@ fn before_drop(
         // SQLite's own drop fails on a table whose parent is missing.
         None => return Ok(is_referred_to || !drops.borrow().tables.is_empty()),
         Some(_) if !is_autocommit => {
-            let orphans = OldOrphans::of(connection, &references, table)?;
-            drops.borrow_mut().tables.entry((schema, table.into())).or_insert(orphans.into());
+            let orphans = Arc::new(OldOrphans::of(connection, &references, table)?);
+            let (table, mut drops) = ((schema, table.to_owned()), drops.borrow_mut());
+            drops.kept.before_drop(connection, &table, &references, orphans.clone())?;
+            drops.tables.entry(table).or_insert(orphans);
         }
         Some(child) => {
             let copy = if schema == "main" {
@@ -242,10 +252,10 @@ fn announced_copy(
     Ok(Some(copy.to_owned()))
 }
 
-/// If `sql` writes to either end of a key that a drop broke, notes the orphans of every key that it could break.
-fn doubt_keys(connection: &Connection, sql: &str) -> Result<(), Error> {
+/// If a statement writes to either end of a key that a drop broke, notes the orphans of every key that it could break.
+fn doubt_keys(connection: &Connection, writes: Vec<Write>) -> Result<(), Error> {
     let drops = &connection.hooks().drops;
-    let written: BTreeSet<_> = connection.writes_of(sql)?.into_iter().map(|write| write.table).collect();
+    let written: BTreeSet<_> = writes.into_iter().map(|write| write.table).collect();
     if drops.borrow().examined.contains(&written) {
         return Ok(());
     }
@@ -280,6 +290,7 @@ fn check_commit(connection: &Connection) -> Result<(), Error> {
             return Err(refusal(child, &table, what));
         }
     }
+    connection.hooks().drops.borrow().kept.check_commit(connection)?;
     let doubted = connection.hooks().drops.borrow().doubted.clone();
     for ((schema, parent), orphans) in doubted {
         if let Some(child) =
@@ -307,12 +318,6 @@ fn check_commit(connection: &Connection) -> Result<(), Error> {
     Ok(())
 }
 
-fn referring_to(connection: &Connection, schema: &'static str, table: &str) -> Result<Vec<Reference>, Error> {
-    let mut references = references::involving(connection, schema, table)?;
-    references.retain(|reference| reference.parent == table);
-    Ok(references)
-}
-
 fn refusal(child: &str, table: &str, what: &str) -> Error {
     violation(format!(
         "rows of {child} refer to {table}, {what}. To rebuild {table}, drop it and \
@@ -321,7 +326,7 @@ fn refusal(child: &str, table: &str, what: &str) -> Error {
     ))
 }
 
-fn violation(cause: String) -> Error {
+pub(super) fn violation(cause: String) -> Error {
     let message = format!("FOREIGN KEY constraint failed: {cause}");
     SqliteError { extended_code: sys::SQLITE_CONSTRAINT_FOREIGNKEY, message, has_offset: false }.into()
 }

@@ -9,6 +9,7 @@ mod data_version;
 mod differential;
 mod giving_way;
 mod host;
+mod kept_rows;
 mod limits;
 mod math;
 mod patterns;

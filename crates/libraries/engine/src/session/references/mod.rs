@@ -15,12 +15,31 @@ use crate::sql::quoted;
 /// One foreign key. Its names are in lower case.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Reference {
-    schema: &'static str,
+    pub schema: &'static str,
     pub child: String,
     pub from: Vec<String>,
     pub parent: String,
     /// Empty for the parent's primary key.
     to: Vec<String>,
+    pub on_delete: Action,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    Cascade,
+    /// To NULL or the default.
+    Set,
+    None,
+}
+
+pub(super) fn referring_to(
+    connection: &Connection,
+    schema: &'static str,
+    table: &str,
+) -> Result<Vec<Reference>, Error> {
+    let mut references = involving(connection, schema, table)?;
+    references.retain(|reference| reference.parent == table);
+    Ok(references)
 }
 
 /// Those that refer to `table`, or are declared in it.
@@ -52,7 +71,13 @@ pub(super) fn involving(
             };
             let parent = text(&key[0][2]).to_ascii_lowercase();
             if parent == table || child == table {
-                found.push(Reference { schema, child: child.clone(), from: names(3), parent, to: names(4) });
+                let on_delete = match key[0][6].as_text() {
+                    Some("CASCADE") => Action::Cascade,
+                    Some("SET NULL" | "SET DEFAULT") => Action::Set,
+                    _ => Action::None,
+                };
+                let (child, from, to) = (child.clone(), names(3), names(4));
+                found.push(Reference { schema, child, from, parent, to, on_delete });
             }
         }
     }
@@ -75,9 +100,40 @@ impl Reference {
     /// The end of a query, from `FROM` on, for the child's rows `c` whose key isn't NULL, and which have a row in the
     /// table `parent` or else lack one.
     pub fn rows(&self, connection: &Connection, parent: &str, have_parent: bool) -> Result<String, Error> {
+        self.join(connection, &format!("{}.{}", self.schema, quoted(&self.child)), parent, have_parent)
+    }
+
+    /// A query for each key that the child holds, followed by its row in `parent`.
+    pub fn parents(&self, connection: &Connection, parent: &str) -> Result<String, Error> {
+        let from = self.from.iter().map(|name| quoted(name)).collect::<Vec<_>>().join(", ");
+        let keys = format!("(SELECT DISTINCT {from} FROM {}.{})", self.schema, quoted(&self.child));
+        Ok(format!("SELECT c.*, p.* {}", self.join(connection, &keys, parent, true)?))
+    }
+
+    /// Whether any row's key isn't NULL.
+    pub fn is_used(&self, connection: &Connection) -> Result<bool, Error> {
+        let (schema, child, has_key) = (self.schema, quoted(&self.child), self.has_key());
+        let query = format!("SELECT 1 FROM {schema}.{child} AS c WHERE {has_key} LIMIT 1");
+        Ok(!connection.run_own(&query, &[])?.is_empty())
+    }
+
+    fn has_key(&self) -> String {
+        self.from
+            .iter()
+            .map(|from| format!("c.{} IS NOT NULL", quoted(from)))
+            .collect::<Vec<_>>()
+            .join(" AND ")
+    }
+
+    fn join(
+        &self,
+        connection: &Connection,
+        child: &str,
+        parent: &str,
+        have_parent: bool,
+    ) -> Result<String, Error> {
         let all = |conditions: Vec<String>| conditions.join(" AND ");
-        let has_key = all(self.from.iter().map(|from| format!("c.{} IS NOT NULL", quoted(from))).collect());
-        let (schema, child) = (self.schema, quoted(&self.child));
+        let (schema, has_key) = (self.schema, self.has_key());
         let (found, join) = match self.key_in(connection, parent)? {
             None => ("NULL".to_owned(), String::new()),
             Some(key) => {
@@ -95,7 +151,7 @@ impl Reference {
             }
         };
         let test = if have_parent { "NOTNULL" } else { "ISNULL" };
-        Ok(format!("FROM {schema}.{child} AS c {join} WHERE {has_key} AND {found} {test}"))
+        Ok(format!("FROM {child} AS c {join} WHERE {has_key} AND {found} {test}"))
     }
 
     /// Whether there are any such [rows](Self::rows).

@@ -1,0 +1,135 @@
+//! Reads the statements with which a migration fills one table from another. SQLite has accepted their syntax already.
+
+use super::ddl::TableName;
+use super::tokens::{Token, Tokens, tokens};
+
+/// An `INSERT INTO t SELECT … FROM u`, or a `CREATE TABLE t AS` such a query. Its names are in lower case.
+pub struct Copying {
+    pub into: String,
+    /// Empty if the statement lists none.
+    pub columns: Vec<String>,
+    pub terms: Vec<Term>,
+    /// The first table of the `FROM` clause.
+    pub from: String,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Term {
+    /// Every column of [`Copying::from`].
+    All,
+    /// One of them, perhaps cast.
+    Column(String),
+    Other,
+}
+
+fn lower(token: &Token<'_>) -> String {
+    token.name().to_ascii_lowercase()
+}
+
+fn table(tokens: &mut Tokens<'_>) -> Option<String> {
+    TableName::parse(tokens).map(|table| table.name.to_ascii_lowercase())
+}
+
+impl Copying {
+    pub fn parse(statement: &str) -> Option<Self> {
+        let mut rest = tokens(statement);
+        let verb = rest.find(|token| !token.is(";"))?;
+        if verb.is("CREATE") {
+            _ = rest.accept("TEMP") || rest.accept("TEMPORARY");
+            // With `IF NOT EXISTS` it may have done nothing, and then `IF` is taken for a name that no query follows.
+            rest.accept("TABLE").then_some(())?;
+        } else {
+            verb.is_any(&["INSERT", "REPLACE"]).then_some(())?;
+            rest.find(|token| token.is("INTO"))?;
+            // Most inserts end here, at no cost but that of their first words.
+            rest.clone().find(|token| token.is_any(&["SELECT", "VALUES"])).filter(|it| it.is("SELECT"))?;
+        }
+        let into = table(&mut rest)?;
+        let mut columns = Vec::new();
+        if !rest.accept("AS") && rest.accept("(") {
+            let list = rest.by_ref().take_while(|token| !token.is(")"));
+            columns.extend(list.filter(|token| !token.is(",")).map(|token| lower(&token)));
+        }
+        rest.accept("SELECT").then_some(())?;
+        _ = rest.accept("DISTINCT") || rest.accept("ALL");
+        let (mut terms, mut depth) = (vec![Vec::new()], 0);
+        loop {
+            let token = rest.next()?;
+            depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+            let term = terms.last_mut()?;
+            match depth {
+                0 if token.is("FROM") && !term.last().is_some_and(|it: &Token<'_>| it.is("DISTINCT")) => {
+                    break;
+                }
+                0 if token.is(",") => terms.push(Vec::new()),
+                // No column takes more than this.
+                _ if term.len() > 16 => {}
+                _ => term.push(token),
+            }
+        }
+        let from = table(&mut rest)?;
+        rest.accept("AS");
+        let alias = rest.clone().next().map(|token| lower(&token));
+        let is_source = |name: &Token<'_>| lower(name) == from || Some(lower(name)) == alias;
+        let terms = terms.iter().map(|term| Term::of(term, &is_source)).collect();
+        (!rest.any(|token| token.is("UNION"))).then_some(Self { into, columns, terms, from })
+    }
+}
+
+impl Term {
+    fn of(term: &[Token<'_>], is_source: &dyn Fn(&Token<'_>) -> bool) -> Self {
+        match term {
+            [star] if star.is("*") => Self::All,
+            [name] if !name.text.starts_with('\'') => Self::Column(lower(name)),
+            [table, dot, rest @ ..] if dot.is(".") && is_source(table) => Self::of(rest, is_source),
+            [value @ .., word, name] if word.is("AS") && !name.is(")") => Self::of(value, is_source),
+            [cast, open, value @ .., word, _, close]
+                if cast.is("CAST") && open.is("(") && word.is("AS") && close.is(")") =>
+            {
+                Self::of(value, is_source)
+            }
+            _ => Self::Other,
+        }
+    }
+}
+
+/// The table that an `INSERT` names.
+pub fn inserted_table(insert: &str) -> Option<String> {
+    let mut rest = tokens(insert);
+    rest.find(|token| token.is("INTO"))?;
+    table(&mut rest)
+}
+
+/// The table that an `UPDATE` names, and at least all of the columns that it sets.
+pub fn updated_columns(update: &str) -> Option<(String, Vec<String>)> {
+    let mut rest = tokens(update);
+    rest.find(|token| token.is("UPDATE"))?;
+    if rest.accept("OR") {
+        rest.next();
+    }
+    let table = table(&mut rest)?;
+    rest.find(|token| token.is("SET"))?;
+    let (mut columns, mut depth, mut is_left_side) = (Vec::new(), 0, true);
+    for token in rest {
+        depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+        is_left_side = if is_left_side { !token.is("=") } else { depth == 0 && token.is(",") };
+        if is_left_side && columns.len() < 4096 {
+            columns.push(lower(&token));
+        }
+    }
+    Some((table, columns))
+}
+
+#[test]
+fn only_a_column_of_the_source_is_taken_for_one() {
+    let sql = "INSERT OR IGNORE INTO main.\"B\" (x, [y]) SELECT *, u.*, a.Id, CAST(u.id AS TEXT) AS k, o.id, id + 1, 'id',
+        f(id, 2) FROM a AS u JOIN o";
+    let Copying { into, columns, terms, from } = Copying::parse(sql).unwrap();
+    assert_eq!([into, columns.join(" "), from], ["b", "x y", "a"]);
+    let id = || Term::Column("id".into());
+    assert_eq!(terms, [Term::All, Term::All, id(), id(), Term::Other, Term::Other, Term::Other, Term::Other]);
+    for sql in ["INSERT INTO b VALUES ((SELECT id FROM a))", "INSERT INTO b SELECT id FROM a UNION SELECT 9"]
+    {
+        assert!(Copying::parse(sql).is_none(), "{sql}");
+    }
+}
