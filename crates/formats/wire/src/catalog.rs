@@ -284,6 +284,13 @@ pub enum Command {
         database: DatabaseId,
         loss: Loss,
     },
+    /// Adds a token to the row's `keys_off`, or removes it, if the row is still at `version`.
+    NoteKeysOff {
+        database: DatabaseId,
+        version: u64,
+        token: u64,
+        is_off: bool,
+    },
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.

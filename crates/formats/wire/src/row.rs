@@ -50,6 +50,8 @@ stored::extras! {
     2 => lost: Option<Position>,
     /// An operator lets this open segment be taken over, although two of its disks are changed or retired.
     3 => forsaken: Option<SegmentId>,
+    /// Digests of the latest tokens that turned foreign keys off on a stream which closed at once, the oldest first.
+    8 => keys_off: Vec<u64>,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.

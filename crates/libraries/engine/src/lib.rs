@@ -31,8 +31,8 @@ mod vector;
 pub use budget::process_memory_bytes;
 pub use config::Config;
 pub use database::Database;
-pub use ffi::{add_functions, crash};
-pub use files::{ChangedPage, Commit, recycle_page};
+pub use ffi::{add_functions, crash, use_fifteen_digits};
+pub use files::{ChangedPage, Commit, Digits, recycle_page};
 pub use memory::MemoryStorage;
 pub use monitor::Monitor;
 pub use pool::Spares;
@@ -40,8 +40,11 @@ pub use prefetch::{
     KEY_COLUMNS_MAX, KeyPart, Predictor, PrefetchMeter, clue, clues, fields, follow_route, is_preamble,
     key_parts, read_varint,
 };
-pub use session::{Access, CommitMark, CursorChunk, Outcome, Report, Session, script_verb, verb};
-pub use sql::{Token, quoted, statements, tokens};
+pub use session::{
+    Access, CommitMark, CursorChunk, Outcome, Report, Session, is_forgettable, script_verb, verb,
+};
+pub use sql::pragmas::pragma_refusal;
+pub use sql::{Token, inserted_table, quoted, statements, tokens};
 pub use state::SessionState;
 pub use storage::{Snapshot, Storage, WriteLock};
 use tidewell_core::TreeShape;

@@ -22,6 +22,17 @@ pub trait Storage: Send + Sync {
     /// its old one has gone stale.
     fn lock(&self) -> BoxFuture<'_, Result<Box<dyn WriteLock>, Error>>;
 
+    /// Whether the running request's client was last [noted](Self::note_keys_off) to believe foreign keys off.
+    fn client_has_keys_off(&self) -> bool {
+        false
+    }
+
+    /// The running request's client has turned foreign keys off on a stream that closes at once, or has turned them on.
+    /// A host that has clients must remember that for as long as they might, whatever happens to the database.
+    fn note_keys_off(&self, _is_off: bool) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(std::future::ready(Ok(())))
+    }
+
     /// Whether a plain `BEGIN`, deferred or immediate, means `BEGIN CONCURRENT`.
     fn has_concurrent_transactions(&self) -> bool {
         false

@@ -297,6 +297,15 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 machine.drop_spent_pins(entry);
                 Ok(())
             }),
+            Command::NoteKeysOff { database, version, token, is_off } => self.edit(database, |_, entry| {
+                const TOKENS_MAX: usize = 64;
+                require(entry.row.version == version)?;
+                let tokens = &mut entry.row.extras.keys_off;
+                tokens.retain(|known| *known != token);
+                tokens.extend(is_off.then_some(token));
+                tokens.drain(..tokens.len().saturating_sub(TOKENS_MAX));
+                Ok(())
+            }),
             Command::Pin(pin) => self.edit(pin.database, |machine, entry| machine.pin(entry, pin)),
             Command::Unpin { database, pin } => self.edit(database, |machine, entry| {
                 machine.unpin(entry, pin);

@@ -92,6 +92,7 @@ fn lane(op: &Op) -> Lane {
         | Command::CreateBranch { .. }
         | Command::Configure { .. }
         | Command::Meter { .. }
+        | Command::NoteKeysOff { .. }
         | Command::Audit(_)
         | Command::RecordCall { .. }
         | Command::Reinstate { .. }

@@ -53,6 +53,10 @@ pub async fn allow_commit() -> Result<(), ComputeError> {
     Ok(())
 }
 
+pub fn running_token() -> Token {
+    RUNNING.with(|permit| permit.token.clone())
+}
+
 /// Whether a request under the token `next` may continue a transaction whose last request came under `last`.
 pub async fn may_take_over(next: &Token, last: &Token, database: &Database) -> bool {
     match (next, last) {

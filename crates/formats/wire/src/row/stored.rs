@@ -178,6 +178,11 @@ mod tests {
     }
 
     #[test]
+    fn the_tokens_that_turned_keys_off_keep_their_tag() {
+        assert_eq!(read(&[2, 1, 8, 4, 2, 0xac, 2, 5]).unwrap().extras.keys_off, [300, 5]);
+    }
+
+    #[test]
     fn a_later_releases_fields_are_passed_on() {
         assert!(read(&[2, 2, 1, 4, 1, 3, 2, 4, 120, 3, 1, 2, 3]).unwrap().extras.rewind.is_some());
     }

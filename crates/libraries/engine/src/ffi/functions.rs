@@ -4,6 +4,7 @@ use std::ffi::{CStr, c_int};
 use std::ptr;
 
 use super::{Handle, SqliteError, sys};
+use crate::Digits;
 use crate::random::Random;
 use crate::sql::ROWID_FUNCTION;
 
@@ -44,6 +45,10 @@ pub(super) fn register(handle: &Handle) -> Result<(), SqliteError> {
         } {
             sys::SQLITE_OK => {}
             code => return Err(code),
+        }
+        if handle.hooks.file.borrow().digits == Digits::Fifteen {
+            // SAFETY: the connection has only just been opened.
+            unsafe { super::digits::install(handle.db)? };
         }
         super::json_patch::register(&to)?;
         super::text::register(&to)?;

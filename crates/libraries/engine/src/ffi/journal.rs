@@ -22,7 +22,8 @@ struct Head {
     _changes: i64,
     _savepoint: c_int,
     _time_and_violations: [i64; 4],
-    _arrays: [*const c_void; 5],
+    _arrays: [*const c_void; 4],
+    program: *const c_void,
     _lengths: [c_int; 2],
     _results: [*const c_void; 4],
     _started: i64,
@@ -33,10 +34,24 @@ struct Head {
     sql: *const c_char,
 }
 
+const WRONG: &str = "SQLite's statement has another layout";
+
+/// The statement's first instruction.
+///
+/// # Safety
+/// `raw` is live.
+pub(super) unsafe fn program_of(raw: *mut sys::sqlite3_stmt) -> *const c_void {
+    let head = raw.cast::<Head>();
+    // SAFETY: a statement is larger than `Head`.
+    unsafe {
+        assert_eq!((*head).sql, sys::sqlite3_sql(raw), "{WRONG}");
+        (*head).program
+    }
+}
+
 /// # Safety
 /// `raw` is a live statement that writes.
 unsafe fn flags_of(raw: *mut sys::sqlite3_stmt) -> *mut u8 {
-    const WRONG: &str = "SQLite's statement has another layout";
     let head = raw.cast::<Head>();
     // SAFETY: a statement is larger than `Head`.
     unsafe {

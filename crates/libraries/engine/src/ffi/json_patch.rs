@@ -27,7 +27,7 @@ static FUNCTIONS: [(&CStr, c_int, &str); 2] = [
 pub(super) struct Plain(OnceCell<Connection>);
 
 impl Plain {
-    /// It takes the encoding of `db`, in which a blob that isn't JSONB is read as text.
+    /// It takes the digits of `db`, and its encoding, in which a blob that isn't JSONB is read as text.
     ///
     /// # Safety
     /// `db` is open.
@@ -36,10 +36,12 @@ impl Plain {
             return Ok(plain);
         }
         // SAFETY: the caller's promise. The wrapper neither owns the connection nor outlives this call.
-        let letter: Vec<u8> =
-            unsafe { Connection::from_handle(db) }?
-                .query_row("SELECT CAST('a' AS BLOB)", [], |row| row.get(0))?;
+        let (letter, has_fifteen_digits): (Vec<u8>, bool) = unsafe { Connection::from_handle(db) }?
+            .query_row("SELECT CAST('a' AS BLOB), (0.1 + 0.2) || '' = '0.3'", [], |row| row.try_into())?;
         let plain = Connection::open_in_memory()?;
+        if has_fifteen_digits {
+            super::use_fifteen_digits(&plain)?;
+        }
         if let [first, _] = letter[..] {
             plain.pragma_update(None, "encoding", if first == 0 { "UTF-16be" } else { "UTF-16le" })?;
         }

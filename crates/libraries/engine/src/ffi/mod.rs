@@ -8,6 +8,7 @@ mod allocator;
 mod codes;
 pub mod crash;
 mod data_version;
+mod digits;
 pub mod fiber;
 mod functions;
 mod handle;
@@ -29,6 +30,7 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr;
 
 pub use codes::SqliteError;
+pub use digits::use_fifteen_digits;
 pub use functions::add_functions;
 pub use handle::Handle;
 pub use rusqlite::ffi as sys;

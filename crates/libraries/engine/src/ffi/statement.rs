@@ -14,6 +14,8 @@ use crate::budget::Size;
 pub struct Statement {
     pub(super) raw: NonNull<sys::sqlite3_stmt>,
     pub(super) handle: Arc<Handle>,
+    /// The first column of the latest row whose text isn't UTF-8, and so had bytes replaced.
+    pub spoiled_column: Option<usize>,
 }
 
 // SAFETY: it travels with its handle (see the module above).
@@ -33,7 +35,8 @@ impl Statement {
         // SAFETY: the connection is open, the text is a C string, and both outputs are writable.
         let code = unsafe { sys::sqlite3_prepare_v3(handle.db, sql.as_ptr(), -1, 0, &mut raw, &mut tail) };
         handle.check(code)?;
-        let statement = NonNull::new(raw).map(|raw| Self { raw, handle: handle.clone() });
+        let statement =
+            NonNull::new(raw).map(|raw| Self { raw, handle: handle.clone(), spoiled_column: None });
         let is_whole = tail == sql.as_ptr().wrapping_add(sql.count_bytes());
         statement.filter(|_| is_whole).ok_or_else(|| refuse("syntax error: the text is not one statement"))
     }
@@ -142,6 +145,7 @@ impl Statement {
     /// The current row, and its size in memory. `None` if that would pass `bytes_max` or SQLite's memory limit.
     pub fn row(&mut self, bytes_max: usize) -> Option<(Vec<Value>, Size)> {
         let count = self.column_count();
+        self.spoiled_column = None;
         let mut row = Vec::with_capacity(count as usize);
         let mut size = Size::from(size_of::<Vec<Value>>() + row.capacity() * size_of::<Value>());
         for index in 0..count {
@@ -169,7 +173,10 @@ impl Statement {
                         let content = slice_of(start, length);
                         if is_text {
                             // What isn't UTF-8 grows as it is replaced.
-                            let text = lossy(content);
+                            let text = str::from_utf8(content).map(str::to_owned).unwrap_or_else(|_| {
+                                self.spoiled_column.get_or_insert(index as usize);
+                                lossy(content)
+                            });
                             size = size.and_text(text.as_bytes());
                             Value::Text(text)
                         } else {

@@ -1,7 +1,8 @@
 //! The files that SQLite believes it has.
 
 mod database;
-pub(crate) mod header;
+mod digits;
+pub mod header;
 mod scratch;
 mod spare_pages;
 mod spill;
@@ -10,6 +11,7 @@ mod write_buffer;
 use std::ffi::c_int;
 
 pub(crate) use database::{DatabaseFile, SchemaVersion};
+pub use digits::Digits;
 pub(crate) use scratch::ScratchFile;
 pub use spare_pages::recycle_page;
 pub use write_buffer::{ChangedPage, Commit};

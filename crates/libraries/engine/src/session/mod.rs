@@ -6,6 +6,7 @@
 mod alter;
 mod cursor;
 mod foresight;
+mod forgotten;
 mod give_way;
 mod kept;
 mod rebuild;
@@ -29,6 +30,7 @@ use std::time::Duration;
 
 use cursor::Cursor;
 pub use cursor::{CursorChunk, Outcome};
+pub use forgotten::is_forgettable;
 pub(crate) use rebuild::{Drops, KeysOff};
 pub(crate) use replay::stale;
 use request::Request;

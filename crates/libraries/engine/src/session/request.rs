@@ -1,6 +1,7 @@
 //! One pipeline or cursor, from taking a connection to giving it back.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -53,6 +54,8 @@ pub(super) struct Request<'a> {
     pub leaves_open: OnceCell<bool>,
     /// Present once a transaction has looked ahead in it.
     pub foresight: Option<Foresight<'a>>,
+    /// The settings that would be [forgotten](super::forgotten) at its end, once that has been asked.
+    pub unused_settings: Option<BTreeSet<String>>,
 }
 
 impl<'a> Request<'a> {
@@ -88,6 +91,7 @@ impl<'a> Request<'a> {
                 trusts_savepoint: false,
                 leaves_open: OnceCell::new(),
                 foresight: None,
+                unused_settings: None,
             };
             let answer = respond(&mut request);
             if !request.must_run_again && !request.stream.has_given_way() {

@@ -2,13 +2,13 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewell_hrana::{DescribeParam, DescribeResult, Error, Stmt, StmtResult};
+use tidewell_hrana::{Col, DescribeParam, DescribeResult, Error, Stmt, StmtResult};
 
 use super::cursor::{CHUNK_BYTES, Cursor};
 use super::replay::stale;
 use super::room::{Room, too_large};
 use super::transcript::Answer;
-use super::{alter, rebuild};
+use super::{alter, forgotten, rebuild};
 use crate::Database;
 use crate::connection::{Connection, Prepared};
 use crate::ffi::{SqliteError, fiber, sys};
@@ -89,6 +89,11 @@ impl Run<'_, '_> {
             connection.refresh_text_indexes()?;
             connection.file().reads_everything = true;
         }
+        if matches!(kind, Kind::Insert | Kind::UpdateOrDelete)
+            && self.database.storage().client_has_keys_off()
+        {
+            forgotten::refuse_actions(connection, text)?;
+        }
         let ignores_keys = rebuild::before(connection, keys_off, kind, text)?;
         if ignores_keys {
             connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);
@@ -145,6 +150,12 @@ impl Run<'_, '_> {
             if want_rows {
                 fits =
                     statement.row(self.room.free_bytes()).ok_or_else(too_large).and_then(|(row, bytes)| {
+                        // A PRAGMA's text is no value that could be written back.
+                        if let Some(column) = statement.spoiled_column
+                            && !matches!(kind, Kind::Pragma { .. })
+                        {
+                            return Err(not_utf8(&statement.columns()[column]));
+                        }
                         self.answer.iter_mut().for_each(|answer| answer.add_row(&row));
                         if self.replayed.is_some() {
                             return Ok(());
@@ -181,6 +192,15 @@ impl Run<'_, '_> {
         result.last_insert_rowid = (*kind == Kind::Insert).then_some(last_insert_rowid);
         Ok(result)
     }
+}
+
+fn not_utf8(column: &Col) -> Error {
+    let name = column.name.as_deref().unwrap_or_default();
+    let message = format!(
+        "a value of the column {name:.100} is text that isn't valid UTF-8, which can't be sent without changing it. \
+         Read it with CAST(... AS BLOB) or hex()"
+    );
+    Error::new("SQLITE_MISMATCH", message)
 }
 
 /// The statement is left for the caller to end.

@@ -107,6 +107,7 @@ impl Request<'_> {
     ) -> Result<StmtResult, Failed> {
         self.check_savepoint(text)?;
         self.check_mark(text)?;
+        self.check_setting(text)?;
         let started = Instant::now();
         let access = if self.stream.is_readonly_transaction { Access::ReadOnly } else { self.access };
         let is_concurrent = access != Access::ReadOnly && self.stream.takes_for_concurrent(text, self.work);

@@ -116,6 +116,10 @@ impl Policy {
             sys::SQLITE_INSERT if is_temp => self.touched_temp.set(true),
             sys::SQLITE_PRAGMA if second.is_some() => {
                 let name = String::from_utf8_lossy(first.unwrap_or_default());
+                let value = String::from_utf8_lossy(second.unwrap_or_default());
+                if let Some(why) = pragmas::refusal(&name, &value) {
+                    return deny(why);
+                }
                 match pragmas::effect(&name) {
                     Effect::Setting(setting) if mode != Mode::Describe => {
                         self.touched_settings.borrow_mut().insert(setting);

@@ -1,7 +1,8 @@
 //! What each PRAGMA may do. One that isn't listed can be read, and setting it does nothing: that covers all that
-//! tune storage, such as `journal_mode`, `locking_mode`, `page_size`, `synchronous` and `writable_schema`.
+//! tune storage, such as `journal_mode`, `locking_mode`, `page_size`, `synchronous` and `writable_schema`. But a
+//! request for protection that can't be given is [refused](refusal).
 
-use super::tokens;
+use super::{TableName, tokens};
 
 /// The settings that belong to a stream, with their defaults.
 const SETTINGS: &[(&str, i64)] = &[
@@ -80,6 +81,69 @@ pub fn effect(name: &str) -> Effect {
     } else {
         find(ECHOING, name).map_or(Effect::Ignored, Effect::Echoed)
     }
+}
+
+/// A `PRAGMA name = value` or `PRAGMA name(value)`, in lower case.
+pub struct Assignment {
+    pub name: String,
+    value: String,
+}
+
+impl Assignment {
+    pub fn parse(statement: &str) -> Option<Self> {
+        let mut rest = tokens(statement);
+        rest.find(|token| !token.is(";")).filter(|verb| verb.is("PRAGMA"))?;
+        let name = TableName::parse(&mut rest)?.name.to_ascii_lowercase();
+        rest.next().filter(|token| token.is_any(&["=", "==", "("]))?;
+        rest.accept("+");
+        Some(Self { name, value: rest.next()?.name().to_ascii_lowercase() })
+    }
+
+    pub fn is_on(&self) -> bool {
+        is_on(&self.value)
+    }
+}
+
+/// As SQLite reads a boolean.
+fn is_on(value: &str) -> bool {
+    number(value) != 0 || find(&["on", "yes", "true"], value).is_some()
+}
+
+/// The one that `value` starts with, or zero.
+fn number(value: &str) -> u64 {
+    let hexadecimal = value.strip_prefix("0x").or(value.strip_prefix("0X"));
+    let (digits, radix) = hexadecimal.map_or((value, 10), |digits| (digits, 16));
+    let digits = digits.chars().map_while(|digit| digit.to_digit(radix));
+    digits.fold(0, |number: u64, digit| number.saturating_mul(radix.into()).saturating_add(digit.into()))
+}
+
+/// The [`refusal`] of a statement, for SQL that runs outside the engine.
+pub fn pragma_refusal(statement: &str) -> Option<&'static str> {
+    Assignment::parse(statement).and_then(|it| refusal(&it.name, &it.value))
+}
+
+/// Why a PRAGMA can't be given this value, if it asks for a protection that its sender wouldn't get.
+pub fn refusal(name: &str, value: &str) -> Option<&'static str> {
+    /// The most that a database can have, at the smallest size.
+    const PAGES_MAX: u64 = 1 << 29;
+    Some(match &*name.to_ascii_lowercase() {
+        "key" | "rekey" | "hexkey" | "hexrekey" | "textkey" | "textrekey" if value.is_empty() => return None,
+        name if matches!(name, "key" | "rekey" | "hexkey" | "hexrekey" | "textkey" | "textrekey")
+            || name.starts_with("cipher")
+            || name.starts_with("kdf_") =>
+        {
+            "not authorized: a database can't be encrypted with a key of its own. Remove this PRAGMA, and encrypt \
+             values before you store them"
+        }
+        "max_page_count" if (1..PAGES_MAX).contains(&number(value)) => {
+            "not authorized: max_page_count can't limit a database here. Give its team a quota of bytes instead"
+        }
+        "secure_delete" if is_on(value) || value.eq_ignore_ascii_case("fast") => {
+            "not authorized: secure_delete can't erase rows here, since the database's history and branches keep \
+             them. To erase them, run VACUUM and let the history expire. An export never holds them"
+        }
+        _ => return None,
+    })
 }
 
 pub fn may_write(name: &str, has_argument: bool) -> bool {

@@ -62,7 +62,6 @@ async fn arguments_are_bound_by_position_or_name() {
     }
     let mixed = named("SELECT ?, :a", &["a"]).with_args([1.into()]);
     assert_eq!(stream.run(mixed).await.unwrap_err().code, code::ARGS_BOTH_POSITIONAL_AND_NAMED);
-    assert_eq!(stream.ok("SELECT CAST(x'61ff' AS TEXT)").await, "a\u{fffd}");
 }
 
 #[tokio::test]

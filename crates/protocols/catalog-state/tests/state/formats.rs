@@ -34,6 +34,8 @@ fn commands_keep_their_numbers_and_fields() {
     let losses = vec![LostStream { stream: Some(7), age: Duration::new(2, 5) }];
     let hand_on = Command::HandOnLosses { database, term: Term(3), losses };
     is_stored_as(hand_on, &[&[0, 37], DB_BYTES, &[3, 1, 1, 7, 2, 5]]);
+    let note = Command::NoteKeysOff { database, version: 7, token: 300, is_off: true };
+    is_stored_as(note, &[&[0, 41], DB_BYTES, &[7, 0xac, 2, 1]]);
 
     // Every stored cluster has rows.
     let row = Box::new(Row::new(DatabaseId(2), name()));

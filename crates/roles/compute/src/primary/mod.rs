@@ -7,6 +7,7 @@
 //! the versions up to the log's commit point, and none can be shown less than a replica has shown.
 
 mod commit;
+mod keys_off;
 mod large;
 mod line;
 mod quota;
@@ -273,6 +274,16 @@ impl Storage for PrimaryStorage {
             };
             Ok(Box::new(turn.map_err(failure::for_statement)?) as _)
         })
+    }
+
+    fn client_has_keys_off(&self) -> bool {
+        keys_off::is_noted(&self.0.pages.claim)
+    }
+
+    fn note_keys_off(&self, is_off: bool) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(
+            async move { keys_off::note(&self.0.pages.claim, is_off).await.map_err(failure::for_statement) },
+        )
     }
 
     fn has_concurrent_transactions(&self) -> bool {

@@ -43,6 +43,8 @@ use crate::{Options, api, sql};
 /// Longer than any client's pool keeps a connection, so that a request never races with a close.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(600);
 const HEAD_BYTES_MAX: usize = 128 << 10;
+/// Turso's clients ask with this for a database that only their key can read.
+const ENCRYPTION_KEY: &str = "x-turso-encryption-key";
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub struct Server {
@@ -161,6 +163,11 @@ impl Site {
             Failure::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, "TOO_LARGE", why).into_response()
         } else if request.method() == Method::OPTIONS {
             preflight(&request)
+        } else if request.headers().get_all(ENCRYPTION_KEY).iter().any(|key| !key.is_empty()) {
+            drop(Lingering::new(Body::new(request.into_body())));
+            let why = "a database can't be encrypted with a key of its own, so this request did not run. Remove \
+                remoteEncryptionKey, and encrypt values before you store them";
+            Failure::bad_request(why).into_response()
         } else if let Some(address) = sql::Address::of(&request) {
             sql::answer(&self.gateway, place, address, request).await
         } else {

@@ -16,7 +16,8 @@ use crate::sql::{Address, MIN_POSITION};
 const HEAD_BYTES_MAX: usize = 8 << 10;
 const HEADERS_MAX: usize = 32;
 /// Each of these changes how a request is read or answered.
-const UNUSUAL_HEADERS: [&str; 4] = ["transfer-encoding", "expect", "upgrade", "origin"];
+const UNUSUAL_HEADERS: [&str; 5] =
+    ["transfer-encoding", "expect", "upgrade", "origin", super::ENCRYPTION_KEY];
 
 /// The ranges are of the received bytes, and the body ends the request.
 #[derive(Debug, PartialEq, Eq)]

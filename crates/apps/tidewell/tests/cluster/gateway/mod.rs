@@ -10,6 +10,7 @@ mod history;
 mod lost;
 mod mistakes;
 mod operations;
+mod protection;
 mod quotas;
 mod revocation;
 mod sizes;

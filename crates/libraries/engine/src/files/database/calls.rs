@@ -8,7 +8,7 @@ use tidewell_hrana::{Error, code};
 use super::{DatabaseFile, spill_error};
 use crate::Access;
 use crate::ffi::{fiber, sys};
-use crate::files::{File, Outcome, header};
+use crate::files::{Digits, File, Outcome, header};
 
 impl File for DatabaseFile {
     fn read(&mut self, offset: u64, into: &mut [u8]) -> Outcome {
@@ -61,6 +61,13 @@ impl File for DatabaseFile {
         fiber::share_thread_at_times().map_err(|cancelled| self.fail(cancelled.into()))?;
         let is_page = bytes.len() as u64 == page_bytes && offset.is_multiple_of(page_bytes);
         let writes = self.writes.as_mut().filter(|_| is_page).ok_or(sys::SQLITE_IOERR_WRITE)?;
+        // `VACUUM` makes page 1 afresh.
+        let remarked = (offset == 0 && Digits::of_stored(bytes) != self.digits).then(|| {
+            let mut page = bytes.to_vec();
+            self.digits.mark_stored(&mut page);
+            page
+        });
+        let bytes = remarked.as_deref().unwrap_or(bytes);
         // Every commit stamps page 1, and few change anything else on it.
         let stored = self.snapshot.as_ref().filter(|_| offset == 0 && writes.kept_count > 0);
         if stored

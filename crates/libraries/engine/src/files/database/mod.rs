@@ -22,7 +22,7 @@ use tidewell_core::{PageNo, PageSize, Position};
 use tidewell_hrana::{Error, code};
 
 use super::write_buffer::WriteBuffer;
-use super::{File, header};
+use super::{Digits, File, header};
 use crate::budget::Budget;
 use crate::ffi::fiber::{self, Cancelled};
 use crate::ffi::sys;
@@ -38,6 +38,8 @@ pub(crate) struct DatabaseFile {
     storage: Arc<dyn Storage>,
     pub budget: Arc<Budget>,
     page_size: PageSize,
+    /// Known once a statement has begun. It never changes.
+    pub digits: Digits,
     pub access: Access,
     pub report: Report,
     /// How many commits the stream that has the connection has made, on any connection.
@@ -103,6 +105,7 @@ impl DatabaseFile {
             page_size: storage.page_size(),
             storage,
             budget,
+            digits: Digits::default(),
             access: Access::ReadOnly,
             report: Report::default(),
             own_commits: 0,
@@ -148,8 +151,9 @@ impl DatabaseFile {
         if self.schema.is_some_and(|(_, checked_at)| checked_at == position) {
             return Ok(false);
         }
-        let cookie = if page_count == 0 { None } else { Some(header::schema_cookie(&self.stored_page(1)?)) };
-        let version = SchemaVersion { epoch, cookie };
+        let first_page = (page_count > 0).then(|| self.stored_page(1)).transpose()?;
+        self.digits = first_page.as_deref().map(Digits::of_stored).unwrap_or_default();
+        let version = SchemaVersion { epoch, cookie: first_page.as_deref().map(header::schema_cookie) };
         Ok(self.schema.replace((version, position)).is_none_or(|(parsed, _)| parsed != version))
     }
 

@@ -19,6 +19,9 @@ use crate::sql::outline::{self, Walk};
 use crate::sql::stranded;
 use crate::sql::translate::{Cursor, Translator};
 
+/// The engine must see a setting together with the close that a client sends right behind it.
+const CLOSE_WAIT_MAX: std::time::Duration = std::time::Duration::from_millis(250);
+
 pub struct Job {
     pub request_id: i32,
     pub token: Arc<str>,
@@ -52,6 +55,20 @@ impl Work {
     /// The same request, with no more of it than its refusal needs.
     pub fn refused(self, error: Error) -> Self {
         Self::Refuse(error, self.outline())
+    }
+
+    fn has_forgettable_setting(&self) -> bool {
+        let ends_in_one = |sql: &Option<String>| {
+            let short = sql.as_deref().filter(|sql| sql.len() <= 4096);
+            short
+                .and_then(|sql| tidewell_engine::statements(sql).last())
+                .is_some_and(tidewell_engine::is_forgettable)
+        };
+        match self {
+            Self::Run(StreamRequest::Execute { stmt }) => ends_in_one(&stmt.sql),
+            Self::Run(StreamRequest::Sequence { sql, .. }) => ends_in_one(sql),
+            _ => false,
+        }
     }
 
     fn outline(self) -> Option<outline::Request> {
@@ -109,6 +126,9 @@ impl Stream {
             next.filter(|_| !self.socket.outbox.is_closed())
         {
             (self.meant, next) = (meant, jobs.try_recv().ok());
+            if next.is_none() && work.has_forgettable_setting() {
+                next = tokio::time::timeout(CLOSE_WAIT_MAX, jobs.recv()).await.ok().flatten();
+            }
             let is_last = matches!(next, Some(Job { work: Work::Close, .. }));
             let expects_transaction = self.state.standing.is_forfeited() && pong < self.forfeited_at;
             self.manner = Manner { expects_transaction, ..Manner::of_version(self.socket.is_blind) };

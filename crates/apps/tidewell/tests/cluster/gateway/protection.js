@@ -1,0 +1,23 @@
+// A key, or a PRAGMA that would end with its stream, is refused with its cause.
+import assert from "node:assert/strict";
+import { createClient } from "@libsql/client";
+
+const { GATEWAY, TOKEN: authToken } = process.env;
+const headers = { authorization: `Bearer ${authToken}`, "content-type": "application/json" };
+await fetch(`${GATEWAY}/api/v1/databases`, { method: "POST", headers, body: JSON.stringify({ name: "fleet" }) });
+const url = `${GATEWAY}/db/fleet/`;
+const plain = createClient({ url, authToken });
+await plain.executeMultiple(`CREATE TABLE boat (id INTEGER PRIMARY KEY); INSERT INTO boat VALUES (1);
+  CREATE TABLE trip (boat REFERENCES boat ON DELETE CASCADE); INSERT INTO trip VALUES (1)`);
+
+const keyed = createClient({ url, authToken, remoteEncryptionKey: "a2V5" });
+await assert.rejects(keyed.execute("DELETE FROM trip"), /can't be encrypted/);
+
+for (const db of [plain, createClient({ url: url.replace("http", "ws"), authToken })]) {
+  await assert.rejects(db.execute("PRAGMA query_only = ON"), /would have no effect/);
+  await db.execute("PRAGMA foreign_keys = OFF");
+  await assert.rejects(db.execute("DELETE FROM boat"), /foreign key's action/);
+  await db.execute("PRAGMA foreign_keys = ON");
+  assert.equal((await db.execute("SELECT * FROM trip")).rows.length, 1);
+  db.close();
+}

@@ -1,0 +1,45 @@
+//! A database keeps the text of reals that it came with. The expected values are those of libSQL, on SQLite 3.45.1.
+
+use tidewell_core::PageSize;
+use tidewell_engine::{Config, Digits, MemoryStorage, Spares};
+
+use crate::host::{Client, TestDb};
+
+const TEXTS: &str = "SELECT x || '', CAST(big AS TEXT), concat(x), quote(x), quote(big), quote('a'), json_quote(big),
+    json_array(x, 1, 'a', json('[2]'), 9e999), json_object('a', x), json(jsonb_object('a', big)), json(jsonb_array(x)),
+    json_set('{}', '$.a', x), json_patch('{}', x), json_group_array(x), json(jsonb_group_object(x, big))
+    FROM (SELECT 0.1 + 0.2 AS x, 1799400000123450.0 AS big)";
+const FIFTEEN: &str = r#"0.3|1.79940000012345e+15|0.3|3.00000000000000044e-01|1.79940000012345e+15|'a'|1.79940000012345e+15|[0.3,1,"a",[2],9.0e+999]|{"a":0.3}|{"a":1.79940000012345e+15}|[0.3]|{"a":0.3}|0.3|[0.3]|{"0.3":1.79940000012345e+15}"#;
+
+async fn file(digits: Digits) -> MemoryStorage {
+    let mut file = TestDb::new("CREATE TABLE t (a TEXT)").await.storage.file().to_vec();
+    digits.mark_stored(&mut file);
+    let storage = MemoryStorage::new(PageSize::DEFAULT);
+    storage.load(&file.into());
+    storage
+}
+
+#[tokio::test]
+async fn every_way_from_a_real_to_text_has_the_databases_digits() {
+    let db = TestDb::on(file(Digits::Fifteen).await, |_| {});
+    assert_eq!(db.stream().ok(TEXTS).await, FIFTEEN);
+    let window = "SELECT json_group_array(column1 / 3.0) OVER (ROWS 1 PRECEDING) FROM (VALUES (1), (2), (3))";
+    let thirds = "[0.333333333333333];[0.333333333333333,0.666666666666667];[0.666666666666667,1.0]";
+    assert_eq!(db.stream().ok(window).await, thirds);
+    db.stream().fails("SELECT json_object(0.5, 1)").await;
+    db.stream()
+        .script("CREATE INDEX i ON t (json_array(a), quote(a)); INSERT INTO t VALUES (0.1 + 0.2); VACUUM")
+        .await;
+    let woken = TestDb::on(db.storage.clone(), |_| {});
+    assert_eq!(woken.stream().ok("SELECT a FROM t WHERE a = 0.1 + 0.2").await, "0.3");
+}
+
+#[tokio::test]
+async fn a_connection_takes_no_digits_to_another_database() {
+    let spares = Spares::new(Config::new(std::env::temp_dir()).into());
+    for (digits, text) in [(Digits::Fifteen, "0.3"), (Digits::Seventeen, "0.30000000000000004")].repeat(2) {
+        let db = TestDb::sharing(&spares, Some("team"), file(digits).await);
+        assert_eq!(db.stream().ok("SELECT (0.1 + 0.2) || ''").await, text);
+    }
+    assert_eq!(spares.opened(), 2);
+}
