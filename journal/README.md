@@ -66,6 +66,9 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [A stream's data_version](data-version.md)
 - [What ALTER COLUMN has to read and write](alter-column.md)
 - [Dropping a table in the middle of a rebuild](table-rebuilds.md)
+- [The digits of a real's text](digits-of-reals.md)
+- [Requests for protection](requests-for-protection.md)
+- [What dumps and lone files leave out](what-dumps-and-lone-files-leave-out.md)
 - [Seeing why a database is slow, and teams' turns](slow-databases.md)
 - [Sharing a gateway's connections out](connection-shares.md)
 - [What one request can make a node hold](what-one-request-can-hold.md)

@@ -24,7 +24,7 @@ At the moment of the drop, a rebuild and a real drop can look exactly alike. An 
 | refuse every such drop, as PostgreSQL does | no tool can migrate a table that has children |
 | **make the drop a deferred constraint** | a real drop that SQLite would cascade is refused, and needs a `DELETE` first |
 
-Only the last was built. It is the one whose every mistake is an error message. The drop runs with foreign keys off, and the commit counts the rows that have no parent under that name.
+Only the last was built, in the belief that its every mistake is an error message, which [was wrong](#a-migration-that-counts-on-the-cascade). The drop runs with foreign keys off, and the commit counts the rows that have no parent under that name.
 
 ## Details
 
@@ -50,3 +50,23 @@ the schema's version at that PRAGMA. A drop is let through if exactly one table 
 since. The note is in memory only. If a suspend or a fail-over loses it, the drop is refused.
 
 The real Knex 3.3.0, Alembic 1.21.0 and drizzle-kit 0.31.11 each rebuild a parent table in the clients' test.
+
+## A migration that counts on the cascade
+
+Keeping the children is itself a wrong answer to a migration that expects them gone. One saved the children, rebuilt the parent and put them back, and had each twice. Another made the parent anew
+with other people, who got the old people's rows. Neither had an error.
+
+| option | why not |
+| --- | --- |
+| run the cascade late, at the first write to a child | Knex and Alembic run several migrations in one transaction, so a rebuild and a later seed would lose every child, silently. Triggers would also fire against the wrong parent |
+| refuse any statement that reads or writes a kept row | the rebuild of a child after its parent does both, and Prisma and drizzle-kit write just that |
+| know a parent by its values alone | a rebuild that converts a column, as with `lower(email)` or a `CAST`, would be refused. It also takes memory for each parent |
+| know a parent by the authorizer's saying that the copy read the old table | `INSERT INTO new (name) SELECT name FROM old ORDER BY name` reads it, and numbers the people afresh |
+| know a parent by the text of its copy alone | a copy from before `BEGIN`, or from the client's memory, would be refused |
+| **the text, and failing that the values; and no `INSERT` beside kept rows** | built |
+
+- The text of an `INSERT … SELECT` is parsed when it runs, and nothing is read for it until a drop comes. Counting the copy's rows at once would have put cold reads into ordinary transactions.
+- Parents are judged as soon as all are back, not at the commit, since the next migration may update them.
+- `UPDATE` and `DELETE` of kept rows are allowed. They can't double a row, and their author expects the rows to be there.
+- What still can't be told from a rebuild: a seed that brings back the very same values, or parents that have only a key. The children then stay.
+- A migration that puts back children with a unique key now gets the refusal and its advice, where it got `UNIQUE constraint failed`.

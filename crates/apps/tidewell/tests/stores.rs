@@ -277,7 +277,16 @@ async fn an_upload_that_is_changed_behind_tls_is_refused_and_sent_again() {
     api.evict("shop").await;
     assert!(has_changed.load(Relaxed));
     assert_eq!(summary(&api, "shop").await[0][1], 12_000_000);
-    assert!(api.export("shop").await.unwrap()[100..] == file[100..]);
+    // An export zeroes the bytes that no row uses, so the rows are compared.
+    let rows = |file: &[u8]| -> Vec<Vec<u8>> {
+        let copy = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&copy, file).unwrap();
+        let database = rusqlite::Connection::open(&copy).unwrap();
+        let mut query = database.prepare("SELECT x FROM t").unwrap();
+        query.query_map([], |row| row.get(0)).unwrap().map(Result::unwrap).collect()
+    };
+    let exported = api.export("shop").await.unwrap();
+    assert!(exported.len() == file.len() && rows(&exported) == rows(&file));
 }
 
 #[tokio::test]

@@ -7,11 +7,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use tidewell_core::{DatabaseId, HeadRef, PageNo, Position};
+use tidewell_engine::Digits;
 use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{Audit, Spool, to_spool};
 
-use crate::file::{Pages, VectorIndexes, Verified, empty_database, normalize, schema_rows};
-use crate::{Error, resolve, run_sql, walk, work};
+use crate::file::{
+    Leftovers, Pages, VectorIndexes, Verified, empty_database, may_have_remnants, normalize, remove_remnants,
+    schema_rows,
+};
+use crate::{Error, in_parallel, resolve, run_sql, walk, work, work_alone};
 
 const CHUNK_BYTES: usize = 1 << 20;
 const CHUNKS_AHEAD: usize = 4;
@@ -47,7 +51,20 @@ async fn rebuild(
     Ok(Some(Rebuilt { spool, page_bytes: view.page_size().bytes(), page_count: view.page_count() }))
 }
 
-/// The database at `position` as a SQLite file. The store is not read again once this returns.
+/// Gives the pages that are left once SQLite's own tables have forgotten deleted rows, and what to wipe in them.
+async fn forget(spool: &Arc<Spool>, page_count: u32, temp_dir: &Path) -> Result<(u32, Leftovers), Error> {
+    let read = spool.clone();
+    let schema = work_alone(move || in_parallel(|| Leftovers::schema(&*read, page_count))).await?;
+    if may_have_remnants(&schema) {
+        let (edited, temp_dir) = (spool.clone(), temp_dir.to_owned());
+        run_sql(async move { remove_remnants(edited, &schema, &temp_dir).await }).await?;
+    }
+    let (read, page_count) = (spool.clone(), spool.page_count());
+    Ok((page_count, work_alone(move || in_parallel(|| Leftovers::of(&*read, page_count))).await?))
+}
+
+/// The database at `position` as a SQLite file, with nothing of its deleted rows.
+/// The store is not read again once this returns.
 pub async fn export(
     store: &Store,
     database: DatabaseId,
@@ -62,16 +79,21 @@ pub async fn export(
         return Ok(Export { size_bytes: file.len() as u64, stream: stream::iter([Ok(file.into())]).boxed() });
     };
     let page_count = set_vector_indexes_aside(&spool, page_count, temp_dir).await?;
+    let (page_count, leftovers) = forget(&spool, page_count, temp_dir).await?;
+    let leftovers = Arc::new(leftovers);
     let chunk_pages = CHUNK_BYTES / page_bytes;
     let read_chunk = move |first: u32| {
-        let spool = spool.clone();
+        let (spool, leftovers) = (spool.clone(), leftovers.clone());
         work(move || {
             let mut chunk = Vec::with_capacity(CHUNK_BYTES);
             for page in (first..=page_count).take(chunk_pages) {
+                let start = chunk.len();
                 chunk.extend_from_slice(&Pages::read(&*spool, PageNo(page)).map_err(io::Error::other)?);
+                leftovers.wipe(page, &mut chunk[start..]);
             }
             if first == 1 {
                 normalize(&mut chunk, page_count);
+                Digits::of_stored(&chunk).mark_file(&mut chunk);
             }
             Ok(chunk.into())
         })

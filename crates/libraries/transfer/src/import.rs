@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt};
 use tidewell_core::{DatabaseId, HeadRef, PageNo, PageSize};
-use tidewell_engine::TREE_SHAPE;
+use tidewell_engine::{Digits, TREE_SHAPE};
 use tidewell_layer_reader::Store;
 use tidewell_layer_writer::{Import, Spool};
 use tokio::task::JoinSet;
@@ -18,11 +18,14 @@ use crate::{Error, THREADS_MAX, resolve, run_sql, survey, walk, work};
 
 /// A whole number of pages of any size.
 const CHUNK_BYTES: usize = 1 << 20;
+/// Nothing in such a file says whether it was closed, or copied without its log.
+const WAL_NOTE: &str = "the file was in WAL mode. If a -wal file lay beside it, the commits in that one are missing \
+    here: delete this database, and import the file by its name with `tidewell db import`";
 
 pub struct Imported {
     pub head: HeadRef,
     pub page_size: PageSize,
-    /// What the user should know of changes that were made to it.
+    /// What the user should know of how it may differ from the file.
     pub notes: Vec<String>,
 }
 
@@ -38,7 +41,9 @@ pub async fn import(
 ) -> Result<Imported, Error> {
     let (spool, page_size, page_count) = receive(body, bytes_max, temp_dir).await?;
     let mut first_page = Pages::read(&*spool, PageNo(1))?.to_vec();
+    let was_in_wal_mode = Header::parse(&first_page)?.is_in_wal_mode;
     normalize(&mut first_page, page_count);
+    Digits::of_file(&first_page).mark_stored(&mut first_page);
     spool.write(PageNo(1), &first_page)?;
     let (mut verified, mut doubts) = walk(&spool, page_count).await?;
     let mut notes = Vec::new();
@@ -52,6 +57,7 @@ pub async fn import(
     let import = Import::begin(store, database, spool, verified.roots).await?;
     let (trees, generation) = import.trees();
     let head = import.finish(survey(trees, generation, temp_dir).await?).await?;
+    notes.extend(was_in_wal_mode.then(|| WAL_NOTE.to_owned()));
     Ok(Imported { head, page_size, notes })
 }
 

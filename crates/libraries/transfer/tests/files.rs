@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use rand::prelude::*;
 use rusqlite::Connection;
+use rusqlite::types::Value;
 use tidewell_core::{DatabaseId, Position, checksum};
 use tidewell_layer_reader::Store;
 use tidewell_transfer::{Error, check, export, import};
@@ -60,6 +61,63 @@ fn integrity_check(file: &[u8], dir: &Path) -> rusqlite::Result<String> {
     Connection::open(dir.join("a.db"))?.query_row("PRAGMA integrity_check", [], |row| row.get(0))
 }
 
+fn is_wiped_copy(copy: &[u8], file: &[u8]) -> bool {
+    copy.len() == file.len()
+        && copy[..100] == file[..100]
+        && copy.iter().zip(file).all(|(a, b)| a == b || *a == 0)
+}
+
+/// Every row of every table of a sound file, the schema's and those behind virtual tables too.
+fn contents(file: &[u8]) -> Vec<(String, Vec<Vec<Value>>)> {
+    let dir = tempfile::tempdir().unwrap();
+    assert_eq!(integrity_check(file, dir.path()).unwrap(), "ok");
+    let database = Connection::open(dir.path().join("a.db")).unwrap();
+    let rows = |sql: &str| -> Vec<Vec<Value>> {
+        let mut query = database.prepare(sql).unwrap();
+        let columns = 0..query.column_count();
+        query
+            .query_map([], |row| columns.clone().map(|at| row.get(at)).collect())
+            .unwrap()
+            .map(Result::unwrap)
+            .collect()
+    };
+    let table = |row: Vec<Value>| match &row[0] {
+        Value::Text(name) => (name.clone(), rows(&format!("SELECT * FROM {name}"))),
+        other => panic!("{other:?} is no name"),
+    };
+    let tables = "SELECT name FROM pragma_table_list WHERE schema = 'main' AND type != 'view' ORDER BY 1";
+    rows(tables).into_iter().map(table).collect()
+}
+
+#[tokio::test]
+async fn an_export_holds_nothing_of_deleted_rows() {
+    let content = "CREATE TABLE t (id INTEGER PRIMARY KEY, body); CREATE INDEX i ON t (body);
+        WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 300) INSERT INTO t
+        SELECT i, replace(printf('%.*c', iif(i % 7, 3, i * 9), '.'), '.', iif(i % 3, 'public' || i, char(97 + i % 26) || 'secret') || ' ') FROM n;
+        CREATE VIRTUAL TABLE f5 USING fts5 (body, prefix = 7); CREATE VIRTUAL TABLE f4 USING fts4 (body);
+        CREATE VIRTUAL TABLE e5 USING fts5 (body, content = t); CREATE VIRTUAL TABLE e4 USING fts4 (body, content=t);
+        CREATE VIRTUAL TABLE c5 USING fts5 (body, content = '', contentless_delete = 1);
+        INSERT INTO f5 (rowid, body) SELECT * FROM t; INSERT INTO f4 (rowid, body) SELECT * FROM t;
+        INSERT INTO e5 (rowid, body) SELECT * FROM t; INSERT INTO e4 (rowid, body) SELECT * FROM t;
+        INSERT INTO c5 (rowid, body) SELECT * FROM t; CREATE TABLE secret AS SELECT * FROM t; ANALYZE; DROP TABLE secret;
+        DELETE FROM f5 WHERE rowid % 3 = 0; DELETE FROM f4 WHERE rowid % 3 = 0; DELETE FROM e5 WHERE rowid % 3 = 0;
+        DELETE FROM e4 WHERE rowid % 3 = 0; DELETE FROM c5 WHERE rowid % 3 = 0; DELETE FROM t WHERE id % 3 = 0;
+        CREATE TABLE later AS SELECT printf('%.5000c', 'x')";
+    let has_secret = |file: &[u8]| file.windows(6).any(|bytes| bytes == b"secret");
+    for pragmas in
+        ["", "PRAGMA page_size = 512; PRAGMA auto_vacuum = INCREMENTAL", "PRAGMA page_size = 65536"]
+    {
+        let file = build(pragmas, content);
+        let exported = round_trip(&file, u64::MAX).await.unwrap();
+        assert!(has_secret(&file) && !has_secret(&exported), "{pragmas}");
+        let own =
+            |file| contents(file).into_iter().filter(|(name, _)| !name.contains('_')).collect::<Vec<_>>();
+        assert_eq!(own(&exported), own(&file));
+        // Indexes that have nothing to forget stay as they are.
+        assert!(round_trip(&exported, u64::MAX).await.unwrap() == exported, "{pragmas}");
+    }
+}
+
 #[tokio::test]
 async fn every_form_of_file_comes_back_the_same() {
     let sizes = (9..=16).map(|bits| format!("PRAGMA page_size = {}", 1 << bits));
@@ -74,7 +132,8 @@ async fn every_form_of_file_comes_back_the_same() {
         let mut file = build(&pragmas, CONTENT);
         let exported = round_trip(&file, u64::MAX).await.unwrap_or_else(|error| panic!("{pragmas}: {error}"));
         file[18..20].fill(1);
-        assert!(exported == file, "{pragmas}");
+        assert!(is_wiped_copy(&exported, &file), "{pragmas}");
+        assert_eq!(contents(&exported), contents(&file), "{pragmas}");
     }
 }
 
@@ -128,10 +187,10 @@ async fn long_keys_that_end_in_their_own_checksums_are_no_duplicates() {
 async fn lengths_are_read_as_sqlite_reads_them() {
     let file = build("", &format!("{CONTENT} INSERT INTO items VALUES (5000, 'large', zeroblob(3000000))"));
     let grown = [&file[..], &[0; 2_000_005]].concat();
-    assert!(round_trip(&grown, u64::MAX).await.unwrap() == file);
+    assert!(is_wiped_copy(&round_trip(&grown, u64::MAX).await.unwrap(), &file));
     let mut old_writer = file.clone();
     old_writer[28..32].fill(0);
-    assert!(round_trip(&old_writer, u64::MAX).await.unwrap() == file);
+    assert!(is_wiped_copy(&round_trip(&old_writer, u64::MAX).await.unwrap(), &file));
     for file in [file, old_writer] {
         assert!(matches!(round_trip(&file, 2_000_000).await, Err(Error::TooLarge { .. })));
         assert!(

@@ -23,6 +23,10 @@ pub enum Command {
         name: String,
         /// A -wal file beside it is picked up. Give - for standard input
         file: PathBuf,
+        /// The digits with which it turns reals into text: 15 as libSQL and SQLite before 3.52, or 17 [default: as its
+        /// source did]
+        #[arg(long, value_parser = files::parse_digits)]
+        real_digits: Option<tidewell_engine::Digits>,
     },
     /// Save a consistent SQLite file of a database
     Export {
@@ -203,8 +207,8 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         Command::Copy { source, name } => {
             create(&name, json!({"from": {"database": source, "copy": true}})).await?
         }
-        Command::Import { name, file } => {
-            located(client, &name, "Imported", files::import(client, &name, &file).await?)?
+        Command::Import { name, file, real_digits } => {
+            located(client, &name, "Imported", files::import(client, &name, &file, real_digits).await?)?
         }
         Command::Export { name, file, force } => {
             let file = file.unwrap_or_else(|| format!("{name}.db").into());

@@ -1,6 +1,6 @@
 //! Streams database files to and from the cluster.
 
-use std::io::{self, Cursor, Read, Write};
+use std::io::{self, Cursor, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -9,6 +9,7 @@ use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
+use tidewell_engine::Digits;
 use tokio_util::io::ReaderStream;
 
 use super::print::{Report, printable};
@@ -17,16 +18,19 @@ use super::{Client, dump};
 
 const CHUNK_BYTES: usize = 1 << 20;
 
-pub async fn import(client: &Client, name: &str, path: &Path) -> Result<Value> {
+pub fn parse_digits(text: &str) -> Result<Digits> {
+    let named = [Digits::Fifteen, Digits::Seventeen].into_iter().find(|it| text.parse() == Ok(*it as u8));
+    named.context("give 15 or 17")
+}
+
+pub async fn import(client: &Client, name: &str, path: &Path, digits: Option<Digits>) -> Result<Value> {
     // Say so before a long upload, not after.
     ensure!(client.get(&["databases", name]).await.is_err(), "a database named {name} already exists");
     let mut source = Source::open(path).with_context(|| format!("can't read {}", path.display()))?;
     if !source.start.starts_with(DATABASE_MAGIC) && dump::is_text(&source.start) {
-        let text =
-            progress("Loading SQL", source.length).wrap_read(Cursor::new(source.start).chain(source.file));
-        source = Source::staged(|database| dump::load(text, database))
-            .with_context(|| format!("can't load {}", path.display()))?;
+        source = load(source, digits).with_context(|| format!("can't load {}", path.display()))?;
     }
+    digits.into_iter().for_each(|digits| source.set_digits(digits));
 
     let mut request = client.api(Method::PUT, &["databases", name, "file"])?;
     let progress = progress("Importing", source.length);
@@ -38,6 +42,28 @@ pub async fn import(client: &Client, name: &str, path: &Path) -> Result<Value> {
     let notes = answer.iter().filter_map(|answer| answer["notes"].as_array()).flatten();
     notes.filter_map(Value::as_str).for_each(|note| eprintln!("note: {}", printable(note)));
     answer
+}
+
+/// A dump doesn't say how many digits its source gave a real, and that shows only in its rows. So it may be run twice.
+fn load(source: Source, mut digits: Option<Digits>) -> Result<Source> {
+    let mut dump = source.into_rereadable()?;
+    let (start, length) = (dump.stream_position()?, dump.metadata()?.len());
+    loop {
+        dump.seek(SeekFrom::Start(start))?;
+        let text = progress("Loading SQL", Some(length.saturating_sub(start))).wrap_read(&dump);
+        let (tried, mut is_wrong) = (digits.unwrap_or_default(), false);
+        let mut loaded = Source::staged(|database| {
+            let tables = dump::load(text, database, tried)?;
+            is_wrong = digits.is_none() && dump::has_fifteen_digits(database)?;
+            if is_wrong { Ok(()) } else { dump::mend_indexes(database, &tables) }
+        })?;
+        if !is_wrong {
+            loaded.set_digits(tried);
+            return Ok(loaded);
+        }
+        eprintln!("note: the dump has reals as text of 15 digits, so the database will go on writing 15");
+        digits = Some(Digits::Fifteen);
+    }
 }
 
 /// Fails before the end if the file has changed meanwhile. The file is closed, and so unlocked, once it has been sent.

@@ -1,7 +1,7 @@
 //! Opens what is to be imported. Of a database file it gives one committed state, whatever its application is doing.
 
 use std::fs::File;
-use std::io::{self, Read, Seek};
+use std::io::{self, Read, Seek, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -13,9 +13,11 @@ use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use rusqlite::backup::{Backup, StepResult};
 use rusqlite::{Connection, OpenFlags, ffi};
+use tidewell_engine::Digits;
 
 pub const STANDARD_STREAM: &str = "-";
 pub const DATABASE_MAGIC: &[u8] = b"SQLite format 3\0";
+const HEADER_BYTES: usize = 100;
 const SNIFF_BYTES: u64 = 512;
 /// The byte of the header that says whether a file is in WAL mode, and its value if so.
 const WRITE_VERSION_AT: usize = 18;
@@ -50,7 +52,14 @@ impl Source {
         let has_place =
             source.length.is_some() && (&source.file).stream_position()? == source.start.len() as u64;
         if let Some(real) = path.canonicalize().ok().filter(|_| has_place) {
-            return committed(source.file, &real);
+            let mut source = committed(source.file, &real)?;
+            // It has all that its log had, so the gateway needn't warn of that.
+            for version in
+                source.start.iter_mut().skip(WRITE_VERSION_AT).take(2).filter(|it| **it == WAL_VERSION)
+            {
+                *version = 1;
+            }
+            return Ok(source);
         }
         ensure!(
             source.start.get(WRITE_VERSION_AT) != Some(&WAL_VERSION),
@@ -58,6 +67,25 @@ impl Source {
             Give the file's name, or pipe a copy that `VACUUM INTO` has made"
         );
         Ok(source)
+    }
+
+    /// Does nothing to what is no database.
+    pub fn set_digits(&mut self, digits: Digits) {
+        if self.start.len() >= HEADER_BYTES && self.start.starts_with(DATABASE_MAGIC) {
+            digits.mark_file(&mut self.start);
+        }
+    }
+
+    /// A file that stands at its start. A pipe's is a temporary one.
+    pub fn into_rereadable(mut self) -> Result<File> {
+        if self.length.is_some() {
+            self.file.seek_relative(-(self.start.len() as i64))?;
+            return Ok(self.file);
+        }
+        let mut copy = tempfile::tempfile()?;
+        copy.write_all(&self.start).and_then(|()| io::copy(&mut self.file, &mut copy))?;
+        copy.rewind()?;
+        Ok(copy)
     }
 
     /// From where the file stands.
@@ -113,6 +141,8 @@ fn committed(mut file: File, path: &Path) -> Result<Source> {
     if has_log && !has_index {
         return recovered(source.file, path);
     }
+    // The copy will name our SQLite as its writer.
+    let digits = source.start.get(..HEADER_BYTES).map(Digits::of_file).unwrap_or_default();
     // SQLite takes its own lock, and a writer that is about to commit would otherwise wait for ours meanwhile.
     drop(source);
     let needs_rollback = |error: &anyhow::Error| {
@@ -121,7 +151,10 @@ fn committed(mut file: File, path: &Path) -> Result<Source> {
     };
     match Source::staged(|copy| snapshot(path, copy)) {
         Err(error) if needs_rollback(&error) => recovered(File::open(path)?, path),
-        outcome => outcome,
+        outcome => outcome.map(|mut copy| {
+            copy.set_digits(digits);
+            copy
+        }),
     }
 }
 

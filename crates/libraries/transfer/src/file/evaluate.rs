@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewell_core::PageNo;
-use tidewell_engine::{Access, Database, SessionState, quoted, tokens};
-use tidewell_hrana::{self as hrana, Batch, CursorEntry, Step, Stmt, code};
+use tidewell_engine::{Access, Database, quoted, tokens};
+use tidewell_hrana::{self as hrana, code};
 use tidewell_layer_writer::Spool;
 
 use super::index::hash_entry;
@@ -124,11 +124,12 @@ impl Judge {
         Err(match differs {
             Some(index) => Error::Invalid(format!(
                 "index {index:.100} disagrees with its table ({cause:.200}). The file is damaged, or was written by a \
-                 SQLite that computes the index differently. Drop the index and create it again here, or import a dump"
+                 SQLite that computes the index differently. Import it with the other `--real-digits`, or import a dump"
             )),
             None if STALE_TEXT.iter().any(|words| cause.contains(words)) => Error::Invalid(format!(
                 "the full-text table {:.100} fails its check ({cause:.200}). The file is damaged, or was written by a \
-                 SQLite that indexed fewer digits of a real number. In that case, import a dump",
+                 SQLite that indexed other digits of a real number. In that case, import it with the other `--real-digits`, \
+                 or import a dump",
                 doubts.table
             )),
             None => damaged(format!("table {:.100} fails its check: {cause:.200}", doubts.table)),
@@ -162,32 +163,8 @@ impl Judge {
         }
     }
 
-    async fn run(&self, sql: &str, mut take: impl FnMut(Vec<hrana::Value>)) -> Result<(), hrana::Error> {
+    async fn run(&self, sql: &str, take: impl FnMut(Vec<hrana::Value>)) -> Result<(), hrana::Error> {
         let statements = ["PRAGMA ignore_check_constraints = 1", sql];
-        let batch =
-            Batch { steps: statements.map(|sql| Step { condition: None, stmt: Stmt::new(sql) }).into() };
-        let mut outcome = Ok(());
-        let mut read = |entries: Vec<CursorEntry>| {
-            for entry in entries {
-                match entry {
-                    CursorEntry::Row { row } => take(row),
-                    CursorEntry::StepError { error, .. } | CursorEntry::Error { error } => {
-                        outcome = Err(error)
-                    }
-                    CursorEntry::StepBegin { .. } | CursorEntry::StepEnd { .. } => {}
-                }
-            }
-        };
-        let (sender, mut chunks) = tokio::sync::mpsc::channel(1);
-        let mut session = self.database.session(SessionState::default());
-        let query = async move { session.cursor(&batch, Access::ReadOnly, &sender).await };
-        let reader = async {
-            while let Some(chunk) = chunks.recv().await {
-                read(chunk.entries);
-            }
-        };
-        let (last, ()) = tokio::join!(query, reader);
-        read(last?);
-        outcome
+        spooled::run(&self.database, &statements, Access::ReadOnly, take).await
     }
 }

@@ -1,6 +1,7 @@
 //! The first 100 bytes of a database file.
 
 use tidewell_core::PageSize;
+use tidewell_engine::Digits;
 
 use super::{damaged, u16_at, u32_at};
 use crate::Error;
@@ -26,6 +27,8 @@ pub struct Header {
     pub encoding: u32,
     /// Older formats store a descending index in ascending order.
     pub has_descending: bool,
+    /// Its latest commits may be in a write-ahead log beside it.
+    pub is_in_wal_mode: bool,
 }
 
 impl Header {
@@ -48,6 +51,7 @@ impl Header {
             largest_root: word(52),
             encoding: word(56),
             has_descending: word(44) == 4,
+            is_in_wal_mode: bytes[18] == 2,
         };
         if bytes[18] > 2 || bytes[19] > 2 || word(44) > 4 {
             return Err(Error::Invalid(
@@ -105,5 +109,6 @@ pub fn empty_database() -> Vec<u8> {
     page[21..24].copy_from_slice(&[64, 32, 32]);
     page[HEADER_BYTES..][..8].copy_from_slice(&[13, 0, 0, 0, 0, size[0], size[1], 0]);
     normalize(&mut page, 1);
+    Digits::default().mark_file(&mut page);
     page
 }

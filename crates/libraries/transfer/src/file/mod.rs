@@ -7,7 +7,9 @@ mod definition;
 mod evaluate;
 mod header;
 mod index;
+mod leftovers;
 mod record;
+mod remnants;
 mod schema;
 mod spooled;
 mod tree_page;
@@ -16,6 +18,8 @@ mod verify;
 
 pub use evaluate::{Doubts, evaluate};
 pub use header::{HEADER_BYTES, Header, empty_database, normalize};
+pub use leftovers::Leftovers;
+pub use remnants::{may_have_remnants, remove_remnants};
 pub use schema::{SchemaRow, with_schema};
 pub use tree_page::TreePage;
 pub use vector::{VECTOR_INDEX_MARK, VectorIndexes};

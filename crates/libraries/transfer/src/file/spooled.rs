@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
-use tidewell_engine::{Commit, Config, Database, Snapshot, Storage, WriteLock};
-use tidewell_hrana::{Error, code};
+use tidewell_engine::{Access, Commit, Config, Database, SessionState, Snapshot, Storage, WriteLock};
+use tidewell_hrana::{Batch, CursorEntry, Error, Step, Stmt, Value, code};
 use tidewell_layer_writer::Spool;
 
 use super::Pages;
@@ -31,6 +31,39 @@ pub fn open(spool: Arc<Spool>, temp_dir: &Path) -> (Database, Duration) {
         ..Config::new(temp_dir)
     };
     (Database::new(config.into(), Arc::new(File { spool, commits: Arc::default() })), time_max)
+}
+
+/// Runs statements on a new stream, and hands over their rows as they come. Gives the last failure.
+pub async fn run(
+    database: &Database,
+    statements: &[&str],
+    access: Access,
+    mut take: impl FnMut(Vec<Value>),
+) -> Result<(), Error> {
+    let batch = Batch {
+        steps: statements.iter().map(|sql| Step { condition: None, stmt: Stmt::new(*sql) }).collect(),
+    };
+    let mut outcome = Ok(());
+    let mut read = |entries: Vec<CursorEntry>| {
+        for entry in entries {
+            match entry {
+                CursorEntry::Row { row } => take(row),
+                CursorEntry::StepError { error, .. } | CursorEntry::Error { error } => outcome = Err(error),
+                CursorEntry::StepBegin { .. } | CursorEntry::StepEnd { .. } => {}
+            }
+        }
+    };
+    let (sender, mut chunks) = tokio::sync::mpsc::channel(1);
+    let mut session = database.session(SessionState::default());
+    let query = async move { session.cursor(&batch, access, &sender).await };
+    let reader = async {
+        while let Some(chunk) = chunks.recv().await {
+            read(chunk.entries);
+        }
+    };
+    let (last, ()) = tokio::join!(query, reader);
+    read(last?);
+    outcome
 }
 
 #[derive(Clone)]

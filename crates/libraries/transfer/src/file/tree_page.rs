@@ -12,6 +12,10 @@ pub struct TreePage<'a> {
     pub cells: Vec<Cell<'a>>,
     /// Absent in a leaf.
     pub last_child: Option<u32>,
+    /// Where the cells' offsets end.
+    header_end: usize,
+    /// Each cell and free block, in order: its start, the end of what SQLite reads of it, and its end.
+    spans: Vec<[usize; 3]>,
 }
 
 pub struct Cell<'a> {
@@ -51,26 +55,38 @@ impl<'a> TreePage<'a> {
             let (cell, size) =
                 parse_cell(bytes, at, by_rowid, leaf).ok_or("has a cell that runs off its end")?;
             cells.push(cell);
-            spans.push((at, at + size));
+            spans.push([at, at + size, at + size]);
         }
         let mut free = field(1);
         while free != 0 {
             let block = u16_at(bytes, free).zip(u16_at(bytes, free + 2));
             let sound = |&(next, size): &_| size >= 4 && (next == 0 || next > free + size + 3);
             let (next, size) = block.filter(sound).ok_or("has a malformed free block")?;
-            spans.push((free, free + size));
+            spans.push([free, free + 4, free + size]);
             free = next;
         }
         spans.sort_unstable();
         let (mut covered, mut lost) = (content, 0);
-        for (start, end) in spans.into_iter().chain([(bytes.len(), bytes.len())]) {
+        for [start, _, end] in spans.iter().copied().chain([[bytes.len(); 3]]) {
             lost += start.checked_sub(covered).ok_or("has cells that overlap")?;
             covered = end;
         }
         if lost != usize::from(bytes[header + 7]) {
             return Err("has bytes that nothing accounts for");
         }
-        Ok(Self { by_rowid, cells, last_child: u32_at(bytes, header + 8).filter(|_| !leaf) })
+        let last_child = u32_at(bytes, header + 8).filter(|_| !leaf);
+        Ok(Self { by_rowid, cells, last_child, header_end: pointers + 2 * count, spans })
+    }
+
+    /// Zeroes the usable bytes that SQLite never reads, unless the page is malformed.
+    pub fn wipe(number: u32, bytes: &mut [u8]) {
+        let Ok(TreePage { header_end, spans, .. }) = TreePage::parse(number, bytes) else { return };
+        let mut unused_from = header_end;
+        for [start, read_end, _] in spans {
+            bytes[unused_from..start].fill(0);
+            unused_from = read_end;
+        }
+        bytes[unused_from..].fill(0);
     }
 }
 

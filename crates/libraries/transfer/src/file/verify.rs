@@ -21,7 +21,7 @@ use super::{Header, damaged, u32_at};
 use crate::{Error, in_parallel};
 
 /// SQLite's own limit.
-const DEPTH_MAX: u32 = 20;
+pub const DEPTH_MAX: u32 = 20;
 pub const SCHEMA_BYTES_MAX: u64 = 64 << 20;
 
 pub trait Pages: Sync {

@@ -125,6 +125,9 @@ impl Replay {
         if self.stage == Stage::Loading && (is(&["CREATE"]) || is(&["ALTER"])) {
             self.actions.note(sql);
         }
+        if self.has_created_tables && !self.is_no_dump && is(&["INSERT"]) {
+            check_reals(stream, sql).await?;
+        }
         match with_own_tables(sql, async |sql| stream.execute(sql, Vec::new()).await).await {
             Err(error) if is(&["INSERT", "INTO"]) && is_third(&["sqlite_schema", "sqlite_master"]) => {
                 Err(to_import(
@@ -168,6 +171,21 @@ impl Replay {
         check.await.map_err(|error| to_import(error, "Nothing was loaded. "))?;
         run(stream, &["COMMIT", "PRAGMA foreign_keys = ON"]).await
     }
+}
+
+/// A number of 16 or 17 digits that was stored in a text column can be found again only with its source's digits.
+async fn check_reals(stream: &mut Stream, insert: &str) -> Result<()> {
+    let is_such = |token: &Token| {
+        token.text.len() <= 24 && ["e+15'", "e+16'"].iter().any(|end| token.text.ends_with(end))
+    };
+    let Some(text) = tokens(insert).find(is_such).map(|token| token.text) else { return Ok(()) };
+    let real = format!("CAST({text} AS REAL)");
+    let is_lost = format!("SELECT 1 WHERE printf('%!.15g', {real}) = {text} AND {real} || '' != {text}");
+    if stream.execute(&is_lost, Vec::new()).await?.rows.is_empty() {
+        return Ok(());
+    }
+    let cause = anyhow!("the dump has the number {text} as text of 15 digits");
+    Err(to_import(cause, "This database writes 17, so a look-up by that number would miss it. "))
 }
 
 /// Does nothing, and gives false, unless the database is empty.

@@ -4,6 +4,7 @@ mod checks;
 mod dump_bytes;
 mod files;
 mod management;
+mod moves;
 mod prompt;
 mod runbooks;
 mod scripts;

@@ -1,15 +1,19 @@
 //! Runs a SQL dump into a local database, which is then imported like any other. So a bad dump creates nothing.
 
-use std::collections::BTreeSet;
+mod reals;
+mod rowids;
+
 use std::io::Read;
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
+pub use reals::has_fifteen_digits;
+use rowids::Filled;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::types::Null;
-use rusqlite::{Connection, ErrorCode};
-use tidewell_engine::{quoted, tokens};
+use rusqlite::{Connection, Row};
+use tidewell_engine::{Digits, pragma_refusal, tokens};
 
 use super::encoding::{RECOVERY_OPENING, is_marked_utf16};
 use super::statements::{Piece, Script};
@@ -24,7 +28,10 @@ pub fn is_text(start: &[u8]) -> bool {
     marked || !start.is_empty() && nuls <= start.len() / 2 && (is_utf8 || start.iter().all(is_plain))
 }
 
-pub fn load(text: impl Read, database: &mut Connection) -> Result<()> {
+pub fn load(text: impl Read, database: &mut Connection, digits: Digits) -> Result<Filled> {
+    if digits == Digits::Fifteen {
+        tidewell_engine::use_fifteen_digits(database)?;
+    }
     tidewell_engine::add_functions(database)?;
     // The import builds each vector index afresh, so its entries here needn't take any room.
     let pure = FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
@@ -37,10 +44,14 @@ pub fn load(text: impl Read, database: &mut Connection) -> Result<()> {
         AuthAction::Attach { .. } | AuthAction::Unknown { .. } => Authorization::Deny,
         _ => Authorization::Allow,
     }))?;
-    let mut script = Script::new(text)?;
+    let (mut script, mut filled) = (Script::new(text)?, Filled::default());
     while let Some((line, piece)) = script.next()? {
         match piece {
             Piece::Sql(sql) => {
+                if let Some(why) = pragma_refusal(&sql) {
+                    anyhow::bail!("line {line}: {why}");
+                }
+                filled.note(&sql);
                 let outcome = with_own_tables(&sql, async |sql| run(database, sql)).now_or_never();
                 outcome.expect("nothing is awaited").with_context(|| format!("line {line}"))?;
             }
@@ -52,39 +63,25 @@ pub fn load(text: impl Read, database: &mut Connection) -> Result<()> {
     database.execute_batch("PRAGMA writable_schema = RESET")?;
     let objects: i64 = database.query_row("SELECT count(*) FROM sqlite_schema", [], |row| row.get(0))?;
     ensure!(objects > 0, "it creates nothing; a dump that failed ends in ROLLBACK");
-    reindex_long_reals(database)
+    Ok(filled)
 }
 
-/// A dump carries a full-text index as it was stored, and an older SQLite indexed only 15 digits of a real number.
-fn reindex_long_reals(database: &Connection) -> Result<()> {
-    let columns = "SELECT text.name, content.name, field.name FROM sqlite_schema AS text
-        JOIN sqlite_schema AS content ON content.name = text.name || '_content' AND content.rootpage > 0
-        JOIN pragma_table_info(content.name) AS field WHERE text.sql LIKE 'CREATE VIRTUAL TABLE %USING%fts%'";
-    let columns: Vec<(String, String, String)> =
-        database.prepare(columns)?.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
-    let mut stale = BTreeSet::new();
-    for (table, content, column) in columns {
-        let (content, it) = (quoted(&content), quoted(&column));
-        let differs = format!("typeof({it}) = 'real' AND {it} || '' != printf('%!.15g', {it})");
-        if database.prepare(&format!("SELECT 1 FROM {content} WHERE {differs}"))?.exists([])? {
-            stale.insert(table);
-        }
-    }
-    for table in stale {
-        // One that is sound stays as it is, and so does one that needs a tokenizer which we lack.
-        let command = |word| {
-            database.execute_batch(&format!("INSERT INTO {0} ({0}) VALUES ('{word}')", quoted(&table)))
-        };
-        if command("integrity-check")
-            .is_err_and(|error| error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt))
-        {
-            command("rebuild").with_context(|| format!("can't rebuild the full-text table {table:?}"))?;
-            eprintln!(
-                "note: the full-text table {table:?} was indexed again, as SQLite now writes more digits of a real"
-            );
-        }
-    }
-    Ok(())
+/// Due after a load. A dump carries virtual tables as they were stored, which may not suit the rows as they are now.
+pub fn mend_indexes(database: &Connection, filled: &Filled) -> Result<()> {
+    reals::reindex_long_reals(database)?;
+    rowids::mend(database, filled)
+}
+
+/// Leaves out a row whose text isn't UTF-8, since no SQL could name that.
+fn rows<T>(database: &Connection, sql: &str) -> Result<Vec<T>>
+where
+    T: for<'a> TryFrom<&'a Row<'a>, Error = rusqlite::Error>,
+{
+    let mut query = database.prepare(sql)?;
+    Ok(query
+        .query_map([], |row| Ok(T::try_from(row).ok()))?
+        .filter_map(Result::transpose)
+        .collect::<Result<_, _>>()?)
 }
 
 /// Only a table with AUTOINCREMENT makes `sqlite_sequence`, which then outlasts it.
@@ -95,13 +92,32 @@ const MAKE_SEQUENCE: [&str; 4] = [
     "RELEASE tidewell_sequence",
 ];
 
+/// SQLite would use a table's first counter, which is only the highest id that its rows have.
+const KEEP_HIGHEST_COUNTERS: &str = "DELETE FROM main.sqlite_sequence WHERE rowid NOT IN
+    (SELECT kept FROM (SELECT rowid AS kept, max(seq + 0) FROM main.sqlite_sequence GROUP BY name))";
+
 /// Runs a dump's statement, which may be on one of the tables that SQLite makes by itself, when it needs them.
 ///
-/// Dumps create those. They also fill `sqlite_sequence` before the first table that uses it, or after the last is gone.
+/// Dumps create those. They also fill `sqlite_sequence` before the first table that uses it, or after the last is gone,
+/// or without emptying it first.
 pub async fn with_own_tables<T: Default>(
     sql: &str,
     mut run: impl AsyncFnMut(&str) -> Result<T>,
 ) -> Result<T> {
+    let result = making_own_tables(sql, &mut run).await?;
+    if inserted_table(sql).is_some_and(|table| table == "sqlite_sequence") {
+        run(KEEP_HIGHEST_COUNTERS).await?;
+    }
+    Ok(result)
+}
+
+/// In lower case.
+fn inserted_table(sql: &str) -> Option<String> {
+    tokens(sql).next().filter(|verb| verb.is_any(&["INSERT", "REPLACE"]))?;
+    tidewell_engine::inserted_table(sql)
+}
+
+async fn making_own_tables<T: Default>(sql: &str, run: &mut impl AsyncFnMut(&str) -> Result<T>) -> Result<T> {
     let mut words = tokens(sql).filter(|token| !token.is_any(&["IF", "NOT", "EXISTS"]));
     let [Some(verb), Some(_), Some(table)] = [(); 3].map(|()| words.next()) else {
         return run(sql).await;

@@ -1,0 +1,30 @@
+# The digits of a real's text
+
+`@libsql/client` binds every number as a real, and a `TEXT` column stores its text. libSQL wrote `1.79940000012345e+15` where SQLite since 3.52 writes `1799400000123450.0`. After an import the
+look-up missed, and an upsert added a second row.
+
+## Where a database keeps its digits
+
+| option | why not |
+| --- | --- |
+| 15 for all | databases that are stored already have text of 17, and 15 loses precision |
+| a field of the catalog's row | branches, copies, replicas, `check` and a rebuild without a backup would each have to carry it, and an export would still need a way |
+| the header's version of the last writer | SQLite overwrites it. And an import that is stored already still has an old version there, so it would have changed to 15 |
+| **a mark in page 1's reserved bytes** | built. It goes wherever pages go, and spare connections are matched on page 1 already |
+
+`VACUUM` builds page 1 afresh, so the file puts the mark back on each write of that page. An export removes it, and says the same by the writer's version, which is how any other file says it.
+The command's consistent copy of an open file is written by our SQLite, so it has the original's digits put back.
+
+A dump names no version. Its texts vote instead: each that only one of the two ways could have written. Generated columns and indexes were computed while it loaded, so a dump that votes for 15 is run again.
+
+## How a connection gets 15
+
+`SQLITE_DBCONFIG_FP_DIGITS` does nothing in 3.55. A test control sets the same field, and we assert that it took. SQLite withdrew the option because changing it under a database makes indexes stale, which is the fault that it prevents here.
+
+That covers conversions, and `json_set`. `quote()`, `json_quote`, `json_array`, `json_object` and the two aggregates have 17 in their source.
+
+- Rounding the argument first doesn't work: the exponent form starts at another size.
+- Writing those functions again means JSON's escapes, JSONB in both directions and window frames.
+- Patching SQLite means keeping a copy of its source.
+
+So each is wrapped, and SQLite's own is handed the real as text with the JSON subtype. Only connections with 15 digits have the wrappers.

@@ -1,0 +1,18 @@
+# What dumps and lone files leave out
+
+## Rowids
+
+A dump numbers the rows of a table without an `INTEGER PRIMARY KEY` afresh, and carries its full-text index as stored. A search then found other rows, and every check passed.
+
+Giving the rows their old numbers back would mend contentless indexes too, by matching the index's rowids to the rows in order. But that trusts the dump's order, and an index that has every row, and a wrong guess
+would again be silent. So an index that has a `content` table is rebuilt, if it fails SQLite's comparison with that table and has as many rows. Otherwise a rebuild could add rows that were left out on purpose, and the dump
+is refused. So is one whose trigger passes `new.rowid` to a virtual table whose numbers are no longer the table's. Rowids that an application stored by itself leave no sign in a dump.
+
+## Counters
+
+sqlite3 3.48 adds to `sqlite_sequence` without emptying it. Emptying it first would lose other tables' counters in `tidewell sql`, and a dump's counter can be below its rows. So each table keeps its highest.
+
+## A WAL file
+
+After a checkpoint, a live database's main file is the same bytes as a closed one's, so the call can't tell them apart. Refusing all would refuse most files that applications have. The call notes it.
+The command sees the side files, so it clears the header's mark of WAL mode, and has no note.
