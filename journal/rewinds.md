@@ -22,9 +22,11 @@ A history is named by the later of that term and the lineage's first, so one com
 So a blind take-over waits for an upload whenever the page server is past what the log is known to hold, and not only past the end. A closed segment counts as held if two members, or one further copy, are still the processes that took it.
 The repair makes such a copy, so the wait ends even while the store is down. Letting the page server keep its records across a rewind would spare that wait, but its chores can be cut off anywhere only because their state is dropped.
 
+The model also has no rebuild, which looks for heads that were stored and never recorded. It would take a fenced one for the newest, so the row keeps the rewind's generation too.
+
 **A refused `Switch` ends the writer.** Going back to the seal would need the recovery's state kept through the opening of a segment. The next take-over is the same work, and this needs two bad disks and a race.
 
-**Cost.** Nothing on a wake or a commit. After a blind take-over the page server loads the database again, and replicas restart. Such a row keeps about 7 more bytes.
+**Cost.** Nothing on a wake or a commit. After a blind take-over the page server loads the database again, and replicas restart. Such a row keeps about 8 more bytes.
 
 ## Holes
 

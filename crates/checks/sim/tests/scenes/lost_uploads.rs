@@ -13,12 +13,12 @@ use crate::{api, keys, play_without_detours};
 const ROW_BYTES: u64 = 150_000;
 
 /// A deletion waits for the backup, even one of nothing.
-async fn back_up(api: &Api) {
+pub async fn back_up(api: &Api) {
     assert_eq!(api.call("DELETE", "databases/nothing", Value::Null).await.unwrap_err().status, 404);
 }
 
 /// Starts these nodes, which are dead, with empty disks for the catalog.
-async fn rebuild(lab: &Lab, nodes: &[NodeId]) {
+pub async fn rebuild(lab: &Lab, nodes: &[NodeId]) {
     lab.role("catalog").into_iter().for_each(|member| lab.wipe(member));
     lab.set_rebuilding(true);
     for node in nodes {

@@ -9,7 +9,8 @@ use tidewell_testkit::{Database, eventually};
 
 use crate::holes::accept_loss;
 use crate::lost_copies::{commit_to_two, rows, start};
-use crate::slow_logs::{AWAKE, SMALL, create};
+use crate::lost_uploads::{back_up, rebuild};
+use crate::slow_logs::{AWAKE, SMALL, create, stop_uploads};
 use crate::{api, keys, play_with, play_without_detours};
 
 /// Ten commits to `t`, which followers have had time to read. Gives the two log nodes that have them.
@@ -182,20 +183,44 @@ fn a_head_that_overtakes_a_rewind_saves_its_commits() {
     });
 }
 
+/// Returns between the page server's upload and its swap.
+async fn store_an_unrecorded_head(lab: &Lab, page_server: NodeId) {
+    lab.network.slow_links(&lab.role("store"), &[page_server], 1000, None);
+    lab.store_faults(json!({"put_error_rate": 0.0})).await;
+    eventually("the head is stored", async || !keys(lab, "db").await.is_empty()).await;
+}
+
 #[test]
 fn a_head_that_a_rewind_overtakes_is_refused() {
     play_with(&[AWAKE], async |scene| {
         let lab = &scene.lab;
         let (shop, page_server) = set_up(lab).await;
         let two = commit_what_will_be_lost(lab, &shop).await;
-        // The page server is frozen between its upload and its swap.
-        lab.network.slow_links(&lab.role("store"), &[page_server], 1000, None);
-        lab.store_faults(json!({"put_error_rate": 0.0})).await;
-        eventually("the head is stored", async || !keys(lab, "db").await.is_empty()).await;
+        store_an_unrecorded_head(lab, page_server).await;
         lab.pause(page_server);
         lose_it(lab, &two).await;
         lab.heal().await;
         commit_past_the_old_end(&shop).await;
+        assert_eq!(stored_counts(lab, &shop).await, (json!(0), json!(10)), "it mixes two histories");
+    });
+}
+
+#[test]
+fn a_rebuild_passes_over_a_head_that_a_rewind_has_fenced() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, members) = (&scene.lab, scene.lab.role("catalog"));
+        let (shop, page_server) = set_up(lab).await;
+        let two = commit_what_will_be_lost(lab, &shop).await;
+        store_an_unrecorded_head(lab, page_server).await;
+        lab.kill(page_server);
+        stop_uploads(lab).await;
+        lab.network.heal();
+        lose_it(lab, &two).await;
+        lab.start_node(page_server).await;
+        commit_past_the_old_end(&shop).await;
+        back_up(&api(lab, 0)).await;
+        members.iter().for_each(|member| lab.kill(*member));
+        rebuild(lab, &members).await;
         assert_eq!(stored_counts(lab, &shop).await, (json!(0), json!(10)), "it mixes two histories");
     });
 }

@@ -15,7 +15,7 @@ use tidewell_layer_format::{ObjectId, Point, Result, written_by};
 use tidewell_layer_reader::Store;
 use tidewell_layer_writer::{Candidate, Packs, borrowed_by, is_undercut};
 use tidewell_wire::rebuild::{Need, lineage};
-use tidewell_wire::row::{self, Row};
+use tidewell_wire::row::{self, Rewind, Row};
 
 use super::census::{Census, is_given_up};
 use super::listing::Objects;
@@ -129,11 +129,15 @@ impl Subject<'_> {
         lineage(head.generation().0).min(unwritten.map_or(u64::MAX, |(_, term)| lineage(term.0)))
     }
 
-    /// Whether the database has been written since a rebuild that went on without this head.
+    /// Whether the database has been written since a rebuild that went on without this head, or a rewind has.
     fn has_forsaken(&self, head: &Candidate, among: &[Candidate]) -> bool {
         let own = lineage(head.generation().0);
+        let is_fenced = |rewind: Rewind| {
+            head.generation() < rewind.generation && head.end().position > rewind.end.min(self.row.uploaded())
+        };
         Some(head.head.reference()) != self.row.head.as_ref()
-            && (self.holdings.fork_from(own).is_some_and(|fork| fork <= head.end().position)
+            && (self.row.extras.rewind.is_some_and(is_fenced)
+                || self.holdings.fork_from(own).is_some_and(|fork| fork <= head.end().position)
                 || among.iter().any(|other| self.lineage_of(other) > own))
     }
 
