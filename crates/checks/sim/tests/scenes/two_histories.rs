@@ -121,8 +121,13 @@ fn a_page_server_that_has_not_heard_of_a_rewind_gives_no_lost_page() {
         for _ in 0..3 {
             later += u64::from(shop.execute("INSERT INTO later VALUES (0)", &[]).await.is_ok());
         }
-        if shop.execute("SELECT 1", &[]).await.is_ok() {
-            assert_eq!(rows(&shop).await, 0, "it mixes two histories");
+        // The next primary has no page of its own, and asks at a position that both histories have.
+        lab.role("compute").into_iter().for_each(|node| lab.kill(node));
+        start(lab, &lab.role("compute")).await;
+        sleep_ms(5000).await;
+        match shop.execute("SELECT count(*) FROM t", &[]).await {
+            Ok(answer) => assert_eq!(answer.rows, json!([[0]]), "it mixes two histories"),
+            Err(refusal) => assert_eq!(refusal.status, 503),
         }
         assert_eq!(stored_counts(lab, &shop).await, (json!(0), json!(later)));
     });
