@@ -111,7 +111,7 @@ async fn primary(
             biased;
             damage = until_lost(&claim) => {
                 // The page count may be lost too, and the catalog goes by none until the mark has gone.
-                writer.suspend(0, Usage::default()).await.ok();
+                writer.suspend(claim.row().page_count, Usage::default()).await.ok();
                 return Err(ComputeError::Damaged(damage));
             }
             described = describe(&claim, position) => described?,
