@@ -52,3 +52,12 @@ The same holds for as long as the third disks are out of reach or lost: during a
 ## Receipts stay
 
 Receipts report what stamps miss during a catalog outage, so deleting them would have lost reports. Their scenes now use copies whose stamps are current.
+
+The other half of that mechanism has gone. A compute that took over used to keep each untrusted end on its own disk until every other compute had heard of it, which took three fixes: for its restart, for an orderly stop, and for its full disk.
+The catalog now records the end as it applies the take-over's `Switch`, so the segment can't be closed without it, and a compute with a receipt asks for it. That deleted a stored format and a broadcast.
+A report comes up to 2 s later than before. A database that has had a blind take-over keeps about 50 bytes for each of its last 16.
+
+## Checks
+
+- `known-issues/two_old_log_disks_lose_commits.py` cut the power right after its ten commits, and had lost them in 30 runs of 30. With stamps and the hurry it got a refusal in 6 runs of 6, unchanged, on a loaded machine. That depends on timing, so its successor, `log_faults::old_disks`, waits for a recorded stamp.
+- The log simulator's seeds from 2,000,000,000 put back both disks of a commit. Without the verdict, the 18th seed loses a commit. Without it the episode `two-old-log-disks` fails in 3 seeds of 3.

@@ -183,18 +183,24 @@ pub struct ReadFollowed {
     pub end: Position,
 }
 
-/// A take-over has found a segment to end at `end`, though it can't trust the disks of these nodes.
+/// Asks the catalog how the segments that a compute has receipts for have ended, linearizably.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UntrustedEnd {
-    pub database: DatabaseId,
-    pub segment: SegmentId,
+pub struct ReadEndings(pub Vec<(DatabaseId, SegmentId)>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Open,
+    Blind(BlindEnd),
+    /// It was closed by someone who knew all its commits, or the row has yet to list it.
+    Other,
+}
+
+/// A take-over has ended a segment at `end`, though it could trust at most one of its `nodes`. The catalog stores it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlindEnd {
     pub end: Position,
     pub nodes: Vec<NodeName>,
 }
-
-/// Has a compute report those of the segments in which it knows of a later commit.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckReceipts(pub Vec<UntrustedEnd>);
 
 /// Reads the latest stamp that the catalog has of a log disk, linearizably. It is zero if there is none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -210,7 +216,7 @@ pub struct RecordStamp {
 crate::calls! {
     0x012a: ReadStamp => Answer<Timestamp>;
     0x012b: RecordStamp => Answer<()>;
-    0x0204: CheckReceipts => ();
+    0x012c: ReadEndings => Answer<Vec<Ending>>;
     0x0203: ReadFollowed => Option<Position>;
     0x0120: PollRows => Answer<Vec<Option<Row>>>;
     0x0202: CopySegment => Result<(), String>;

@@ -5,7 +5,6 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_core::DatabaseId;
@@ -136,7 +135,6 @@ impl<M: Watched> Cell<M> {
             Output::Propose { ticket, command } => self.shared.propose(Proposal { tag, ticket, command }),
             Output::Doubt { position, nodes } => self.shared.report_loss(database, position, None, &nodes),
             Output::Receipt { segment, commit } => self.shared.receipts.keep(database, segment, commit),
-            Output::UntrustedEnd(end) => self.shared.untrusted_ends.push(end, Duration::ZERO),
             Output::AskPageServer { ticket, to, question } => {
                 let (shared, reply) = (self.shared.clone(), self.shared.node.link(&to).call(&question));
                 tokio::spawn(async move {

@@ -11,7 +11,7 @@ use tidewell_net::{Link, Router};
 use tidewell_node::Node;
 use tidewell_node::metrics::Counter;
 use tidewell_wire::fleet::Role;
-use tidewell_wire::log::{CheckReceipts, FromLog, UntrustedEnd};
+use tidewell_wire::log::FromLog;
 use tidewell_wire::row::Row;
 use tidewell_writer::{Input, Start};
 use tokio::sync::Notify;
@@ -20,7 +20,6 @@ use crate::cell::{Cell, Stepped};
 use crate::proposals::{COMMANDS_A_CALL_MAX, Proposal};
 use crate::receipts::Receipts;
 use crate::timers::Timers;
-use crate::untold::ENDS_A_CALL_MAX;
 use crate::{Batcher, Follower, Writer};
 
 /// News of broken links and of the fleet goes to every machine, so it is gathered for this long in between.
@@ -45,7 +44,6 @@ pub struct Shared {
     pub timers: Timers,
     doubts: Counter,
     pub receipts: Receipts,
-    pub untrusted_ends: Batcher<UntrustedEnd>,
     pub proposals: Batcher<Proposal>,
     down: Mutex<BTreeSet<NodeName>>,
     went_down: Notify,
@@ -62,39 +60,23 @@ impl LogClient {
             "Take-overs that may have lost a commit to two bad disks",
         );
         let receipts = Receipts::load(&node.args.data_dir);
-        let untrusted_ends = Batcher::new(ENDS_A_CALL_MAX);
-        let shared = Arc::new(Shared {
-            node,
-            cells,
-            machines,
-            timers,
-            doubts,
-            receipts,
-            untrusted_ends,
-            proposals,
-            down,
-            went_down,
-        });
+        let shared =
+            Arc::new(Shared { node, cells, machines, timers, doubts, receipts, proposals, down, went_down });
         shared.node.network.executor().spawn_patient(shared.clone().send_proposals());
         tokio::spawn(shared.clone().tick());
         tokio::spawn(shared.clone().sweep());
         tokio::spawn(shared.clone().save_receipts());
-        tokio::spawn(shared.clone().prune_receipts());
-        tokio::spawn(shared.clone().tell_of_untrusted_ends());
+        tokio::spawn(shared.clone().check_receipts());
         Self(shared)
     }
 
     pub fn routes(&self, router: Router) -> Router {
-        let (replies, checks, closes) = (self.0.clone(), self.0.clone(), self.0.clone());
+        let (replies, closes) = (self.0.clone(), self.0.clone());
         router
             .notice(move |FromLog { tag, segment, reply }, link| {
                 if let Some(peer) = link.peer() {
                     replies.step(tag, Input::Log { from: peer.node.clone(), segment, reply });
                 }
-            })
-            .call(move |CheckReceipts(ends)| {
-                checks.check_receipts(&ends);
-                std::future::ready(())
             })
             .on_close(move |link| closes.closed(link))
     }

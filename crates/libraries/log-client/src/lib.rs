@@ -11,7 +11,6 @@ mod proposals;
 mod receipts;
 mod reserved;
 mod timers;
-mod untold;
 mod writer;
 
 pub use batcher::Batcher;

@@ -1,8 +1,9 @@
 //! A third record of commits that only two log nodes have, on their writer's own disk.
 //!
-//! If both of those disks go back, nothing in the log shows that the commits were made. So while a member misses commits,
-//! their compute keeps a receipt: the segment and its commit point. A take-over that can't trust the log's disks tells
-//! every compute where it has ended the segment, and one with a later receipt reports the loss.
+//! If both of those disks go back too little for their stamps to show it, nothing in the log shows that the commits were
+//! made. So while a member misses commits, their compute keeps a receipt: the segment and its commit point. The catalog
+//! records where a take-over that can't trust the log's disks has ended a segment, and a compute with a later receipt
+//! reports the loss.
 //!
 //! No commit and no take-over waits for any of this.
 
@@ -14,18 +15,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, Position, SegmentId};
-use tidewell_wire::log::{PollRows, UntrustedEnd};
+use tidewell_wire::log::{BlindEnd, Ending, ReadEndings};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::client::Shared;
 use crate::reserved::Reserved;
-use crate::untold::computes;
 
 const SAVE_PAUSE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// Long enough for take-overs to reach a compute that has just started, before it drops what they ask about.
-const PRUNE_EVERY: Duration = Duration::from_secs(60);
+const CHECK_EVERY: Duration = Duration::from_secs(2);
 const SEGMENTS_A_CALL_MAX: usize = 256;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -74,23 +73,9 @@ impl Receipts {
         self.changed.notify_one();
         Some(commit)
     }
-
-    fn has_past(&self, segment: SegmentId, end: Position) -> bool {
-        self.stored.lock().commits.get(&segment).is_some_and(|(_, commit)| *commit > end)
-    }
 }
 
 impl Shared {
-    pub fn check_receipts(&self, ends: &[UntrustedEnd]) {
-        for UntrustedEnd { database, segment, end, nodes } in ends {
-            if self.receipts.has_past(*segment, *end)
-                && let Some(committed) = self.receipts.take(*segment)
-            {
-                self.report_loss(*database, end.next(), Some(committed), nodes);
-            }
-        }
-    }
-
     pub async fn save_receipts(self: Arc<Self>) {
         let folder = self.node.args.data_dir.clone();
         tokio::task::spawn_blocking(move || Stored::reserve(&folder)).await.ok();
@@ -109,28 +94,36 @@ impl Shared {
         }
     }
 
-    /// Drops the receipts of segments that are no longer open, since the row then has their ends. An earlier process's stay
-    /// while any compute is down, since that may have a take-over to tell of.
-    pub async fn prune_receipts(self: Arc<Self>) {
-        let inherited: BTreeSet<_> = self.receipts.stored.lock().commits.keys().copied().collect();
-        let are_all_up = || computes(&self.node.fleet()).map(|node| node.alive).min() == Some(true);
+    /// Drops the receipts of segments that have ended, and reports those that a blind take-over has ended too early.
+    pub async fn check_receipts(self: Arc<Self>) {
+        // A segment may have had its `Switch` on the way, so its receipt outlasts one such answer.
+        let mut unlisted = BTreeSet::new();
         loop {
             if self.receipts.stored.lock().commits.is_empty() {
                 self.receipts.added.notified().await;
             }
-            let were_all_up = are_all_up();
-            sleep(PRUNE_EVERY).await;
-            let mut kept: Vec<_> = self.receipts.stored.lock().commits.clone().into_iter().collect();
-            if !(were_all_up && are_all_up()) {
-                kept.retain(|(segment, _)| !inherited.contains(segment));
-            }
+            sleep(CHECK_EVERY).await;
+            let were_unlisted = std::mem::take(&mut unlisted);
+            let kept: Vec<_> = self
+                .receipts
+                .stored
+                .lock()
+                .commits
+                .iter()
+                .map(|(id, (database, _))| (*database, *id))
+                .collect();
             for chunk in kept.chunks(SEGMENTS_A_CALL_MAX) {
-                let poll = PollRows(chunk.iter().map(|(_, (database, _))| *database).collect());
-                let Ok(rows) = self.node.catalog.call(&poll).await else { break };
-                for ((segment, _), row) in chunk.iter().zip(rows) {
-                    if row.as_ref().and_then(|row| row.open_segment()).is_none_or(|open| open.id != *segment)
-                    {
-                        self.receipts.take(*segment);
+                let Ok(endings) = self.node.catalog.call(&ReadEndings(chunk.to_vec())).await else { break };
+                for (&(database, segment), ending) in chunk.iter().zip(endings) {
+                    match ending {
+                        Ending::Open => {}
+                        Ending::Blind(BlindEnd { end, nodes }) => {
+                            if let Some(commit) = self.receipts.take(segment).filter(|commit| *commit > end) {
+                                self.report_loss(database, end.next(), Some(commit), &nodes);
+                            }
+                        }
+                        Ending::Other if were_unlisted.contains(&segment) => _ = self.receipts.take(segment),
+                        Ending::Other => _ = unlisted.insert(segment),
                     }
                 }
             }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use nix::fcntl::{FallocateFlags, fallocate};
 use tidewell_core::Format;
 
-/// Each file keeps this much of the disk, which holds about 6,000 receipts or 4,000 untold ends.
+/// Each file keeps this much of the disk, which holds about 6,000 receipts.
 const RESERVED_BYTES: i64 = 256 << 10;
 
 pub trait Reserved: Format {

@@ -183,7 +183,7 @@ pub(crate) fn store(table: &mut impl TableMut, before: Option<&Entry>, after: Op
     reindex(Entry::name_keys, &id.0.to_be_bytes());
     match after {
         Some(entry) => table.put(&keys::row(id), &entry.encode()),
-        None => [keys::row, keys::crashes, keys::losses, keys::named]
+        None => [keys::row, keys::crashes, keys::ends, keys::losses, keys::named]
             .iter()
             .for_each(|key| table.delete(&key(id))),
     }

@@ -6,6 +6,7 @@
 //! | `r` database `u` hour | its usage, beside the row so that one page on disk takes both changes |
 //! | `k` database | the computes that it has crashed |
 //! | `s` database | the transactions that were lost as it last left a compute |
+//! | `e` database | where blind take-overs have ended its segments |
 //! | `w` database | when an undelete last gave it a name |
 //! | `x` database | nothing: the id is spent |
 //! | `n` name | database |
@@ -27,7 +28,7 @@
 //! | `Q` | nothing: the totals count databases' sizes |
 //! | `u` team or all, hour | usage |
 //! | `N` node | [`crate::NodeRecord`] |
-//! | `M` disk | the latest stamp of a log disk |
+//! | `L` disk | the latest stamp of a log disk |
 //! | `V` | how many times a node's record has changed |
 //! | `B` | [`crate::Backup`] |
 //! | `M` | [`crate::backup::Musts`] |
@@ -83,6 +84,10 @@ pub fn crashes(database: DatabaseId) -> Vec<u8> {
 /// Release 0.2.0 wrote these records. Nothing reads them, and they are erased with their databases.
 pub fn losses(database: DatabaseId) -> Vec<u8> {
     with_id(b"s", database)
+}
+
+pub fn ends(database: DatabaseId) -> Vec<u8> {
+    with_id(b"e", database)
 }
 
 pub fn named(database: DatabaseId) -> Vec<u8> {
@@ -201,7 +206,7 @@ pub fn last_hour(key: &[u8]) -> u32 {
 }
 
 pub fn stamp(disk: DiskId) -> Vec<u8> {
-    [&b"M"[..], &disk.0.to_be_bytes()].concat()
+    [&b"L"[..], &disk.0.to_be_bytes()].concat()
 }
 
 pub fn node(name: &NodeName) -> Vec<u8> {

@@ -7,6 +7,7 @@
 mod audit;
 pub mod backup;
 mod crashes;
+mod ends;
 mod entry;
 mod identity;
 mod keys;

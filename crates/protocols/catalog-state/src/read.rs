@@ -10,6 +10,7 @@ use tidewell_wire::team::{ListTeams, Team, Totals};
 
 pub use crate::audit::audit;
 pub use crate::crashes::{crashes, may_take_over};
+pub use crate::ends::ending;
 pub use crate::identity::{cluster, is_empty};
 use crate::ledger::StoredTeam;
 pub use crate::ledger::{admit_wake_beside, usage};

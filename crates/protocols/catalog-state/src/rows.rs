@@ -4,6 +4,7 @@ use tidewell_core::{
     DatabaseId, Generation, HeadRef, NodeName, ObjectRef, Position, SegmentId, Term, Timestamp,
 };
 use tidewell_wire::catalog::{Change, Premises, Refusal};
+use tidewell_wire::log::BlindEnd;
 use tidewell_wire::row::{Owner, Process, Replica, Row, Segment, Settings, Usage};
 
 use crate::entry::Grave;
@@ -121,7 +122,12 @@ impl<T: TableMut> Machine<'_, T> {
                 entry.serve_pages_from(page_server);
             }
             Change::Roll { replaces, segment } => entry.roll(replaces, segment)?,
-            Change::Rewind { replaces, segment, end } => entry.roll_blindly(replaces, segment, end)?,
+            Change::Rewind { replaces, segment, end } => {
+                let members = entry.row.open_segment().into_iter().flat_map(|open| &open.members);
+                let nodes = members.map(|member| member.node.clone()).collect();
+                entry.roll_blindly(replaces, segment, end)?;
+                crate::ends::note(self.table, entry.row.id, replaces, BlindEnd { end, nodes });
+            }
             Change::Suspend { replaces, end, page_count, usage } => {
                 require(end >= entry.row.uploaded())?;
                 entry.close(replaces, end)?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewell_core::{NodeName, Position, SegmentId};
 use tidewell_wire::catalog::{Answer, Applied, Command};
 use tidewell_wire::fleet::Fleet;
-use tidewell_wire::log::{ReadFollowed, Reply, Request, UntrustedEnd};
+use tidewell_wire::log::{ReadFollowed, Reply, Request};
 use tidewell_wire::row::Row;
 
 pub trait Machine {
@@ -75,8 +75,6 @@ pub enum Output {
         segment: SegmentId,
         commit: Position,
     },
-    /// Have it compared with every compute's receipts.
-    UntrustedEnd(UntrustedEnd),
 }
 
 pub struct Context<'a> {

@@ -4,7 +4,7 @@
 //! Restarted log nodes can't tell whether their disks have gone back, so a take-over with fewer than two trusted answers
 //! is *blind*, and ends in a rewind. That makes the page server drop what it has, so it is asked first. If it has records
 //! that the log may lack, the take-over waits for its upload and decides again. Otherwise it goes on, and
-//! has the computes compare its end with their receipts.
+//! the catalog records its end for the computes that have receipts.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_core::{Generation, NodeName, Position, Term};
 use tidewell_wire::catalog::Command;
-use tidewell_wire::log::{ReadFollowed, Reply, Request, SealAnswer, Until, UntrustedEnd};
+use tidewell_wire::log::{ReadFollowed, Reply, Request, SealAnswer, Until};
 use tidewell_wire::row::{Member, Owner, Row, Segment};
 
 use crate::machine::{Asking, Context, Input, Output, backoff};
@@ -264,11 +264,6 @@ impl Recovery {
         }
         if let Some(nodes) = may_have_lost(open(&self.row), &answers, end.next(), cx) {
             cx.out.push(Output::Doubt { position: end.next(), nodes });
-        }
-        let nodes = untrusted(open(&self.row), &answers);
-        if nodes.len() >= 2 {
-            let (database, segment) = (self.row.id, open(&self.row).id);
-            cx.out.push(Output::UntrustedEnd(UntrustedEnd { database, segment, end, nodes }));
         }
         let tail = Tail::after(committed);
         self.stage = Stage::Fetching(Fetching {

@@ -11,11 +11,11 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tidewell_catalog_state::leader::{self, Chore, Liveness, Placer, Standing, Want};
 use tidewell_catalog_state::{Duty, Entry, MemoryTable, Op, apply, duties, read};
-use tidewell_core::{DatabaseId, NodeName, SegmentId};
+use tidewell_core::{DatabaseId, NodeName, Position, SegmentId};
 use tidewell_log_state::StampTask;
 use tidewell_wire::catalog::{Applied, Change, Command};
 use tidewell_wire::fleet::{Role, Vitals};
-use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog};
+use tidewell_wire::log::{CopySegment, Ending, FromLog, Reply, Request, ToLog};
 use tidewell_wire::row::Row;
 
 use super::Host;
@@ -58,6 +58,11 @@ impl CatalogHost {
         {
             let repeated = outcome.applied.verdict.is_err() && self.listed.contains(&segment.id);
             io.env.mark(Mark::RepeatedSwitch, repeated);
+        }
+        if let (Some(Change::Rewind { replaces, .. }), Some(row)) = (&switch, &outcome.applied.row)
+            && let Ending::Blind(blind) = read::ending(&self.table, row.id, *replaces)
+        {
+            io.env.oracle.bound(*replaces, Position(0)..=blind.end);
         }
         if let Some(record) = &outcome.node {
             self.liveness.recorded(record);

@@ -44,7 +44,6 @@ impl<M: Machine> Cell<M> {
                     io.env.mark(Mark::Receipt, true);
                     io.env.oracle.bound(segment, commit..=Position(u64::MAX));
                 }
-                Output::UntrustedEnd(it) => io.env.oracle.bound(it.segment, Position(0)..=it.end),
                 Output::ReadRow { ticket } => {
                     io.ask(self.database, Asker::Reader { tag, ticket }, Question::ReadRow);
                 }

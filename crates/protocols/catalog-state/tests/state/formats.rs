@@ -72,9 +72,19 @@ fn a_stamp_is_read_and_only_rises() {
     let (disk, stamp) = (tidewell_core::DiskId(1), Timestamp(7));
     is_stored_as(Op::Stamp { disk, stamp }, &[&[15], &DB_BYTES[..8], &[7]]);
     let mut table = MemoryTable::from([(
-        b"M\0\0\0\0\0\0\0\x01".into(),
+        b"L\0\0\0\0\0\0\0\x01".into(),
         b"TWrs\x01\0\x02\0\0\0\xac\x02\x1f\x90\x27\x19".into(),
     )]);
     apply(&mut table, Timestamp(0), Op::Stamp { disk, stamp });
     assert_eq!(read::stamp(&table, disk), Timestamp(300));
+}
+
+#[test]
+fn a_blind_end_is_read() {
+    use tidewell_wire::log::{BlindEnd, Ending};
+    let key = b"e\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01";
+    let ends = b"TWen\x01\0\x18\0\0\0\x01\x02\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\xac\x02\x01\x03\x6c\x6f\x67\x1a\x61\xfc\xcb";
+    let table = MemoryTable::from([(key.into(), ends.into())]);
+    let end = BlindEnd { end: Position(300), nodes: vec!["log".into()] };
+    assert_eq!([2, 3].map(|id| read::ending(&table, DB, SegmentId(id))), [Ending::Blind(end), Ending::Other]);
 }
