@@ -29,11 +29,14 @@ pub fn check(events: &[Event], report: &mut Report) {
         }
         lives.entry(event.life).or_default().push(event);
     }
+    let old_disks: Vec<&Event> =
+        events.iter().filter(|event| matches!(event.what, What::OldLogDisks)).collect();
     // A request for a deleted database runs on whichever has its name now.
     let is_explained = |event: &Event, failure: &Failure| {
         let name = names.get(&event.life).filter(|_| absences.may_meet(event));
         let namesakes = names.iter().filter(|(_, other)| Some(*other) == name).map(|(life, _)| life);
-        let mut causes = [&event.life].into_iter().chain(namesakes).flat_map(|life| &lives[life]);
+        let mut causes =
+            [&event.life].into_iter().chain(namesakes).flat_map(|life| &lives[life]).chain(&old_disks);
         causes.any(|cause| explains(cause, event, failure))
     };
     let of_compute = |event: &&Event| matches!(&event.what, What::FullDisk { role } if role == "compute");
@@ -108,6 +111,10 @@ pub fn check(events: &[Event], report: &mut Report) {
                 *report.counts.entry("damaged objects".into()).or_default() += 1;
                 continue;
             }
+            What::OldLogDisks => {
+                *report.counts.entry("pairs of old log disks".into()).or_default() += 1;
+                continue;
+            }
             What::LostCatalog => {
                 *report.counts.entry("losses of the catalog".into()).or_default() += 1;
                 continue;
@@ -173,7 +180,7 @@ fn explains(cause: &Event, event: &Event, failure: &Failure) -> bool {
             call == What::CANCEL
                 || What::SUSPENDS.contains(&&**call) && event.end - event.start > INTERRUPTED_AFTER
         }
-        (What::DamagedObject, "DAMAGED", status)
+        (What::DamagedObject | What::OldLogDisks, "DAMAGED", status)
             if status == 200 || status == 500 && !failure.in_transaction =>
         {
             cause.start < event.end && event.start < cause.end + DAMAGE_REMEMBERED

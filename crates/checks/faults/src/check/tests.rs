@@ -456,6 +456,12 @@ fn a_database_is_damaged_only_while_an_object_of_its_own_is() {
 }
 
 #[test]
+fn any_database_may_be_damaged_while_two_log_disks_are_old() {
+    History::new().add(0, What::OldLogDisks).fail(12, 500, "DAMAGED").concurrently().holds();
+    History::new().add(0, What::OldLogDisks).fail(12, 500, "DAMAGED").much_later().breaks(Promise::Errors);
+}
+
+#[test]
 fn an_undeleted_database_is_back_whole_and_no_sooner() {
     let delete = || What::Delete { failure: None };
     let undelete = |failure| What::Undelete { failure };

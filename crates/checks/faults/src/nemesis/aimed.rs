@@ -52,7 +52,7 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         Episode::TroubledRebuild => Some(troubled_rebuild(round, &mut rng)),
         Episode::TwoOldLogDisks => {
             let lag = || Step::Wait { ms: HEALTH_LAG_MS };
-            Some(vec![lag(), Step::PutBackTwoLogDisks, Step::Heal, lag()])
+            Some(vec![lag(), Step::PutBackTwoLogDisks, lag()])
         }
         Episode::Gray => Some(gray(&mut rng)),
         Episode::Undeletions => Some(errand(Errand::Undelete, &mut rng)),

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::Nemesis;
 use crate::client::Transport;
-use crate::record::Source;
+use crate::record::{Source, What};
 use crate::workload::{Operator, Origin};
 use crate::{patiently, sleep_ms};
 
@@ -49,6 +49,7 @@ impl Nemesis<'_> {
         }
 
         self.note(format!("put back the disks of {}, and empty the computes'", lab.names(&two)));
+        let went_back = session.record.now();
         let nodes = ["log", "page", "compute"].map(|role| lab.role(role)).concat();
         nodes.iter().for_each(|node| lab.kill(*node));
         lab.role("compute").into_iter().for_each(|node| lab.wipe(node));
@@ -64,6 +65,9 @@ impl Nemesis<'_> {
         lab.swap_disk(two[0]);
         // Each is of a disk that has been replaced since, or older than one.
         lab.role("log").into_iter().for_each(|node| lab.forget_saved_disk(node));
-        Some(())
+        lab.heal().await;
+        let has_recovered = lab.require_health().await && self.workload.require_progress().await;
+        session.record.add(went_back, 0, What::OldLogDisks);
+        has_recovered.then_some(())
     }
 }
