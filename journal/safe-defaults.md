@@ -25,9 +25,10 @@ A review listed the defaults that the manual only warned about. The test for eac
 | Ask `GetBucketVersioning` | Every key would need a new permission, and not every store has the call |
 | Learn it from `x-amz-version-id` on a write | A store may send that header and have no listing of versions |
 | Delete as before, then remove the versions if the answer shows a marker | A crash between the two leaves bytes that no listing shows |
-| **The same, but first delete a key that never existed** | Chosen. It costs each process one request, and a bucket without versions needs no permission |
+| **The same, but first delete a key that never existed** | Chosen. It costs a process that deletes one request a minute, and a bucket without versions needs no permission |
 
-One gap is left: versioning is turned on under a running process, and that process dies during its next deletion. That batch's versions then stay.
+At first each process tried only once, which left versioning that is turned on later to the marker of a real deletion. That is now so only in the minute after the change.
+If a process dies in the middle of such a deletion, that batch's versions stay.
 
 On MinIO, a database that is erased with versioning enabled, and then with it suspended, leaves no version. Amazon S3 itself was not tried.
 

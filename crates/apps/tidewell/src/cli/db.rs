@@ -76,15 +76,22 @@ pub enum Command {
         #[arg(long, conflicts_with = "name")]
         all: bool,
     },
-    /// Create a database that starts from another and shares its stored pages
+    /// Create a database that starts from another and shares its stored pages. It takes the source's settings, but for --delete-protection
     Branch {
         source: String,
         name: String,
         #[command(flatten)]
         point: Point,
+        #[command(flatten)]
+        settings: Settings,
     },
-    /// Create an independent copy of a database
-    Copy { source: String, name: String },
+    /// Create an independent copy of a database. It takes the source's settings, but for --delete-protection
+    Copy {
+        source: String,
+        name: String,
+        #[command(flatten)]
+        settings: Settings,
+    },
     /// Put a database back to an earlier point, as a new commit
     #[command(mut_group("Point", |group| group.required(true)))]
     Restore {
@@ -188,6 +195,12 @@ impl Command {
     }
 }
 
+fn with_source(settings: &Settings, from: Value) -> Value {
+    let mut body = json!(settings);
+    body["from"] = from;
+    body
+}
+
 pub async fn run(command: Command, client: &Client) -> Result<Report> {
     let client = &match command.subject() {
         Some(name) => client.bound_to(name).await?,
@@ -199,13 +212,13 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
     };
     Ok(match command {
         Command::Create { name, settings } => create(&name, json!(settings)).await?,
-        Command::Branch { source, name, point } => {
+        Command::Branch { source, name, point, settings } => {
             let mut from = json!(point);
             from["database"] = source.into();
-            create(&name, json!({"from": from})).await?
+            create(&name, with_source(&settings, from)).await?
         }
-        Command::Copy { source, name } => {
-            create(&name, json!({"from": {"database": source, "copy": true}})).await?
+        Command::Copy { source, name, settings } => {
+            create(&name, with_source(&settings, json!({"database": source, "copy": true}))).await?
         }
         Command::Import { name, file, real_digits } => {
             located(client, &name, "Imported", files::import(client, &name, &file, real_digits).await?)?

@@ -1,21 +1,27 @@
 //! Deletes objects so that their bytes are gone, in a versioned bucket too.
 //!
 //! There a plain deletion only hides an object behind a *marker*, and no listing would lead anyone back to it. So once a
-//! deletion has made a marker, this lists each key's versions and deletes those. A client's first deletion is of a key
+//! deletion has made a marker, this lists each key's versions and deletes those. Now and then it first deletes a key
 //! that never existed, so that it knows before it hides anything. A bucket without versions needs no further permission.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
 use super::xml::{self, Document, Entry, Version};
 use super::{Request, S3, lacks};
 use crate::backend::{Attempt, Fault, Payload};
 use crate::client::DELETE_KEYS_MAX;
 
+/// Versioning can be turned on at any time.
+const TRY_EVERY: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
 pub(super) struct Versioning {
-    has_been_tried: AtomicBool,
+    tried_at: Mutex<Option<Instant>>,
     /// Versions outlast the setting, so this is never cleared.
     has_been_seen: AtomicBool,
 }
@@ -28,12 +34,12 @@ fn just_before(key: &str) -> &str {
 impl S3 {
     /// The keys are on one endpoint.
     pub(super) async fn erase(&self, keys: Vec<&String>, patience: Duration) -> Attempt<()> {
-        let Versioning { has_been_tried, has_been_seen } = &self.versioning;
+        let Versioning { tried_at, has_been_seen } = &self.versioning;
         let absent = format!("{}.absent", keys[0]);
         let plain = |key: &String| Version { key: key.clone(), version_id: None };
-        if !has_been_tried.load(Relaxed) {
+        if tried_at.lock().is_none_or(|at| at.elapsed() > TRY_EVERY) {
             self.delete_objects(&[plain(&absent)], patience).await?;
-            has_been_tried.store(true, Relaxed);
+            *tried_at.lock() = Some(Instant::now());
         }
         if !has_been_seen.load(Relaxed) {
             self.delete_objects(&keys.iter().copied().map(plain).collect::<Vec<_>>(), patience).await?;

@@ -36,6 +36,9 @@ fn commands_keep_their_numbers_and_fields() {
     is_stored_as(hand_on, &[&[0, 37], DB_BYTES, &[3, 1, 1, 7, 2, 5]]);
     let note = Command::NoteKeysOff { database, version: 7, token: 300, is_off: true };
     is_stored_as(note, &[&[0, 41], DB_BYTES, &[7, 0xac, 2, 1]]);
+    let entry = audit::entry((Timestamp(7), 3), None, Some(4));
+    let record = Command::RecordCall { entry, kind: tidewell_wire::audit::CallKind::Other };
+    is_stored_as(record, &[&[0, 38, 7, 3, 0, 0, 0], b"\x01M\x02/p\x01b", &[1, 4, 7]]);
 
     // Every stored cluster has rows.
     let row = Box::new(Row::new(DatabaseId(2), name()));

@@ -127,6 +127,12 @@ async fn a_call_changes_only_the_settings_and_limits_that_it_names() {
         let named = json!({"name": format!("named-{copy}"), "from": from, "concurrent_transactions": false});
         assert_eq!(create(named).await, json!([9000, 2_000_000_000, false, false]));
     }
+    for verb in ["branch", "copy"] {
+        let mut command = cluster.command(&["db", verb, "template", verb, "--history-ms=5"]);
+        assert!(command.output().await.unwrap().status.success());
+        let shown = api.show(verb).await;
+        assert_eq!(json!(fields.map(|field| &shown[field])), json!([9000, 5, true, false]));
+    }
 
     api.post("teams", json!({"name": "red", "quota": {"databases": 1, "stored_bytes": 2, "awake": 3}})).await;
     for (change, left) in [
