@@ -74,6 +74,14 @@ groups:
         annotations:
           summary: Computes keep losing requests. One fail-over explains only a short burst.
 
+  - name: tidewell-rebuilds
+    rules:
+      - alert: TidewellRebuildHolds
+        expr: max(tidewell_catalog_rebuild_holds) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A rebuilt catalog suspends tokens or holds deletion. Read `tidewell rebuild show`, and accept it.
+
   - name: tidewell-latency
     rules:
       - alert: TidewellWakesSlow

@@ -83,6 +83,8 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [What a dead tenth of the fleet sets off](mass-failure.md)
 - [The leader is short of packets](leader-packets.md)
 - [Backing up and rebuilding the catalog](catalog-backup.md)
+- [One kind of note on log nodes](one-kind-of-note.md)
+- [A rebuild fails closed](rebuild-fails-closed.md)
 - [Restarting one member while another is away](absent-members.md)
 - [Knowing that the catalog is behind](catalog-behind.md)
 - [Fencing what a restarted catalog has forgotten](catalog-fence.md)
@@ -136,6 +138,12 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
 - [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
 - [After a rebuild, a page server's drain never ends (open)](bug-drain-never-ends-after-a-rebuild.md)
+- [A writer commits on top of commits that two old log disks have lost (open in part)](bug-live-writer-commits-over-a-hole.md)
+- [A page server or a replica mixes lost commits with later ones (open)](bug-followers-mix-two-histories.md)
+- [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
+- [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
+- [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
+- [A take-over that lacked its head never ended (open in part)](bug-take-over-without-a-head-never-ends.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [Writes that had timed out kept the lock behind HAProxy (open in part)](bug-timed-out-writes-keep-the-lock-behind-haproxy.md)
@@ -143,9 +151,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [Knex failed for good after a large pipeline (open in part)](bug-knex-dies-after-a-large-pipeline.md)
-- [A replica shows commits that a rebuild has lost (open)](bug-replica-outlasts-a-rebuild.md)
-- [A page server deleted the head that a rebuild went back to (open in part)](bug-fallback-head-is-deleted.md)
-- [A database that an old copy of the bucket lacks still takes commits (open)](bug-headless-database-takes-commits.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
 - [A node that was killed just after a very late upload leaked an object](bug-late-upload-leaks-an-object.md)
@@ -224,6 +229,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A drain called a running `COMMIT` aborted](bug-drain-calls-a-running-commit-aborted.md)
 - [A drain failed long requests](bug-drain-fails-long-requests.md)
 - [A drain gave a database's place in the `awake` quota away](bug-drain-gives-away-an-awake-slot.md)
+- [After a rebuild, a page server's drain never ends](bug-drain-never-ends-after-a-rebuild.md)
 - [A drain never ended while kept streams were busy](bug-drain-never-ends-under-short-requests.md)
 - [A drained node showed no databases before it could be stopped](bug-drained-node-shows-no-databases-too-soon.md)
 - [A database on a draining compute needed the catalog](bug-draining-compute-needs-the-catalog.md)
@@ -250,6 +256,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A `REPLACE` that failed left its orphan](bug-failed-replace-leaves-its-orphan.md)
 - [Failed uploads left their packs in the store](bug-failed-upload-leaves-strays.md)
 - [Uploads that kept failing passed for progress](bug-failing-uploads-pass-for-progress.md)
+- [A page server deleted the head that a rebuild went back to](bug-fallback-head-is-deleted.md)
 - [A first quota overlooked recent growth](bug-first-quota-overlooks-recent-growth.md)
 - [A first start that was cut short never started again](bug-first-start-cut-short-never-starts-again.md)
 - [Damage that a log node had found was never repaired](bug-found-log-damage-is-not-repaired.md)
@@ -257,6 +264,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild ignored what lay beyond the backup's gap about a missing head](bug-gap-drops-a-headless-branch.md)
 - [The first member of a grown catalog couldn't come back on an empty folder](bug-grown-catalog-refuses-its-first-member.md)
 - [A hang-up left the transaction open](bug-hang-up-leaves-the-transaction-open.md)
+- [A database that an old copy of the bucket lacks still takes commits](bug-headless-database-takes-commits.md)
 - [A database without its head waited for log disks that were given up](bug-headless-database-waits-for-given-up-log-nodes.md)
 - [A rebuild that found a head missing dropped the commits that only the log had](bug-headless-rebuild-drops-the-log.md)
 - [A held request reached an undeleted namesake](bug-held-request-reaches-an-undeleted-namesake.md)
@@ -304,6 +312,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A take-over never ended if its first record was slow to arrive](bug-log-node-forgets-a-slow-take-over.md)
 - [A log node that missed a rebuild trimmed new commits](bug-log-node-trims-commits-after-a-rebuild.md)
 - [A lone late read stayed on a slow page server](bug-lone-late-read-stays-on-its-page-server.md)
+- [A rebuild without the end of the backup brought revoked tokens back](bug-lost-end-of-the-backup-revives-tokens.md)
 - [A lost reader failed another's old connection](bug-lost-reader-fails-anothers-old-connection.md)
 - [A lower disk limit stranded a database](bug-lower-log-limit-strands-a-database.md)
 - [A lowered quota didn't hold](bug-lowered-quota-does-not-hold.md)
@@ -376,9 +385,11 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild lost a database that had just been created](bug-rebuild-loses-a-new-database.md)
 - [A rebuild lost audit entries of any age](bug-rebuild-loses-old-audit-entries.md)
 - [A rebuild lost acknowledged teams and settings](bug-rebuild-loses-teams-and-settings.md)
+- [A rebuild served an older state if the store had lost a head that the backup lacked](bug-rebuild-misses-a-lost-head-that-the-backup-lacks.md)
 - [A rebuild missed an undeletion that commits showed](bug-rebuild-misses-an-undeletion.md)
 - [A rebuild overlooked an idle database's missing pack](bug-rebuild-overlooks-an-idle-databases-missing-pack.md)
 - [A rebuild passed over a damaged head silently](bug-rebuild-passes-over-a-damaged-head-silently.md)
+- [A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable](bug-rebuild-pins-nothing-for-an-unreadable-branch.md)
 - [A rebuild preferred the log to a head, and lost a large commit](bug-rebuild-prefers-the-log-to-a-head-and-loses-a-large-commit.md)
 - [A rebuild on an old copy of the bucket lost an awake database whole](bug-rebuild-refuses-an-older-head.md)
 - [A rebuild renamed a database without saying so](bug-rebuild-renames-a-database-unreported.md)
@@ -411,6 +422,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A replaced compute began a stale transaction](bug-replaced-compute-begins-a-stale-transaction.md)
 - [A replaced compute served a concurrent transaction's first read](bug-replaced-compute-serves-a-concurrent-first-read.md)
 - [A view of constants outlived its replacement](bug-replaced-view-gives-its-old-rows.md)
+- [A replica shows commits that a rebuild has lost](bug-replica-outlasts-a-rebuild.md)
 - [A replica showed a restore before its busy primary](bug-replica-reads-ahead-of-a-busy-primary.md)
 - [A stalled disk kept a primary behind its replica](bug-replica-shows-a-restore-before-the-primary.md)
 - [A replica's stream went back after a cursor](bug-replica-stream-goes-back-after-a-cursor.md)

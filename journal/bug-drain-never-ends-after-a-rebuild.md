@@ -1,4 +1,4 @@
-# After a rebuild, a page server's drain never ends (open)
+# After a rebuild, a page server's drain never ends
 
 An independent test of the operator's tools found it, with a random model of the operator's calls.
 
@@ -12,3 +12,5 @@ That takes one rebuild, and no old copy. The model read from replicas only in it
 **Tried.** There was no time for a fix. A page server could reread the rows of all its databases when it hears of a new era, which would also cover any other row that a rebuild takes from it.
 
 **Tests.** `catalog_recovery::page_servers::one_that_served_only_a_replica_can_be_drained` is expected to fail. `a_restart_ends_the_drain_of_one_that_served_only_a_replica` shows the way out.
+
+**Since.** What was open above is closed by [a rebuild that fails closed](rebuild-fails-closed.md), and no test of it is expected to fail any more.

@@ -1,4 +1,4 @@
-# A page server deleted the head that a rebuild went back to (open in part)
+# A page server deleted the head that a rebuild went back to
 
 An independent test of the fixes to the rebuild found it, and proposed the fix.
 
@@ -14,3 +14,5 @@ An independent test of the fixes to the rebuild found it, and proposed the fix.
 It goes unreported if it lands after the rebuild. No check before a request can stop one that is on its way, so nothing was tried, and no test shows it. By reading, a tidying's sweep also goes by pins that it reads without the check.
 
 **Test.** `catalog_recovery::old_copies::an_upload_that_waited_for_the_catalog_spares_the_head_that_the_rebuild_went_back_to`, which failed 10 times of 10 without the fix.
+
+**Since.** A page server no longer outlives a rebuild. The deletion that is on its way can't be stopped, so the manual says to restore into a new bucket: see [a rebuild that fails closed](rebuild-fails-closed.md).

@@ -1,4 +1,4 @@
-# A database that an old copy of the bucket lacks still takes commits (open)
+# A database that an old copy of the bucket lacks still takes commits
 
 An independent test of the fixes to the rebuild found it.
 
@@ -9,3 +9,5 @@ An independent test of the fixes to the rebuild found it.
 **Not fixed.** It was found too late, and nothing was tried. A page server could drop its cached heads and blocks when it hears of a new era. The manual says to stop the page servers first.
 
 **Test.** `catalog_recovery::old_copies::an_awake_database_that_the_copy_lacks_takes_no_commits` is expected to fail.
+
+**Since.** What was open above is closed by [a rebuild that fails closed](rebuild-fails-closed.md), and no test of it is expected to fail any more.

@@ -16,3 +16,5 @@ Heartbeats could have carried the backup's reach, but a revocation would be ackn
 
 **Tests.** `catalog_recovery::old_copies::a_databases_tokens_stay_revoked_without_the_backups_last_piece`, its twin for teams, and `a_backup_that_has_every_revocation_and_erasure_is_not_doubted`.
 Two are expected to fail: `a_revocation_while_the_log_nodes_are_down_outlives_its_backup` and `a_deletion_a_team_and_a_setting_that_are_lost_with_the_backups_end_are_reported`. None shows the case of replaced log nodes.
+
+**Since.** What was open above is closed by [one kind of note](one-kind-of-note.md) and [a rebuild that fails closed](rebuild-fails-closed.md), and no test of it is expected to fail any more.

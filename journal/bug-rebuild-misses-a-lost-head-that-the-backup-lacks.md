@@ -30,3 +30,5 @@ In an independent test with the backup stalled, 300 databases and a log of 16 MB
 
 **Tests.** `catalog_recovery::unreadable_heads::a_missing_head_that_*`, `catalog_recovery::heads::unsaved`, and the log node's `trims::tests`.
 Of those, `a_database_whose_note_was_replaced_is_named_if_its_head_and_those_pieces_are_lost` is expected to fail.
+
+**Since.** What was open above is closed by [one kind of note](one-kind-of-note.md), and no test of it is expected to fail any more.

@@ -1,4 +1,4 @@
-# A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable (open in part)
+# A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable
 
 It was suspected from the code, and tests then showed it.
 
@@ -32,3 +32,5 @@ Log nodes could be told how far the backup reaches, and so show that it has lost
 - One rebuild makes at most a million such pins, since it holds them in memory. It reports the databases that get none.
 
 **Tests.** `catalog_recovery::unreadable_heads`. `a_branch_that_has_left_no_trace_keeps_its_packs` is expected to fail.
+
+**Since.** What was open above is closed by [a rebuild that fails closed](rebuild-fails-closed.md), and no test of it is expected to fail any more.

@@ -1,4 +1,4 @@
-# A replica shows commits that a rebuild has lost (open)
+# A replica shows commits that a rebuild has lost
 
 A developer found it, with a tester's random model of the operator's calls.
 
@@ -10,3 +10,5 @@ A short script showed it in both of its runs, for one read. With no replica awak
 **Tried.** There was no time for a fix. A rebuild that has lost commits could wait out the lease before it serves.
 
 **Test.** None: on a busy machine the rebuild outlasts the lease, so an expected failure would pass by chance.
+
+**Since.** What was open above is closed by [a rebuild that fails closed](rebuild-fails-closed.md), and no test of it is expected to fail any more.

@@ -41,6 +41,8 @@ enum Command {
     Nodes(cli::Manage<cli::nodes::Command>),
     /// Follow a rolling upgrade, and finalize it
     Upgrade(cli::Manage<cli::upgrade::Command>),
+    /// Show and accept the report of a rebuilt catalog
+    Rebuild(cli::Manage<cli::rebuild::Command>),
     /// Rebuild a database from the store alone, and verify it
     Check(cli::check::Options),
     /// Create the credentials file of a cluster on real machines, or rotate its secrets
@@ -83,6 +85,7 @@ fn run(command: Command) -> Result<()> {
         Command::Audit(options) => block_on(cli::audit::run(options)),
         Command::Nodes(manage) => block_on(manage.run(cli::nodes::run)),
         Command::Upgrade(manage) => block_on(manage.run(cli::upgrade::run)),
+        Command::Rebuild(manage) => block_on(manage.run(cli::rebuild::run)),
         Command::Check(options) => block_on(cli::check::run(options)),
         Command::Credentials(options) => credentials::run(options),
         Command::Node(role) => prepare_to_serve().and_then(|()| node::run(*role)),

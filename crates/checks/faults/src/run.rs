@@ -36,6 +36,9 @@ pub async fn under_faults(
     if recovered && lab.options.rebuild_catalog {
         lab.rebuild_catalog(&workload.databases()).await;
     }
+    if recovered && lab.options.episodes.contains(&Episode::OldBucket) {
+        lab.restore_old_bucket(&workload.databases()).await;
+    }
     read_from_cold(lab, &if recovered { workload.databases() } else { Vec::new() }).await;
     // Deleting destroys the evidence of any other failure.
     if deletes_all && verdict(lab)?.passed() {

@@ -37,6 +37,12 @@ fn a_forgetful_catalog_keeps_the_promises() {
 }
 
 #[test]
+fn a_rebuild_from_an_old_bucket_keeps_the_promises() {
+    let output = simulate(&["--seeds=4", "--jobs=4", "--episodes=old-bucket,mixed"]);
+    assert!(output.starts_with("4 seeds kept every promise"));
+}
+
+#[test]
 fn fixed_seeds_keep_the_promises_with_detours_everywhere() {
     let output = simulate(&["--from=100", "--seeds=12", "--jobs=4", "--detours-everywhere"]);
     assert!(output.starts_with("12 seeds kept every promise"));

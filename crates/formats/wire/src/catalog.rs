@@ -291,6 +291,8 @@ pub enum Command {
         token: u64,
         is_off: bool,
     },
+    /// Frees some of what a rebuild holds. Superseded after a later rebuild, or if it allows deletion beside an orphan.
+    AcceptRebuild(crate::rebuild::Acceptance),
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.

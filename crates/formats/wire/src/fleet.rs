@@ -111,6 +111,14 @@ pub struct FleetVersion {
     pub changes: u64,
 }
 
+impl FleetVersion {
+    /// Whether a process that knows this version must not go on in `era`. What a compute or a page server has in memory may
+    /// be of heads and commits that a rebuild has given up.
+    pub fn has_outlived(self, role: Role, era: u64) -> bool {
+        matches!(role, Role::Compute | Role::Page) && self != Self::default() && self.era < era
+    }
+}
+
 /// The nodes that changed since the version that a heartbeat named, or the first of them if there are many.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FleetUpdate {

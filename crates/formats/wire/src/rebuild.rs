@@ -19,6 +19,18 @@ pub fn lineage(term_or_generation: u64) -> u64 {
     term_or_generation / LEAP
 }
 
+const TOKEN_EPOCHS_IN_AN_ERA: u32 = 1 << 16;
+
+/// No token of an earlier era has an epoch this high, so a revocation that passes it covers those whose own era is lost.
+pub fn first_token_epoch(era: u64) -> u32 {
+    u32::try_from(era * u64::from(TOKEN_EPOCHS_IN_AN_ERA)).unwrap_or(u32::MAX)
+}
+
+/// Whether a rebuild set this epoch, to suspend the tokens of earlier eras. No other ever falls again.
+pub fn is_suspension(epoch: u32) -> bool {
+    epoch > 0 && epoch.is_multiple_of(TOKEN_EPOCHS_IN_AN_ERA)
+}
+
 /// An uploaded position, with the lineage of the row that shows it. Of two, the greater is the later.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Uploaded {
@@ -121,6 +133,10 @@ pub struct CheckProbe(pub u128);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListRows;
 
+/// Has a compute start again, if it is still this process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndEra(pub tidewell_core::Incarnation);
+
 /// The catalog's era, which rises with each rebuild.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadEra;
@@ -149,7 +165,46 @@ pub struct BackupReach {
     pub stored: Progress,
 }
 
+/// Asks for the latest rebuild's report, and what is still held.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRebuild;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RebuildReport {
+    /// The one that it began.
+    pub era: u64,
+    pub at: Timestamp,
+    /// The backup lacked a revocation, or had a gap that may have held one.
+    pub has_revoked_tokens: bool,
+    /// The first of them, if there are very many.
+    pub lines: Vec<String>,
+}
+
+/// What waits for an operator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    pub suspends_tokens: bool,
+    pub keeps_objects: bool,
+    /// Some of the databases that may be branches, and whose heads no rebuild could read. They may use any of those objects.
+    pub orphans: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    /// That of the report.
+    pub era: u64,
+    pub tokens: Option<OldTokens>,
+    pub allows_deletion: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OldTokens {
+    Keep,
+    Revoke,
+}
+
 crate::calls! {
+    0x01b9: ReadRebuild => Answer<Option<(RebuildReport, Hold)>>;
     0x01b8: ReadBackup => Answer<BackupReach>;
     0x0121: AwaitBackup => Answer<bool>;
     0x012f: ReadEra => Answer<u64>;
@@ -157,6 +212,7 @@ crate::calls! {
     0x01b1: CheckProbe => Option<bool>;
     0x02e0: ListWritten => Written;
     0x0203: SealAll => Result<Sealed, String>;
+    0x04f0: EndEra => ();
     0x03f0: ListRows => Vec<Row>;
     0x03f9: ListVersions => Vec<(DatabaseId, u64)>;
 }

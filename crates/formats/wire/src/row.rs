@@ -269,6 +269,8 @@ impl Pin {
     pub const ALL_HISTORY: PinId = PinId(0);
     /// The id of a pin that keeps the objects which no head lists, since a later rebuild may find commits in them.
     pub const STRAYS: PinId = PinId(1);
+    /// The id of the pin with which a rebuild that can't prove its backup whole keeps all of a database's objects.
+    pub const HOLD: PinId = PinId(u128::MAX);
     /// The position of a branch whose packs a rebuild found in no snapshot of the ancestor's head. It holds no history,
     /// but every object from before the latest rebuild, whatever the ancestor's heads say of it.
     pub const UNPLACED: Position = Position(u64::MAX);

@@ -24,7 +24,7 @@ const CATALOG_PATIENCE: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(crate) struct Supervision {
     has_been_healthy: AtomicBool,
-    is_stopping: AtomicBool,
+    pub(crate) is_stopping: AtomicBool,
 }
 
 impl Node {

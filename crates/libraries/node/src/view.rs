@@ -59,6 +59,9 @@ impl Node {
             if update.version <= fleet.version {
                 return;
             }
+            if fleet.version.has_outlived(self.info.role, update.version.era) {
+                return self.era_ended.notify_one();
+            }
             let is_about_this = |node: &&NodeState| node.info.incarnation == self.info.incarnation;
             if update.changed.iter().find(is_about_this).is_some_and(|node| !node.alive) {
                 self.refresh_fleet();

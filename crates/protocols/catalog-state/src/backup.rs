@@ -1,6 +1,7 @@
 //! What the state knows of its own backup, and how a table restored from one is brought up to date.
 
 mod chain;
+pub mod hold;
 mod late;
 mod musts;
 mod restore;
@@ -15,8 +16,8 @@ pub use self::chain::{Chain, Holdings, Tip};
 pub use self::late::{is_about_a_team, is_replayed, replay};
 pub use self::musts::Musts;
 pub use self::restore::{
-    Doubt, Recovered, adopt, doubt, drop_intentions, first_token_epoch, free_name, make_due, pin_ancestor,
-    recovered_name, rename, revive, revoke_all, unfound,
+    Doubt, Recovered, adopt, doubt, drop_intentions, free_name, pin_ancestor, recovered_name, rename, revive,
+    revoke_all, unfound,
 };
 pub use self::trash::{bring_back, renew_window};
 use crate::table::collect;

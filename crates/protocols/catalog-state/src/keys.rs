@@ -32,6 +32,9 @@
 //! | `V` | how many times a node's record has changed |
 //! | `B` | [`crate::Backup`] |
 //! | `M` | [`crate::backup::Musts`] |
+//! | `R` | the latest rebuild's report |
+//! | `H` database or team | the epoch that its tokens had before a rebuild [suspended](crate::backup::hold) them |
+//! | `O` database | nothing: it may be a branch, and no rebuild has found of what |
 //! | `C` | the cluster's id |
 //! | `Y` | the cluster's version |
 
@@ -50,6 +53,9 @@ pub const NODES: &[u8] = b"N";
 pub const NODE_CHANGES: &[u8] = b"V";
 pub const BACKUP: &[u8] = b"B";
 pub const MUSTS: &[u8] = b"M";
+pub const REBUILD: &[u8] = b"R";
+pub const SUSPENSIONS: &[u8] = b"H";
+pub const ORPHANS: &[u8] = b"O";
 pub const CLUSTER: &[u8] = b"C";
 pub const VERSION: &[u8] = b"Y";
 
@@ -92,6 +98,14 @@ pub fn ends(database: DatabaseId) -> Vec<u8> {
 
 pub fn named(database: DatabaseId) -> Vec<u8> {
     with_id(b"w", database)
+}
+
+pub fn suspended_database(database: DatabaseId) -> Vec<u8> {
+    with_id(b"Hd", database)
+}
+
+pub fn suspended_team(name: &str) -> Vec<u8> {
+    [b"Ht", name.as_bytes()].concat()
 }
 
 pub fn spent(database: DatabaseId) -> Vec<u8> {

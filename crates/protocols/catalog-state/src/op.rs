@@ -153,7 +153,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Op::ExpirePins { database }
                 if read::trashed(self.table, database).is_some_and(|it| it.until <= self.now) =>
             {
-                self.delete(database)
+                self.expire_trash(database)
             }
             Op::ExpirePins { database } => self.edit(database, |machine, entry| {
                 machine.drop_spent_pins(entry);
@@ -281,6 +281,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 entry.reserved_page_count = page_count;
                 Ok(())
             }),
+            Command::AcceptRebuild(acceptance) => self.accept_rebuild(acceptance),
             Command::Discount { database } => self.discount(database),
             Command::Crashed { database, crash } => {
                 self.edit(database, |machine, _| crashes::note(machine.table, machine.now, database, crash))

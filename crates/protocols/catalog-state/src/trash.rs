@@ -8,6 +8,7 @@ use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::trash::{ListTrash, Trashed};
 
+use crate::backup::hold;
 use crate::entry::Grave;
 use crate::op::{Machine, Verdict, require};
 use crate::read::PAGE_MAX;
@@ -16,6 +17,8 @@ use crate::{Entry, Table, TableMut, keys, ledger, read};
 
 /// The most that one `TrashAndEvict` erases.
 const EVICTIONS_MAX: usize = 16;
+/// How much longer a database stays whose time is up while a rebuild holds it.
+const HELD_LOOK_EVERY_MS: u64 = 60 * 60 * 1000;
 
 pub fn trashed(table: &impl Table, id: DatabaseId) -> Option<Trashed> {
     let entry = read::entry(table, id)?;
@@ -59,6 +62,19 @@ impl<T: TableMut> Machine<'_, T> {
                 (machine.now, Timestamp(machine.now.0.saturating_add(entry.row.settings.history_ms)));
             entry.grave = Some(Grave::Trashed { at, until, has_name: true });
             entry.row.version += 1;
+            Ok(())
+        })
+    }
+
+    /// For a database whose time in the trash is up.
+    pub fn expire_trash(&mut self, id: DatabaseId) -> Verdict {
+        if !hold::holds_in_trash(self.table, id) {
+            return self.delete(id);
+        }
+        self.edit(id, |machine, entry| {
+            if let Some(Grave::Trashed { until, .. }) = &mut entry.grave {
+                until.0 = machine.now.0 + HELD_LOOK_EVERY_MS;
+            }
             Ok(())
         })
     }

@@ -51,6 +51,7 @@ pub struct Metrics {
     pub chores: Gauge,
     pub short_of_copies: Gauge,
     pub backup_behind: Gauge,
+    pub rebuild_holds: Gauge,
     pub deaths: Counter,
     pub placements: Family<[(&'static str, &'static str); 2], Counter>,
     pub segments_copied: Counter,
@@ -72,6 +73,8 @@ impl Member {
                 "catalog_backup_behind",
                 "Changes to rows since the leader last began a backup that succeeded",
             ),
+            rebuild_holds: registry
+                .gauge("catalog_rebuild_holds", "1 while a rebuild holds tokens or deletion for an operator"),
             placements: registry.register(
                 "catalog_placements",
                 "Databases placed: at home with their cache, moved from it, on a neighbour or further",

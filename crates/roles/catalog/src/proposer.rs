@@ -96,6 +96,7 @@ fn lane(op: &Op) -> Lane {
         | Command::Audit(_)
         | Command::RecordCall { .. }
         | Command::Reinstate { .. }
+        | Command::AcceptRebuild(_)
         | Command::CreateTeam { .. } => Lane::Rest,
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_catalog_state::backup::{first_token_epoch, recovered_name};
+use tidewell_catalog_state::backup::{hold, recovered_name};
 use tidewell_catalog_state::leader::{Probe, Want};
 use tidewell_catalog_state::{Op, read};
 use tidewell_core::{DatabaseId, DiskId, NodeName, Timestamp};
@@ -19,7 +19,7 @@ use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, ReadNode, Role, Suspect};
 use tidewell_wire::log::{PollRows, ReadEndings, ReadStamp, RecordStamp};
 use tidewell_wire::names::{ListOwned, ReadOusted, ReadUnnamed, Resolve};
-use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra};
+use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra, ReadRebuild, first_token_epoch};
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
 use tidewell_wire::trash::{ListTrash, ReadTrashed};
@@ -138,6 +138,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(|table, ListOwned(team)| read::owned(table, &team))
         .read(|table, ReadTeam(name)| read::team(table, &name))
         .read(|table, list: ListTeams| read::teams(table, &list))
+        .read(|table, ReadRebuild| hold::report(table).map(|report| (report, hold::hold(table))))
         .read(|table, ReadTotals| read::totals(table))
         .read(|table, usage: ReadUsage| read::usage(table, Timestamp::now(), &usage));
     let (seals, slot) = (slot.clone(), slot.clone());

@@ -45,6 +45,7 @@ use tidewell_wire::compute::{
 };
 use tidewell_wire::fleet::{HandOn, Role};
 use tidewell_wire::page::Evict;
+use tidewell_wire::rebuild::EndEra;
 use tidewell_wire::team::{QuotaSet, TeamRevoked, VouchForTeam};
 
 use crate::context::Context;
@@ -88,7 +89,17 @@ pub async fn run(
     let (reporter, context) = (host.clone(), host.context.clone());
     node.report(move || reporter.vitals());
     tokio::spawn(async move { context.cache.run_clock().await });
-    hog::watch_until(&host, node.drained_after(terminated)).await;
+    let mut is_rebuilt = false;
+    let end = async {
+        tokio::select! {
+            () = node.drained_after(terminated) => {}
+            () = node.until_its_era_ends() => is_rebuilt = true,
+        }
+    };
+    hog::watch_until(&host, end).await;
+    if is_rebuilt {
+        tidewell_node::start_again()?;
+    }
     departure::leave(&host).await;
     Ok(())
 }
@@ -144,6 +155,7 @@ fn routes(host: &Arc<Host>) -> Router {
         .call(on(host, |host, VouchForTeam { database, team }| async move {
             team::vouch(&*host.find(&Target::awake(database, false)).await.ok()?, team).await
         }))
+        .call(on(host, |host, EndEra(process)| async move { host.context.node.end_era_of(process) }))
         .call(on(host, |host, Evict(database)| async move { host.evict(database) }))
         .call_in_line(
             |_| Default::default(),

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tidewell_node::TeamReading;
 use tidewell_wire::compute::ComputeError;
+use tidewell_wire::rebuild::is_suspension;
 use tidewell_wire::team::{ReadTeam, VouchForTeam};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
@@ -33,7 +34,9 @@ pub struct KnownTeam {
 
 impl KnownTeam {
     pub fn note_epoch(&self, epoch: u32) {
-        self.epoch.fetch_max(epoch, SeqCst);
+        self.epoch
+            .fetch_update(SeqCst, SeqCst, |known| (known < epoch || is_suspension(known)).then_some(epoch))
+            .ok();
     }
 }
 
@@ -71,6 +74,9 @@ pub async fn until_known(database: &Database) {
 pub async fn has_revoked(database: &Database, name: &str, id: u64, epoch: u32) -> Result<bool, ComputeError> {
     let teams = &database.context().teams;
     let TeamReading { epoch: last, is_leased } = teams.unless_silent(name, id).await;
+    if is_leased {
+        database.team.note_epoch(last);
+    }
     if is_leased || epoch < last {
         return Ok(epoch < last);
     }

@@ -15,6 +15,7 @@ use tidewell_core::{DatabaseId, Format, Timestamp};
 use tidewell_hrana::code::{AUTH_JWT_EXPIRED, AUTH_JWT_INVALID, AUTH_JWT_MISSING};
 use tidewell_node::{Catalog, Credentials, TeamEpochs};
 use tidewell_wire::compute::Token;
+use tidewell_wire::rebuild::is_suspension;
 use tidewell_wire::row::Row;
 use tidewell_wire::signed::Signer;
 use tidewell_wire::team::Team;
@@ -91,8 +92,7 @@ impl Grant {
                 AUTH_JWT_INVALID,
                 "the token was made for an earlier database of this name",
             )),
-            Self::Database { epoch, .. } if *epoch < tenancy.token_epoch => Err(revoked()),
-            Self::Database { .. } => Ok(()),
+            Self::Database { epoch, .. } => require_epoch(*epoch, tenancy.token_epoch),
         }
     }
 
@@ -120,8 +120,15 @@ impl Grant {
     }
 }
 
-fn revoked() -> Failure {
-    Failure::unauthorized(AUTH_JWT_INVALID, "the token has been revoked")
+fn require_epoch(epoch: u32, current: u32) -> Result<()> {
+    let message = match is_suspension(current) {
+        _ if epoch >= current => return Ok(()),
+        true => {
+            "the token is from before a rebuild of the catalog, and is suspended or revoked: see `tidewell rebuild show`"
+        }
+        false => "the token has been revoked",
+    };
+    Err(Failure::unauthorized(AUTH_JWT_INVALID, message))
 }
 
 fn invalid() -> Failure {
@@ -166,10 +173,9 @@ impl Authority {
     pub async fn authenticate_sql(&self, token: &str) -> Result<Grant> {
         let grant = self.open(token)?;
         match &grant {
-            Grant::Team { name, id, epoch } if *epoch < self.teams.unless_silent(name, *id).await.epoch => {
-                Err(revoked())
+            Grant::Team { name, id, epoch } => {
+                require_epoch(*epoch, self.teams.unless_silent(name, *id).await.epoch).map(|()| grant)
             }
-            Grant::Team { .. } => Ok(grant),
             _ => self.check(&grant).await.map(|()| grant),
         }
     }
@@ -194,7 +200,7 @@ impl Authority {
             Grant::Database { expires: Some(expires), .. } if *expires <= Timestamp::now() => {
                 Err(Failure::unauthorized(AUTH_JWT_EXPIRED, "the token has expired"))
             }
-            Grant::Team { name, id, epoch } if *epoch < self.teams.leased(name, *id).await? => Err(revoked()),
+            Grant::Team { name, id, epoch } => require_epoch(*epoch, self.teams.leased(name, *id).await?),
             _ => Ok(()),
         }
     }
@@ -202,7 +208,7 @@ impl Authority {
     /// Checks a team's token against the catalog itself, for a call that needs the catalog anyway.
     pub async fn confirm(&self, grant: &Grant) -> Result<()> {
         match grant {
-            Grant::Team { name, id, epoch } if *epoch < self.teams.afresh(name, *id).await? => Err(revoked()),
+            Grant::Team { name, id, epoch } => require_epoch(*epoch, self.teams.afresh(name, *id).await?),
             _ => Ok(()),
         }
     }

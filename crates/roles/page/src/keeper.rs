@@ -343,8 +343,11 @@ impl<'a> Keeper<'a> {
         let (listing, deleted) = tokio::join!(Listing::take(station.terms().store, row.id), async {
             self.delete_garbage(&self.pins_to_delete_by().await?).await
         });
-        let (listing, (), pins) = (listing?, deleted?, self.pins().await?);
-        let pin_ids = [schedule::pin_ids(&pins), station.live_uploads(listing.uploads()).await?].concat();
+        let (listing, (), pins) = (listing?, deleted?, self.pins_to_delete_by().await?);
+        let mut pin_ids = [schedule::pin_ids(&pins), station.live_uploads(listing.uploads()).await?].concat();
+        if pin_ids.contains(&Pin::HOLD) {
+            pin_ids.extend(listing.uploads());
+        }
         let before = if pin_ids.contains(&Pin::STRAYS) { Generation(0) } else { row.generation };
         let generations = schedule::first_deletable(&pins, self.generation)..before;
         let strays = listing.sweep(timeline.head().as_ref(), generations, &pin_ids).await?;

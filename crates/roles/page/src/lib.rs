@@ -75,6 +75,7 @@ pub async fn run(args: NodeArgs, options: Options, shape: TreeShape, guide: Guid
     let reporter = server.clone();
     node.report(move || reporter.vitals());
     tokio::select! {
+        () = node.until_its_era_ends() => match tidewell_node::start_again()? {},
         never = server.absentees.watch(&node, server.options.last_look_ms()) => never,
         never = server.count_failing() => never,
         never = memory::reclaim(&server) => never,

@@ -11,6 +11,7 @@ mod literal;
 mod losses;
 pub mod nodes;
 mod print;
+pub mod rebuild;
 pub mod shell;
 mod source;
 mod statements;

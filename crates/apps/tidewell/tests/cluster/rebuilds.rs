@@ -146,6 +146,7 @@ async fn a_branch_that_the_backup_lacks_keeps_its_parents_packs() {
     let _first = rebuild_from(&mut cluster, &backup).await;
     restart_all(&mut cluster, "page").await;
     api.wait_until_healthy().await;
+    api.post("rebuild/accept", json!({"allow_deletion": true})).await;
 
     api.database("shop").run("UPDATE t SET pad = randomblob(8000000)").await;
     api.suspend("shop").await;

@@ -69,6 +69,8 @@ pub enum Promise {
     DiskLimit,
     /// Deleted databases leave nothing in the store, or in the totals.
     Leftovers,
+    /// A rebuild that can't prove its backup whole deletes nothing until an operator allows that.
+    Hold,
     /// Once faults end, every node turns healthy and every database works.
     Progress,
 }

@@ -73,7 +73,7 @@ impl Lab {
     }
 
     /// Ends a stall, and gives a full disk its space back.
-    pub(super) fn mend_disk(&self, id: NodeId) {
+    pub fn mend_disk(&self, id: NodeId) {
         let node = &self.nodes[id];
         self.end_stall(id);
         let Some(since) = node.full_since.lock().take() else { return };

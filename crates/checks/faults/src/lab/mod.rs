@@ -11,6 +11,7 @@ mod disk;
 mod leftovers;
 mod local;
 mod machines;
+mod old_bucket;
 mod rebuild;
 mod tear;
 mod volume;

@@ -23,14 +23,23 @@ impl Lab {
             let evidence = format!("the catalog's backup didn't catch up in {PATIENCE:?}");
             return self.session.record.broken(0, Promise::Progress, evidence);
         }
-        self.role("catalog").into_iter().for_each(|node| self.kill(node));
-        self.role("catalog").into_iter().for_each(|node| self.wipe(node));
-        self.set_rebuilding(true);
-        self.heal().await;
-        self.set_rebuilding(false);
+        self.empty_catalog();
+        self.start_rebuild().await;
         if self.require_health().await {
             self.session.audit_all(databases).await;
         }
+    }
+
+    pub fn empty_catalog(&self) {
+        self.role("catalog").into_iter().for_each(|node| self.kill(node));
+        self.role("catalog").into_iter().for_each(|node| self.wipe(node));
+    }
+
+    /// Ends every other fault too.
+    pub(super) async fn start_rebuild(&self) {
+        self.set_rebuilding(true);
+        self.heal().await;
+        self.set_rebuilding(false);
     }
 
     /// Whether the first member is to start with `--rebuild`.
@@ -40,7 +49,7 @@ impl Lab {
 
     /// A new leader's count starts at zero, so it means something only once that leader has backed up. A deletion waits for
     /// that, even one of nothing.
-    async fn whole_backup(&self) -> Option<()> {
+    pub(super) async fn whole_backup(&self) -> Option<()> {
         let leader = self.leader_among(&self.role("catalog")).await?;
         let deletion = self.session.client.call("DELETE", "databases/nothing", Value::Null).await;
         deletion.err().filter(|failure| failure.status == 404)?;

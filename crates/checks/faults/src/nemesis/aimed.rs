@@ -28,6 +28,8 @@ pub enum Episode {
     TroubledRebuild,
     /// Two log disks go back to before commits that only they have, and one returns later
     TwoOldLogDisks,
+    /// When the load has ended, an old copy of the bucket is put back and the catalog rebuilt
+    OldBucket,
     /// Nothing is plainly down: single links are cut or slow, and disks are slow. Only in the simulator
     Gray,
     /// A database is deleted under its writers and brought back, at times under another name
@@ -43,6 +45,7 @@ pub enum Episode {
 /// The `kinds` take turns without end. The mixed episodes are those of `plan`, whatever comes between them.
 pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<Item = Vec<Step>> {
     let mut rng = Rng::with_seed(seed.rotate_left(48));
+
     let turns = (0..).flat_map(move |round| kinds.iter().map(move |kind| (round, kind)));
     turns.map_while(move |(round, kind)| match kind {
         Episode::Mixed => plan.next(),
@@ -54,6 +57,7 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
             let lag = || Step::Wait { ms: HEALTH_LAG_MS };
             Some(vec![lag(), Step::PutBackTwoLogDisks, lag()])
         }
+        Episode::OldBucket => Some(vec![wait(500..3000, &mut rng)]),
         Episode::Gray => Some(gray(&mut rng)),
         Episode::Undeletions => Some(errand(Errand::Undelete, &mut rng)),
         Episode::Cancellations => Some(errand(Errand::Cancel, &mut rng)),

@@ -1,21 +1,44 @@
 //! The catalog's backup, and what a rebuild makes of it and of records that never committed.
 
+use object_store::ObjectStoreExt;
+use object_store::path::Path as Key;
 use serde_json::{Value, json};
 use tidewell_faults::lab::Lab;
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::eventually;
 
-use crate::{api, play_without_detours};
+use crate::{api, keys, play_without_detours};
+
+/// The keys of a backup that holds every change so far. A deletion waits for that, even one of nothing.
+async fn backup(lab: &Lab) -> Vec<Key> {
+    assert_eq!(api(lab, 1).call("DELETE", "databases/nothing", Value::Null).await.unwrap_err().status, 404);
+    keys(lab, "catalog/backup").await
+}
+
+/// As [`rebuild`], from a store that has lost the backup's later pieces.
+async fn rebuild_from(lab: &Lab, backup: &[Key]) {
+    lab.empty_catalog();
+    for key in keys(lab, "catalog/backup").await.iter().filter(|key| !backup.contains(key)) {
+        lab.bucket().delete(key).await.unwrap();
+    }
+    rebuild(lab).await
+}
+
+/// Whether tokens are suspended, and whether deletion is held.
+async fn holds(lab: &Lab) -> [bool; 2] {
+    let rebuild = api(lab, 1).get("rebuild").await;
+    ["tokens_suspended", "deletion_held"].map(|field| rebuild[field] == true)
+}
 
 /// Loses every member's disk, and returns once the catalog serves again.
 async fn rebuild(lab: &Lab) {
-    lab.role("catalog").into_iter().for_each(|member| lab.wipe(member));
+    lab.empty_catalog();
     lab.set_rebuilding(true);
     for member in lab.role("catalog") {
         lab.restart(member).await;
     }
     lab.set_rebuilding(false);
-    let api = api(lab, 0);
+    let api = api(lab, 1);
     eventually("it serves", async || api.call("GET", "databases", Value::Null).await.is_ok()).await;
 }
 
@@ -78,5 +101,83 @@ fn a_change_waits_for_a_slow_backup_that_moves() {
             api.call("PATCH", "databases/shop", json!({"idle_timeout_ms": 9000 + second})).await.unwrap();
         };
         futures::future::join_all((0..12).map(change)).await;
+    });
+}
+
+#[test]
+fn a_whole_backup_needs_nobody_unless_two_log_machines_have_lost_their_notes() {
+    play_without_detours(&[], async |scene| {
+        let (lab, logs) = (&scene.lab, scene.lab.role("log"));
+        api(lab, 0).create("shop").await;
+        for (emptied, is_held) in [(&logs[..1], false), (&logs[1..3], true)] {
+            backup(lab).await;
+            lab.empty_catalog();
+            for node in emptied {
+                lab.wipe(*node);
+                lab.restart(*node).await;
+            }
+            rebuild(lab).await;
+            assert_eq!(holds(lab).await, [is_held; 2]);
+            scene.heal().await;
+        }
+    });
+}
+
+#[test]
+fn a_revocation_outlives_its_backup_and_every_log_disk_that_first_noted_it() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("shop").await;
+        let token = api.post("databases/shop/tokens", json!({"access": "read_only"})).await;
+        let revoked = api.with_token(token["token"].as_str().unwrap()).database("shop");
+        let saved = backup(lab).await;
+        api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
+        for node in lab.role("log") {
+            lab.wipe(node);
+            scene.heal().await;
+            sleep_ms(3000).await;
+        }
+        rebuild_from(lab, &saved).await;
+        let refusal = api.call("POST", "rebuild/accept", json!({"tokens": "keep"})).await.unwrap_err();
+        assert!(refusal.message.contains("has revoked the tokens"), "{refusal:?}");
+        assert_eq!(revoked.execute("SELECT 1", &[]).await.unwrap_err().status, 401);
+    });
+}
+
+#[test]
+fn a_change_is_noted_before_it_is_acknowledged_even_on_full_log_disks() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("shop").await;
+        let saved = backup(lab).await;
+        lab.role("log").into_iter().for_each(|node| lab.fill_disk(node));
+        api.delete("shop").await;
+        lab.cut_power(&[lab.role("catalog"), lab.role("log")].concat());
+        for node in lab.role("log") {
+            lab.mend_disk(node);
+            lab.restart(node).await;
+        }
+        rebuild_from(lab, &saved).await;
+        assert_eq!(holds(lab).await, [true; 2], "the deletion is undone unnoticed");
+    });
+}
+
+#[test]
+fn a_replica_that_is_cut_off_takes_no_token_once_a_rebuild_has_suspended_it() {
+    play_without_detours(&["compute=--idle-timeout-ms=600000"], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("shop").await.run("CREATE TABLE t AS SELECT 7 AS x").await;
+        let token = api.post("databases/shop/tokens", json!({"access": "read_only"})).await;
+        let replica = api.with_token(token["token"].as_str().unwrap()).database("shop").replica(None);
+        let saved = backup(lab).await;
+        api.post("teams", json!({"name": "acme"})).await;
+        assert_eq!(replica.value("SELECT x FROM t").await, 7);
+        let side = [lab.role("compute"), vec![scene.near_gateway()]].concat();
+        lab.network.cut(&side, &lab.role("catalog"));
+
+        rebuild_from(lab, &saved).await;
+        let read = replica.execute("SELECT x FROM t", &[]).await;
+        assert!(read.is_err(), "the replica has outlived its era");
+        assert_eq!(holds(lab).await, [true; 2]);
     });
 }

@@ -38,7 +38,9 @@ impl Musts {
             Op::Command(Command::RevokeTokens { .. } | Command::RevokeTeamTokens { .. }) => {
                 (self.changed, self.revoked) = (at, at)
             }
-            Op::Command(Command::CreateBranch { .. }) | Op::Christen(_) => self.changed = at,
+            Op::Command(Command::CreateBranch { .. } | Command::AcceptRebuild(_)) | Op::Christen(_) => {
+                self.changed = at
+            }
             Op::Command(command) if is_replayed(command) => self.changed = at,
             _ => {}
         }

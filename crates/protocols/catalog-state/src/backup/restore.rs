@@ -4,7 +4,7 @@ use tidewell_core::{
     DatabaseId, Generation, HeadRef, Incarnation, NodeName, PinId, Position, Term, Timestamp,
 };
 use tidewell_wire::catalog::{Command, Refusal};
-use tidewell_wire::rebuild::LEAP;
+use tidewell_wire::rebuild::{LEAP, first_token_epoch};
 use tidewell_wire::row::{Owner, Pin, PinPurpose, Process, Row};
 
 use super::{Chain, ids};
@@ -149,13 +149,9 @@ impl<T: TableMut> Machine<'_, T> {
     }
 }
 
-/// No token of an earlier era has an epoch this high, so a revocation that passes it covers those whose own era is lost.
-pub fn first_token_epoch(era: u64) -> u32 {
-    u32::try_from(era << 16).unwrap_or(u32::MAX)
-}
-
 /// Ends every database's and team's token, for a table that may lack an acknowledged revocation.
 pub fn revoke_all(table: &mut impl TableMut, now: Timestamp, era: u64) {
+    super::hold::forget_suspensions(table);
     let first = first_token_epoch(era);
     for database in ids(table) {
         let epoch = read::row(table, database).map_or(first, |row| row.token_epoch.max(first));
@@ -186,15 +182,6 @@ pub fn pin_ancestor(
     Machine::new(table, now).pin_ancestor(child, ancestor, at);
 }
 
-/// Has a page server visit the database, as soon as its head can be read.
-pub fn make_due(table: &mut impl TableMut, now: Timestamp, id: DatabaseId) {
-    let made = Machine::new(table, now).edit(id, |_, entry| {
-        entry.make_due();
-        Ok(())
-    });
-    made.expect("the row exists");
-}
-
 /// Gives a restored row what was recovered, and puts it beyond every term, generation and version that the lost catalog
 /// may have given out. If a segment is open its owner counts as dead, so it is taken over. `compute` stands in for an
 /// owner that isn't known.
@@ -216,6 +203,8 @@ pub fn revive(
         row.term.0 = leap(last_term.0, LEAP);
         row.generation.0 = leap(row.generation.max(found.generation).0, LEAP);
         row.replicas.clear();
+        // Its process may be of the lost era.
+        row.page_server = None;
         row.head = found.head.or(row.head.take());
         let mut end = row.position;
         if let Some(chain) = found.chain {

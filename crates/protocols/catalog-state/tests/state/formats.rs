@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use tidewell_catalog_state::backup::Musts;
 use tidewell_core::Generation;
 use tidewell_core::format::append_postcard;
 use tidewell_wire::catalog::{Loss, LostStream};
+use tidewell_wire::fleet::Progress;
+use tidewell_wire::rebuild::{Acceptance, OldTokens};
 
 use super::*;
 
@@ -39,6 +42,11 @@ fn commands_keep_their_numbers_and_fields() {
     let entry = audit::entry((Timestamp(7), 3), None, Some(4));
     let record = Command::RecordCall { entry, kind: tidewell_wire::audit::CallKind::Other };
     is_stored_as(record, &[&[0, 38, 7, 3, 0, 0, 0], b"\x01M\x02/p\x01b", &[1, 4, 7]]);
+
+    let acceptance = Acceptance { era: 7, tokens: Some(OldTokens::Revoke), allows_deletion: false };
+    is_stored_as(Command::AcceptRebuild(acceptance), &[&[0, 42, 7, 1, 1, 0]]);
+    let musts = Musts { changed: Progress { era: 1, index: 5 }, revoked: Progress { era: 0, index: 3 } };
+    is_stored_as(Op::Saved(Default::default(), musts), &[&[14, 0, 0, 0, 0, 0, 1, 5, 0, 3]]);
 
     // Every stored cluster has rows.
     let row = Box::new(Row::new(DatabaseId(2), name()));

@@ -4,6 +4,7 @@ mod audit;
 mod chain;
 mod crashes;
 mod formats;
+mod holds;
 mod leader;
 mod lineages;
 mod links;

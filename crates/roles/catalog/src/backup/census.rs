@@ -10,7 +10,7 @@ use tidewell_core::{ClusterId, DatabaseId, NodeName};
 use tidewell_net::CallError;
 use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, Progress, ReadProgress, Role};
 use tidewell_wire::notes::{Fact, Mark, Note};
-use tidewell_wire::rebuild::{ListRows, SealAll, Sealed, Uploaded};
+use tidewell_wire::rebuild::{EndEra, ListRows, SealAll, Sealed, Uploaded};
 use tidewell_wire::row::Row;
 use tidewell_wire::{Call, Ping};
 use tokio::time::{Instant, sleep, timeout};
@@ -52,6 +52,10 @@ pub struct Census {
     pub silent_page_servers: Vec<NodeInfo>,
     /// Too many log disks are unread to be sure that every commit was seen.
     pub is_partial: bool,
+    /// The notes that were read include one of every change that was acknowledged.
+    pub has_every_note: bool,
+    /// The machines whose notes are damaged, or were never written.
+    unnoted: BTreeSet<String>,
     pub findings: Vec<String>,
 }
 
@@ -91,14 +95,16 @@ pub async fn rows_of(member: &Member, page_server: &NodeInfo) -> Option<Vec<Row>
     }
 }
 
-/// Waits until none of these processes runs.
+/// Has each of these processes start again, and waits until none answers. One could go on committing to log nodes that
+/// weren't sealed.
 pub async fn outlast<'a>(member: &Member, computes: impl Iterator<Item = &'a NodeInfo>) {
-    for compute in computes {
+    let end = async |compute: &NodeInfo| {
         while ask(member, compute, Ping).await == Ok(compute.incarnation) {
-            tracing::warn!(compute = %compute.name, "this compute may go on committing to log nodes that weren't sealed: stop or restart it");
-            sleep(COMPLAIN_EVERY).await;
+            ask(member, compute, EndEra(compute.incarnation)).await.ok();
+            sleep(PAUSE).await;
         }
-    }
+    };
+    join_all(computes.map(end)).await;
 }
 
 impl Census {
@@ -129,6 +135,10 @@ impl Census {
             let replaced = logs().map(|node| &node.info).filter(is_replaced);
             let machines: BTreeSet<_> = replaced.chain(&silent).map(|node| &node.machine).collect();
             census.is_partial = machines.len() > 1;
+            // A note is on two machines, if there are two.
+            let unnoted: BTreeSet<_> = machines.iter().copied().chain(&census.unnoted).collect();
+            census.has_every_note =
+                unnoted.len() <= 1 && census.log_nodes.iter().any(|node| !unnoted.contains(&node.machine));
             let names = silent.iter().map(|node| &node.name);
             let awaited: Vec<_> = names.filter(|name| !is_given_up(member, name)).collect();
             if all_have_called && (awaited.is_empty() || !census.is_partial && began.elapsed() >= GRACE) {
@@ -213,6 +223,9 @@ impl Census {
                 Ok(Ok(Sealed { node: info, segments, has_nameless_damage, notes }))
                     if info.name == node.name =>
                 {
+                    let has = |mark| notes.iter().any(|note| note.fact == Fact::Mark(mark));
+                    self.unnoted
+                        .extend((!has(Mark::Changed) || !has(Mark::Revoked)).then(|| info.machine.clone()));
                     notes.into_iter().for_each(|note| self.take_note(note));
                     self.damaged.extend(has_nameless_damage.then(|| info.name.clone()));
                     for segment in segments {

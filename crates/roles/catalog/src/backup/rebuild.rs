@@ -3,24 +3,28 @@
 //! The backup is behind what was lost, by a second or by much more. Before any node can act on its rows, they are
 //! compared with what the nodes hold (`census`) and with the store's objects (`salvage`). Nothing is erased here. A row
 //! that ends up with less than was seen of it anywhere is reported, and pins all that a later rebuild could use.
+//!
+//! The log nodes' notes show how far the backup once reached. Unless they prove it whole, the rebuild leaves a [`hold`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use tidewell_catalog_state::backup::{
-    Doubt, Holdings, Recovered, adopt, bring_back, doubt, drop_intentions, ids, is_about_a_team,
+    Doubt, Holdings, Recovered, adopt, bring_back, doubt, drop_intentions, hold, ids, is_about_a_team,
     recovered_name, renew_window, replay, revive, revoke_all, unfound,
 };
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
 use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeState, Progress, Role};
+use tidewell_wire::names::READ_LEASE;
 use tidewell_wire::notes::Mark;
+use tidewell_wire::rebuild::RebuildReport;
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tidewell_wire::trash::Trashed;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::branches::{BLIND_PINS_MAX, pin_again, pin_all_older, pin_packs};
+use super::branches::{pin_again, pin_packs};
 use super::census::{self, Census};
 use super::listing::{Objects, each_key, list_objects};
 use super::names::{give_back_names, make_way_for_creations};
@@ -49,9 +53,17 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
     drop_intentions(&mut table, now);
     let mut rebuild =
         Rebuild { member, table, now, reached: reached.unwrap_or_default(), era, has_gap, traces, findings };
-    rebuild.recover(late).await;
-    let Rebuild { mut table, era, findings, .. } = rebuild;
-    report::write(member, &table, changed, &findings)?;
+    let Ending { doubts, fenced_at } = rebuild.recover(late).await;
+    let Rebuild { mut table, era, has_gap, findings, .. } = rebuild;
+    let lines = report::write(member, &table, changed, &doubts, &findings)?;
+    hold::record_report(
+        &mut table,
+        RebuildReport { era, at: Timestamp::now(), has_revoked_tokens: has_gap, lines },
+    );
+    if !doubts.is_empty() || !findings.is_empty() {
+        // A replica that is cut off may show what is lost, or take a token that is suspended. The margin is for its clock.
+        sleep_until(fenced_at + READ_LEASE.mul_f32(1.02)).await;
+    }
 
     unfound(&mut table);
     let mut pairs = table.into_iter().peekable();
@@ -75,6 +87,13 @@ struct Rebuild<'a> {
     findings: Vec<String>,
 }
 
+struct Ending {
+    /// Why the backup isn't proven whole.
+    doubts: Vec<&'static str>,
+    /// Since then no primary of the lost catalog's has renewed a replica's lease.
+    fenced_at: Instant,
+}
+
 /// All that was seen outside the backup.
 struct Evidence {
     census: Census,
@@ -89,7 +108,7 @@ struct Evidence {
 }
 
 impl Rebuild<'_> {
-    async fn recover(&mut self, late: Vec<(Timestamp, Command)>) {
+    async fn recover(&mut self, late: Vec<(Timestamp, Command)>) -> Ending {
         let nodes: Vec<_> = read::nodes(&self.table).into_iter().map(|record| record.state).collect();
         let backed_up: BTreeSet<_> = ids(&self.table).into_iter().collect();
         let trash = backed_up.iter().filter_map(|id| Some((*id, read::trashed(&self.table, *id)?)));
@@ -98,6 +117,7 @@ impl Rebuild<'_> {
         self.replay(of_teams);
 
         let mut seen = self.gather(&nodes, &backed_up).await;
+        let mut fenced_at = Instant::now();
         self.findings.extend_from_slice(&seen.census.findings);
         self.findings.extend(seen.may_lack_uploads.then(|| report::LOST_PIECES.into()));
         self.record_nodes(&seen.census, &nodes);
@@ -122,8 +142,6 @@ impl Rebuild<'_> {
         let written = |id| seen.salvaged.get(&id).map(|it| it.written).unwrap_or_default();
         give_back_names(&mut self.table, self.now, woken.into_iter(), &backed_up, written);
 
-        let stored =
-            seen.objects.keys().copied().filter(|id| read::row(&self.table, *id).is_some()).collect();
         let compute = seen.census.in_role(Role::Compute).next();
         let compute = compute.map_or("compute".into(), |node| node.name.clone());
         for id in ids(&self.table) {
@@ -134,14 +152,32 @@ impl Rebuild<'_> {
             self.keep_if_trashed(id, doubtful.contains(&id));
             revive(&mut self.table, self.now, self.era, id, seen.take(id), &compute);
         }
-        self.pin_branches(&seen.salvaged, &stored).await;
+        self.pin_branches(&seen.salvaged).await;
+        let doubts = self.hold_unless_proven(&seen);
+        if seen.census.is_partial {
+            census::outlast(self.member, seen.census.in_role(Role::Compute)).await;
+            fenced_at = Instant::now();
+        }
+        Ending { doubts, fenced_at }
+    }
+
+    /// Gives the reasons to doubt that the backup has every acknowledged change. An earlier rebuild's hold stays in any case.
+    fn hold_unless_proven(&mut self, seen: &Evidence) -> Vec<&'static str> {
+        let doubts = [
+            self.has_gap.then_some(report::GAP),
+            (seen.census.mark(Mark::Changed) > self.reached && !self.has_gap).then_some(report::LOST_END),
+            (!seen.census.has_every_note).then_some(report::UNREAD_NOTES),
+        ];
+        let doubts = Vec::from_iter(doubts.into_iter().flatten());
         if self.has_gap {
             revoke_all(&mut self.table, self.now, self.era);
+        } else if !doubts.is_empty() {
+            hold::suspend_tokens(&mut self.table, self.now, self.era);
         }
-        if seen.census.is_partial {
-            let computes = nodes.iter().map(|node| &node.info).filter(|node| node.role == Role::Compute);
-            census::outlast(self.member, computes).await;
+        if !doubts.is_empty() || seen.may_lack_uploads || !hold::hold(&self.table).orphans.is_empty() {
+            hold::keep_objects(&mut self.table, self.now);
         }
+        doubts
     }
 
     async fn gather(&mut self, nodes: &[NodeState], backed_up: &BTreeSet<DatabaseId>) -> Evidence {
@@ -198,10 +234,14 @@ impl Rebuild<'_> {
     }
 
     /// Adds the nodes that the backup lacks. Those that are given up have [left](census::has_left), so that nothing waits for them again.
+    /// No compute or page server is alive until it has started again.
     fn record_nodes(&mut self, census: &Census, backed_up: &[NodeState]) {
         let is_new = |name| backed_up.iter().all(|node| node.info.name != name);
         for info in census.nodes.values().filter(|info| is_new(info.name.clone())) {
             apply(&mut self.table, self.now, Op::Node { info: info.clone(), alive: true });
+        }
+        for info in census.in_role(Role::Compute).chain(census.in_role(Role::Page)) {
+            apply(&mut self.table, self.now, Op::Node { info: info.clone(), alive: false });
         }
         for info in &census.given_up {
             let drain = Command::Drain { node: info.name.clone(), seen: u64::MAX, draining: true };
@@ -267,7 +307,8 @@ impl Rebuild<'_> {
                 && !holdings.has_records()
                 && trace.uploaded <= row.uploaded();
             // A store that is taken over is often a copy, which may have been cut short.
-            let is_trusted = !is_new && !self.member.takes_over_store();
+            let is_orphan = hold::is_orphan(table, id);
+            let is_trusted = !is_new && !is_orphan && !self.member.takes_over_store();
             if is_settled && is_trusted && doubt(table, id, Pin::ALL_HISTORY).is_none() {
                 return None;
             }
@@ -286,6 +327,7 @@ impl Rebuild<'_> {
                 branches: &branches.filter(|position| *position != Pin::UNPLACED).collect::<Vec<_>>(),
                 is_new,
                 is_unknown,
+                is_orphan,
                 objects: objects.get(&id).unwrap_or(no_objects),
                 doubt: doubt(table, id, Pin::STRAYS),
                 trace,
@@ -376,13 +418,8 @@ impl Rebuild<'_> {
         }
     }
 
-    /// `stored` are the databases that have a row and objects.
-    async fn pin_branches(
-        &mut self,
-        salvaged: &BTreeMap<DatabaseId, Salvage>,
-        stored: &BTreeSet<DatabaseId>,
-    ) {
-        let (store, mut room) = (&self.member.store, BLIND_PINS_MAX);
+    async fn pin_branches(&mut self, salvaged: &BTreeMap<DatabaseId, Salvage>) {
+        let store = &self.member.store;
         for (ancestor, _) in salvaged.iter().filter(|(_, salvage)| salvage.may_break_pins) {
             pin_again(store, &mut self.table, self.now, *ancestor).await;
         }
@@ -395,10 +432,11 @@ impl Rebuild<'_> {
                     ));
                 }
             }
-            if salvage.may_borrow_from_any && read::row(&self.table, child).is_some_and(|row| !row.deleted) {
-                let are_pinned = pin_all_older(&mut self.table, self.now, child, stored, &mut room);
-                self.findings.push(report::unknown_ancestors(&self.name_of(child), are_pinned));
-            }
+            let is_orphan = (salvage.may_borrow_from_any
+                || salvage.lacks_head && hold::is_orphan(&self.table, child))
+                && read::row(&self.table, child).is_some_and(|row| !row.deleted);
+            hold::set_orphan(&mut self.table, child, is_orphan);
+            self.findings.extend(is_orphan.then(|| report::orphan(&self.name_of(child))));
         }
     }
 }

@@ -1,10 +1,11 @@
 //! What a rebuild tells the operator. Every database that may lack a commit, its name or its team is named there.
 
-use tidewell_catalog_state::backup::{Chain, recovered_name};
+use tidewell_catalog_state::backup::{Chain, hold, recovered_name};
 use tidewell_catalog_state::{MemoryTable, read};
 use tidewell_core::{DatabaseId, NodeName, Position, Timestamp};
 use tidewell_layer_format::ROOT;
 use tidewell_wire::catalog::{Command, Refusal};
+use tidewell_wire::rebuild::Hold;
 use tidewell_wire::row::Row;
 
 use super::salvage::{Salvage, has_unknown_head};
@@ -14,32 +15,55 @@ const FILE: &str = "rebuild-report.txt";
 pub const LOST_PIECES: &str = "The backup lacks uploads of which the log nodes have no notes left. If the store has \
                                lost heads too, commits may be lost unseen.";
 
+pub const GAP: &str = "The backup has a gap.";
 pub const LOST_REVOCATION: &str = "The store has lost the end of the backup, which held a revocation, and may have held \
                                    deletions, teams and settings. Every team's and database's token is therefore \
                                    revoked: make new ones.";
 
+pub const LOST_END: &str = "The store has lost the end of the backup, which held an acknowledged change.";
+pub const UNREAD_NOTES: &str = "Too few log nodes have given their notes to prove that the backup is whole.";
+/// The catalog keeps no more of a report. The file has them all.
+const LINES_KEPT_MAX: usize = 1000;
+
+/// Gives the lines for the catalog to keep. `doubts` say why the backup isn't proven whole.
 pub fn write(
     member: &Member,
     table: &MemoryTable,
     changed: Option<Timestamp>,
+    doubts: &[&str],
     findings: &[String],
-) -> anyhow::Result<()> {
-    let source = match changed {
-        Some(time) => format!(
-            "a backup whose last change is from {}",
-            jiff::Timestamp::from_millisecond(time.0 as i64)?
-        ),
-        None => "no backup".into(),
-    };
-    let summary = format!(
+) -> anyhow::Result<Vec<String>> {
+    let end = changed.map(|time| jiff::Timestamp::from_millisecond(time.0 as i64)).transpose()?;
+    let source = end.map_or("no backup".into(), |end| format!("a backup whose last change is from {end}"));
+    let mut lines = vec![format!(
         "Rebuilt {} databases from the store, the log nodes and {source}. Later usage is lost. Findings: {}.",
         read::totals(table).databases,
         findings.len(),
-    );
-    let lines: Vec<_> = [&summary].into_iter().chain(findings).map(String::as_str).collect();
+    )];
+    lines.extend(doubts.iter().map(ToString::to_string));
+    if let Some(end) = end.filter(|_| !doubts.is_empty()) {
+        lines.push(format!(
+            "The backup ends at {end}. Later deletions, teams, settings and uploads may be undone."
+        ));
+    }
+    let Hold { suspends_tokens, keeps_objects, .. } = hold::hold(table);
+    lines.extend(suspends_tokens.then(|| {
+        "Teams' and databases' tokens from before are suspended until you run `tidewell rebuild accept` with \
+         --keep-tokens or --revoke-tokens."
+            .into()
+    }));
+    lines.extend(keeps_objects.then(|| {
+        "No object from before is deleted until you run `tidewell rebuild accept --allow-deletion`.".into()
+    }));
+    lines.extend_from_slice(findings);
     lines.iter().for_each(|finding| tracing::warn!(finding, "rebuild"));
     let path = member.node.args.data_dir.join(FILE);
-    Ok(tidewell_node::write_atomically(&path, (lines.join("\n") + "\n").as_bytes())?)
+    tidewell_node::write_atomically(&path, (lines.join("\n") + "\n").as_bytes())?;
+    if let Some(more) = lines.len().checked_sub(LINES_KEPT_MAX).filter(|more| *more > 0) {
+        lines.truncate(LINES_KEPT_MAX);
+        lines.push(format!("{more} more lines are in {FILE}, in the folder of {}.", member.node.info.name));
+    }
+    Ok(lines)
 }
 
 /// What a database lacks, of all that was seen of it anywhere.
@@ -86,14 +110,11 @@ pub fn unnoted(row: &Row, salvage: Option<&Salvage>) -> String {
 }
 
 /// For a database that may be a branch of any older one.
-pub fn unknown_ancestors(name: &str, are_pinned: bool) -> String {
-    let outcome = match are_pinned {
-        true => {
-            "So no older database, even an erased one, deletes an object from before this rebuild until it is readable or erased"
-        }
-        false => "There are too many such databases to keep its ancestors' pages, so put its head back soon",
-    };
-    format!("Database {name} may be a branch, and only its head can say of what. {outcome}.")
+pub fn orphan(name: &str) -> String {
+    format!(
+        "Database {name} may be a branch, and only its head can say of what. Put that back and rebuild again, or erase the \
+         database, before you allow deletion."
+    )
 }
 
 /// For an id that the backup lacks, and of which nothing can be read.

@@ -99,6 +99,8 @@ pub struct Subject<'a> {
     pub is_new: bool,
     /// No node has its row either, so nothing says that it began empty.
     pub is_unknown: bool,
+    /// An earlier rebuild couldn't tell whether it is a branch.
+    pub is_orphan: bool,
     pub objects: &'a Objects,
     pub trace: Trace,
     /// Where and in which term an earlier rebuild ended it, if that couldn't vouch for it.
@@ -120,7 +122,7 @@ impl Subject<'_> {
 
     /// Whether the backup may lack its pins on its ancestors.
     fn may_lack_pins(&self) -> bool {
-        self.is_new || self.shuns_history || has_unknown_head(self.row)
+        self.is_new || self.is_orphan || self.shuns_history || has_unknown_head(self.row)
     }
 
     /// The latest lineage that the head's last commit can be of.

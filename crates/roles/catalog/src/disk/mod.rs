@@ -68,6 +68,10 @@ pub async fn keep(member: &Member) -> anyhow::Result<()> {
         let totals = member.state.read(read::totals);
         member.metrics.databases.set(totals.databases as i64);
         member.metrics.awake.set(totals.awake as i64);
+        member
+            .metrics
+            .rebuild_holds
+            .set(member.state.read(tidewell_catalog_state::backup::hold::is_in_force).into());
 
         if member.log.written_bytes() - stretch_bytes >= LOG_STRETCH_BYTES {
             let snapshot =

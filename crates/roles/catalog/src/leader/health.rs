@@ -76,13 +76,15 @@ impl Leader {
     }
 
     pub fn heartbeat(self: &Arc<Self>, heartbeat: Heartbeat) -> HeartbeatReply {
-        let Heartbeat { info, vitals, links, stall, known } = heartbeat;
+        let Heartbeat { info, mut vitals, links, stall, known } = heartbeat;
         let version = self.version();
         let mut notes =
             vec![Mark::Heard.at(Progress { era: self.era, index: self.member.state.applied_index() })];
         if info.role == Role::Log {
             notes.extend(self.member.state.read(Musts::of).notes());
         }
+        // The answer has such a process start again.
+        vitals.ready &= !known.has_outlived(info.role, self.era);
         let desk = &mut *self.desk.lock();
         let (name, role) = (info.name.clone(), info.role);
         let process = |desk: &Desk| desk.fleet.peer(&name).map(|peer| peer.state.info.incarnation);

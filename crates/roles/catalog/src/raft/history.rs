@@ -5,12 +5,9 @@
 //! half of its terms. An earlier history's member then wins no vote, and sets its files aside at the restart gate.
 //! So does one from before a rebuild within the same history, which the gate knows by its era.
 
-use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::Command;
-use std::{env, fs, io};
+use std::{fs, io};
 
-use anyhow::Context;
 use openraft::entry::RaftEntry;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use tidewell_store_client::Client;
@@ -46,7 +43,7 @@ pub fn start_afresh(folder: &Path) -> anyhow::Result<std::convert::Infallible> {
     tracing::warn!("this folder is from before the catalog was rebuilt; moving its files to before-rebuild/");
     fs::create_dir_all(folder.join(MOVING))?;
     fs::File::open(folder)?.sync_all()?;
-    Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec()).context("can't start again")
+    tidewell_node::start_again()
 }
 
 /// Due before the files are opened. A crash at any step leaves the rest to the next start.

@@ -11,6 +11,7 @@ mod files;
 mod history;
 mod losses;
 mod nodes;
+mod rebuild;
 mod set_aside;
 mod slow;
 mod state;
@@ -81,6 +82,8 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(nodes::list_nodes))
         .routes(routes!(nodes::drain, nodes::undrain))
         .routes(routes!(nodes::retire))
+        .routes(routes!(rebuild::show_rebuild))
+        .routes(routes!(rebuild::accept_rebuild))
         .routes(routes!(upgrade::upgrade_status))
         .routes(routes!(upgrade::finalize))
         .split_for_parts();

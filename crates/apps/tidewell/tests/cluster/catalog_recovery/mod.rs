@@ -5,6 +5,7 @@ mod damaged_backups;
 mod damaged_logs;
 mod headless_take_overs;
 mod heads;
+mod holds;
 mod members;
 mod names;
 mod old_copies;
@@ -52,8 +53,23 @@ pub async fn flip(cluster: &Cluster, key: &Key, from_end: usize) {
     bucket.put(key, bytes.into()).await.unwrap();
 }
 
-/// Starts the members on their empty folders, with a sound store and nodes that remember no rows.
+/// Then allows deletion, so that only the rebuild's own pins keep what they must. That is refused beside an orphan.
 async fn rebuild(cluster: &mut Cluster, options: &[&str]) -> Vec<Child> {
+    let members = rebuild_unaccepted(cluster, options).await;
+    if cluster.api().get("rebuild").await["deletion_held"] == false {
+        return members;
+    }
+    let accepted = cluster.api().call("POST", "rebuild/accept", json!({"allow_deletion": true})).await;
+    // With too few log nodes it takes effect, but isn't acknowledged.
+    assert!(
+        accepted.as_ref().err().is_none_or(|it| it.status == 409 || it.outcome_unknown()),
+        "{accepted:?}"
+    );
+    members
+}
+
+/// Starts the members on their empty folders, with a sound store and nodes that remember no rows.
+async fn rebuild_unaccepted(cluster: &mut Cluster, options: &[&str]) -> Vec<Child> {
     for role in ["compute", "page"] {
         restart_all(cluster, role).await;
     }
@@ -67,6 +83,11 @@ async fn rebuild(cluster: &mut Cluster, options: &[&str]) -> Vec<Child> {
 async fn lose_and_rebuild(cluster: &mut Cluster, backup: &[Key]) -> Vec<Child> {
     lose_the_catalog(cluster, backup).await;
     rebuild(cluster, &[]).await
+}
+
+/// Lets the store lose what no database uses, after a rebuild that held it.
+async fn allow_deletion(api: &Api) {
+    api.post("rebuild/accept", json!({"allow_deletion": true})).await;
 }
 
 async fn id_of(api: &Api, name: &str) -> String {

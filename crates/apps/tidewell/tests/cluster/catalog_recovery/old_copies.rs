@@ -8,7 +8,9 @@ use serde_json::{Value, json};
 use tidewell_testkit::{Cluster, eventually};
 use tokio::time::sleep;
 
-use super::{backup, flip, id_of, idle_piece, lose_and_rebuild, rebuild, reports, with_new_token};
+use super::{
+    backup, flip, id_of, idle_piece, lose_and_rebuild, rebuild, rebuild_unaccepted, reports, with_new_token,
+};
 use crate::catalog::{keys, lose_the_catalog};
 use crate::rebuilds::{
     STAY_AWAKE, add, create, end, holds, kill_all, report, restart_all, start_members, until_it_serves,
@@ -144,9 +146,7 @@ async fn an_upload_that_waited_for_the_catalog_spares_the_head_that_the_rebuild_
     }
 }
 
-/// An open bug. The page server goes on from the head in its cache.
 #[tokio::test]
-#[should_panic(expected = "it is served without its head")]
 async fn an_awake_database_that_the_copy_lacks_takes_no_commits() {
     let cluster = start(&STAY_AWAKE).await;
     let (api, copy) = (cluster.api(), copy(&cluster).await);
@@ -227,9 +227,7 @@ async fn a_revocation_while_the_log_nodes_are_down_outlives_its_backup() {
     eventually("the token is refused", write).await;
 }
 
-/// An open bug. The backup passes for one that was a second behind.
 #[tokio::test]
-#[should_panic(expected = "they are undone with no finding")]
 async fn a_deletion_a_team_and_a_setting_that_are_lost_with_the_backups_end_are_reported() {
     let mut cluster = start(&[]).await;
     let api = cluster.api();
@@ -265,10 +263,12 @@ async fn a_backup_that_has_every_revocation_and_erasure_is_not_doubted() {
     add(&api, "shop", 2).await;
     backup(&cluster).await;
 
-    let _members = lose_and_rebuild(&mut cluster, &saved).await;
+    lose_the_catalog(&cluster, &saved).await;
+    let _members = rebuild_unaccepted(&mut cluster, &[]).await;
     api.wait_until_healthy().await;
     assert_eq!(token.database("shop").value("SELECT count(*) FROM t").await, 2);
     reports(&cluster, "Findings: 0.");
+    assert_eq!(api.get("rebuild").await["deletion_held"], false);
 }
 
 #[tokio::test]

@@ -36,9 +36,7 @@ async fn drain_after_a_rebuild() -> (Cluster, Vec<Child>) {
     (cluster, members)
 }
 
-/// An open bug. The rebuild ends the replica, and with it the assignment, but nothing tells the page server.
 #[tokio::test]
-#[should_panic(expected = "the drain never ends")]
 async fn one_that_served_only_a_replica_can_be_drained() {
     let (cluster, _members) = drain_after_a_rebuild().await;
     timeout(Duration::from_secs(10), until_it_is_empty(&cluster)).await.expect("the drain never ends");

@@ -1,7 +1,5 @@
 //! A branch or its parent has no readable head at a rebuild whose backup lacks it. Putting the head back must still help.
 
-use std::fs;
-
 use futures::future::join_all;
 use object_store::path::Path as Key;
 use object_store::{ObjectStoreExt, PutPayload};
@@ -9,7 +7,10 @@ use serde_json::json;
 use tidewell_testkit::{Cluster, eventually};
 
 use super::branches::expire_history;
-use super::{backup, fail_writes, flip, head_of, id_of, idle_piece, rebuild, reports, with_new_token};
+use super::{
+    allow_deletion, backup, fail_writes, flip, head_of, id_of, idle_piece, rebuild, rebuild_unaccepted,
+    reports, with_new_token,
+};
 use crate::catalog::{BACKUP, keys, lose_the_catalog};
 use crate::log_disks::log_files;
 use crate::rebuilds::{STAY_AWAKE, add, create, end, holds, kill_all, recovered_name, report, restart_all};
@@ -87,7 +88,11 @@ async fn branch_is_whole_once_the_head_is_back(known: Known, whose: &str, harm: 
         expire_history(&api, &parent).await;
     };
 
-    let mut members = rebuild(&mut cluster, &[]).await;
+    let mut members = match (known, harm) {
+        // Only the hold can keep the packs of a branch that has left no trace.
+        (Known::ParentOnly, Head::Missing) => rebuild_unaccepted(&mut cluster, &[]).await,
+        _ => rebuild(&mut cluster, &[]).await,
+    };
     api.wait_until_healthy().await;
     if whose == "branch" {
         give_up_the_packs().await;
@@ -97,12 +102,13 @@ async fn branch_is_whole_once_the_head_is_back(known: Known, whose: &str, harm: 
     }
     if known == Known::BranchToLogNodes {
         reports(&cluster, "Database branch can't be read");
-    } else {
-        backup(&cluster).await;
-        end(&cluster, members).await;
-        members = rebuild(&mut cluster, &[]).await;
-        api.wait_until_healthy().await;
+        let refusal = api.call("POST", "rebuild/accept", json!({"allow_deletion": true})).await.unwrap_err();
+        assert!(refusal.message.contains("may be branches"), "{refusal:?}");
     }
+    backup(&cluster).await;
+    end(&cluster, members).await;
+    members = rebuild(&mut cluster, &[]).await;
+    api.wait_until_healthy().await;
     give_up_the_packs().await;
     restart_all(&mut cluster, "page").await;
     api.wait_until_healthy().await;
@@ -152,7 +158,6 @@ async fn a_branch_whose_creation_lies_beyond_a_gap_keeps_its_packs() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the branch has lost its pages")]
 async fn a_branch_that_has_left_no_trace_keeps_its_packs() {
     branch_is_whole_once_the_head_is_back(Known::ParentOnly, "branch", Head::Missing).await;
 }
@@ -184,6 +189,7 @@ async fn erasing_the_databases_with_unknown_ancestors_lets_the_others_objects_go
         assert_eq!(api.database(name).execute(READ, &[]).await.unwrap_err().code, "DAMAGED");
         api.erase(name).await;
     }
+    allow_deletion(&api).await;
     eventually("nothing is left", async || keys(&bucket, "db").await.is_empty()).await;
 }
 
@@ -206,18 +212,18 @@ async fn another_team_has_its_room_at_once_and_its_erased_objects_go_when_the_he
     let bytes = bucket.get(&head).await.unwrap().bytes().await.unwrap();
     bucket.delete(&head).await.unwrap();
 
-    let _members = rebuild(&mut cluster, &[]).await;
+    let members = rebuild(&mut cluster, &[]).await;
     api.wait_until_healthy().await;
     reports(&cluster, "Database branch may be a branch");
     other.erase("first").await;
     other.import("second", file).await.unwrap();
-    eventually("a suspend says why its page server can't finish", async || {
-        api.call("POST", "databases/branch/suspend", json!({})).await.is_err_and(|it| it.code == "DAMAGED")
-    })
-    .await;
+    assert_eq!(api.database("branch").execute("SELECT x FROM t", &[]).await.unwrap_err().code, "DAMAGED");
     assert!(!keys(&bucket, &erased).await.is_empty());
 
     bucket.put(&head, bytes.into()).await.unwrap();
+    backup(&cluster).await;
+    end(&cluster, members).await;
+    let _members = rebuild(&mut cluster, &[]).await;
     eventually("the erased objects have gone", async || keys(&bucket, &erased).await.is_empty()).await;
     holds(&api, "branch", 1).await;
 }
@@ -302,12 +308,12 @@ async fn a_branch_is_read_as_soon_as_its_head_is_back() {
 
     let _members = rebuild(&mut cluster, &[]).await;
     api.wait_until_healthy().await;
-    let has_looked = |name: &String| {
-        let log = fs::read_to_string(cluster.dir().join(format!("logs/{name}.log"))).unwrap();
-        log.contains("can't load the head")
-    };
-    eventually("a page server has looked", async || cluster.names("page").iter().any(has_looked)).await;
+    assert_eq!(api.database("branch").execute("SELECT x FROM t", &[]).await.unwrap_err().code, "DAMAGED");
     bucket.put(&head, bytes.into()).await.unwrap();
+    eventually("it can be read", async || {
+        api.database("branch").execute("SELECT x FROM t", &[]).await.is_ok()
+    })
+    .await;
     holds(&api, "branch", 1).await;
 }
 

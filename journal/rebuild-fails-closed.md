@@ -1,0 +1,32 @@
+# A rebuild fails closed
+
+**Problem.** A rebuild trusted its backup unless a witness objected, so each fact that an old copy of the bucket could lose needed a witness of its own. Eight lines of known issues were left: revived tokens, undone deletions, a branch whose pages were deleted, and page servers and replicas that went on from memory.
+
+**Rules.**
+
+1. The backup is *proven* if it has no gap, the [notes](one-kind-of-note.md) of all log machines but one were read, and none is later. Such a rebuild needs nobody.
+2. Any other suspends earlier tokens and deletes no earlier object, until an operator accepts its report.
+3. No compute or page server outlives its era.
+4. A rebuild that has doubts or findings waits out the replicas' lease.
+
+**Holding objects.** One flag was the plan. But page servers would have to read it before each of four kinds of deletion, and its end would have to make due every database that had skipped one. A pin that holds all objects from before a rebuild already did both, and already spares a team's quota. So the hold is one such pin on each database. The *blind pins* that it replaces were one for each pair of a headless database and an older one, and gave up at a million.
+
+A database that may be a branch, and whose head is unreadable, is an *orphan*. Blind pins were narrowed by its page server once the head was back. The hold can't be, so `--allow-deletion` is refused until a second rebuild has read the head, or the orphan is erased.
+
+**Suspending tokens.** A flag would have to reach gateways' caches, replicas, and primaries that check tokens while the catalog is silent. Epochs already do. So a suspension raises each epoch to the era's first and remembers the old one, and keeping the tokens puts that back. A revocation meanwhile goes one higher, and so stays. Only a primary's memory of its team's epoch assumed that epochs never fall.
+
+The hold has no state but those pins and keys. So a second rebuild finds it in the backup, and an acceptance that is cut short can be repeated.
+
+**Ending an era.** The plan had the rebuild tell nodes to restart. Before the table is loaded, a leader's death would lose the page servers' rows for the next attempt. Afterwards, there is a moment in which old processes get work. Instead the rebuilt table has every compute and page server dead and no page server assigned, and the leader doesn't count a heartbeat from an earlier era as ready. The answer makes the process `exec` itself, so it needs no supervisor and no new message.
+
+**The lease.** Waiting 10 s in every rebuild would lengthen each outage in which a restarted catalog rebuilds itself. If nothing is lost or suspended, an old replica is no staler than after a take-over, so only the other rebuilds wait.
+
+## What can't be done
+
+- **Naming what the store forgot.** Two histories that differ only in objects and pieces which the copy lacks leave the same bucket. Notes of fixed size show that something is missing, but can't say what, for any length of history. So the report says where the backup ends.
+- **Judging an acceptance.** For the same reason, nothing can tell whether `--keep-tokens` revives a deleted database's token, or whether `--allow-deletion` takes the pages of a branch that left no trace.
+- **Stopping a request that is on its way.** A deletion that a page server is already retrying lands on whatever the bucket holds by then. No check before the request helps, and an epoch in the store goes back with the copy. A new bucket is out of its reach, so the manual says to restore into one.
+
+## Checks
+
+`--episodes old-bucket` puts a copy back under running nodes.
