@@ -72,6 +72,7 @@ fn main() {
     }
     println!("recall of {NEAREST} in {} rows: {:.4}", rows.len(), found as f64 / (QUERIES * NEAREST) as f64);
     println!("the quickest exact scan: {exact_time:.1?}; the quickest search: {search_time:.1?}");
+    println!("searches of more than one batch: {}", counts[0].iter().filter(|batches| **batches > 1).count());
     for (name, mut all) in ["batches", "rows fetched", "rows read"].into_iter().zip(counts) {
         all.sort();
         println!(

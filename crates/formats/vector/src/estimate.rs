@@ -1,8 +1,8 @@
 //! What a code says of its row's distance from a query.
 //!
-//! The query is rotated like the rows, and rounded to 16 levels. That makes it a weighted sum of four corners of the cube,
-//! so its product with a code's corner takes four counts of differing bits. The cosine that follows is right on average,
-//! and its error is close to normal, with a deviation that the code gives: about 0.04 at 384 dimensions.
+//! The query is rotated like the rows, and rounded to 16 levels. That makes it a weighted sum of four corners of a cube,
+//! as a code is of one or two, so their product takes a few counts of differing bits. The cosine that follows is right on
+//! average, and its error is close to normal, with a deviation that the code gives: about 0.02 at 384 dimensions.
 
 use multiversion::multiversion;
 
@@ -14,17 +14,23 @@ use crate::{Kind, Layout, Metric, Vector};
 const PLANES: usize = 4;
 /// The best distance between 16 levels for normal values, in their deviations.
 const LEVEL_STEP: f32 = 0.335;
+/// What the stretch of signs alone is close to: the root of half of pi.
+const SIGNS_STRETCH: f32 = 1.2533;
+/// Signs alone rule a row out only if it would take an error of this many deviations to bring it in.
+const SIGNS_DOUBT: f32 = 3.5;
 
 pub(crate) struct Estimator {
     layout: Layout,
     /// For each word of a code, that word of each of the four corners.
     planes: Vec<[u64; PLANES]>,
-    /// The product of a code that has all the signs of all four, and what each weighted difference takes from that.
+    /// Its product with a corner that agrees with all four, and what each weighted difference takes from that.
     product_max: f32,
     product_step: f32,
     /// The shares of the variance that come from a code's stretch, and from rounding the query.
     variance_a_stretch: f32,
     rounding_variance: f32,
+    /// The largest error that is expected of signs alone.
+    signs_error: f32,
     length: f64,
     has_direction: bool,
 }
@@ -44,7 +50,11 @@ impl Estimator {
         let direction = direction.unwrap_or_else(|| vec![0.0; count as usize]);
         let step = LEVEL_STEP / count.sqrt();
         let level = |value: f32| ((value / step + 8.0) as u8).min(15);
-        let rounding = |value: &f32| (f32::from(level(*value)) - 7.5) * step - value;
+        // Rounding shortens the query a little, which this makes up for.
+        let steps = |value: &f32| f32::from(level(*value)) - 7.5;
+        let step = 1.0 / direction.iter().fold(f32::MIN_POSITIVE, |sum, it| sum + steps(it) * it);
+        let step = if has_direction { step } else { 0.0 };
+        let rounding = |value: &f32| steps(value) * step - value;
         let planes = |word: &[f32]| {
             std::array::from_fn(|plane| bits(word.iter().map(|it| level(*it) >> plane & 1 == 1)))
         };
@@ -55,14 +65,35 @@ impl Estimator {
             product_step: step / count.sqrt(),
             variance_a_stretch: 1.0 / (count - 1.0),
             rounding_variance: direction.iter().map(rounding).fold(0.0, |sum, it| sum + it * it) / count,
+            signs_error: SIGNS_DOUBT * (SIGNS_STRETCH * SIGNS_STRETCH - 1.0).sqrt() / count.sqrt(),
             length: length.into(),
             has_direction,
         }
     }
 
     #[inline]
-    pub fn estimate(&self, Code { words, stretch, length }: Code<'_>) -> Estimate {
-        let product = self.product_max - self.product_step * weighted_differences(words, &self.planes) as f32;
+    fn product(&self, corner: &[[u8; 8]]) -> f32 {
+        self.product_max - self.product_step * weighted_differences(corner, &self.planes) as f32
+    }
+
+    /// The lowest rank that a row could have, by its signs alone. That rules out most rows at half the cost.
+    #[inline]
+    pub fn rough_rank(&self, Code { signs, stretch, length, .. }: Code<'_>) -> f64 {
+        self.rank_with(
+            Estimate { cosine: self.product(signs) * SIGNS_STRETCH, stretch, length },
+            self.signs_error,
+        )
+    }
+
+    pub fn estimate(&self, Code { signs, refinements, stretch, length }: Code<'_>) -> Estimate {
+        let mut product = self.product(signs);
+        if !refinements.is_empty() {
+            let differing =
+                |(a, b): (&[u8; 8], &[u8; 8])| (u64::from_le_bytes(*a) ^ u64::from_le_bytes(*b)).count_ones();
+            let ones: u32 = signs.iter().zip(refinements).map(differing).sum();
+            let mean_square = 9.0 - 8.0 * ones as f32 / (signs.len() * WORD_BITS) as f32;
+            product = (2.0 * product + self.product(refinements)) / mean_square.sqrt();
+        }
         Estimate { cosine: product * stretch, stretch, length }
     }
 
@@ -74,13 +105,6 @@ impl Estimator {
         self.rank_with(estimate, deviations * self.deviation(estimate, 1.0 - surely * surely))
     }
 
-    /// Quicker, and no higher if `deviations` is positive.
-    #[inline]
-    pub fn rough_rank(&self, estimate: Estimate, deviations: f32) -> f64 {
-        self.rank_with(estimate, deviations * self.deviation(estimate, 1.0))
-    }
-
-    #[inline]
     fn deviation(&self, Estimate { stretch, .. }: Estimate, sine_squared: f32) -> f32 {
         let square = stretch * stretch;
         ((square - 1.0).abs() * self.variance_a_stretch * sine_squared + square * self.rounding_variance)

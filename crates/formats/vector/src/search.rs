@@ -6,15 +6,16 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 
+use crate::code::Code;
 use crate::estimate::{Estimate, Estimator};
 use crate::{Error, Layout, Vector};
 
 /// A row is read if an error of this many deviations would put it among the nearest. See journal/vector-search.md.
-const DOUBT: f32 = 1.9;
+const DOUBT: f32 = 1.8;
 /// No estimate is taken to flatter its row by more. It is wide because the best of a million are mostly the luckiest.
 const LUCK: f32 = 5.0;
-/// The luck that the best estimates are expected to have had, in choosing the rows to fetch at first.
-const USUAL_LUCK: f32 = 0.7;
+/// The luck that the first batch of rows allows for. A second batch would cost a cold search another trip to the store.
+const USUAL_LUCK: f32 = 1.6;
 /// An index of no more entries has all its rows read, and so is exact.
 const EXACT_ENTRIES_MAX: usize = 256;
 const BATCH_ROWS_MAX: usize = 1024;
@@ -71,10 +72,10 @@ impl<K> Search<K> {
     /// Takes the index's next entry. `None` if that is no code of this layout, or if `key` gives none.
     #[inline]
     pub fn offer(&mut self, code: &[u8], key: impl FnOnce() -> Option<K>) -> Option<()> {
-        let estimate = self.estimator.estimate(self.layout.read(code)?);
+        let code = self.layout.read(code)?;
         self.entries += 1;
-        if self.is_worth_keeping(self.estimator.rough_rank(estimate, DOUBT)) {
-            self.keep(estimate, key()?);
+        if self.is_worth_keeping(self.estimator.rough_rank(code)) {
+            return self.consider(code, key);
         }
         Some(())
     }
@@ -84,13 +85,16 @@ impl<K> Search<K> {
         rank < self.bar || self.entries <= self.worst.count.max(EXACT_ENTRIES_MAX)
     }
 
-    fn keep(&mut self, estimate: Estimate, key: K) {
+    #[inline(never)]
+    fn consider(&mut self, code: Code<'_>, key: impl FnOnce() -> Option<K>) -> Option<()> {
+        let estimate = self.estimator.estimate(code);
         let (rank, place) = (self.estimator.rank(estimate, DOUBT), self.entries);
         if self.is_worth_keeping(rank) {
-            self.candidates.push(Reverse(Ranked { rank, place, item: key }));
+            self.candidates.push(Reverse(Ranked { rank, place, item: key()? }));
             self.worst.add(Ranked { rank: self.estimator.rank(estimate, -LUCK), place, item: estimate });
             self.bar = self.worst.bar();
         }
+        Some(())
     }
 
     /// The most memory that it will need for the entries so far, without what their keys point to.

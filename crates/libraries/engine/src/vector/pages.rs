@@ -1,8 +1,12 @@
 //! A search's own reads of the snapshot's pages. It asks for a whole level of a tree at once, so a cold search waits once
 //! for the index and once for its rows.
 //!
+//! A tree's right edge comes with the head, ahead of its level and without the leaves below it. So those are asked for
+//! before the rest of the level is waited for.
+//!
 //! The pages are untrusted, and within a write they may be out of date. Whatever makes no sense is left to SQLite.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -78,6 +82,11 @@ impl<'a> Pages<'a> {
         let (mut level, mut between, mut charge) = (vec![root], Vec::new(), Charge::default());
         for _ in 0..DEPTH_MAX {
             self.ask(level.iter().copied().take(stretch));
+            if let [_, .., last] = level[..]
+                && let Some(edge) = self.read(last)?.and_then(|image| Interior::new(last, &image))
+            {
+                self.ask(edge.children());
+            }
             let (mut below, mut all_between, mut above) = (Vec::new(), Vec::new(), between.iter().cloned());
             for (at, &page) in level.iter().enumerate() {
                 let Some(image) = self.read(page)? else { return Ok(Outline::default()) };
@@ -152,12 +161,17 @@ impl<'a> Pages<'a> {
                 Descent { key: vec![(prefetch::Key::from(part), order)], ties: Ties::First, row: None },
             ))
         };
-        let mut descents: Vec<_> = keys.filter_map(descent).collect();
+        let mut keys: Vec<_> = keys.collect();
+        keys.sort_by_key(|key| Reverse(key.value().as_i64().ok()));
+        let mut descents: Vec<_> = keys.into_iter().filter_map(descent).collect();
         let shape = TREE_SHAPE.reserving(self.header_byte(RESERVED_BYTES_OFFSET)?);
         for _ in 0..DEPTH_MAX {
             self.ask(descents.iter().map(|(page, _)| *page));
-            let mut chains = Vec::new();
+            let (mut chains, mut edge) = (Vec::new(), descents.first().map(|(page, _)| *page));
             for (page, mut descent) in std::mem::take(&mut descents) {
+                if edge.take_if(|edge| *edge != page).is_some() {
+                    self.ask(descents.iter().map(|(child, _)| *child));
+                }
                 let Some(image) = self.read(page)? else { continue };
                 chains.extend(shape.chains(PageNo(page), &image).iter().map(|chain| chain.first.0));
                 descents.extend(descent.step(page, &image).map(|child| (child, descent)));

@@ -185,7 +185,7 @@ async fn every_kind_of_index_finds_the_nearest_and_the_same_within_a_write() {
         ("F32_BLOB", "vector32", 96, 3.0, "cos", rowids, 4096),
         ("FLOAT32", "vector32", 2, 50.0, "l2", rowids, 65536),
         // Its entries overflow their pages.
-        ("FLOAT16", "vector16", 800, 0.0, "l2", rowids, 512),
+        ("FLOAT16", "vector16", 1100, 0.0, "l2", rowids, 512),
         ("F64_BLOB", "vector64", 20, 0.0, "l2", ("TEXT COLLATE NOCASE", keyed, "'k' || column1"), 4096),
         ("F8_BLOB", "vector8", 70, 0.0, "cos", ("REAL", keyed, "column1 / 2.0"), 4096),
         ("FB16_BLOB", "vectorb16", 64, 0.0, "cos", ("BLOB", keyed, "CAST(column1 AS BLOB)"), 4096),
