@@ -40,7 +40,7 @@ transaction writes nothing outside a new one.
 
 - That only the JavaScript driver mattered. The gateway knew its URL only for requests that looked like Node's `fetch`, so refusing the rest would have
   stopped Python's serverless driver on a plain `tidewell up`. What sets nginx apart is that it writes `Content-Length` before any of the client's headers.
-  That test also works in hyper, which loses the case of names, so the connection no longer needs a flag.
+  That test also works in hyper, which loses the case of names, so the connection no longer needs a flag. Chrome has nginx's order, and passes only by an `Origin` on loopback.
 - That a `BEGIN` could clear the refusals when it arrives. The gateway answers for a failed request without seeing who wrote its `BEGIN`, so a wrapped batch
   during an outage would have cleared them.
 - That the correct twin of a straggler is only a connection's very first transaction. The failure matrix showed the same after any network error,

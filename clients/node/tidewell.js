@@ -35,6 +35,16 @@ async function ignoresTimeOut(tx) {
 }
 await assert.rejects(transaction(db, ignoresTimeOut), { code: "TIMEOUT" });
 
+// Nothing is sent for the other tasks of a transaction that has failed.
+let task;
+function failsBesideATask(tx) {
+  const failure = tx.run(broken);
+  task = tx.get("SELECT 1").then(() => tx.run(debit));
+  return Promise.all([failure, task]);
+}
+await assert.rejects(transaction(db, failsBesideATask), /CHECK/);
+await assert.rejects(task, { code: "TRANSACTION_CLOSED" });
+
 // A statement that isn't awaited is part of the transaction, and so is its failure.
 await transaction(db, (tx) => void tx.run(hit));
 const forgetful = (tx) => void Promise.allSettled([tx.run(debit), tx.run(broken)]);

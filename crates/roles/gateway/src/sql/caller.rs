@@ -70,10 +70,16 @@ impl Caller {
             let is_direct = !is_proxied && !is_rewritten && header("connection").is_none();
             return (Dialect::Libsql, Self { is_direct, ..Self::default() });
         }
-        let is_direct = !is_proxied
-            && names
-                .take_while(|name| !name.eq_ignore_ascii_case("content-length"))
-                .any(|name| CLIENT_HEADERS.iter().any(|known| name.eq_ignore_ascii_case(known)));
+        let has_clients_order = names
+            .take_while(|name| !name.eq_ignore_ascii_case("content-length"))
+            .any(|name| CLIENT_HEADERS.iter().any(|known| name.eq_ignore_ascii_case(known)));
+        // Chrome has nginx's order. A page from loopback can't be sent to a stranger by a loopback address.
+        let is_local_page = || {
+            let origin = header("origin").and_then(|origin| Uri::try_from(origin).ok());
+            header("connection") == Some(b"keep-alive")
+                && origin.is_some_and(|it| it.host().is_some_and(is_loopback))
+        };
+        let is_direct = !is_proxied && (has_clients_order || is_local_page());
         // Each proxy may add a name, and the first is the client's.
         let forwarded = header("x-forwarded-host").and_then(|hosts| hosts.split(|byte| *byte == b',').next());
         let host = forwarded.or(header("host")).and_then(|host| Authority::try_from(host).ok());
@@ -94,11 +100,8 @@ impl Caller {
     /// `Host` gives it only if nothing can have changed that header, its port or its scheme.
     fn own_url(&self, here: Whereabouts) -> Option<String> {
         let host = self.host.as_ref().filter(|_| self.is_direct)?;
-        let address = host.host().trim_matches(['[', ']']).parse::<IpAddr>();
-        let is_local =
-            is_within(host.host(), "localhost") || address.is_ok_and(|address| address.is_loopback());
         let (scheme, usual_port) =
-            if here.has_tls { ("https", 443) } else { is_local.then_some(("http", 80))? };
+            if here.has_tls { ("https", 443) } else { is_loopback(host.host()).then_some(("http", 80))? };
         (host.port_u16().unwrap_or(usual_port) == here.port).then(|| format!("{scheme}://{host}"))
     }
 
@@ -117,6 +120,11 @@ impl Caller {
             |host: &Authority| host.port_u16().map_or(!host.host().contains('.'), |port| port == here.port);
         !self.is_direct && !self.is_forwarded && self.host.as_ref().is_none_or(is_upstream)
     }
+}
+
+fn is_loopback(host: &str) -> bool {
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    is_within(host, "localhost") || address.is_ok_and(|address| address.is_loopback())
 }
 
 fn is_within(host: &str, domain: &str) -> bool {
@@ -140,6 +148,7 @@ mod tests {
     const NODE: &str = "host: HOST|connection: keep-alive|Content-Type: x|accept: x|content-length: 1";
     const PYTHON: &str = "Accept-Encoding: x|Content-Length: 1|Host: HOST|User-Agent: Python-urllib/3.11";
     const GO: &str = "Host: HOST|User-Agent: Go|Content-Length: 1";
+    const CHROME: &str = "Host: HOST|Connection: keep-alive|Content-Length: 1|Origin: http://localhost:5173";
     const NGINX: &str = "X-Request-Id: 1|Host: HOST|Connection: keep-alive|Content-Length: 1|Content-Type: x";
     const BALANCER: &str = "Host: HOST|Content-Type: x|Content-Length: 1|X-Forwarded-For: 10.0.0.1";
     const FORWARDER: &str = "Host: 10.0.0.2:7070|X-Forwarded-Host: HOST, inner|Content-Length: 1";
@@ -157,7 +166,7 @@ mod tests {
     #[test]
     fn a_client_that_comes_straight_to_the_gateway_stays_there() {
         for (client, public_url) in
-            [NODE, PYTHON, GO].into_iter().flat_map(|it| [(it, None), (it, Some(PUBLIC))])
+            [NODE, PYTHON, GO, CHROME].into_iter().flat_map(|it| [(it, None), (it, Some(PUBLIC))])
         {
             for host in ["127.0.0.1:7070", "localhost:7070", "[::1]:7070"] {
                 assert_eq!(root(client, host, false, public_url), Ok(format!("http://{host}")));
@@ -170,6 +179,8 @@ mod tests {
     fn no_url_is_guessed_where_a_proxy_may_have_changed_it() {
         for (request, host) in [
             (NGINX, "127.0.0.1:7070"),
+            (&CHROME.replace("localhost", "app.example.com"), "127.0.0.1:7070"),
+            (&CHROME.replace("keep-alive", "close"), "127.0.0.1:7070"),
             (BALANCER, "127.0.0.1:7070"),
             (FORWARDER, "127.0.0.1:7070"),
             (NODE, "127.0.0.1:8443"),
