@@ -166,7 +166,10 @@ async fn in_a_versioned_bucket_each_version_is_deleted_and_none_is_hidden_first(
 
 #[tokio::test]
 async fn a_deletion_fails_if_versions_must_stay() {
-    let client = store([(200, MARKED.into()), error(403, "AccessDenied")]).await.0;
+    let answer = |head: &str, _| {
+        if head.starts_with("GET") { error(403, "AccessDenied") } else { (200, MARKED.into()) }
+    };
+    let client = store_by(answer).await.0;
     assert_eq!(client.delete(&["a".into()]).await, Err(Error::Unavailable));
 }
 
