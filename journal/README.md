@@ -130,7 +130,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The serverless client commits half under a tracer](bug-serverless-commits-half-under-a-tracer.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
-- [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
 - [A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable (open in part)](bug-rebuild-pins-nothing-for-an-unreadable-branch.md)
 - [A rebuild without the end of the backup brought revoked tokens back (open in part)](bug-lost-end-of-the-backup-revives-tokens.md)
 - [A rebuild served an older state if the store had lost a head that the backup lacked (open in part)](bug-rebuild-misses-a-lost-head-that-the-backup-lacks.md)
@@ -158,6 +157,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 
 ### Fixed
 
+- [Two log disks that went back lost commits with no report](bug-two-old-log-disks-lose-commits.md)
 - [A writer commits on top of commits that two old log disks have lost](bug-live-writer-commits-over-a-hole.md)
 - [A page server or a replica mixes lost commits with later ones](bug-followers-mix-two-histories.md)
 - [A take-over that lacked its head never ended](bug-take-over-without-a-head-never-ends.md)

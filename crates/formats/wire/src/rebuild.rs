@@ -57,6 +57,8 @@ pub struct SealAll;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sealed {
     pub node: NodeInfo,
+    /// Its disk may not have been judged yet, and is old if the backup has a later stamp.
+    pub stamp: Timestamp,
     pub segments: Vec<HeldSegment>,
     /// It found bad frames at its start that could be any segment's.
     pub has_nameless_damage: bool,

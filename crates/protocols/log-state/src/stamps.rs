@@ -57,6 +57,10 @@ impl Stamps {
         (!matches!(self.task, Some(StampTask::Ask(_) | StampTask::Relabel(_)))).then_some(self.disk)
     }
 
+    pub fn synced(&self) -> Timestamp {
+        self.stamp
+    }
+
     /// Asks for one more stamp.
     pub fn renew(&mut self) {
         self.is_due = true;

@@ -66,6 +66,7 @@ impl Inventory {
         let segments = stamped.buffer_unordered(SEGMENTS_IN_FLIGHT).try_collect().await?;
         Ok(Sealed {
             node: self.server.node.present_info(),
+            stamp: self.server.apply(|state, _| state.stamps.synced()),
             segments,
             has_nameless_damage: self.server.apply(|state, _| state.has_nameless_damage()),
             notes: self.server.notes.list(),

@@ -22,7 +22,7 @@ use tokio::time::sleep;
 use crate::server::Server;
 
 const FILE: &str = "stamp";
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const GAP_MIN: Duration = Duration::from_millis(250);
 const GAP_MAX: Duration = Duration::from_secs(1);
 const GAP_FOR_EACH_NODE: Duration = Duration::from_millis(25);

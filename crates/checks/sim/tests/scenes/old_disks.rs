@@ -6,12 +6,13 @@ use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::{Database, eventually};
 
+use crate::holes::accept_loss;
 use crate::lost_copies::{reports, rows, start};
 use crate::slow_logs::{AWAKE, SMALL, create, members, stop_uploads};
 use crate::{api, play_with};
 
 /// Commits ten rows that only two log nodes get, after saving their disks. `before` comes in between. Gives those two.
-async fn commit_after_copies(lab: &Lab, before: impl AsyncFnOnce(&[NodeId])) -> (Database, Vec<NodeId>) {
+async fn commit_after_copies(lab: &Lab, before: impl FnOnce()) -> (Database, Vec<NodeId>) {
     let shop = create(lab, "shop").await;
     let two = members(lab, "shop").await[..2].to_vec();
     stop_uploads(lab).await;
@@ -20,7 +21,7 @@ async fn commit_after_copies(lab: &Lab, before: impl AsyncFnOnce(&[NodeId])) -> 
         lab.save_disk(*node).await;
     }
     lab.role("log").into_iter().filter(|node| !two.contains(node)).for_each(|node| lab.kill(node));
-    before(&two).await;
+    before();
     for _ in 0..10 {
         shop.run(SMALL).await;
     }
@@ -52,7 +53,7 @@ async fn assert_refuses(shop: &Database) {
 fn two_old_disks_stop_the_database_through_restarts_until_a_right_one_returns() {
     play_with(&[AWAKE], async |scene| {
         let lab = &scene.lab;
-        let (shop, two) = commit_after_copies(lab, async |_| ()).await;
+        let (shop, two) = commit_after_copies(lab, || ()).await;
         sleep_ms(500).await;
         start(lab, &go_back(lab, &two)).await;
         assert_refuses(&shop).await;
@@ -66,6 +67,25 @@ fn two_old_disks_stop_the_database_through_restarts_until_a_right_one_returns() 
         lab.heal().await;
         assert_eq!(rows(&shop).await, 10);
         assert_eq!(found_old(lab).await, 0.0);
+    });
+}
+
+#[test]
+fn accepting_two_old_disks_loses_nothing_that_the_third_has() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        let two = members(lab, "shop").await[..2].to_vec();
+        stop_uploads(lab).await;
+        join_all(two.iter().map(|node| lab.save_disk(*node))).await;
+        for _ in 0..10 {
+            shop.run(SMALL).await;
+        }
+        sleep_ms(1000).await;
+        start(lab, &go_back(lab, &two)).await;
+        assert_refuses(&shop).await;
+        assert_eq!(accept_loss(lab).await.unwrap()["accepted"], true);
+        assert_eq!(rows(&shop).await, 10);
+        assert!(lab.require_health().await);
     });
 }
 
@@ -95,7 +115,7 @@ fn commits_that_lack_their_third_copy_are_stamped_in_a_hurry() {
 fn one_old_disk_is_repaired_and_sound_ones_pass() {
     play_with(&[AWAKE], async |scene| {
         let lab = &scene.lab;
-        let (shop, two) = commit_after_copies(lab, async |_| ()).await;
+        let (shop, two) = commit_after_copies(lab, || ()).await;
         sleep_ms(500).await;
         start(lab, &go_back(lab, &two[..1])).await;
         assert_eq!((rows(&shop).await, reports(lab).await), (json!(10), 0.0));
@@ -108,13 +128,14 @@ fn one_old_disk_is_repaired_and_sound_ones_pass() {
 fn full_disks_are_stamped_and_found_old() {
     play_with(&[AWAKE], async |scene| {
         let lab = &scene.lab;
-        let fill = |two: &[NodeId]| two.iter().for_each(|node| lab.fill_disk(*node));
-        let (shop, two) = commit_after_copies(lab, async |two| fill(two)).await;
+        let (shop, two) = commit_after_copies(lab, || ()).await;
         sleep_ms(500).await;
         let nodes = go_back(lab, &two);
-        fill(&two);
+        two.iter().for_each(|node| lab.fill_disk(*node));
         start(lab, &nodes).await;
         assert_refuses(&shop).await;
+        let is_stamped = async || lab.metric(two[0], "tidewell_log_stamps_total").await > Some(0.0);
+        eventually("a full disk is stamped", is_stamped).await;
     });
 }
 
@@ -122,9 +143,9 @@ fn full_disks_are_stamped_and_found_old() {
 fn commits_of_a_catalog_outage_are_stamped_once_it_is_over() {
     play_with(&[AWAKE], async |scene| {
         let (lab, members) = (&scene.lab, scene.lab.role("catalog"));
-        let (shop, two) = commit_after_copies(lab, async |_| lab.cut_power(&members)).await;
+        let (shop, two) = commit_after_copies(lab, || members.iter().for_each(|node| lab.pause(*node))).await;
         sleep_ms(30_000).await;
-        start(lab, &members).await;
+        members.iter().for_each(|node| lab.resume(*node));
         sleep_ms(10_000).await;
         start(lab, &go_back(lab, &two)).await;
         assert_refuses(&shop).await;
@@ -136,7 +157,7 @@ fn commits_of_a_catalog_outage_are_stamped_once_it_is_over() {
 fn old_disks_that_start_long_before_the_catalog_are_found_when_it_answers() {
     play_with(&[AWAKE], async |scene| {
         let (lab, members) = (&scene.lab, scene.lab.role("catalog"));
-        let (shop, two) = commit_after_copies(lab, async |_| ()).await;
+        let (shop, two) = commit_after_copies(lab, || ()).await;
         sleep_ms(500).await;
         lab.cut_power(&members);
         start(lab, &go_back(lab, &two)).await;
@@ -150,7 +171,7 @@ fn old_disks_that_start_long_before_the_catalog_are_found_when_it_answers() {
 fn old_disks_that_cant_reach_the_catalog_answer_no_take_over() {
     crate::play_without_detours(&[AWAKE], async |scene| {
         let lab = &scene.lab;
-        let (shop, two) = commit_after_copies(lab, async |_| ()).await;
+        let (shop, two) = commit_after_copies(lab, || ()).await;
         sleep_ms(500).await;
         let nodes = go_back(lab, &two);
         lab.network.cut(&two, &lab.role("catalog"));
@@ -166,7 +187,7 @@ fn old_disks_that_cant_reach_the_catalog_answer_no_take_over() {
 fn a_rebuilt_catalog_knows_old_disks_by_the_stamps_in_its_backup() {
     play_with(&[AWAKE], async |scene| {
         let lab = &scene.lab;
-        let (shop, two) = commit_after_copies(lab, async |_| ()).await;
+        let (shop, two) = commit_after_copies(lab, || ()).await;
         sleep_ms(500).await;
         api(lab, 0).create("news").await;
         sleep_ms(3000).await;
@@ -176,6 +197,14 @@ fn a_rebuilt_catalog_knows_old_disks_by_the_stamps_in_its_backup() {
         sleep_ms(30_000).await;
         assert_eq!(found_old(lab).await, 2.0);
         assert_refuses(&shop).await;
+        let log_of = |node: NodeId| {
+            std::fs::read_to_string(lab.dir.join(format!("logs/{}.log", lab.nodes[node].name)))
+        };
+        let logs: String = lab.role("catalog").into_iter().map(|node| log_of(node).unwrap()).collect();
+        assert!(
+            logs.contains("are unread or replaced, so commits may be lost unseen"),
+            "the report is silent"
+        );
     });
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewell_catalog_state::backup::Holdings;
 use tidewell_catalog_state::{Table, read};
-use tidewell_core::{ClusterId, DatabaseId, NodeName};
+use tidewell_core::{ClusterId, DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::CallError;
 use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, Progress, ReadProgress, Role};
 use tidewell_wire::notes::{Fact, Mark, Note};
@@ -38,6 +38,8 @@ pub struct Census {
     marks: BTreeMap<Mark, Progress>,
     /// The log nodes that answered.
     pub log_nodes: Vec<NodeInfo>,
+    /// Their disks'.
+    stamps: BTreeMap<DiskId, Timestamp>,
     /// Those that didn't, and may yet.
     pub silent_log_nodes: Vec<NodeInfo>,
     /// Those that didn't, and that the operator has given up.
@@ -131,7 +133,12 @@ impl Census {
                 |info: &NodeInfo| !is_spared(info) && census.log_nodes.iter().all(|it| it.disk != info.disk);
             silent.retain(is_unread);
 
-            let is_replaced = |old: &&NodeInfo| is_unread(old) && census.nodes[&old.name].disk != old.disk;
+            let has_gone_back =
+                |disk| census.stamps.get(&disk).is_some_and(|it| *it < read::stamp(table, disk));
+            let is_replaced = |old: &&NodeInfo| {
+                is_unread(old) && census.nodes[&old.name].disk != old.disk
+                    || !is_spared(old) && has_gone_back(old.disk)
+            };
             let replaced = logs().map(|node| &node.info).filter(is_replaced);
             let machines: BTreeSet<_> = replaced.chain(&silent).map(|node| &node.machine).collect();
             census.is_partial = machines.len() > 1;
@@ -220,7 +227,7 @@ impl Census {
         let mut silent = Vec::new();
         for (node, answer) in nodes.into_iter().zip(answers) {
             match answer {
-                Ok(Ok(Sealed { node: info, segments, has_nameless_damage, notes }))
+                Ok(Ok(Sealed { node: info, stamp, segments, has_nameless_damage, notes }))
                     if info.name == node.name =>
                 {
                     let has = |mark| notes.iter().any(|note| note.fact == Fact::Mark(mark));
@@ -232,6 +239,7 @@ impl Census {
                         self.holdings.entry(segment.database).or_default().add(&info, segment);
                     }
                     self.nodes.insert(info.name.clone(), info.clone());
+                    self.stamps.insert(info.disk, stamp);
                     self.log_nodes.retain(|read| read.name != info.name);
                     self.log_nodes.push(info);
                 }
