@@ -69,4 +69,6 @@ with other people, who got the old people's rows. Neither had an error.
 - Parents are judged as soon as all are back, not at the commit, since the next migration may update them.
 - `UPDATE` and `DELETE` of kept rows are allowed. They can't double a row, and their author expects the rows to be there.
 - What still can't be told from a rebuild: a seed that brings back the very same values, or parents that have only a key. The children then stay.
-- A migration that puts back children with a unique key now gets the refusal and its advice, where it got `UNIQUE constraint failed`.
+
+At first every such `INSERT` was refused. But migrations for D1 put their children back with `OR IGNORE`, which had worked, and an applied migration is not edited lightly. So the late cascade runs in the one case
+where it is plainly meant and loses nothing unsaved: every table that it reaches was copied before the drop, none has been touched since, and the `INSERT` is from such a copy.

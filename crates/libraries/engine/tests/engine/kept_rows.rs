@@ -95,7 +95,7 @@ async fn kept_rows_are_not_given_to_other_parents() {
 #[tokio::test]
 async fn saved_rows_are_not_put_back_beside_the_kept_ones() {
     let rebuild = format!(
-        "CREATE TABLE fees AS SELECT NULL, member, pence FROM fee; CREATE TABLE notes AS SELECT * FROM note;
+        "CREATE TABLE fees AS SELECT NULL, member, pence FROM fee; CREATE TABLE notes AS SELECT * FROM note |
         {NEW}; {COPY}; {SWAP}"
     );
     let trigger =
@@ -119,6 +119,36 @@ async fn saved_rows_are_not_put_back_beside_the_kept_ones() {
 }
 
 #[tokio::test]
+async fn a_migration_that_saves_every_child_gets_sqlites_rows() {
+    let (fees, notes) =
+        ("CREATE TABLE fees AS SELECT * FROM fee", "CREATE TABLE notes AS SELECT * FROM note");
+    let (put_fees, put_notes) =
+        ("INSERT INTO fee SELECT * FROM fees", "INSERT INTO note SELECT * FROM notes");
+    let rebuild = format!("{NEW}; {COPY}; {SWAP}");
+    for rest in [
+        format!("{put_fees}; {put_notes}"),
+        format!("PRAGMA defer_foreign_keys = ON; {put_notes}; {put_fees}"),
+        "INSERT OR IGNORE INTO fee SELECT id, member, pence + 1 FROM fees WHERE id = 2".to_owned(),
+    ] {
+        let script = format!("{fees}; {notes}; {rebuild}; {rest}");
+        assert_eq!(migrate("CASCADE", &script).await, Ok(in_sqlite(&script)), "{rest}");
+    }
+    // A late cascade would delete notes that are unsaved, or back already.
+    for script in [
+        format!("{fees}; {rebuild}; {put_fees}"),
+        format!("{fees}; {notes}; {rebuild}; DELETE FROM note; {put_notes}; {put_fees}"),
+    ] {
+        assert!(migrate("CASCADE", &script).await.expect_err(&script).contains("could double them"));
+    }
+}
+
+fn in_sqlite(script: &str) -> String {
+    let plain = rusqlite::Connection::open_in_memory().unwrap();
+    plain.execute_batch(&format!("{}; BEGIN; {script}; COMMIT", schema("CASCADE"))).unwrap();
+    plain.query_row(ROWS, [], |row| row.get(0)).unwrap()
+}
+
+#[tokio::test]
 async fn the_way_that_each_refusal_names_gives_sqlites_rows() {
     for script in [
         format!(
@@ -133,9 +163,6 @@ async fn the_way_that_each_refusal_names_gives_sqlites_rows() {
             NEW_FEE.replace("new_fee", "fee")
         ),
     ] {
-        let plain = rusqlite::Connection::open_in_memory().unwrap();
-        plain.execute_batch(&format!("{}; BEGIN; {script}; COMMIT", schema("CASCADE"))).unwrap();
-        let rows: String = plain.query_row(ROWS, [], |row| row.get(0)).unwrap();
-        assert_eq!(migrate("CASCADE", &script).await, Ok(rows), "{script}");
+        assert_eq!(migrate("CASCADE", &script).await, Ok(in_sqlite(&script)), "{script}");
     }
 }

@@ -1,22 +1,25 @@
 //! Holds a transaction whose `DROP TABLE` kept other tables' rows to being a rebuild.
 //!
 //! SQLite would have deleted or changed those rows, and a migration may count on that. It can then go wrong in two
-//! ways, and both are refused:
+//! ways:
 //!
 //! - It gives their keys to other parents. So each parent that comes back must be the one that went: the transaction
 //!   [copied](copies) it with its key, or it has the [same values](likeness).
-//! - It puts back rows that it had saved. So no `INSERT` may add to a table that still holds kept rows.
+//! - It puts back rows that it had saved. So no `INSERT` may add to a table that still holds kept rows, unless the
+//!   actions can still be [run first](put_back).
 //!
 //! See journal/table-rebuilds.md.
 
 mod copies;
 mod likeness;
+mod put_back;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use copies::{Fill, Origins};
 use likeness::Likeness;
+use put_back::PutBack;
 use tidewell_hrana::{Error, code};
 
 use super::rebuild::violation;
@@ -54,6 +57,8 @@ struct Dropped {
     likeness: Option<Arc<Likeness>>,
     /// The tables that hold kept rows, and whether SQLite's drop would have deleted or changed those.
     holders: BTreeMap<String, bool>,
+    /// Absent once anything has happened to one of those.
+    put_back: Option<Arc<PutBack>>,
     parents: Parents,
 }
 
@@ -86,6 +91,14 @@ impl Kept {
         let filled = (kind == Kind::Insert).then(|| sql::inserted_table(sql)).flatten();
         let updated = (kind == Kind::UpdateOrDelete).then(|| sql::updated_columns(sql)).flatten();
         for (table, dropped) in dropped {
+            if let Some(put_back) =
+                dropped.put_back.clone().filter(|it| filled.is_some() && it.is_begun_by(sql))
+            {
+                dropped.put_back(connection, table, &put_back)?;
+            }
+            if writes.iter().any(|write| dropped.holders.contains_key(&write.table.1)) {
+                dropped.put_back = None;
+            }
             // A dump may have an `INSERT` for each row, so those are judged together.
             if dropped.parents == Parents::Arriving
                 && (filled.is_none() || dropped.copies.contains_key(&table.1))
@@ -164,6 +177,9 @@ impl Kept {
             }
             holders = earlier.holders.clone();
         }
+        // SQLite's actions would pass over rows that had no parent.
+        let is_plain = orphans.is_empty() && !dropped.contains_key(table);
+        let put_back = PutBack::plan(fills, &holders, references).filter(|_| is_plain).map(Arc::new);
         let mut keys = Vec::new();
         for reference in references {
             keys.extend(reference.key_in(connection, name)?);
@@ -185,7 +201,7 @@ impl Kept {
         };
         dropped.insert(
             table.clone(),
-            Dropped { keys, orphans, copies, likeness, holders, parents: Parents::Away },
+            Dropped { keys, orphans, copies, likeness, holders, put_back, parents: Parents::Away },
         );
         Ok(())
     }
@@ -219,6 +235,7 @@ impl State {
         for dropped in self.dropped.values_mut() {
             if let Some(&is_spared) = dropped.holders.get(from) {
                 *dropped.holders.entry(into.clone()).or_default() |= is_spared;
+                dropped.put_back = None;
             }
             if let Some(earlier) = dropped.copies.get(from)
                 && let Some(origins) = fill.origins(connection, into)?
@@ -249,6 +266,7 @@ impl State {
         rename(&mut self.fills, &old, new.as_ref());
         let mut followers = Vec::new();
         for ((schema, name), dropped) in &mut self.dropped {
+            dropped.put_back.take_if(|_| dropped.holders.contains_key(&old));
             rename(&mut dropped.copies, &old, new.as_ref());
             // The copy of a table that refers to itself was one of its children.
             rename(&mut dropped.holders, &old, new.as_ref().filter(|new| *new != name));
@@ -266,6 +284,19 @@ impl State {
 }
 
 impl Dropped {
+    fn put_back(&mut self, connection: &Connection, table: &Table, plan: &PutBack) -> Result<(), Error> {
+        if self.parents == Parents::Arriving {
+            self.parents = self.look_for_parents(connection, table)?;
+        }
+        // Deleting an orphan would upset SQLite's count of violations.
+        if self.parents == Parents::Back
+            && plan.run_actions(connection, &referring_to(connection, table.0, &table.1)?)?
+        {
+            (self.holders, self.put_back) = Default::default();
+        }
+        Ok(())
+    }
+
     fn admit_insert(&mut self, connection: &Connection, parent: &str, table: &Table) -> Result<(), Error> {
         let Some(&is_spared) = self.holders.get(&table.1) else { return Ok(()) };
         let (schema, child) = table;

@@ -27,8 +27,8 @@ pub(crate) struct Reference {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
     Cascade,
-    /// To NULL or the default.
-    Set,
+    SetNull,
+    SetDefault,
     None,
 }
 
@@ -73,7 +73,8 @@ pub(super) fn involving(
             if parent == table || child == table {
                 let on_delete = match key[0][6].as_text() {
                     Some("CASCADE") => Action::Cascade,
-                    Some("SET NULL" | "SET DEFAULT") => Action::Set,
+                    Some("SET NULL") => Action::SetNull,
+                    Some("SET DEFAULT") => Action::SetDefault,
                     _ => Action::None,
                 };
                 let (child, from, to) = (child.clone(), names(3), names(4));
@@ -117,7 +118,8 @@ impl Reference {
         Ok(!connection.run_own(&query, &[])?.is_empty())
     }
 
-    fn has_key(&self) -> String {
+    /// The condition for that, on a row `c`.
+    pub fn has_key(&self) -> String {
         self.from
             .iter()
             .map(|from| format!("c.{} IS NOT NULL", quoted(from)))
