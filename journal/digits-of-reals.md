@@ -28,3 +28,8 @@ That covers conversions, and `json_set`. `quote()`, `json_quote`, `json_array`, 
 - Patching SQLite means keeping a copy of its source.
 
 So each is wrapped, and SQLite's own is handed the real as text with the JSON subtype. Only connections with 15 digits have the wrappers.
+
+## Against libSQL
+
+20,000 random reals were stored by libSQL's local engine, imported, and converted on both sides. Text and JSON agreed for all 16,000 of 16-digit integers, amounts, times and sizes from 1e-10 to 1e20.
+Of 4,000 with any exponent, 3 differed in the last digit. `quote()` differed in its 18th digit for 258 of the first kind and 1,750 of the second: old SQLite's arithmetic isn't exact there, and depends on the machine, so it isn't copied.
