@@ -169,7 +169,9 @@ impl Replication {
                     member.answered();
                     let since = earliest([member.syncing_since.take(), member.refusing_since.take()]);
                     let sync_time = now - since.unwrap_or(now);
-                    if Patience::is_recovery(std::mem::replace(&mut member.sync_time, sync_time), sync_time) {
+                    let before = std::mem::replace(&mut member.sync_time, sync_time);
+                    // On a slow link a small record is quick too, and the next may be large.
+                    if synced == end && Patience::is_recovery(before, sync_time) {
                         *patience = Patience::default();
                     }
                     member.cut_off = false;
