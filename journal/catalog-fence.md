@@ -24,6 +24,10 @@ The price of the last is that two dead log machines now hold up a catalog that h
 The old comparison used a segment's commit point, which a log node hears up to 200 ms after the client. Now every record counts. A record that only one node of the listed segment has doesn't explain a copy in an unlisted one, since a take-over may leave it out.
 So a roll-over or take-over that had such records when the members stopped sets off a rebuild, though no disk is old. Nothing on a log node tells it from one whose `Switch` was applied and forgotten.
 
+While a row is being taken over, every record in an unlisted segment of its term counts, because a take-over that accepts a loss gives earlier positions out again.
+
+Log nodes used to remember their last 8,192 trims in memory for this comparison. A scene that restarted them as well lost an uploaded commit, whose head the catalog had forgotten. The leader now reads their notes on disk, and that list is gone.
+
 A database that was only announced has a row that looks deleted, and the comparison passed over deleted rows. It now counts as unknown, so records of a forgotten import or branch show.
 
 ## What the seal alone left

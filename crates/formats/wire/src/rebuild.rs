@@ -119,7 +119,7 @@ pub struct Written {
     pub node: NodeInfo,
     /// Empty ones too, without stamps.
     pub segments: Vec<HeldSegment>,
-    /// The latest uploads that it has trimmed for.
+    /// Those that it has trimmed for, and that no backup is known to have.
     pub uploads: Vec<(DatabaseId, Uploaded)>,
 }
 

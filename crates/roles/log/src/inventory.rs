@@ -1,33 +1,26 @@
 //! The node's answers to a catalog that has restarted, or is being rebuilt.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use tidewell_core::{Body, DatabaseId, PageChange, PageSize, Position, Record, SegmentId};
+use tidewell_core::{Body, PageChange, PageSize, Position, Record, SegmentId};
 use tidewell_net::Router;
-use tidewell_wire::notes::AddNotes;
-use tidewell_wire::rebuild::{HeldSegment, ListWritten, Need, SealAll, Sealed, Stamp, Uploaded, Written};
+use tidewell_wire::notes::{AddNotes, Fact, Note};
+use tidewell_wire::rebuild::{HeldSegment, ListWritten, Need, SealAll, Sealed, Stamp, Written};
 
 use crate::copy::Copier;
 use crate::server::Server;
 
 const SEGMENTS_IN_FLIGHT: usize = 16;
-/// More than the node hears of between two heartbeats, which tell it how far the catalog has come.
-const UPLOADS_KEPT: usize = 8192;
 
 pub struct Inventory {
     server: Arc<Server>,
     copier: Arc<Copier>,
-
-    /// Those that a restarted catalog must know of. Unlike the notes on disk, none is from before a rebuild's seal.
-    uploads: Mutex<VecDeque<(DatabaseId, Uploaded)>>,
 }
 
 impl Inventory {
     pub fn new(server: Arc<Server>, copier: Arc<Copier>) -> Arc<Self> {
-        Arc::new(Self { server, copier, uploads: Mutex::default() })
+        Arc::new(Self { server, copier })
     }
 
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
@@ -41,26 +34,19 @@ impl Inventory {
             .call(move |ListWritten { seal }| std::future::ready(listed.written(&seal)))
     }
 
-    pub fn note_uploads(&self, heard: &[(DatabaseId, Uploaded)]) {
-        let mut uploads = self.uploads.lock();
-        uploads.extend(heard);
-        let excess = uploads.len().saturating_sub(UPLOADS_KEPT);
-        uploads.drain(..excess);
-    }
-
     fn written(&self, seal: &[SegmentId]) -> Written {
         let segments = self.server.update(|state, _| state.seal_some(seal));
-        Written {
-            node: self.server.node.present_info(),
-            segments,
-            uploads: self.uploads.lock().clone().into(),
-        }
+        let uploads = self.server.notes.list().into_iter().filter_map(|note| match note.fact {
+            Fact::Uploaded(database, uploaded) if note.progress == Note::UNSAVED => {
+                Some((database, uploaded))
+            }
+            _ => None,
+        });
+        Written { node: self.server.node.present_info(), segments, uploads: uploads.collect() }
     }
 
     async fn seal_all(self: Arc<Self>) -> Result<Sealed, String> {
         let segments = self.server.update(|state, _| state.seal_all());
-        // The rebuild may give those positions out again.
-        self.uploads.lock().clear();
         self.server.durable().await;
         let stamped = stream::iter(segments).map(|segment| self.stamp(segment));
         let segments = stamped.buffer_unordered(SEGMENTS_IN_FLIGHT).try_collect().await?;

@@ -68,7 +68,6 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
                 requests.apply(|state, now| state.request(now, link, message))
             })
             .notice(move |Trim(uploads), _| {
-                inventory.note_uploads(&uploads);
                 let trims = trims.clone();
                 tokio::spawn(async move {
                     trims.note_uploads(&uploads).await;

@@ -305,3 +305,28 @@ fn the_log_nodes_know_of_a_forgotten_deletion_while_the_store_is_down() {
         assert_eq!(shop.script(READ).await.expect_err("the deletion is undone").status, 404);
     });
 }
+
+/// Only the forgotten head has the commit, which the log nodes have dropped.
+#[test]
+fn restarted_log_nodes_know_of_a_forgotten_upload() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        let lagging = blind_the_witnesses(lab).await;
+        shop.run("UPDATE t SET x = 7").await;
+        let holders = members(lab, "shop").await;
+        api(lab, 0).suspend("shop").await;
+        // The metric lags.
+        sleep_ms(1500).await;
+        for node in holders {
+            let is_empty = async || lab.metric(node, "tidewell_log_allocated_bytes").await == Some(0.0);
+            eventually("it gives the record's space back", is_empty).await;
+        }
+        for node in [lab.role("log"), lab.role("page"), lab.role("compute")].concat() {
+            lab.kill(node);
+        }
+        forget(lab, lagging);
+        lab.heal().await;
+        eventually("it is read", async || shop.script(READ).await.is_ok()).await;
+        assert_eq!(shop.rows(READ).await, json!([[7]]), "a commit is lost");
+    });
+}

@@ -139,12 +139,16 @@ impl Holdings {
     /// Whether there may be commits that follow a change of the row which this copy of it lacks. Every record counts,
     /// since a node hears of a commit only after the client does.
     pub fn outrun(&self, row: &Row) -> bool {
+        // The end of a take-over may give positions out again.
+        let is_taking_over = row.owner.as_ref().is_some_and(|owner| owner.taking_over);
         let open = row.open_segment().and_then(|open| self.0.get(&open.id));
         let known = row.position.max(row.uploaded()).max(open.map_or(Position(0), Logged::sure_end));
         self.0.iter().any(|(id, logged)| {
             let is_listed = row.segments.iter().any(|segment| segment.id == *id);
-            let is_news =
-                |end| logged.term > row.term || logged.term == row.term && !is_listed && end > known;
+            let is_news = |end| {
+                logged.term > row.term
+                    || logged.term == row.term && !is_listed && (is_taking_over || end > known)
+            };
             logged.held().any(|held| is_news(*held.end()))
         })
     }
