@@ -3,6 +3,7 @@
 mod audit;
 mod chain;
 mod crashes;
+mod forgotten;
 mod formats;
 mod holds;
 mod leader;
