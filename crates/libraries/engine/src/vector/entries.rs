@@ -9,6 +9,7 @@ use bytes::Bytes;
 use tidewell_vector::Search;
 
 use super::Key;
+use crate::ffi::vector::{CACHE_LINE_BYTES, preload};
 use crate::prefetch::{INDEX_LEAF, KeyPart, fields, key_parts, read_varint};
 
 const REAL: u64 = 7;
@@ -25,10 +26,15 @@ impl Scan<'_> {
     }
 
     /// Takes a leaf's usable bytes, and the cell that follows it in the index.
-    pub fn offer_leaf(&mut self, leaf: &[u8], next: Option<&Bytes>) -> Option<()> {
+    ///
+    /// Cells lie in no order, so a scan would mostly wait for memory. A part of `next_leaf` is preloaded with each.
+    pub fn offer_leaf(&mut self, leaf: &[u8], next: Option<&Bytes>, next_leaf: &[u8]) -> Option<()> {
         let local_bytes_max = (leaf.len() - 12) * 64 / 255 - 23;
         let count = usize::from(u16::from_be_bytes([leaf[3], leaf[4]]));
+        let mut parts =
+            next_leaf.chunks((leaf.len() / count.max(1)).max(1).next_multiple_of(CACHE_LINE_BYTES));
         for pointer in leaf.get(8..8 + 2 * count).filter(|_| leaf[0] == INDEX_LEAF)?.as_chunks().0 {
+            preload(parts.next().unwrap_or_default());
             self.offer_cell(leaf.get(usize::from(u16::from_be_bytes(*pointer))..)?, local_bytes_max)?;
         }
         next.map_or(Some(()), |cell| self.offer_cell(cell, local_bytes_max))

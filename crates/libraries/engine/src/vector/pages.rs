@@ -125,7 +125,8 @@ impl<'a> Pages<'a> {
         }
         let reserved_bytes = usize::from(self.header_byte(RESERVED_BYTES_OFFSET)?);
         let mut scan = Scan { search, is_utf8: self.header_byte(ENCODING_OFFSET)? == 1, key_bytes: 0 };
-        for (at, &leaf) in leaves.iter().enumerate() {
+        let mut next = self.read(leaves[0])?;
+        for at in 0..leaves.len() {
             if at % stretch == 0 {
                 self.ask(leaves.iter().copied().skip(at + stretch).take(stretch));
             }
@@ -133,8 +134,10 @@ impl<'a> Pages<'a> {
                 charge.set(scan.bytes())?;
                 self.go_on()?;
             }
-            let Some(image) = self.read(leaf)? else { return Ok(false) };
-            if scan.offer_leaf(&image[..image.len() - reserved_bytes], between.get(at)).is_none() {
+            let Some(image) = next else { return Ok(false) };
+            next = leaves.get(at + 1).map_or(Ok(None), |leaf| self.read(*leaf))?;
+            let usable = &image[..image.len() - reserved_bytes];
+            if scan.offer_leaf(usable, between.get(at), next.as_deref().unwrap_or_default()).is_none() {
                 return Ok(false);
             }
         }

@@ -16,6 +16,8 @@ use super::{Handle, SqliteError, fiber, slice_of, string_of, sys};
 use crate::sql::quoted;
 use crate::vector::refusal;
 
+pub const CACHE_LINE_BYTES: usize = 64;
+
 /// Memory of ours that counts against the running work's database and team, as SQLite's does.
 #[derive(Default)]
 pub struct Charge(i64);
@@ -34,6 +36,20 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         fiber::count_memory(-self.0);
+    }
+}
+
+/// Starts to bring these bytes into the processor's cache.
+#[inline]
+pub fn preload(bytes: &[u8]) {
+    for line in bytes.chunks(CACHE_LINE_BYTES) {
+        // SAFETY: the instruction is only a hint, and every such processor has it.
+        #[cfg(target_arch = "x86_64")]
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(line.as_ptr().cast());
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        std::hint::black_box(line[0]);
     }
 }
 
