@@ -73,6 +73,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Sharing a gateway's connections out](connection-shares.md)
 - [What one request can make a node hold](what-one-request-can-hold.md)
 - [Holding and resending requests at the gateway](gateway-retries.md)
+- [Vector search](vector-search.md)
 
 ## The catalog
 

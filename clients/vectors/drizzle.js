@@ -24,7 +24,11 @@ await rounds({
   async check(question, fact) {
     const query = sql`vector32(${JSON.stringify(embed(question))})`;
     const fields = { body: notes.body, vector: notes.vector };
-    const scanned = await db.select(fields).from(notes).orderBy(sql`vector_distance_cos(${notes.vector}, ${query})`).limit(3);
+    const scanned = await db
+      .select(fields)
+      .from(notes)
+      .orderBy(sql`vector_distance_cos(${notes.vector}, ${query})`)
+      .limit(3);
     const searched = await db
       .select({ id: sql`near.id`, body: notes.body })
       .from(sql`vector_top_k('notes_near', ${query}, ${3}) AS near`)

@@ -22,7 +22,10 @@ await rounds({
     const found = await store.similaritySearchWithScore(question, 5);
     const distances = found.map(([, distance]) => distance);
     assert.deepEqual([found.length, found[0][0].pageContent], [5, fact]);
-    assert.deepEqual(distances, distances.toSorted((a, b) => a - b));
+    assert.deepEqual(
+      distances,
+      distances.toSorted((a, b) => a - b),
+    );
     const others = await store.similaritySearch(question, 5, { kind: { operator: "=", value: "chatter" } });
     assert.ok(others.length > 0 && others.every((other) => chatter.includes(other.pageContent)));
   },

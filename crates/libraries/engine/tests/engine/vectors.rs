@@ -176,6 +176,20 @@ async fn an_index_follows_transactions_and_changes_of_schema() {
     assert_eq!(writer.ok("SELECT id FROM vector_top_k('j', '[1,0.1]', 2)").await, "1;2");
 }
 
+#[tokio::test]
+async fn a_concurrent_transaction_commits_only_if_its_search_would_answer_the_same() {
+    for (vector, commits) in [("[-1,-1]", true), ("[1,0.1]", false)] {
+        let db = TestDb::new(SMALL).await;
+        let mut stream = db.stream();
+        stream.script("BEGIN CONCURRENT").await;
+        assert_eq!(stream.ok("SELECT id FROM vector_top_k('i', '[1,0.1]', 2)").await, "1;2");
+        stream.ok("UPDATE t SET v = '[0,-1]' WHERE id = 3").await;
+        db.stream().ok(&format!("INSERT INTO t (v) VALUES ('{vector}')")).await;
+        assert_eq!(stream.run(Stmt::new("COMMIT")).await.is_ok(), commits, "{vector}");
+        assert_eq!(db.stream().ok("PRAGMA integrity_check").await, "ok");
+    }
+}
+
 /// A write transaction gets its entries from SQLite, and a read from the pages.
 #[tokio::test]
 async fn every_kind_of_index_finds_the_nearest_and_the_same_within_a_write() {
