@@ -17,7 +17,7 @@ A database that may be a branch, and whose head is unreadable, is an *orphan*. B
 
 The hold has no state but those pins and keys. So a second rebuild finds it in the backup, and an acceptance that is cut short can be repeated.
 
-**Ending an era.** The plan had the rebuild tell nodes to restart. Before the table is loaded, a leader's death would lose the page servers' rows for the next attempt. Afterwards, there is a moment in which old processes get work. Instead the rebuilt table has every compute and page server dead and no page server assigned, and the leader doesn't count a heartbeat from an earlier era as ready. The answer makes the process `exec` itself, so it needs no supervisor and no new message.
+**Ending an era.** The plan had the rebuild tell nodes to restart. Before the table is loaded, a leader's death would lose the page servers' rows for the next attempt. Afterwards, there is a moment in which old processes get work. Instead the rebuilt table has every compute and page server dead and no page server assigned, and the leader doesn't count a heartbeat from an earlier era as ready. The answer makes the process `exec` itself, so it needs no supervisor.
 
 **The lease.** Waiting 10 s in every rebuild would lengthen each outage in which a restarted catalog rebuilds itself. If nothing is lost or suspended, an old replica is no staler than after a take-over, so only the other rebuilds wait.
 
@@ -29,4 +29,18 @@ The hold has no state but those pins and keys. So a second rebuild finds it in t
 
 ## Checks
 
-`--episodes old-bucket` puts a copy back under running nodes.
+`--episodes old-bucket` puts a copy back under running nodes. 30 seeds of it passed, with mixed faults before. Each rule was taken out in turn, and the first seed failed:
+
+| taken out | what failed |
+| --- | --- |
+| the note before an acknowledgement | a scene: a deletion is undone unnoticed after a power cut |
+| notes in heartbeats | a scene: tokens can be kept, after every log disk was replaced |
+| the comparison with the notes, or the suspension | the episode: a deleted database's token works |
+| the count of unread machines | a scene: no hold after two log disks are emptied |
+| the hold on objects | the episode: an object of the copy is deleted |
+| the restart | the episode: a database whose head is lost takes a commit |
+| the wait for leases | a scene: a cut-off replica takes a suspended token |
+
+The hold made several older tests empty, since they check that a rebuild's own pins keep a branch's packs, and nothing was deleted any more. They now allow deletion first.
+
+One scene showed that a rebuild with several log disks unread still waited for an operator to restart the computes. It now asks them to.

@@ -79,6 +79,7 @@ impl Recipe {
             0 => Episode::LostCatalogDisks,
             1 => Episode::TroubledRebuild,
             2..8 => Episode::Gray,
+            30 => Episode::OldBucket,
             31 => Episode::ForgetfulCatalog,
             _ => Episode::Mixed,
         };
