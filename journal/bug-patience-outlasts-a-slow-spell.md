@@ -13,6 +13,7 @@ Found by an independent test of the core. Nothing is lost.
 
 **Fix.** The second, but only for a member whose own last sync was slow: over 250 ms, and four times as long. A node that is always quick beside slow ones would otherwise reset the patience in every new segment, and the writer would leave for ever.
 A new segment's members have no last sync, so patience that has just been doubled stays. If the third member has stalled too, nothing resets it.
+The member must also have synced every record. Without that, a small record between large ones on a slow link passed for a recovery, and a take-over gave up each new segment at the same large record, as a seed of the log simulator showed.
 
 **Test.** `slow_logs::a_writer_soon_leaves_two_stalled_disks_after_a_slow_spell`.
 
