@@ -226,7 +226,7 @@ mod tests {
 
     #[test]
     fn the_greeting_never_changes() {
-        let payload = [&b"\x01n\x09"[..], &[0; 16], &[6, 7, 1, 7, 6]].concat();
+        let payload = [&b"\x01n"[..], &[9; 8], &[0; 16], &[6, 7, 1, 7, 6]].concat();
         let hello: Hello = postcard::from_bytes(&payload).unwrap();
         assert_eq!(hello.versions.cluster.map(|it| (it.required.0, it.in_use.0)), Some((7, 6)));
         assert_eq!(Hello::payload(&hello.encode()), Ok(&payload[..]));
