@@ -119,6 +119,44 @@ async fn an_export_holds_nothing_of_deleted_rows() {
 }
 
 #[tokio::test]
+async fn no_kind_of_index_keeps_the_words_of_a_deleted_row_or_their_order() {
+    const TEXT: &str = "(rowid, body) VALUES (1, 'one secret two'), (2, 'two secret one')";
+    let indexes = |file: &[u8]| {
+        let mut tables = contents(file);
+        tables.retain(|(name, _)| ["f_data", "f_segdir", "f_segments"].contains(&&**name));
+        let values = tables.into_iter().flat_map(|(_, rows)| rows).flatten();
+        values.map(|it| if let Value::Blob(blob) = it { blob.len() } else { 0 }).sum::<usize>()
+    };
+    for (module, rows) in [
+        ("fts5 (body)", TEXT),
+        ("fts5 (body, tokenize = trigram)", TEXT),
+        ("fts4 (body)", TEXT),
+        ("fts4 (body, languageid=l)", "(rowid, body, l) VALUES (1, 'one', 3), (2, 'secret', 3)"),
+        (
+            "fts5 (body, tag UNINDEXED, content = '', contentless_delete = 1, contentless_unindexed = 1)",
+            "(rowid, body) VALUES (1, 'one'), (2, 'secret')",
+        ),
+    ] {
+        let script = format!(
+            "CREATE VIRTUAL TABLE f USING {module}; INSERT INTO f {rows}; DELETE FROM f WHERE rowid = 2"
+        );
+        let merged = build("", &format!("{script}; INSERT INTO f (f) VALUES ('optimize')"));
+        let exported = round_trip(&build("", &script), u64::MAX).await.unwrap();
+        assert!(indexes(&exported) <= indexes(&merged), "{module}");
+    }
+}
+
+/// An open bug. SQLite merges no lone segment, and this index has no text to be made from.
+#[tokio::test]
+#[should_panic(expected = "the export has the word")]
+async fn an_index_of_one_segment_forgets_the_deletion_of_a_row_that_it_never_had() {
+    let script = "CREATE VIRTUAL TABLE f USING fts5 (body, content = ''); BEGIN;
+        INSERT INTO f (rowid, body) VALUES (1, 'one two'); INSERT INTO f (f, rowid, body) VALUES ('delete', 2, 'secret'); COMMIT";
+    let exported = round_trip(&build("", script), u64::MAX).await.unwrap();
+    assert!(!exported.windows(6).any(|bytes| bytes == b"secret"), "the export has the word");
+}
+
+#[tokio::test]
 async fn every_form_of_file_comes_back_the_same() {
     let sizes = (9..=16).map(|bits| format!("PRAGMA page_size = {}", 1 << bits));
     let others = [
