@@ -72,3 +72,7 @@ with other people, who got the old people's rows. Neither had an error.
 
 At first every such `INSERT` was refused. But migrations for D1 put their children back with `OR IGNORE`, which had worked, and an applied migration is not edited lightly. So the late cascade runs in the one case
 where it is plainly meant and loses nothing unsaved: every table that it reaches was copied before the drop, none has been touched since, and the `INSERT` is from such a copy.
+
+Any copy counted at first. So a migration that set some children aside, and added rows from them after a rebuild, silently lost all the others. A copy now needs every row, and the columns that an action would lose.
+
+Any table that was filled from kept rows also counted as holding them, so a second `INSERT` into a new look-up table or a full-text index was refused. Such a table now counts only if it may have the keys.

@@ -59,6 +59,11 @@ async fn a_rebuild_keeps_its_children_whatever_it_does_to_its_other_columns() {
         format!(
             "{NEW}; {COPY}; {SWAP}; {NEW_FEE}; INSERT INTO new_fee SELECT * FROM fee; DROP TABLE fee; ALTER TABLE new_fee RENAME TO fee"
         ),
+        format!(
+            "{NEW}; {COPY}; {SWAP}; CREATE TABLE price (pence); INSERT INTO price SELECT DISTINCT pence FROM fee;
+            INSERT INTO price VALUES (0); CREATE VIRTUAL TABLE search USING fts5 (pence);
+            INSERT INTO search (rowid, pence) SELECT id, pence FROM fee; INSERT INTO search (search) VALUES ('optimize')"
+        ),
         format!("SAVEPOINT s; {AFRESH}; {OTHERS}; ROLLBACK TO s; INSERT INTO fee VALUES (9, NULL, 0)"),
     ] {
         for action in ["CASCADE", "SET NULL", "NO ACTION"] {
@@ -72,6 +77,8 @@ async fn kept_rows_are_not_given_to_other_parents() {
     let parked = "CREATE TABLE parked AS SELECT * FROM fee; DROP TABLE note; DROP TABLE fee";
     for script in [
         format!("{AFRESH}; {OTHERS}"),
+        "DROP TABLE member; CREATE TABLE member (id INTEGER PRIMARY KEY, email); INSERT INTO member (id) VALUES (1), (2)"
+            .to_owned(),
         format!("CREATE TABLE archive AS SELECT * FROM member; {AFRESH}; {OTHERS}"),
         format!("{NEW}; INSERT INTO new (name, role) SELECT name, role FROM member ORDER BY name DESC; {SWAP}"),
         format!("{NEW}; INSERT INTO new SELECT 3 - id, name, role FROM member; {SWAP}"),
@@ -133,13 +140,27 @@ async fn a_migration_that_saves_every_child_gets_sqlites_rows() {
         let script = format!("{fees}; {notes}; {rebuild}; {rest}");
         assert_eq!(migrate("CASCADE", &script).await, Ok(in_sqlite(&script)), "{rest}");
     }
-    // A late cascade would delete notes that are unsaved, or back already.
+    // A late cascade would delete rows that are unsaved, or back already.
     for script in [
         format!("{fees}; {rebuild}; {put_fees}"),
         format!("{fees}; {notes}; {rebuild}; DELETE FROM note; {put_notes}; {put_fees}"),
+        format!("{fees} WHERE pence > 400; {notes}; {rebuild}; {put_fees}"),
+        format!(
+            "CREATE TABLE sums AS SELECT member, sum(pence) AS due FROM fee GROUP BY 1; {notes}; {rebuild};
+            INSERT INTO fee (member, pence) SELECT member, -due FROM sums"
+        ),
     ] {
         assert!(migrate("CASCADE", &script).await.expect_err(&script).contains("could double them"));
     }
+}
+
+/// An open bug. A rebuild from a dump, or from its client's memory, sends the same statements.
+#[tokio::test]
+#[should_panic(expected = "the children have stayed")]
+async fn a_reseed_with_the_same_values_gets_sqlites_rows_or_a_refusal() {
+    let script = format!("{AFRESH}; INSERT INTO member VALUES (1, 'Al', 'user'), (2, 'Bo', 'user')");
+    let rows = migrate("CASCADE", &script).await;
+    assert!(rows.is_err() || rows == Ok(in_sqlite(&script)), "the children have stayed");
 }
 
 fn in_sqlite(script: &str) -> String {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tidewell_hrana::Error;
 
 use crate::connection::Connection;
+use crate::session::references::involving;
 use crate::session::schema::{text, value_of};
 use crate::sql::{Copying, Term, quoted};
 
@@ -26,7 +27,7 @@ impl Fill {
     /// Its table's origins in its source. `None` if the table has other rows too.
     pub fn origins(&self, connection: &Connection, table: &str) -> Result<Option<Origins>, Error> {
         let Copying { columns, terms, from, .. } = &*self.copying;
-        let stored = names(connection, table, |hidden| hidden == 0)?;
+        let stored = stored_columns(connection, table)?;
         if stored.is_empty() || self.rows.is_some() && self.rows != Some(count(connection, table)?) {
             return Ok(None);
         }
@@ -46,11 +47,27 @@ impl Fill {
             pairs.filter_map(|(target, source)| Some((target.clone(), source?))).collect()
         }))
     }
+
+    /// False if its source has foreign keys, and its table has neither one of its own nor a column that may hold those.
+    pub fn may_carry_keys(&self, connection: &Connection, schema: &'static str) -> Result<bool, Error> {
+        let Copying { into, from, terms, .. } = &*self.copying;
+        let keys_of = |table: &String| -> Result<Vec<String>, Error> {
+            let own = involving(connection, schema, table)?.into_iter().filter(|it| it.child == *table);
+            Ok(own.flat_map(|it| it.from).collect())
+        };
+        let keys = keys_of(from)?;
+        let may_be_key = |term: &Term| !matches!(term, Term::Column(name) if !keys.contains(name));
+        Ok(keys.is_empty() || terms.iter().any(may_be_key) || !keys_of(into)?.is_empty())
+    }
 }
 
 pub(super) fn count(connection: &Connection, table: &str) -> Result<i64, Error> {
     let count = value_of(connection, &format!("SELECT count(*) FROM {}", quoted(table)), &[])?;
     Ok(count.as_integer().unwrap_or_default())
+}
+
+pub(super) fn stored_columns(connection: &Connection, table: &str) -> Result<Vec<String>, Error> {
+    names(connection, table, |hidden| hidden == 0)
 }
 
 /// A column's `hidden` is 1 for a virtual table's own, and more for a generated one.

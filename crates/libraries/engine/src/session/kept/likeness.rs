@@ -61,9 +61,13 @@ impl Likeness {
     }
 
     /// A value stays under its column's name. If that name is gone, it has moved to a new one, or there is none.
+    /// But a row that has lost every value is another.
     fn is_same(&self, old: &Row, columns: &[String], new: &Row) -> bool {
         let added =
             || columns.iter().zip(new).filter(|(name, it)| it.is_some() && !self.columns.contains(name));
+        if old.iter().any(Option::is_some) && new.iter().all(Option::is_none) {
+            return false;
+        }
         self.columns.iter().zip(old).filter(|(_, value)| value.is_some()).all(|(name, value)| {
             match columns.iter().position(|it| it == name) {
                 Some(at) => new[at] == *value,

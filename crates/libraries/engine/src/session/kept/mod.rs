@@ -179,7 +179,8 @@ impl Kept {
         }
         // SQLite's actions would pass over rows that had no parent.
         let is_plain = orphans.is_empty() && !dropped.contains_key(table);
-        let put_back = PutBack::plan(fills, &holders, references).filter(|_| is_plain).map(Arc::new);
+        let put_back = PutBack::plan(connection, table.0, fills, &holders, references)?;
+        let put_back = put_back.filter(|_| is_plain).map(Arc::new);
         let mut keys = Vec::new();
         for reference in references {
             keys.extend(reference.key_in(connection, name)?);
@@ -232,9 +233,11 @@ fn how_to_rebuild(table: &str) -> String {
 impl State {
     fn follow_fill(&mut self, connection: &Connection, fill: Fill, bytes: usize) -> Result<(), Error> {
         let Copying { into, from, .. } = &*fill.copying;
-        for dropped in self.dropped.values_mut() {
+        for ((schema, _), dropped) in &mut self.dropped {
             if let Some(&is_spared) = dropped.holders.get(from) {
-                *dropped.holders.entry(into.clone()).or_default() |= is_spared;
+                if fill.may_carry_keys(connection, schema)? {
+                    *dropped.holders.entry(into.clone()).or_default() |= is_spared;
+                }
                 dropped.put_back = None;
             }
             if let Some(earlier) = dropped.copies.get(from)
