@@ -22,15 +22,22 @@ A client that keeps its stream pays that once.
 | **the same, from the row** | built. It costs that PRAGMA one call to the catalog, and a write one look at an empty list |
 
 It doesn't expire, since a process may believe it for weeks. The price is that a script which never turns foreign keys on again stops its token's cascades, with a message that names the cure.
+A real `drizzle-kit push` that failed on a `NOT NULL` never sent its `ON`, and so stopped the cascades of every token without an expiry. Its ``CREATE TABLE `__new_`` now clears the note, as its `ON` would have a moment later.
 A statement counts as having an action if the authorizer lists more writes for it with foreign keys on than off.
+
+Two cases stay open. Another program's `ON` clears its token's note, and nothing else says who sent a statement. And a close that follows the answer comes too late for a refusal, as with `batch` on a WebSocket.
+Refusing every lone setting would break the clients that keep their streams. The wait at first looked only at a script's last statement, so `query_only = ON; journal_mode = WAL` was ignored 46 times in 100.
 
 ## Deleted text in an export
 
 `VACUUM INTO` would have been short, but it renumbers rowids, needs every collation and function of the schema, and fails on a damaged database, whose export is its rescue. So the export walks the trees
 itself, and zeroes what they don't use.
 
-That left two places. `sqlite_stat4` keeps samples of keys, and is emptied. A full-text index keeps a deleted row's words until a merge. Merging every index would slow each export and rewrite sound tables,
-so the leaves' words are compared with the vocabulary first. A deleted row whose every word is in other rows too can leave those words' positions behind.
+That left two places. `sqlite_stat4` keeps samples of keys, and is emptied. A full-text index keeps a deleted row's words until a merge, so every index is merged.
+
+At first the leaves' words were compared with the vocabulary, to spare sound indexes, and one with a dead word was rebuilt. That leaked a deleted row whose every word is in other rows too, in order, and
+with the trigram tokenizer most rows are such. It also missed FTS4's other languages, and `contentless_unindexed`, which refuses a rebuild. `optimize` alone left no deleted word in 27,600 random histories on stock SQLite.
+It does nothing to a lone segment, which kept a word only after a `'delete'` of a row that was never indexed. That stays open.
 
 ## Text that isn't UTF-8
 

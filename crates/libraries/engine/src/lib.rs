@@ -41,7 +41,7 @@ pub use prefetch::{
     key_parts, read_varint,
 };
 pub use session::{
-    Access, CommitMark, CursorChunk, Outcome, Report, Session, is_forgettable, script_verb, verb,
+    Access, CommitMark, CursorChunk, Outcome, Report, Session, ends_in_forgettable, script_verb, verb,
 };
 pub use sql::pragmas::pragma_refusal;
 pub use sql::{Token, inserted_table, quoted, statements, tokens};

@@ -19,8 +19,19 @@ use crate::sql::{self, Kind};
 /// All are off by default.
 const REFUSED: [&str; 4] = ["case_sensitive_like", "legacy_alter_table", "query_only", "recursive_triggers"];
 
-/// Whether `text` is a PRAGMA that does harm if its stream closes at once.
-pub fn is_forgettable(text: &str) -> bool {
+/// How `drizzle-kit push` goes on from its `foreign_keys = OFF`.
+const DRIZZLES_REBUILD: &str = "CREATE TABLE `__new_";
+
+/// Whether a script would leave a setting unused that does harm if its stream closes at once.
+pub fn ends_in_forgettable(script: &str) -> bool {
+    sql::statements(script).fold(false, |is_left, sql| is_forgettable(sql) || is_left && !uses_settings(sql))
+}
+
+fn uses_settings(sql: &str) -> bool {
+    Assignment::parse(sql).is_none() && !matches!(Kind::of(sql), Kind::Commit | Kind::Rollback)
+}
+
+fn is_forgettable(text: &str) -> bool {
     Assignment::parse(text).is_some_and(|it| match &*it.name {
         "foreign_keys" => !it.is_on(),
         name => REFUSED.contains(&name) && it.is_on(),
@@ -30,6 +41,10 @@ pub fn is_forgettable(text: &str) -> bool {
 impl Request<'_> {
     /// Due before each statement.
     pub(super) fn check_setting(&mut self, text: &str) -> Result<(), Error> {
+        // The rest of that rebuild runs no action. If it fails, the `foreign_keys = ON` at its end is never sent.
+        if text.starts_with(DRIZZLES_REBUILD) && self.access != Access::ReadOnly {
+            return fiber::block_on(self.stream.database.storage().note_keys_off(false))?;
+        }
         let Some(assignment) = Assignment::parse(text) else { return Ok(()) };
         let name = &assignment.name;
         let is_lost = is_forgettable(text) && self.is_left_unused(name)?;
@@ -64,7 +79,7 @@ impl Request<'_> {
                             *times.entry(name.clone()).or_insert(0) += 1;
                             unused.insert(name);
                         }
-                        None if !matches!(Kind::of(sql), Kind::Commit | Kind::Rollback) => unused.clear(),
+                        _ if uses_settings(sql) => unused.clear(),
                         _ => {}
                     }
                 }

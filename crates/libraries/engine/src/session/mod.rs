@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use cursor::Cursor;
 pub use cursor::{CursorChunk, Outcome};
-pub use forgotten::is_forgettable;
+pub use forgotten::ends_in_forgettable;
 pub(crate) use rebuild::{Drops, KeysOff};
 pub(crate) use replay::stale;
 use request::Request;

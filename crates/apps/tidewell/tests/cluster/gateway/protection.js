@@ -15,6 +15,11 @@ await assert.rejects(keyed.execute("DELETE FROM trip"), /can't be encrypted/);
 
 for (const db of [plain, createClient({ url: url.replace("http", "ws"), authToken })]) {
   await assert.rejects(db.execute("PRAGMA query_only = ON"), /would have no effect/);
+  // On a socket, the close races with the script.
+  for (let round = 0; round < 30; round++) {
+    const settings = "PRAGMA query_only = ON; PRAGMA journal_mode = WAL;";
+    await assert.rejects(db.executeMultiple(settings), /would have no effect/);
+  }
   await db.execute("PRAGMA foreign_keys = OFF");
   await assert.rejects(db.execute("DELETE FROM boat"), /foreign key's action/);
   await db.execute("PRAGMA foreign_keys = ON");

@@ -39,3 +39,62 @@ async fn no_action_runs_for_a_token_that_believes_foreign_keys_to_be_off() {
     fleet.run("DELETE FROM boat WHERE id = 3").await;
     assert_eq!(fleet.rows("SELECT * FROM trip").await, json!([[1]]));
 }
+
+const FLEET: &str =
+    "CREATE TABLE boat (id INTEGER PRIMARY KEY, name); CREATE TABLE trip (boat REFERENCES boat ON DELETE CASCADE);
+    INSERT INTO boat (id) VALUES (1); INSERT INTO trip VALUES (1)";
+
+#[tokio::test]
+async fn a_failed_push_by_drizzle_kit_stops_no_cascade() {
+    let cluster = start(&[]).await;
+    let fleet = cluster.api().create("fleet").await;
+    fleet.run(FLEET).await;
+    fleet.run("PRAGMA foreign_keys=OFF;").await;
+    fleet.run("CREATE TABLE `__new_boat` (`id` integer PRIMARY KEY NOT NULL, `name` text NOT NULL);").await;
+    refused(fleet.script("INSERT INTO `__new_boat` SELECT * FROM `boat`;").await, 200, "SQLITE_CONSTRAINT");
+    fleet.run("DELETE FROM boat").await;
+    assert_eq!(fleet.rows("SELECT * FROM trip").await, json!([]));
+}
+
+/// An open bug. Nothing but the token says which program has sent a statement.
+#[tokio::test]
+#[should_panic(expected = "the cascade has run")]
+async fn one_programs_keys_stay_off_when_another_with_its_token_turns_its_own_on() {
+    let cluster = start(&[]).await;
+    let (one, other) = (cluster.api().create("fleet").await, cluster.api().database("fleet"));
+    one.run(FLEET).await;
+    one.run("PRAGMA foreign_keys = OFF").await;
+    other.run("PRAGMA foreign_keys = ON").await;
+    _ = one.script("DELETE FROM boat").await;
+    assert_eq!(one.rows("SELECT * FROM trip").await, json!([[1]]), "the cascade has run");
+}
+
+/// Runs a statement that must fail, on `db`, which `@libsql/client` has opened over a WebSocket with `options`.
+async fn is_refused_on_a_socket(name: &str, options: &str, call: &str) {
+    let cluster = start(&[]).await;
+    cluster.api().create("fleet").await;
+    let source = format!(
+        r#"import {{ createClient }} from "@libsql/client";
+        const url = `${{process.env.GATEWAY.replace("http", "ws")}}/db/fleet/`;
+        const db = createClient({{ url, authToken: process.env.TOKEN, {options} }});
+        await db.execute("SELECT 1").catch(() => {{}});
+        console.log(await db.{call}.then(() => "ignored", () => "refused"));
+        db.close();"#
+    );
+    let said = succeeds(&mut script(name, &source, &cluster).await).await;
+    assert!(said.trim() == "refused", "the request was {said}");
+}
+
+/// An open bug. The client never sends the key.
+#[tokio::test]
+#[should_panic(expected = "the request was ignored")]
+async fn a_key_is_refused_on_a_socket() {
+    is_refused_on_a_socket("socket-key.js", r#"remoteEncryptionKey: "a2V5""#, r#"execute("SELECT 1")"#).await;
+}
+
+/// An open bug. The client closes a batch's stream only after the answer.
+#[tokio::test]
+#[should_panic(expected = "the request was ignored")]
+async fn a_setting_that_is_alone_in_a_batch_is_refused_on_a_socket() {
+    is_refused_on_a_socket("socket-batch.js", "", r#"batch(["PRAGMA query_only = ON"])"#).await;
+}

@@ -60,9 +60,7 @@ impl Work {
     fn has_forgettable_setting(&self) -> bool {
         let ends_in_one = |sql: &Option<String>| {
             let short = sql.as_deref().filter(|sql| sql.len() <= 4096);
-            short
-                .and_then(|sql| tidewell_engine::statements(sql).last())
-                .is_some_and(tidewell_engine::is_forgettable)
+            short.is_some_and(tidewell_engine::ends_in_forgettable)
         };
         match self {
             Self::Run(StreamRequest::Execute { stmt }) => ends_in_one(&stmt.sql),
