@@ -45,6 +45,8 @@ function failsBesideATask(tx) {
 await assert.rejects(transaction(db, failsBesideATask), /CHECK/);
 await assert.rejects(task, { code: "TRANSACTION_CLOSED" });
 
+await assert.rejects(transaction(db, recovers, "write"), /mode must be one of deferred/);
+
 // A statement that isn't awaited is part of the transaction, and so is its failure.
 await transaction(db, (tx) => void tx.run(hit));
 const forgetful = (tx) => void Promise.allSettled([tx.run(debit), tx.run(broken)]);

@@ -23,6 +23,10 @@ with tidewell.transaction(url, token, "IMMEDIATE") as tx:
         tx.execute("UPDATE accounts SET n = 1")
     with check.assertRaisesRegex(ValueError, "no such table"):
         tx.execute("SELECT * FROM missing")
+    with check.assertRaisesRegex(ValueError, "CHECK"):
+        tx.execute("UPDATE accounts SET n = 1 RETURNING n")
+    with check.assertRaisesRegex(ValueError, "overflow"):
+        tx.execute("SELECT abs(-9223372036854775807 - 1)")
     tx.executemany("INSERT INTO hits VALUES (?)", [(1,), (2,)])
     assert tx.execute("SELECT count(*) FROM hits").fetchone() == (2,)
 
@@ -34,6 +38,28 @@ for first in [
     with suppress(KeyError), tidewell.transaction(url, token) as tx:
         tx.execute(first)
         raise KeyError("it has changed its mind")
+
+# So may one that follows many rows.
+with tidewell.transaction(url, token) as tx:
+    many = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 2000) "
+    with check.assertRaisesRegex(ValueError, "overflow"):
+        tx.execute(
+            many + "SELECT zeroblob(100), abs(-9223372036854775807 - (i = 2000)) FROM n"
+        )
+    tx.execute(
+        "CREATE TRIGGER idle AFTER DELETE ON hits BEGIN SELECT 1; SELECT 2; END;"
+    )
+    results = tx.execute(
+        "SELECT ';' UNION ALL SELECT 'it''s; fine'; -- the end; really"
+    )
+assert results.fetchall() == [(";",), ("it's; fine",)]
+assert not hasattr(results, "execute"), "it could write after its transaction"
+
+with (
+    check.assertRaisesRegex(ValueError, "one statement"),
+    tidewell.transaction(url, token) as tx,
+):
+    tx.execute(f"{debit}; UPDATE accounts SET n = n + 10 WHERE id = 2")
 
 # Nothing runs after the transaction's own end.
 with (

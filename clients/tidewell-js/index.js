@@ -1,5 +1,7 @@
 import { DatabaseError } from "@tursodatabase/serverless";
 
+const MODES = ["deferred", "immediate", "exclusive", "concurrent"];
+
 /**
  * Whether SQL refused the statement, in an answer that the driver has read. Any other failure may have lost the stream.
  * @param {unknown} error
@@ -10,6 +12,7 @@ function isAnswer(error) {
 
 /** @type {typeof import("./index.d.ts").transaction} */
 export async function transaction(db, work, mode) {
+  if (mode && !MODES.includes(mode)) throw new TypeError(`a transaction's mode must be one of ${MODES.join(", ")}`);
   const begin = db.transactionAsync(async (open) => {
     /** @type {Promise<unknown>} */
     let last = Promise.resolve();

@@ -4,9 +4,12 @@ That driver sends `BEGIN` only before some writes, and keeps a stream whose `ROL
 the next try joins the first. Here each transaction has a connection of its own, and always sends `BEGIN`.
 """
 
+import re
+import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from typing import Any, Literal, Protocol
+from itertools import islice
+from typing import Any, Literal
 
 import libsql  # type: ignore[import-untyped, import-not-found, unused-ignore]
 
@@ -15,19 +18,31 @@ __all__ = ["Cursor", "Mode", "Transaction", "TransactionError", "transaction"]
 Mode = Literal["DEFERRED", "IMMEDIATE", "EXCLUSIVE"]
 Row = tuple[Any, ...]
 
+_QUOTED_OR_COMMENT = re.compile(r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^]]*]|--[^\n]*|/\*.*?(?:\*/|\Z)""", re.DOTALL)
+# The driver words a cursor's error in one way, and a pipeline's in another.
+_SQL_ERROR = re.compile(r'code: "?(SQL|ARGS_)')
 
-class Cursor(Protocol):
-    """The results of a statement."""
 
-    @property
-    def description(self) -> Sequence[Row] | None: ...
-    @property
-    def lastrowid(self) -> int | None: ...
-    @property
-    def rowcount(self) -> int: ...
-    def fetchone(self) -> Row | None: ...
-    def fetchmany(self, size: int = ..., /) -> list[Row]: ...
-    def fetchall(self) -> list[Row]: ...
+class Cursor:
+    """The results of a statement. They are read whole at once, so that `execute` sees any failure among them."""
+
+    def __init__(self, cursor: Any) -> None:
+        self._rows: Iterator[Row] = iter(cursor.fetchall() or ())
+        self.description: Sequence[Row] | None = cursor.description
+        self.lastrowid: int | None = cursor.lastrowid
+        self.rowcount: int = cursor.rowcount
+
+    def __iter__(self) -> Iterator[Row]:
+        return self._rows
+
+    def fetchone(self) -> Row | None:
+        return next(self._rows, None)
+
+    def fetchmany(self, size: int = 1) -> list[Row]:
+        return list(islice(self._rows, size))
+
+    def fetchall(self) -> list[Row]:
+        return list(self._rows)
 
 
 class TransactionError(ValueError):
@@ -45,12 +60,12 @@ class Transaction:
     def execute(self, sql: str, parameters: Sequence[Any] = ()) -> Cursor:
         self._check()
         try:
-            cursor: Cursor = self._connection.execute(sql, parameters)
+            _check_single(sql)
+            return Cursor(self._connection.execute(sql, parameters))
         except BaseException as error:
             if not _is_answer(error):
                 self._failure = error
             raise
-        return cursor
 
     def executemany(self, sql: str, rows: Iterable[Sequence[Any]]) -> None:
         for parameters in rows:
@@ -63,9 +78,16 @@ class Transaction:
             raise TransactionError("this transaction has ended")
 
 
+def _check_single(sql: str) -> None:
+    """The driver would run the first of several statements, and drop the rest in silence."""
+    bare = _QUOTED_OR_COMMENT.sub(" ", sql).strip("; \t\r\n")
+    if any(sqlite3.complete_statement(bare[: end.end()]) for end in re.finditer(";", bare)):
+        raise ValueError("execute takes one statement at a time")
+
+
 def _is_answer(error: BaseException) -> bool:
     """Whether SQL refused the statement. After any other failure, it is unknown whether the statement ran."""
-    return isinstance(error, ValueError) and any(f'code: "{kind}' in str(error) for kind in ("SQL", "ARGS_"))
+    return isinstance(error, ValueError) and _SQL_ERROR.search(str(error)) is not None
 
 
 @contextmanager
