@@ -20,7 +20,8 @@ async fn real_clients_commit_whole_transactions_while_their_gateways_are_killed(
     let (node, _) = tokio::join!(install("node"), install("python"));
     let load = workload::Options { clients: node.parent().map(Into::into), ..short_load(1) };
     let report = run_of(Episode::LostGateways, load).await;
-    for client in ["Python libsql", "@libsql/client", "@libsql/client on a WebSocket"] {
+    let published = ["Python libsql", "@libsql/client", "@libsql/client on a WebSocket"];
+    for client in published.into_iter().chain(["Python tidewell", "@tidewell/serverless"]) {
         for outcome in ["ok", "NO_ANSWER"] {
             assert!(report.counts.contains_key(&format!("write through {client}: {outcome}")), "{report}");
         }

@@ -31,6 +31,8 @@ const RETRY_MS: u64 = 100;
 
 const PYTHON: [&str; 3] = ["python/.venv/bin/python", "-c", include_str!("with_db.py")];
 const NODE: [&str; 4] = ["node", "--input-type=module", "-e", include_str!("transaction.js")];
+const PYTHON_PACKAGE: [&str; 2] = ["-c", include_str!("with_package.py")];
+const NODE_PACKAGE: [&str; 3] = ["--input-type=module", "-e", include_str!("package.js")];
 
 pub(super) struct Application {
     label: &'static str,
@@ -48,6 +50,8 @@ impl Workload {
             ("Python libsql", "http", &*python, &PYTHON[1..]),
             ("@libsql/client", "http", Path::new(NODE[0]), &NODE[1..]),
             ("@libsql/client on a WebSocket", "ws", Path::new(NODE[0]), &NODE[1..]),
+            ("Python tidewell", "http", &*python, &PYTHON_PACKAGE[..]),
+            ("@tidewell/serverless", "http", Path::new(NODE[0]), &NODE_PACKAGE[..]),
         ];
         let family = Arc::<Mutex<Family>>::default();
         let mut operator = Operator::new(self.session.clone(), 600_000, 1000);
@@ -151,9 +155,11 @@ impl Application {
 fn interpret(text: &str) -> Failure {
     let codes = ["TRANSACTION_ABORTED", "OUTCOME_UNKNOWN", "OVERLOADED", "UNAVAILABLE", "SQLITE_BUSY"];
     let network = ["http error", "fetch failed", "terminated", "HRANA_WEBSOCKET_ERROR", "HRANA_CLOSED_ERROR"];
+    // The serverless driver drops the body of a refusal.
+    let bare = ["HTTP error! status: 429", "HTTP error! status: 503"];
     let code = match codes.into_iter().find(|code| text.contains(code)) {
         Some(code) => code,
-        None if network.iter().any(|words| text.contains(words)) => {
+        None if network.iter().chain(&bare).any(|words| text.contains(words)) => {
             return Failure::local(Failure::NO_ANSWER, text);
         }
         None => "an unknown error",
