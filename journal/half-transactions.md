@@ -46,6 +46,22 @@ transaction writes nothing outside a new one.
 - That the correct twin of a straggler is only a connection's very first transaction. The failure matrix showed the same after any network error,
   since the driver then starts a stream again.
 
+## What a second look found
+
+Node, Bun, Deno and `turso-serverless` were run straight, and through 17 set-ups of nginx, HAProxy, Traefik, Caddy and `http-proxy`, with and without `--public-url`.
+Then eight kinds of program ran through a proxy that lost or cut one request in 18, under suspends and kills.
+
+| find | cause | now |
+| --- | --- | --- |
+| `@tursodatabase/serverless` 1.1.3 committed half of 16 transactions in 45 s. The last release held it back | it sends no `get_autocommit`, so it was a plain client, and those had lost their mark | a plain client is marked where the last release marked it. To recognise it by its form would refuse the `BEGIN` of any hand-written client that starts with a cursor |
+| with the right `--public-url`, a client was sent with its token to port 7070 of its own loopback | HAProxy with `set-header Host`, nginx with `proxy_set_header Accept-Encoding`, and `http-proxy` with `changeOrigin` all passed the test of order | `--public-url` wins unless `Connection` is the client's too. A proxy that keeps every header, `keep-alive` included, and rewrites only `Host`, still passes. Without `--public-url`, so does any that keeps the order |
+| Deno's `BEGIN` was refused on a plain `tidewell up` | Deno writes `Content-Length` first | Deno may, by its `User-Agent`. To pass every order but nginx's let `http-proxy` by |
+| the Python package committed only the first of two statements in one text | the driver drops the rest | it refuses the text |
+| that package ended a transaction at a caught error of a query or of `RETURNING`, missed a failure among the rows, and handed out a cursor that could write after the end | it knew one wording of errors, and returned the driver's cursor | it reads the rows itself |
+
+For a wrong `--public-url` behind a hidden `Host`, a gateway could count the clients that it sends away and never sees again. Behind a balancer another gateway may see
+them all, so that would refuse sound set-ups, and it was not built.
+
 ## What it costs
 
 Two correct programs get errors on lone writes until their next transaction: one whose `ROLLBACK` was lost, and one that began its stream with the

@@ -23,9 +23,9 @@ use crate::server::Place;
 
 const PROXY_HEADERS: [&str; 6] =
     ["via", "forwarded", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto", "x-real-ip"];
-/// An HTTP library sends one of these before `Content-Length`. nginx, which replaces `Host` and adds no header of a
-/// proxy's, sends them all after it.
-const CLIENT_HEADERS: [&str; 4] = ["accept", "accept-encoding", "content-type", "user-agent"];
+/// The headers whose order tells who wrote a request.
+const ORDERED_HEADERS: [&str; 6] =
+    ["host", "content-length", "content-type", "connection", "accept-encoding", "user-agent"];
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Caller {
@@ -35,6 +35,10 @@ pub struct Caller {
     is_forwarded: bool,
     /// The headers are as a client writes them, so at most a TCP proxy lies between.
     pub is_direct: bool,
+    /// So is `Connection`, which an HTTP proxy drops or replaces. Deno and Go send none.
+    is_surely_direct: bool,
+    /// Node's `fetch` or a browser's sent it.
+    pub is_fetch: bool,
 }
 
 /// What a gateway knows of its own addresses.
@@ -70,22 +74,30 @@ impl Caller {
             let is_direct = !is_proxied && !is_rewritten && header("connection").is_none();
             return (Dialect::Libsql, Self { is_direct, ..Self::default() });
         }
-        let has_clients_order = names
-            .take_while(|name| !name.eq_ignore_ascii_case("content-length"))
-            .any(|name| CLIENT_HEADERS.iter().any(|known| name.eq_ignore_ascii_case(known)));
+        let [host_at, length_at, type_at, connection_at, encoding_at, agent_at] = places(names);
+        // nginx adds no header of a proxy's. It writes those that it is told to set, its own, and then the client's.
+        let has_nginxs_order = (host_at..type_at).contains(&length_at)
+            && ![encoding_at, agent_at].iter().any(|at| (host_at..length_at).contains(at));
+        let is_agent = |name: &[u8]| header("user-agent").is_some_and(|agent| agent.starts_with(name));
+        // Of the HTTP libraries, only Deno's writes `Content-Length` before all of these.
+        let has_clients_order =
+            !has_nginxs_order && (type_at.min(encoding_at).min(agent_at) < length_at || is_agent(b"Deno"));
+        let keeps_alive = header("connection") == Some(b"keep-alive");
         // Chrome has nginx's order. A page from loopback can't be sent to a stranger by a loopback address.
         let is_local_page = || {
             let origin = header("origin").and_then(|origin| Uri::try_from(origin).ok());
-            header("connection") == Some(b"keep-alive")
-                && origin.is_some_and(|it| it.host().is_some_and(is_loopback))
+            keeps_alive && origin.is_some_and(|it| it.host().is_some_and(is_loopback))
         };
         let is_direct = !is_proxied && (has_clients_order || is_local_page());
         // Each proxy may add a name, and the first is the client's.
         let forwarded = header("x-forwarded-host").and_then(|hosts| hosts.split(|byte| *byte == b',').next());
         let host = forwarded.or(header("host")).and_then(|host| Authority::try_from(host).ok());
-        let is_python = header("user-agent").is_some_and(|agent| agent.starts_with(b"Python-urllib"));
+        let is_python = is_agent(b"Python-urllib");
         let dialect = if is_python { Dialect::ServerlessPython } else { Dialect::Serverless };
-        (dialect, Self { host, is_forwarded: forwarded.is_some(), is_direct })
+        let closes_as_python = is_python && header("connection").is_some() && type_at < connection_at;
+        let is_surely_direct = is_direct && (keeps_alive || closes_as_python);
+        let (is_forwarded, is_fetch) = (forwarded.is_some(), header("sec-fetch-mode").is_some());
+        (dialect, Self { host, is_forwarded, is_direct, is_surely_direct, is_fetch })
     }
 
     /// The gateway's URL, for this client.
@@ -114,12 +126,24 @@ impl Caller {
             && [public.host(), domain].into_iter().flatten().any(|name| is_within(host.host(), name))
     }
 
-    /// Whether a proxy has replaced `Host` with its own name for the gateways: their address, or one word.
+    /// Whether a proxy may have replaced `Host` with its own name for the gateways: their address, or one word. In
+    /// doubt it has, since its client would otherwise take its token to a port of its own machine.
     fn is_host_hidden(&self, here: Whereabouts) -> bool {
         let is_upstream =
             |host: &Authority| host.port_u16().map_or(!host.host().contains('.'), |port| port == here.port);
-        !self.is_direct && !self.is_forwarded && self.host.as_ref().is_none_or(is_upstream)
+        !self.is_surely_direct && !self.is_forwarded && self.host.as_ref().is_none_or(is_upstream)
     }
+}
+
+/// Where each of [`ORDERED_HEADERS`] stands among `names`. One that is absent comes last.
+fn places<'a>(names: impl Iterator<Item = &'a str>) -> [usize; ORDERED_HEADERS.len()] {
+    let mut places = [usize::MAX; ORDERED_HEADERS.len()];
+    for (place, name) in names.enumerate() {
+        if let Some(which) = ORDERED_HEADERS.iter().position(|known| name.eq_ignore_ascii_case(known)) {
+            places[which] = place;
+        }
+    }
+    places
 }
 
 fn is_loopback(host: &str) -> bool {
@@ -146,10 +170,21 @@ mod tests {
     use super::*;
 
     const NODE: &str = "host: HOST|connection: keep-alive|Content-Type: x|accept: x|content-length: 1";
-    const PYTHON: &str = "Accept-Encoding: x|Content-Length: 1|Host: HOST|User-Agent: Python-urllib/3.11";
+    const PYTHON: &str = "Accept-Encoding: x|Content-Length: 1|Host: HOST|User-Agent: Python-urllib/3.11|\
+        Content-Type: x|Connection: close";
+    const BUN: &str =
+        "Content-Type: x|Connection: keep-alive|Host: HOST|Accept-Encoding: x|Content-Length: 1";
+    const DENO: &str = "content-length: 1|content-type: x|user-agent: Deno|accept-encoding: x|host: HOST";
     const GO: &str = "Host: HOST|User-Agent: Go|Content-Length: 1";
     const CHROME: &str = "Host: HOST|Connection: keep-alive|Content-Length: 1|Origin: http://localhost:5173";
     const NGINX: &str = "X-Request-Id: 1|Host: HOST|Connection: keep-alive|Content-Length: 1|Content-Type: x";
+    /// Each has been told to set a header, or `Host`.
+    const SETTERS: [&str; 4] = [
+        "Accept-Encoding: identity|Host: HOST|Connection: close|Content-Length: 1|Content-Type: x",
+        "content-type: x|user-agent: node|accept-encoding: x|content-length: 1|host: HOST",
+        "accept-encoding: x|content-length: 1|user-agent: Python-urllib/3.11|content-type: x|host: HOST",
+        "connection: close|content-type: x|user-agent: Python-urllib/3.11|host: HOST|content-length: 1",
+    ];
     const BALANCER: &str = "Host: HOST|Content-Type: x|Content-Length: 1|X-Forwarded-For: 10.0.0.1";
     const FORWARDER: &str = "Host: 10.0.0.2:7070|X-Forwarded-Host: HOST, inner|Content-Length: 1";
     const PUBLIC: &str = "https://db.example.com/sql";
@@ -165,9 +200,8 @@ mod tests {
 
     #[test]
     fn a_client_that_comes_straight_to_the_gateway_stays_there() {
-        for (client, public_url) in
-            [NODE, PYTHON, GO, CHROME].into_iter().flat_map(|it| [(it, None), (it, Some(PUBLIC))])
-        {
+        let known = [NODE, PYTHON, BUN, CHROME].into_iter().flat_map(|it| [(it, None), (it, Some(PUBLIC))]);
+        for (client, public_url) in known.chain([(DENO, None), (GO, None)]) {
             for host in ["127.0.0.1:7070", "localhost:7070", "[::1]:7070"] {
                 assert_eq!(root(client, host, false, public_url), Ok(format!("http://{host}")));
             }
@@ -179,6 +213,11 @@ mod tests {
     fn no_url_is_guessed_where_a_proxy_may_have_changed_it() {
         for (request, host) in [
             (NGINX, "127.0.0.1:7070"),
+            (SETTERS[0], "127.0.0.1:7070"),
+            (
+                "content-length: 1|user-agent: node|content-type: x|connection: close|host: HOST",
+                "127.0.0.1:7070",
+            ),
             (&CHROME.replace("localhost", "app.example.com"), "127.0.0.1:7070"),
             (&CHROME.replace("keep-alive", "close"), "127.0.0.1:7070"),
             (BALANCER, "127.0.0.1:7070"),
@@ -187,6 +226,15 @@ mod tests {
             (NODE, "db.example.com:7070"),
         ] {
             assert_eq!(root(request, host, false, None), Err(NoUrl::Unknown), "{request} {host}");
+        }
+    }
+
+    #[test]
+    fn a_proxys_client_is_sent_to_the_public_url_and_not_to_its_own_loopback() {
+        for request in SETTERS {
+            for host in ["127.0.0.1:7070", "10.0.0.2:7070", "gateways"] {
+                assert_eq!(root(request, host, false, Some(PUBLIC)), Ok(PUBLIC.into()), "{request} {host}");
+            }
         }
     }
 

@@ -36,7 +36,7 @@ fn segment(mark: Mark) -> String {
 }
 
 fn of(baton: Baton) -> Option<Mark> {
-    (baton.dialect.is_some_and(Dialect::forgets_its_baton) && baton.state.needs_mark()).then(|| Mark {
+    baton.state.needs_mark().then(|| Mark {
         stream: baton.held_by.map(|_| baton.stream),
         is_for_one_transaction: baton.state.is_for_one_transaction,
     })
@@ -45,7 +45,11 @@ fn of(baton: Baton) -> Option<Mark> {
 /// Gives the client a new `base_url`, if its mark is to change.
 pub fn direct(gateway: &Gateway, address: &Address, (root, name): (&str, &str), answer: &mut Answer) {
     let start = answer.start().unwrap_or_default();
-    let mark = leading_baton(gateway, &start).and_then(of);
+    // `@tursodatabase/serverless` 1.1 forgets its baton too, but its requests have no form of their own.
+    let may_forget = address.caller.is_fetch || gateway.options.public_url.is_some();
+    let mark = leading_baton(gateway, &start)
+        .filter(|baton| may_forget || baton.dialect.is_some_and(Dialect::forgets_its_baton))
+        .and_then(of);
     if mark == address.manner.mark {
         return;
     }

@@ -11,6 +11,8 @@ struct Driver {
     baton: Value,
     /// As a proxy adds it.
     forwarded_host: Option<&'static str>,
+    /// Version 1.1 never asks whether a transaction is open.
+    is_old: bool,
     /// The latest answer's.
     results: Value,
 }
@@ -18,7 +20,14 @@ struct Driver {
 impl Driver {
     fn new(api: &Api) -> Self {
         let url = format!("{}/db/shop/", api.url);
-        Self { api: api.clone(), url, baton: Value::Null, forwarded_host: None, results: Value::Null }
+        Self {
+            api: api.clone(),
+            url,
+            baton: Value::Null,
+            forwarded_host: None,
+            is_old: false,
+            results: Value::Null,
+        }
     }
 
     /// Each statement must succeed.
@@ -39,10 +48,12 @@ impl Driver {
     async fn send(&mut self, first: Value) -> String {
         let path = &self.url[self.url.find("/db/shop/").unwrap()..];
         let mut request = self.api.request("POST", &format!("{path}v3/pipeline"));
+        request = request.header("connection", "keep-alive").header("sec-fetch-mode", "cors");
         if let Some(host) = self.forwarded_host {
             request = request.header("x-forwarded-host", host);
         }
-        let body = json!({"baton": self.baton, "requests": [first, {"type": "get_autocommit"}]});
+        let requests = [first, json!({"type": "get_autocommit"})];
+        let body = json!({"baton": self.baton, "requests": requests[..if self.is_old { 1 } else { 2 }]});
         let mut answer: Value = Api::send(request.json(&body)).await.unwrap().json().await.unwrap();
         (self.baton, self.results) = (answer["baton"].take(), answer["results"].take());
         answer["base_url"].as_str().inspect(|url| self.url = url.to_string());
@@ -94,6 +105,27 @@ async fn a_lost_baton_stops_writes_until_the_program_ends_its_transaction_or_beg
         assert_eq!(driver.exec("INSERT INTO t VALUES ('later')").await, OK);
     }
     assert_eq!(stored(&shop).await, "later,later,later");
+}
+
+#[tokio::test]
+async fn the_rollback_of_a_lost_transaction_frees_its_lock_and_spares_another_clients() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let mut other = Driver::after(&api, &["BEGIN "]).await;
+    assert_eq!(Driver::after(&api, &["BEGIN ", DEBIT]).await.forgetting().exec("ROLLBACK").await, OK);
+    assert!(running(&api).await.iter().all(|stream| stream["holds_lock"] != true));
+    assert_eq!([other.exec(CREDIT).await, other.exec("COMMIT").await], [OK; 2]);
+    assert_eq!(stored(&shop).await, "credit");
+}
+
+#[tokio::test]
+async fn an_older_driver_that_loses_its_baton_is_held_back_too() {
+    let (cluster, shop) = shop(&[]).await;
+    let mut driver = Driver { is_old: true, ..Driver::new(&cluster.api()) };
+    assert_eq!([driver.exec("BEGIN ").await, driver.exec(DEBIT).await], [OK; 2]);
+    let mut driver = driver.forgetting().held_back_with(UNKNOWN).await;
+    assert_eq!([driver.exec("ROLLBACK").await, driver.exec(CREDIT).await], [OK; 2]);
+    assert_eq!((stored(&shop).await, driver.url), ("credit".into(), shop.url()));
 }
 
 #[tokio::test]
@@ -218,6 +250,18 @@ async fn a_client_is_sent_to_the_public_url_only_if_it_came_by_it() {
         "{}",
         driver.message()
     );
+}
+
+/// An open bug: the request is just what nginx sends by default, whether or not the URL is right.
+#[tokio::test]
+#[should_panic(expected = "it is sent away with no message")]
+async fn a_client_is_told_of_a_wrong_public_url_though_its_proxy_hides_host() {
+    let (cluster, _) = shop(&["--node-option", "gateway=--public-url=http://127.0.0.1:1"]).await;
+    let requests = json!([{"type": "sequence", "sql": "BEGIN "}, {"type": "get_autocommit"}]);
+    let request = cluster.api().request("POST", "/db/shop/v3/pipeline").header("host", "gateways");
+    let response = Api::send(request.json(&json!({"requests": requests}))).await.unwrap();
+    let answer: Value = response.json().await.unwrap();
+    assert_eq!(codes(&answer["results"])[0], NO_URL, "it is sent away with no message");
 }
 
 /// hyper reads a large request, and the gateway's own server a small one.
