@@ -202,6 +202,10 @@ pub struct BlindEnd {
     pub nodes: Vec<NodeName>,
 }
 
+/// Has the catalog record where blind take-overs of an earlier release have ended segments.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordEnds(pub Vec<(DatabaseId, SegmentId, BlindEnd)>);
+
 /// Reads the latest stamp that the catalog has of a log disk, linearizably. It is zero if there is none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadStamp(pub DiskId);
@@ -217,6 +221,7 @@ crate::calls! {
     0x012a: ReadStamp => Answer<Timestamp>;
     0x012b: RecordStamp => Answer<()>;
     0x012c: ReadEndings => Answer<Vec<Ending>>;
+    0x012d: RecordEnds => Answer<()>;
     0x0203: ReadFollowed => Option<Position>;
     0x0120: PollRows => Answer<Vec<Option<Row>>>;
     0x0202: CopySegment => Result<(), String>;

@@ -67,6 +67,7 @@ impl LogClient {
         tokio::spawn(shared.clone().sweep());
         tokio::spawn(shared.clone().save_receipts());
         tokio::spawn(shared.clone().check_receipts());
+        tokio::spawn(crate::untold::migrate(shared.node.clone()));
         Self(shared)
     }
 

@@ -11,6 +11,7 @@ mod proposals;
 mod receipts;
 mod reserved;
 mod timers;
+mod untold;
 mod writer;
 
 pub use batcher::Batcher;

@@ -15,6 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, Position, SegmentId};
+use tidewell_wire::fleet::{Fleet, Role};
 use tidewell_wire::log::{BlindEnd, Ending, ReadEndings};
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -25,6 +26,8 @@ use crate::reserved::Reserved;
 const SAVE_PAUSE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_secs(2);
+/// Long enough for a compute that has just started to [hand on its ends](crate::untold).
+const CHECKS_WITH_ALL_UP: u32 = 30;
 const SEGMENTS_A_CALL_MAX: usize = 256;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -75,6 +78,12 @@ impl Receipts {
     }
 }
 
+/// A compute that is told to end drains itself, so a drain doesn't show that it has left.
+fn are_all_computes_up(fleet: &Fleet) -> bool {
+    let computes = fleet.nodes.values().filter(|node| node.info.role == Role::Compute && !node.is_removed());
+    computes.map(|node| node.alive).min() == Some(true)
+}
+
 impl Shared {
     pub async fn save_receipts(self: Arc<Self>) {
         let folder = self.node.args.data_dir.clone();
@@ -94,15 +103,23 @@ impl Shared {
         }
     }
 
-    /// Drops the receipts of segments that have ended, and reports those that a blind take-over has ended too early.
+    /// Drops the receipts of segments that have ended, and reports those that a blind take-over has ended too early. An
+    /// earlier process's stay until all computes have been up for a while, since one may have an end that the catalog lacks.
     pub async fn check_receipts(self: Arc<Self>) {
         // A segment may have had its `Switch` on the way, so its receipt outlasts one such answer.
         let mut unlisted = BTreeSet::new();
+        let mut inherited: BTreeSet<_> = self.receipts.stored.lock().commits.keys().copied().collect();
+        let mut checks_with_all_up = 0;
         loop {
             if self.receipts.stored.lock().commits.is_empty() {
                 self.receipts.added.notified().await;
             }
             sleep(CHECK_EVERY).await;
+            if !are_all_computes_up(&self.node.fleet()) {
+                checks_with_all_up = 0;
+            } else if checks_with_all_up >= CHECKS_WITH_ALL_UP {
+                inherited.clear();
+            }
             let were_unlisted = std::mem::take(&mut unlisted);
             let kept: Vec<_> = self
                 .receipts
@@ -112,8 +129,12 @@ impl Shared {
                 .iter()
                 .map(|(id, (database, _))| (*database, *id))
                 .collect();
+            checks_with_all_up += 1;
             for chunk in kept.chunks(SEGMENTS_A_CALL_MAX) {
-                let Ok(endings) = self.node.catalog.call(&ReadEndings(chunk.to_vec())).await else { break };
+                let Ok(endings) = self.node.catalog.call(&ReadEndings(chunk.to_vec())).await else {
+                    checks_with_all_up = 0;
+                    break;
+                };
                 for (&(database, segment), ending) in chunk.iter().zip(endings) {
                     match ending {
                         Ending::Open => {}
@@ -122,6 +143,7 @@ impl Shared {
                                 self.report_loss(database, end.next(), Some(commit), &nodes);
                             }
                         }
+                        Ending::Other if inherited.contains(&segment) => {}
                         Ending::Other if were_unlisted.contains(&segment) => _ = self.receipts.take(segment),
                         Ending::Other => _ = unlisted.insert(segment),
                     }

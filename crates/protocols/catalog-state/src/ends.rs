@@ -42,3 +42,10 @@ pub(crate) fn note(table: &mut impl TableMut, database: DatabaseId, segment: Seg
     ends.drain(..ends.len().saturating_sub(ENDS_MAX));
     table.put(&keys::ends(database), &Ends(ends).encode());
 }
+
+/// A segment that is still open gets its end from the take-over that closes it.
+pub(crate) fn note_late(table: &mut impl TableMut, database: DatabaseId, segment: SegmentId, end: BlindEnd) {
+    if read::row(table, database).is_some() && ending(table, database, segment) == Ending::Other {
+        note(table, database, segment, end);
+    }
+}

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{ClusterId, DatabaseId, DiskId, Format, Generation, NodeName, SegmentId, Timestamp};
 use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::fleet::NodeInfo;
+use tidewell_wire::log::BlindEnd;
 use tidewell_wire::row::{Process, Row};
 use tidewell_wire::version::ClusterVersion;
 
@@ -70,6 +71,8 @@ pub enum Op {
     /// A restarted catalog may have forgotten changes to the nodes, and to the rows whose segments it has sealed. Each
     /// passes any version and generation that a node can have heard of.
     Fenced(Vec<DatabaseId>),
+    /// Blind take-overs of an earlier release, which kept their ends on the computes' disks.
+    BlindEnds(Vec<(DatabaseId, SegmentId, BlindEnd)>),
 }
 
 impl From<Command> for Op {
@@ -170,6 +173,12 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }
             Op::Stamp { disk, stamp } => {
                 crate::stamps::record(self.table, disk, stamp);
+                Ok(())
+            }
+            Op::BlindEnds(ends) => {
+                for (database, segment, end) in ends {
+                    crate::ends::note_late(self.table, database, segment, end);
+                }
                 Ok(())
             }
             Op::CountSizes => {

@@ -17,7 +17,7 @@ use tidewell_wire::catalog::{
 };
 use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, ReadNode, Role, Suspect};
-use tidewell_wire::log::{PollRows, ReadEndings, ReadStamp, RecordStamp};
+use tidewell_wire::log::{PollRows, ReadEndings, ReadStamp, RecordEnds, RecordStamp};
 use tidewell_wire::names::{ListOwned, ReadOusted, ReadUnnamed, Resolve};
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra, ReadRebuild, first_token_epoch};
 use tidewell_wire::row::Row;
@@ -114,6 +114,9 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .call(|leader, Finalize| async move { leader.finalize().await })
         .call(|leader, RecordStamp { disk, stamp }| async move {
             leader.member.proposer.propose(Op::Stamp { disk, stamp }).await.map(drop)
+        })
+        .call(|leader, RecordEnds(ends)| async move {
+            leader.member.proposer.propose(Op::BlindEnds(ends)).await.map(drop)
         })
         .read(|table, ReadEndings(segments)| {
             segments.into_iter().map(|(database, id)| read::ending(table, database, id)).collect()

@@ -216,6 +216,44 @@ async fn lose_commits(lab: &Lab, stop: fn(&Lab, NodeId)) -> (Database, NodeId) {
     (shop, writer)
 }
 
+/// The files are as release 0.2.0 wrote them: a receipt for position 302 of a segment, and its end at 301.
+#[test]
+fn a_loss_that_the_last_release_had_yet_to_report_is_reported_whichever_compute_starts_first() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, computes) = (&scene.lab, scene.lab.role("compute"));
+        create(lab, "shop").await;
+        let shown = api(lab, 0).show("shop").await;
+        let database = u128::from_str_radix(shown["id"].as_str().unwrap(), 16).unwrap().to_le_bytes();
+        let leave = |node: NodeId, file: &str, parts: &[&[u8]]| {
+            let (node, bytes) = (&lab.nodes[node].name, parts.concat());
+            let path = lab.dir.join(format!("{node}.volume/{node}/{file}"));
+            std::fs::write(&path, [&bytes[..], &tidewell_core::checksum(&bytes).to_le_bytes()].concat())
+                .unwrap();
+            path
+        };
+        for (segment, order) in [(2_u128, [0, 1]), (3, [1, 0])] {
+            let segment = segment.to_le_bytes();
+            computes[..2].iter().for_each(|node| lab.wipe(*node));
+            start(lab, &computes).await;
+            sleep_ms(5000).await;
+            computes[..2].iter().for_each(|node| lab.kill(*node));
+            leave(
+                computes[0],
+                "receipts.1",
+                &[b"TWrp\x01\0\x24\0\0\0\x7f\x01", &segment, &database, b"\xae\x02"],
+            );
+            let end = b"\xad\x02\x01\x03log";
+            let untold =
+                leave(computes[1], "untold.1", &[b"TWut\x02\0\x29\0\0\0\x03\x01", &database, &segment, end]);
+            for index in order {
+                lab.start_node(computes[index]).await;
+                sleep_ms(80_000).await;
+            }
+            assert_eq!((reports(lab).await, untold.exists()), (1.0, false));
+        }
+    });
+}
+
 #[test]
 fn one_old_disk_in_a_power_cut_loses_nothing_and_reports_nothing() {
     play_with(&[AWAKE], async |scene| {

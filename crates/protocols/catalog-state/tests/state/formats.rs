@@ -97,5 +97,7 @@ fn a_blind_end_is_read() {
     let ends = b"TWen\x01\0\x18\0\0\0\x01\x02\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\xac\x02\x01\x03\x6c\x6f\x67\x1a\x61\xfc\xcb";
     let table = MemoryTable::from([(key.into(), ends.into())]);
     let end = BlindEnd { end: Position(300), nodes: vec!["log".into()] };
+    let late = Op::BlindEnds(vec![(DB, SegmentId(1), end.clone())]);
+    is_stored_as(late, &[&[17, 1], DB_BYTES, DB_BYTES, b"\xac\x02\x01\x03log"]);
     assert_eq!([2, 3].map(|id| read::ending(&table, DB, SegmentId(id))), [Ending::Blind(end), Ending::Other]);
 }
