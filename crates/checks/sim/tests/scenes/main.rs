@@ -24,6 +24,7 @@ mod snapshots;
 mod stalled_storage;
 mod storms;
 mod two_histories;
+mod vectors;
 mod zombies;
 
 use std::ops::Range;
