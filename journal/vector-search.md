@@ -39,6 +39,21 @@ which is past the scheduler's resting window, and took four to six rounds. With 
 
 The first rotation had four Hadamard transforms. Its errors were up to 1.38 times as large as predicted, for vectors that use 20 of 960 coordinates. With six they are within 4%, and a test holds that.
 
+### Rows that share their error
+
+The deviations treat each row's error as its own, but near-duplicates have nearly one code, and so one error. Each case below is 1,500 groups of 512 rows, with a search for the ten nearest in each.
+Coordinates lie within the spread of a centre in the unit cube. A search is bad if its tenth row isn't among the true 21 nearest.
+
+| dimensions, metric, spread of the rows and of the query | bad searches | if a row that is nearer than its bound widens the search by twice that |
+| --- | --- | --- |
+| 2, L2, 0.002 and 0.002; 3, L2, 0.05 and 0.05; 128, cosine, 0.01 and 0.01 | 0 | |
+| 128, cosine, 0.02 and 0.5 | 4 | 0 |
+| 64, cosine, 0.02 and 1.5 | 19 | 14 |
+| 2, L2, 0.02 and 1 | 12 | 1 |
+
+The guess was that queries within a group would fail, as for the places of one town, and they don't. Distant ones do, though recall stays above 0.98.
+The widening wasn't kept: it leaves the worst case, and on the glosses it gave 4 of 200 searches a second batch, where 2 had one.
+
 ## Reading the index
 
 | finding | change |
@@ -50,6 +65,9 @@ The first rotation had four Hadamard transforms. Its errors were up to 1.38 time
 The last row is from a copy of the scan's loop on made-up pages. Through a cluster of unoptimized nodes at 100,000 rows, before that change, a warm search took 22 ms, and a fully cold one 0.79 s at p50 and 1.47 s at p99.
 At a million rows (the glosses again, with their coordinates shifted) those were 229 ms, and 1.6 s at p50 of ten. A profile put most of the warm time in calls that a release build inlines, but no release build was timed.
 That cluster took 6,300 inserts a second. libSQL, in the same hour, took 74 inserts a second, 121 ms to scan, and 9 ms to search a graph of only 3,000 rows.
+
+A search's own statements first ran on rusqlite, which panics on a column's name that isn't UTF-8, and when SQLite has no memory to hand over a text. An imported file could end a compute either way, so they now have a wrapper that gives errors.
+`INDEXED BY` fails with "no query solution" for a condition that SQLite simplifies in a query but not in an index, such as `v IS NOT NULL` on a `NOT NULL` column. Such an index's rows are coded again and sorted, which gives the same order.
 
 ## Clusters were modelled, and not built
 

@@ -1,17 +1,18 @@
 //! What a search must know of an index, from the schema that its statement sees.
 
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::types::ValueRef;
 use tidewell_vector::Layout;
 
 use super::{VectorIndex, damage, refusal};
-use crate::ffi::SqliteError;
+use crate::ffi::vector::Nested;
+use crate::ffi::{Handle, SqliteError, sys};
 use crate::prefetch::Order;
 use crate::sql::quoted;
 
 pub struct Index {
     pub layout: Layout,
-    /// Each entry's code and key, in the index's order.
-    pub entries_sql: String,
+    /// Each entry's code and key, in the index's order: through a tree that has them so, and by sorting.
+    entries_sql: [String; 2],
     /// A row's vector and key, by its key.
     pub vector_sql: String,
     pub has_rowids: bool,
@@ -28,7 +29,7 @@ pub struct Roots {
 
 impl Index {
     /// The name may start with its schema's.
-    pub fn find(db: &Connection, name: &str) -> Result<Self, SqliteError> {
+    pub fn find(handle: &Handle, name: &str) -> Result<Self, SqliteError> {
         let (schema, name) = match name.split_once('.') {
             Some((schema, name)) if schema.eq_ignore_ascii_case("temp") => ("temp", name),
             Some((schema, name)) if schema.eq_ignore_ascii_case("main") => ("main", name),
@@ -36,32 +37,46 @@ impl Index {
         };
         let object = |kind: &str, name: &str| {
             let find = format!(
-                "SELECT rootpage, sql FROM {schema}.sqlite_schema WHERE name = ? COLLATE NOCASE AND type = ?"
+                "SELECT rootpage, sql FROM {schema}.sqlite_schema WHERE name = ? COLLATE NOCASE AND type = '{kind}'"
             );
-            db.query_row(&find, [name, kind], |row| <(u32, Option<String>)>::try_from(row)).optional()
+            let mut found = Nested::prepare(handle, &find)?;
+            found.bind(name.into())?;
+            Ok::<_, SqliteError>(found.step()?.then_some(found))
+        };
+        let root = |object: &Nested<'_>| {
+            object.value(0)?.as_i64().ok().and_then(|root| u32::try_from(root).ok()).ok_or_else(damage)
         };
         let unknown = |cause| {
             refusal(format!(
                 "vector index(search): failed to parse vector index parameters: {name:.200} {cause}"
             ))
         };
-        let (root, sql) = object("index", name)?.ok_or_else(|| unknown("is not an index"))?;
-        let sql = sql.unwrap_or_default();
+        let index = object("index", name)?.ok_or_else(|| unknown("is not an index"))?;
+        let sql = text(index.value(1)?)?.unwrap_or_default();
         let definition =
             VectorIndex::parse(&sql).and_then(Result::ok).ok_or_else(|| unknown("is not a vector index"))?;
         let option =
             definition.own_option().ok_or_else(|| unknown("is libSQL's, so drop it and create it again"))?;
-        let (table_root, _) = object("table", &definition.table)?.ok_or_else(damage)?;
+        let roots = Roots {
+            index: root(&index)?,
+            table: root(&object("table", &definition.table)?.ok_or_else(damage)?)?,
+        };
         let table = format!("{schema}.{}", quoted(&definition.table));
 
-        let mut fields = db.prepare(&format!("PRAGMA {schema}.index_xinfo({})", quoted(name)))?;
-        let describe = |row: &rusqlite::Row<'_>| Ok((row.get("name")?, row.get("desc")?, row.get("coll")?));
-        let last: Option<rusqlite::Result<(Option<String>, bool, String)>> =
-            fields.query_map([], describe)?.last();
-        let (column, is_descending, collation) = last.ok_or_else(damage)??;
+        let mut fields = Nested::prepare(handle, &format!("PRAGMA {schema}.index_xinfo({})", quoted(name)))?;
+        let mut last = None;
+        while fields.step()? {
+            let [column, is_descending, collation] = [2, 3, 4].map(|at| fields.value(at));
+            last = Some((
+                text(column?)?,
+                is_descending? == ValueRef::Integer(1),
+                text(collation?)?.unwrap_or_default(),
+            ));
+        }
+        let (column, is_descending, collation) = last.ok_or_else(damage)?;
         let key = match &column {
             Some(column) => quoted(column),
-            None => rowid_name(db, &table)?.into(),
+            None => rowid_name(handle, &table)?.into(),
         };
         let (vector, code, condition) =
             (definition.column.text, definition.expression(), definition.condition());
@@ -69,35 +84,53 @@ impl Index {
             (format!("COLLATE {}", quoted(&collation)), if is_descending { "DESC" } else { "" });
         // Without rowids, SQLite looks up the row of each entry that it passes. Coding the rows again, in their own
         // order, is slower but doesn't wait for each page.
-        let through =
-            if column.is_none() { name.to_owned() } else { primary_index(db, schema, &definition.table)? };
+        let through = if column.is_none() {
+            name.to_owned()
+        } else {
+            primary_index(handle, schema, &definition.table)?
+        };
         Ok(Self {
             layout: Layout::from_option(&option)?,
-            entries_sql: format!(
-                "SELECT {code}, {key} FROM {table} INDEXED BY {} {condition}\nORDER BY 1, 2 {collate} {direction}",
-                quoted(&through)
-            ),
+            entries_sql: [format!("INDEXED BY {}", quoted(&through)), "NOT INDEXED".into()].map(|way| {
+                format!(
+                    "SELECT {code}, {key} FROM {table} {way} {condition}\nORDER BY 1, 2 {collate} {direction}"
+                )
+            }),
             vector_sql: format!("SELECT {vector}, {key} FROM {table} WHERE {key} = ? {collate}"),
             has_rowids: column.is_none(),
             key_order: Order { is_descending, folds_case: collation.eq_ignore_ascii_case("nocase") },
-            roots: (schema == "main").then_some(Roots { index: root, table: table_root }),
+            roots: (schema == "main").then_some(roots),
+        })
+    }
+
+    /// SQLite can't be made to use a partial index if it simplifies the condition in a query, as it does `id IS NOT NULL`.
+    pub fn entries<'a>(&self, handle: &'a Handle) -> Result<Nested<'a>, SqliteError> {
+        let [ordered, sorted] = &self.entries_sql;
+        Nested::prepare(handle, ordered).or_else(|error| match error.extended_code {
+            sys::SQLITE_ERROR => Nested::prepare(handle, sorted),
+            _ => Err(error),
         })
     }
 }
 
-fn primary_index(db: &Connection, schema: &str, table: &str) -> Result<String, SqliteError> {
-    let mut found = None;
-    db.pragma(Some(schema), "index_list", table, |row| {
-        if row.get::<_, String>("origin")? == "pk" {
-            found = Some(row.get("name")?);
-        }
-        Ok(())
-    })?;
-    found.ok_or_else(damage)
+fn text(value: ValueRef<'_>) -> Result<Option<String>, SqliteError> {
+    let unfit = |_| refusal("vector index(search): the index's definition, or its key's name, isn't UTF-8");
+    Ok(value.as_str_or_null().map_err(unfit)?.map(str::to_owned))
 }
 
-fn rowid_name(db: &Connection, table: &str) -> Result<&'static str, SqliteError> {
-    let all = db.prepare(&format!("SELECT * FROM {table}"))?;
-    let free = ["_rowid_", "rowid", "oid"].into_iter().find(|name| all.column_index(name).is_err());
+fn primary_index(handle: &Handle, schema: &str, table: &str) -> Result<String, SqliteError> {
+    let mut indexes = Nested::prepare(handle, &format!("PRAGMA {schema}.index_list({})", quoted(table)))?;
+    while indexes.step()? {
+        let [name, origin] = [1, 3].map(|at| indexes.value(at));
+        if origin? == "pk".into() {
+            return text(name?)?.ok_or_else(damage);
+        }
+    }
+    Err(damage())
+}
+
+fn rowid_name(handle: &Handle, table: &str) -> Result<&'static str, SqliteError> {
+    let free =
+        Nested::prepare(handle, &format!("SELECT * FROM {table}"))?.free_rowid_names()?.first().copied();
     free.ok_or_else(|| refusal("vector index(search): the table's columns hide every name of its rowid"))
 }

@@ -38,12 +38,3 @@ impl From<tidewell_vector::Error> for SqliteError {
         refusal(error.0)
     }
 }
-
-impl From<rusqlite::Error> for SqliteError {
-    fn from(error: rusqlite::Error) -> Self {
-        failure(
-            error.sqlite_error().map_or(sys::SQLITE_ERROR, |it| it.extended_code.get()),
-            error.to_string(),
-        )
-    }
-}

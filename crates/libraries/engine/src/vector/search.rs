@@ -4,24 +4,23 @@
 //! from SQLite. Either way they come in the index's order, so the answer is the same.
 
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, Row, Statement};
 use tidewell_vector::{Rows, Search, Vector};
 
 use super::index::Index;
 use super::pages::Pages;
 use super::{Key, damage};
-use crate::ffi::vector::{Charge, vector_of};
+use crate::ffi::vector::{Charge, Nested, vector_of};
 use crate::ffi::{Handle, SqliteError};
 
-/// `db` is `handle`'s connection. `charge` is left with the answer's memory.
+/// `charge` is left with the answer's memory.
 pub fn top_k(
-    (handle, db): (&Handle, &Connection),
+    handle: &Handle,
     name: &str,
     query: &Vector<'_>,
     count: usize,
     charge: &mut Charge,
 ) -> Result<Vec<Key>, SqliteError> {
-    let index = Index::find(db, name)?;
+    let index = Index::find(handle, name)?;
     let mut search = Search::new(index.layout, query, count)?;
     // A scout would find nothing that the search doesn't fetch by itself, and sooner.
     let Some(pages) = Pages::of(handle).filter(|_| count > 0) else { return Ok(Vec::new()) };
@@ -33,29 +32,25 @@ pub fn top_k(
     }
     if !is_scanned {
         search = Search::new(index.layout, query, count)?;
-        scan(db, &index, &mut search, charge)?;
+        scan(index.entries(handle)?, &mut search, charge)?;
     }
-    let mut table = Table { pages, index: &index, query, vector: db.prepare(&index.vector_sql)? };
+    let mut table =
+        Table { pages, index: &index, query, vector: Nested::prepare(handle, &index.vector_sql)? };
     let mut nearest = search.shortlist().nearest(&mut table)?;
     // An index keeps a whole real number as an integer.
     for key in nearest.iter_mut().filter(|key| !index.has_rowids && matches!(key, Key::Integer(_))) {
-        *key = table.read(key, |row| Key::of(row.get_ref(1)?).ok_or_else(damage))?;
+        *key = Key::of(table.row(key)?.value(1)?).ok_or_else(damage)?;
     }
     charge.set(size_of_val(&*nearest) + nearest.iter().map(Key::heap_bytes).sum::<usize>())?;
     Ok(nearest)
 }
 
-fn scan(
-    db: &Connection,
-    index: &Index,
-    search: &mut Search<Key>,
-    charge: &mut Charge,
-) -> Result<(), SqliteError> {
-    let mut statement = db.prepare(&index.entries_sql)?;
-    let (mut entries, mut key_bytes) = (statement.raw_query(), 0);
-    while let Some(entry) = entries.next()? {
-        let key = || Key::of(entry.get_ref(1).ok()?).inspect(|key| key_bytes += key.heap_bytes());
-        match entry.get_ref(0)? {
+fn scan(mut entries: Nested<'_>, search: &mut Search<Key>, charge: &mut Charge) -> Result<(), SqliteError> {
+    let mut key_bytes = 0;
+    while entries.step()? {
+        let key = entries.value(1)?;
+        let key = || Key::of(key).inspect(|key| key_bytes += key.heap_bytes());
+        match entries.value(0)? {
             ValueRef::Null => {}
             ValueRef::Blob(code) => search.offer(code, key).ok_or_else(damage)?,
             _ => return Err(damage()),
@@ -69,7 +64,7 @@ struct Table<'a> {
     pages: Pages<'a>,
     index: &'a Index,
     query: &'a Vector<'a>,
-    vector: Statement<'a>,
+    vector: Nested<'a>,
 }
 
 impl Rows<Key> for Table<'_> {
@@ -84,16 +79,13 @@ impl Rows<Key> for Table<'_> {
 
     fn distance(&mut self, key: &Key) -> Result<f32, SqliteError> {
         let (metric, query) = (self.index.layout.metric, self.query);
-        self.read(key, |row| Ok(metric.distance(&vector_of(row.get_ref(0)?)?, query)?))
+        Ok(metric.distance(&vector_of(self.row(key)?.value(0)?)?, query)?)
     }
 }
 
 impl Table<'_> {
-    fn read<T>(
-        &mut self,
-        key: &Key,
-        take: impl FnOnce(&Row<'_>) -> Result<T, SqliteError>,
-    ) -> Result<T, SqliteError> {
-        take(self.vector.query([key.value()])?.next()?.ok_or_else(damage)?)
+    fn row(&mut self, key: &Key) -> Result<&Nested<'_>, SqliteError> {
+        self.vector.bind(key.value())?;
+        self.vector.step()?.then_some(&self.vector).ok_or_else(damage)
     }
 }

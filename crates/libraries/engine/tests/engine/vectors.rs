@@ -1,5 +1,6 @@
 //! Vector indexes. The cluster's tests compare the functions with libSQL's.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -299,4 +300,96 @@ async fn a_search_is_cancelled_and_limited_like_any_statement() {
     assert_eq!(stream.fails("SELECT * FROM vector_top_k('i', '[1,2]', 1)").await, code::SQLITE_NOMEM);
     assert_eq!(stream.ok("SELECT count(v) FROM t").await, "200005");
     assert!(tight.database.memory_bytes() < 1 << 20);
+}
+
+/// SQLite refuses to use an index by name if it has simplified the condition beyond recognition.
+#[tokio::test]
+async fn a_partial_index_is_searched_within_a_write_whatever_its_condition() {
+    for condition in ["id IS NOT NULL AND kind = 'a'", "'a' = kind", "kind = 'a' AND 1"] {
+        let mut stream = TestDb::new(SMALL).await.stream();
+        stream.ok(&format!("CREATE INDEX some ON t (libsql_vector_idx(v)) WHERE {condition}")).await;
+        stream.script("BEGIN; INSERT INTO t VALUES (7, '[9,1]', 'a'), (8, '[9,1]', 'b')").await;
+        assert_eq!(stream.ok("SELECT id FROM vector_top_k('some', '[1,0.1]', 3)").await, "7;1;6");
+    }
+}
+
+/// A file that plain SQLite made, with `from` replaced by `to`.
+fn imported(script: &str, from: &[u8], to: &[u8]) -> MemoryStorage {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    rusqlite::Connection::open(&file).unwrap().execute_batch(script).unwrap();
+    let mut bytes = std::fs::read(&file).unwrap();
+    for at in 0..bytes.len() {
+        if bytes[at..].starts_with(from) {
+            bytes[at..][..to.len()].copy_from_slice(to);
+        }
+    }
+    let storage = MemoryStorage::new(PageSize::DEFAULT);
+    storage.load(&bytes.into());
+    storage
+}
+
+#[tokio::test]
+async fn a_table_may_have_a_name_in_it_that_is_not_utf8() {
+    for (columns, suffix, expected) in [
+        ("cafX, id PRIMARY KEY", "WITHOUT ROWID", Ok("7")),
+        ("cafX, id", "", Ok("1")),
+        ("cafX PRIMARY KEY, id", "WITHOUT ROWID", Err("isn't UTF-8")),
+    ] {
+        let script = format!(
+            "CREATE TABLE t ({columns}, v F32_BLOB(2)) {suffix}; INSERT INTO t VALUES (6, 7, '[1,2]')"
+        );
+        let mut stream = TestDb::on(imported(&script, b"cafX", b"caf\xe9"), |_| {}).stream();
+        stream.ok("CREATE INDEX i ON t (libsql_vector_idx(v))").await;
+        let search = "SELECT id FROM vector_top_k('i', '[1,2]', 1)";
+        match expected {
+            Ok(rows) => assert_eq!(stream.ok(search).await, rows),
+            Err(cause) => assert!(message(&mut stream, search).await.contains(cause)),
+        }
+    }
+}
+
+/// SQLite needs memory to hand over a row's text, after the step that read it has succeeded.
+#[tokio::test]
+async fn a_search_fails_cleanly_wherever_its_memory_runs_out() {
+    let script = "PRAGMA encoding = 'UTF-16le'; CREATE TABLE t (v F32_BLOB(2));
+        INSERT INTO t VALUES (printf('[1,2%1000000s', ']'))";
+    let storage = imported(script, b"", b"");
+    TestDb::on(storage.clone(), |_| {}).stream().ok("CREATE INDEX i ON t (libsql_vector_idx(v))").await;
+    let mut outcomes = BTreeSet::new();
+    for megabytes in 1..16 {
+        let tight = TestDb::on(storage.clone(), |config| config.database_memory_bytes_max = megabytes << 20);
+        let found = tight.stream().run(Stmt::new("SELECT id FROM vector_top_k('i', '[1,2]', 1)")).await;
+        outcomes.insert(found.map(|result| result.rows.len()).map_err(|error| error.code));
+    }
+    assert_eq!(outcomes, [Ok(1), Err(code::SQLITE_NOMEM.into())].into());
+}
+
+/// A search reads these pages without SQLite, and a panic would end every database on the compute.
+#[tokio::test]
+async fn a_search_of_damaged_pages_ends() {
+    let mut random = StdRng::seed_from_u64(3);
+    for (key_type, suffix) in [("INTEGER", ""), ("TEXT", "WITHOUT ROWID")] {
+        let (page_size, search) =
+            (PageSize::try_from(512).unwrap(), "SELECT id FROM vector_top_k('i', '[1,0]', 9)");
+        let db = TestDb::on(MemoryStorage::new(page_size), |_| {});
+        let table = format!("CREATE TABLE t (id {key_type} PRIMARY KEY, v F32_BLOB(2)) {suffix}");
+        db.stream().script(&format!("{table}; CREATE INDEX i ON t (libsql_vector_idx(v))")).await;
+        fill(&mut db.stream(), "column1", "vector", 600, || draw(&mut random, 2, 0.0)).await;
+        let (sound, mut failures) = (db.storage.file(), 0);
+        for _ in 0..300 {
+            let mut file = sound.to_vec();
+            for _ in 0..4 {
+                // The first pages are the roots, and the start of each page holds its header.
+                let pages = [3, file.len() / 512][random.random_range(0..2)];
+                let bytes = [16, 512][random.random_range(0..2)];
+                let at = 512 * random.random_range(1..pages) + random.random_range(0..bytes);
+                file[at] = [0, 2, 5, 10, 13, 255, random.random()][random.random_range(0..7)];
+            }
+            let storage = MemoryStorage::new(page_size);
+            storage.load(&file.into());
+            let found = TestDb::on(storage, |_| {}).stream().run(Stmt::new(search)).await;
+            failures += usize::from(found.is_err());
+        }
+        assert!(failures > 0, "no damage was met");
+    }
 }

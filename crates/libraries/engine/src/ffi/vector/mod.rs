@@ -1,13 +1,14 @@
 //! libSQL's vector functions and `vector_top_k`, and what they need of SQLite and the fiber.
 
 mod functions;
+mod nested;
 mod table;
 
 use std::ffi::{CString, c_int};
 use std::ptr;
 
 pub(super) use functions::register as register_functions;
-use rusqlite::Connection;
+pub use nested::Nested;
 use rusqlite::types::ValueRef;
 pub(super) use table::register as register_table;
 use tidewell_vector::{Kind, Vector};
@@ -87,12 +88,6 @@ unsafe fn value_of<'a>(value: *mut sys::sqlite3_value) -> Result<ValueRef<'a>, S
 }
 
 impl Handle {
-    /// The connection, for statements that run inside another's step.
-    fn nested<T>(&self, work: impl FnOnce(&Connection) -> Result<T, SqliteError>) -> Result<T, SqliteError> {
-        // SAFETY: the connection is open, and outlives this wrapper, which doesn't close it.
-        work(&unsafe { Connection::from_handle(self.db) }?)
-    }
-
     /// With no schema, a temporary table comes first.
     pub fn declared_type(
         &self,
@@ -100,29 +95,30 @@ impl Handle {
         table: &str,
         column: &str,
     ) -> Result<String, SqliteError> {
-        Ok(self.column(schema, table, column)?.0)
+        Ok(self.column(schema, table, column.as_bytes())?.0)
     }
 
     /// How many columns the key of a table without rowids has, or else 0.
     pub fn key_columns(&self, schema: Option<&str>, table: &str) -> Result<usize, SqliteError> {
         let prefix = schema.map(|schema| quoted(schema) + ".").unwrap_or_default();
-        self.nested(|db| {
-            let all = db.prepare(&format!("SELECT * FROM {prefix}{}", quoted(table)))?;
-            let is_rowid =
-                |name: &&str| all.column_index(name).is_err() && self.column(schema, table, name).is_ok();
-            if ["_rowid_", "rowid", "oid"].iter().any(is_rowid) {
-                return Ok(0);
-            }
-            let columns = (0..all.column_count()).map(|at| self.column(schema, table, all.column_name(at)?));
-            columns.map(|column| Ok(usize::from(column?.1))).sum()
-        })
+        let all = Nested::prepare(self, &format!("SELECT * FROM {prefix}{}", quoted(table)))?;
+        if all.free_rowid_names()?.iter().any(|name| self.column(schema, table, name.as_bytes()).is_ok()) {
+            return Ok(0);
+        }
+        all.column_names()?.iter().map(|name| Ok(usize::from(self.column(schema, table, name)?.1))).sum()
     }
 
     /// Its declared type, and whether it is part of the primary key.
-    fn column(&self, schema: Option<&str>, table: &str, column: &str) -> Result<(String, bool), SqliteError> {
+    fn column(
+        &self,
+        schema: Option<&str>,
+        table: &str,
+        column: &[u8],
+    ) -> Result<(String, bool), SqliteError> {
         // A name with a NUL in it is no schema's, table's or column's.
-        let name = |name| CString::new(name).unwrap_or_default();
-        let (schema, table, column) = (schema.map(name), name(table), name(column));
+        let name = |name: &[u8]| CString::new(name).unwrap_or_default();
+        let (schema, table, column) =
+            (schema.map(str::as_bytes).map(name), name(table.as_bytes()), name(column));
         let (mut declared, mut is_key): (_, c_int) = (ptr::null(), 0);
         // SAFETY: the connection is open, the names are C strings or null, and each output is writable or null.
         self.check(unsafe {

@@ -145,17 +145,17 @@ unsafe extern "C" fn filter(
         let (table, cursor) = ((*cursor).pVtab, &mut *cursor.cast::<Cursor>());
         let handle = &*(*table.cast::<Table>()).handle;
         (cursor.keys, cursor.at) = (Vec::new(), 0);
-        let searched = handle.nested(|db| {
+        let mut search = || {
             let (query, count) =
                 (vector_of(value_of(*arguments.add(1))?)?, count_of(value_of(*arguments.add(2))?)?);
             let name = value_of(*arguments)?;
             let name = name
                 .as_str()
                 .map_err(|_| refusal("vector index(search): first parameter (index) must be a string"))?;
-            cursor.keys = top_k((handle, db), name, &query, count, &mut cursor.charge)?;
+            cursor.keys = top_k(handle, name, &query, count, &mut cursor.charge)?;
             Ok(())
-        });
-        searched.map_or_else(|error| fail(table, error), |()| sys::SQLITE_OK)
+        };
+        search().map_or_else(|error| fail(table, error), |()| sys::SQLITE_OK)
     }
 }
 
