@@ -6,7 +6,7 @@ A dump numbers the rows of a table without an `INTEGER PRIMARY KEY` afresh, and 
 
 Giving the rows their old numbers back would mend contentless indexes too, by matching the index's rowids to the rows in order. But that trusts the dump's order, and an index that has every row, and a wrong guess
 would again be silent. So an index that has a `content` table is rebuilt, if it fails SQLite's comparison with that table and has as many rows. Otherwise a rebuild could add rows that were left out on purpose, and the dump
-is refused. So is one whose trigger passes `new.rowid` to a virtual table whose numbers are no longer the table's. Rowids that an application stored by itself leave no sign in a dump.
+is refused. So is one whose trigger passes a rowid, as `new.rowid`, `last_insert_rowid()` or a query of its table does, to a virtual table whose numbers are no longer the table's. Rowids that an application stored by itself leave no sign in a dump.
 
 ## Counters
 

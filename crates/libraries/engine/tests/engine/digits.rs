@@ -34,6 +34,15 @@ async fn every_way_from_a_real_to_text_has_the_databases_digits() {
     assert_eq!(woken.stream().ok("SELECT a FROM t WHERE a = 0.1 + 0.2").await, "0.3");
 }
 
+/// An open bug. The older SQLite rounds inexactly, in a way that depends on its machine.
+#[tokio::test]
+#[should_panic(expected = "the last digit differs")]
+async fn a_real_near_a_tie_has_libsqls_text() {
+    let db = TestDb::on(file(Digits::Fifteen).await, |_| {});
+    let text = db.stream().ok("SELECT 4.270713553988435e-18 || ''").await;
+    assert_eq!(text, "4.27071355398843e-18", "the last digit differs");
+}
+
 #[tokio::test]
 async fn a_connection_takes_no_digits_to_another_database() {
     let spares = Spares::new(Config::new(std::env::temp_dir()).into());

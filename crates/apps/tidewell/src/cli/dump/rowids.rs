@@ -79,10 +79,7 @@ pub fn mend(database: &Connection, filled: &Filled) -> Result<()> {
         for (_, _, table, trigger) in
             definitions.iter().filter(|(kind, _, on, _)| kind == "trigger" && moved.contains(on))
         {
-            let words: Vec<_> = tokens(trigger).collect();
-            let passes_rowid =
-                words.windows(3).any(|it| it[0].is("new") && it[1].is(".") && is_rowid(&it[2]));
-            if passes_rowid
+            if passes_rowid(trigger, table)
                 && names_one(trigger, &|name| name == index)
                 && !is_in_step(database, index, table)?
             {
@@ -91,6 +88,21 @@ pub fn mend(database: &Connection, filled: &Filled) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether a trigger on `table` takes a rowid of that table: the new row's, or one from a query whose first table it is.
+fn passes_rowid(trigger: &str, table: &str) -> bool {
+    let words: Vec<_> = tokens(trigger).collect();
+    let is_named = |token: &Token<'_>, name: &str| token.name().eq_ignore_ascii_case(name);
+    let selects_rowid = |query: &[Token<'_>]| {
+        let from = query.iter().position(|it| it.is("FROM") || it.is(";")).unwrap_or_default();
+        query[..from].iter().any(is_rowid) && query.get(from + 1).is_some_and(|it| is_named(it, table))
+    };
+    (0..words.len()).any(|at| match &words[at..] {
+        [row, dot, column, ..] if is_named(row, "new") && dot.is(".") => is_rowid(column),
+        [verb, query @ ..] if verb.is("SELECT") => selects_rowid(query),
+        rest => rest[0].is("last_insert_rowid"),
+    })
 }
 
 fn lost(index: &str, table: &str) -> String {

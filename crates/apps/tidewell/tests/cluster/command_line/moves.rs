@@ -51,22 +51,26 @@ async fn a_search_finds_what_it_found_or_the_dump_is_refused() {
     let (external, all) =
         (index("fts5", ", content = recipe"), "INSERT INTO words (words) VALUES ('rebuild')");
     let view = "CREATE VIEW shown AS SELECT rowid AS n, body FROM recipe";
-    let fed_by_trigger = format!(
-        "{table}; {}; CREATE TRIGGER t AFTER INSERT ON recipe BEGIN INSERT INTO words (rowid, body) VALUES (new.rowid, new.body); END; {rows}",
-        index("fts5", "")
-    );
+    let fed_by = |source: &str| {
+        format!(
+            "{table}; {}; CREATE TRIGGER t AFTER INSERT ON recipe BEGIN INSERT INTO words (rowid, body) {source}; END; {rows}",
+            index("fts5", "")
+        )
+    };
+    let fed_with_gap = |source| {
+        format!("{}; DELETE FROM recipe WHERE rowid = 1; DELETE FROM words WHERE rowid = 1", fed_by(source))
+    };
     let cases = [
         (format!("{gap}; {external}; {all}"), true),
         (format!("{gap}; {}; {all}", index("fts4", ", content=recipe")), true),
         (format!("{gap}; {view}; {}; {all}", index("fts5", ", content = shown, content_rowid = n")), true),
         (format!("{gap}; {external}; INSERT INTO words (rowid, body) VALUES (2, 'leek')"), false),
-        (
-            format!(
-                "{fed_by_trigger}; DELETE FROM recipe WHERE rowid = 1; DELETE FROM words WHERE rowid = 1"
-            ),
-            false,
-        ),
-        (fed_by_trigger, true),
+        (fed_with_gap("VALUES (new.rowid, new.body)"), false),
+        (fed_with_gap(r#"VALUES ("new"."rowid", new.body)"#), false),
+        (fed_with_gap("VALUES (last_insert_rowid(), new.body)"), false),
+        (fed_with_gap("SELECT rowid, body FROM recipe WHERE slug = new.slug"), false),
+        (fed_with_gap("SELECT r.rowid, body FROM recipe AS r WHERE slug = new.slug"), false),
+        (fed_by("VALUES (new.rowid, new.body)"), true),
     ];
     for (number, (script, loads)) in cases.into_iter().enumerate() {
         let name = format!("case-{number}");
@@ -78,6 +82,36 @@ async fn a_search_finds_what_it_found_or_the_dump_is_refused() {
         let search =
             "SELECT slug FROM words JOIN recipe ON recipe.rowid = words.rowid WHERE words MATCH 'leek'";
         assert_eq!(cluster.api().database(&name).rows(search).await, json!([["soup"]]), "{script}");
+    }
+}
+
+#[tokio::test]
+async fn a_dump_loads_if_its_index_numbers_rows_by_itself() {
+    let cluster = start(&[]).await;
+    let script = "CREATE TABLE recipe (slug TEXT PRIMARY KEY, body); CREATE VIRTUAL TABLE words USING fts5 (slug, body);
+        CREATE TRIGGER a AFTER INSERT ON recipe BEGIN INSERT INTO words VALUES (new.slug, new.body); END;
+        CREATE TRIGGER b AFTER DELETE ON recipe BEGIN
+            DELETE FROM words WHERE rowid IN (SELECT w.rowid FROM words AS w WHERE slug = old.slug); END;
+        INSERT INTO recipe VALUES ('bread', 'flour'), ('soup', 'leek'); DELETE FROM recipe WHERE slug = 'bread'";
+    succeeds(&mut fed(&cluster, &["db", "import", "book", "-"], dump(script, false))).await;
+    let found = cluster.api().database("book").rows("SELECT slug FROM words ('leek')").await;
+    assert_eq!(found, json!([["soup"]]));
+}
+
+/// An open bug. Nothing in the dump says that the index's numbers are the table's.
+#[tokio::test]
+#[should_panic(expected = "the search has found another row")]
+async fn rowids_that_an_application_stored_find_their_rows_or_the_dump_is_refused() {
+    let cluster = start(&[]).await;
+    let script =
+        "CREATE TABLE recipe (slug TEXT PRIMARY KEY, body); CREATE VIRTUAL TABLE words USING fts5 (body);
+        INSERT INTO recipe (rowid, slug, body) VALUES (2, 'soup', 'leek'), (3, 'tart', 'plum');
+        INSERT INTO words (rowid, body) SELECT rowid, body FROM recipe";
+    let mut import = fed(&cluster, &["db", "import", "book", "-"], dump(script, false));
+    if import.output().await.unwrap().status.success() {
+        let search = "SELECT slug FROM words ('leek') JOIN recipe ON recipe.rowid = words.rowid";
+        let found = cluster.api().database("book").rows(search).await;
+        assert_eq!(found, json!([["soup"]]), "the search has found another row");
     }
 }
 
