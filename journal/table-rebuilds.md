@@ -76,3 +76,5 @@ where it is plainly meant and loses nothing unsaved: every table that it reaches
 Any copy counted at first. So a migration that set some children aside, and added rows from them after a rebuild, silently lost all the others. A copy now needs every row, and the columns that an action would lose.
 
 Any table that was filled from kept rows also counted as holding them, so a second `INSERT` into a new look-up table or a full-text index was refused. Such a table now counts only if it may have the keys.
+
+Children that a later transaction puts back are still doubled. Refusing a rebuild beside a copy of its children would refuse every migration that keeps a backup, and a note that outlasts the commit would refuse the application's own inserts.

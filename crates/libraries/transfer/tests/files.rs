@@ -225,10 +225,11 @@ async fn long_keys_that_end_in_their_own_checksums_are_no_duplicates() {
 async fn lengths_are_read_as_sqlite_reads_them() {
     let file = build("", &format!("{CONTENT} INSERT INTO items VALUES (5000, 'large', zeroblob(3000000))"));
     let grown = [&file[..], &[0; 2_000_005]].concat();
-    assert!(is_wiped_copy(&round_trip(&grown, u64::MAX).await.unwrap(), &file));
+    let exported = round_trip(&grown, u64::MAX).await.unwrap();
+    assert!(is_wiped_copy(&exported, &file) && contents(&exported) == contents(&file));
     let mut old_writer = file.clone();
     old_writer[28..32].fill(0);
-    assert!(is_wiped_copy(&round_trip(&old_writer, u64::MAX).await.unwrap(), &file));
+    assert!(round_trip(&old_writer, u64::MAX).await.unwrap() == exported);
     for file in [file, old_writer] {
         assert!(matches!(round_trip(&file, 2_000_000).await, Err(Error::TooLarge { .. })));
         assert!(

@@ -163,6 +163,18 @@ async fn a_reseed_with_the_same_values_gets_sqlites_rows_or_a_refusal() {
     assert!(rows.is_err() || rows == Ok(in_sqlite(&script)), "the children have stayed");
 }
 
+/// An open bug. The first transaction is a plain rebuild, and nothing of it is remembered after its commit.
+#[tokio::test]
+#[should_panic(expected = "the children are doubled")]
+async fn children_that_a_later_transaction_puts_back_are_not_doubled() {
+    let script = format!(
+        "CREATE TABLE fees AS SELECT member, pence FROM fee; {NEW}; {COPY}; {SWAP}; COMMIT;
+        BEGIN; INSERT INTO fee (member, pence) SELECT * FROM fees"
+    );
+    let rows = migrate("CASCADE", &script).await;
+    assert!(rows.is_err() || rows == Ok(in_sqlite(&script)), "the children are doubled");
+}
+
 fn in_sqlite(script: &str) -> String {
     let plain = rusqlite::Connection::open_in_memory().unwrap();
     plain.execute_batch(&format!("{}; BEGIN; {script}; COMMIT", schema("CASCADE"))).unwrap();
