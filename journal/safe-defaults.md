@@ -28,7 +28,16 @@ A review listed the defaults that the manual only warned about. The test for eac
 | **The same, but first delete a key that never existed** | Chosen. It costs a process that deletes one request a minute, and a bucket without versions needs no permission |
 
 At first each process tried only once, which left versioning that is turned on later to the marker of a real deletion. That is now so only in the minute after the change.
-If a process dies in the middle of such a deletion, that batch's versions stay.
+If a process dies in the middle of such a deletion, that batch's versions stay until their database is erased.
+
+At first a deletion failed if the store kept its versions. A cluster of 0.2.0 on a versioned MinIO bucket, whose key lacked the two permissions, then refused every import of 30 MB
+after its upgrade, and never uploaded a transaction of that size: each multipart upload ends by deleting its marker. By the code, the next whole backup of the catalog would have failed too.
+
+| option | verdict |
+| --- | --- |
+| Let those two callers ignore a failed deletion | Every tidying would still fail, which marks its database as stuck and keeps its history from expiring |
+| Always fall back to hiding | An erased database would stay for good, with only a line in a log |
+| **Hide, but end each erasure with a listing of its markers** | Chosen. Only erasures wait for the permission. They also find what a dead node or an earlier release has hidden. On a bucket without versions it costs each pass of an erasure one request |
 
 On MinIO, a database that is erased with versioning enabled, and then with it suspended, leaves no version. Amazon S3 itself was not tried.
 

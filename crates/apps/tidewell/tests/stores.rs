@@ -192,6 +192,10 @@ async fn minio_keeps_no_version_of_an_erased_database() {
             listing.error_for_status().unwrap().text().await.unwrap().contains("<Version>")
         };
         assert!(has_versions().await);
+        // As after a node's death in mid-deletion, or under a key that couldn't delete versions.
+        let hidden = store.keys(&format!("db/{}", id.as_str().unwrap())).await.remove(0);
+        let hidden = format!("{}/tidewell/{hidden}", store.url);
+        call(reqwest::Method::DELETE, &hidden, String::new()).await.unwrap().error_for_status().unwrap();
         api.erase("shop").await;
         eventually("no version is left", async || !has_versions().await).await;
     }

@@ -17,11 +17,13 @@ pub async fn delete_database(store: &Store, database: DatabaseId) -> Result<usiz
 /// Deletes every object of a deleted database that its branches don't use. Gives how many there were.
 pub async fn delete_all_but(store: &Store, database: DatabaseId, lent: &Lent) -> Result<usize> {
     let Listing { store, mut keys, .. } = Listing::take(store, database).await?;
-    keys.retain(|key| {
+    let is_unused = |key: &String| {
         ObjectId::parse(database, key).is_none_or(|id| !lent.contains_key(&(id.generation, id.nonce)))
-    });
-    let count = keys.len();
+    };
+    keys.retain(is_unused);
+    let (count, prefix) = (keys.len(), prefix(database));
     delete_listed(&store, keys).await?;
+    store.call(&prefix, store.client().erase_hidden(&prefix, is_unused)).await?;
     store.evict(database);
     Ok(count)
 }

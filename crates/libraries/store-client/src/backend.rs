@@ -30,6 +30,12 @@ pub(crate) enum Fault {
     /// The store won't do this, or answers in a way that S3 doesn't.
     #[error("{0}")]
     Refused(String),
+    /// The objects are hidden, but their bytes are still there.
+    #[error(
+        "the bucket is versioned, and keeps what is deleted unless the key has s3:ListBucketVersions and \
+         s3:DeleteObjectVersion, and no object lock holds it: {0}"
+    )]
+    VersionsStay(String),
     /// The store or the way to it is out of order.
     #[error("{0}")]
     Failed(String),
@@ -43,7 +49,7 @@ impl Fault {
 
     /// Whether the store serves this client, if not just now.
     pub fn is_in_reach(&self) -> bool {
-        self.is_answer() || matches!(self, Self::Throttled)
+        self.is_answer() || matches!(self, Self::Throttled | Self::VersionsStay(_))
     }
 }
 
@@ -60,7 +66,9 @@ impl From<&Fault> for Error {
             Fault::CutShort => Self::CutShort,
             Fault::Archived => Self::Archived,
             Fault::Throttled => Self::Throttled,
-            Fault::Silent | Fault::Refused(_) | Fault::Failed(_) => Self::Unavailable,
+            Fault::Silent | Fault::Refused(_) | Fault::VersionsStay(_) | Fault::Failed(_) => {
+                Self::Unavailable
+            }
         }
     }
 }
@@ -139,6 +147,11 @@ pub(crate) trait Backend: Send + Sync {
     async fn list(&self, prefix: &str, cursor: &Cursor, patience: Duration) -> Attempt<Page>;
     /// At most 1,000 keys.
     async fn delete(&self, keys: &[String], patience: Duration) -> Attempt<()>;
+
+    /// The keys under a prefix that have been deleted, and may have left versions.
+    async fn hidden(&self, _prefix: &str, _patience: Duration) -> Attempt<Vec<String>> {
+        Ok(Vec::new())
+    }
 }
 
 /// An object's bytes, still to be received. Dropping it costs its connection.

@@ -24,9 +24,10 @@ type Checked<T = ()> = Result<T, CheckError>;
 
 fn named<T>(call: &'static str, outcome: Attempt<T>) -> Checked<T> {
     outcome.map_err(|fault| match (fault.to_string(), fault) {
-        (cause, Fault::Refused(_) | Fault::Missing | Fault::CutShort | Fault::Archived) => {
-            CheckError::Lacks { call, cause }
-        }
+        (
+            cause,
+            Fault::Refused(_) | Fault::VersionsStay(_) | Fault::Missing | Fault::CutShort | Fault::Archived,
+        ) => CheckError::Lacks { call, cause },
         (cause, Fault::Throttled | Fault::Silent | Fault::Failed(_)) => CheckError::Failed { call, cause },
     })
 }

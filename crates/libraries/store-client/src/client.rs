@@ -255,13 +255,30 @@ impl Client {
         pages.try_flatten().boxed()
     }
 
-    /// Deletes objects with all their versions, whether or not they still exist.
+    /// Deletes objects with all their versions, whether or not they still exist. Versions that the store won't delete are
+    /// only hidden, since uploads and backups must go on. [`Self::erase_hidden`] finds them again.
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
         for keys in keys.chunks(DELETE_KEYS_MAX) {
-            self.call(Access::Write, "DeleteObjects", &keys[0], |patience| {
-                self.backend.delete(keys, patience)
-            })
-            .await?;
+            let attempt = |patience| self.backend.delete(keys, patience);
+            if let Err(fault) = self.pace.retry(Access::Write, attempt).await {
+                let error = self.report("DeleteObjects", &keys[0], &fault);
+                if !matches!(fault, Fault::VersionsStay(_)) {
+                    return Err(error);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the versions that earlier deletions have left under a prefix, of the keys that are `meant`. It fails if
+    /// any must stay.
+    pub async fn erase_hidden(&self, prefix: &str, meant: impl Fn(&String) -> bool) -> Result<()> {
+        let list = |patience| self.backend.hidden(prefix, patience);
+        let mut keys = self.call(Access::Write, "ListObjectVersions", prefix, list).await?;
+        keys.retain(meant);
+        for keys in keys.chunks(DELETE_KEYS_MAX) {
+            let attempt = |patience| self.backend.delete(keys, patience);
+            self.call(Access::Write, "DeleteObjects", &keys[0], attempt).await?;
         }
         Ok(())
     }

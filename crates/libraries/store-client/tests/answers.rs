@@ -165,12 +165,31 @@ async fn in_a_versioned_bucket_each_version_is_deleted_and_none_is_hidden_first(
 }
 
 #[tokio::test]
-async fn a_deletion_fails_if_versions_must_stay() {
-    let answer = |head: &str, _| {
-        if head.starts_with("GET") { error(403, "AccessDenied") } else { (200, MARKED.into()) }
-    };
-    let client = store_by(answer).await.0;
-    assert_eq!(client.delete(&["a".into()]).await, Err(Error::Unavailable));
+async fn versions_that_must_stay_fail_an_erasure_and_no_other_deletion() {
+    let listing = "<ListVersionsResult><DeleteMarker><Key>d/a</Key><VersionId>1</VersionId></DeleteMarker>\
+        </ListVersionsResult>";
+    let spared = |code| (200, format!("<DeleteResult>{}</DeleteResult>", error(0, code).1));
+    for (listed, deleted) in [
+        (error(403, "AccessDenied"), (200, MARKED.into())),
+        (error(501, "NotImplemented"), (200, MARKED.into())),
+        ((200, listing.into()), spared("AccessDenied")),
+        ((200, listing.into()), spared("InvalidRequest")),
+    ] {
+        let hidings = Arc::new(Mutex::new(0));
+        let count = hidings.clone();
+        let answer = move |head: &str, body| {
+            let body = String::from_utf8(body).unwrap();
+            *count.lock() += usize::from(body.contains("<Key>d/a</Key></Object>"));
+            match head.starts_with("GET") {
+                true => listed.clone(),
+                false if body.contains("VersionId") => deleted.clone(),
+                false => (200, MARKED.into()),
+            }
+        };
+        let client = store_by(answer).await.0;
+        assert_eq!((client.delete(&["d/a".into()]).await, *hidings.lock()), (Ok(()), 1));
+        assert_eq!(client.erase_hidden("d/", |_| true).await, Err(Error::Unavailable));
+    }
 }
 
 #[tokio::test]

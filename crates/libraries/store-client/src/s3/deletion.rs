@@ -3,6 +3,7 @@
 //! There a plain deletion only hides an object behind a *marker*, and no listing would lead anyone back to it. So once a
 //! deletion has made a marker, this lists each key's versions and deletes those. Now and then it first deletes a key
 //! that never existed, so that it knows before it hides anything. A bucket without versions needs no further permission.
+//! Whatever was hidden all the same still has its marker, by which the erasure of its database finds it.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -26,25 +27,44 @@ pub(super) struct Versioning {
     has_been_seen: AtomicBool,
 }
 
+#[derive(Default)]
+struct Page {
+    versions: Vec<Version>,
+    markers: Vec<Version>,
+    next: Option<Version>,
+}
+
+fn latest(key: &str) -> Version {
+    Version { key: key.into(), version_id: None }
+}
+
 /// A text that sorts shortly before the key, since a listing starts after the one that it is given.
 fn just_before(key: &str) -> &str {
     &key[..key.floor_char_boundary(key.len() - 1)]
 }
 
+/// Says what a refusal of a call on versions means.
+fn kept(fault: Fault) -> Fault {
+    match fault {
+        Fault::Refused(said) => Fault::VersionsStay(said),
+        other => other,
+    }
+}
+
 impl S3 {
-    /// The keys are on one endpoint.
+    /// The keys are on one endpoint. If their versions must stay, it hides them before it says so.
     pub(super) async fn erase(&self, keys: Vec<&String>, patience: Duration) -> Attempt<()> {
-        let Versioning { tried_at, has_been_seen } = &self.versioning;
         let absent = format!("{}.absent", keys[0]);
-        let plain = |key: &String| Version { key: key.clone(), version_id: None };
-        if tried_at.lock().is_none_or(|at| at.elapsed() > TRY_EVERY) {
-            self.delete_objects(&[plain(&absent)], patience).await?;
-            *tried_at.lock() = Some(Instant::now());
+        let hide = async || {
+            self.delete_objects(&keys.iter().map(|key| latest(key)).collect::<Vec<_>>(), patience).await
+        };
+        if self.versioning.tried_at.lock().is_none_or(|at| at.elapsed() > TRY_EVERY) {
+            self.try_versioning(&absent, patience).await?;
         }
-        if !has_been_seen.load(Relaxed) {
-            self.delete_objects(&keys.iter().copied().map(plain).collect::<Vec<_>>(), patience).await?;
+        if !self.is_versioned() {
+            hide().await?;
         }
-        if !has_been_seen.load(Relaxed) {
+        if !self.is_versioned() {
             return Ok(());
         }
         let erasure = async {
@@ -54,13 +74,36 @@ impl S3 {
             }
             Ok(())
         };
-        erasure.await.map_err(|fault| match fault {
-            Fault::Refused(said) => Fault::Refused(format!(
-                "the bucket is versioned, and keeps what is deleted unless the key has s3:ListBucketVersions and \
-                 s3:DeleteObjectVersion, and no object lock holds it: {said}"
-            )),
-            other => other,
-        })
+        let outcome = erasure.await.map_err(kept);
+        if matches!(outcome, Err(Fault::VersionsStay(_))) {
+            hide().await?;
+        }
+        outcome
+    }
+
+    /// The keys under a prefix that have a marker.
+    pub(super) async fn marked(&self, prefix: &str, patience: Duration) -> Attempt<Vec<String>> {
+        self.try_versioning(&format!("{prefix}absent"), patience).await?;
+        let (mut keys, mut after) = (Vec::new(), self.is_versioned().then(Version::default));
+        while let Some(start) = after {
+            let page = self.page_of_versions(prefix, prefix, &start, patience).await.map_err(kept)?;
+            keys.extend(page.markers.into_iter().map(|marker| marker.key));
+            after = page.next;
+        }
+        keys.dedup();
+        Ok(keys)
+    }
+
+    fn is_versioned(&self) -> bool {
+        self.versioning.has_been_seen.load(Relaxed)
+    }
+
+    async fn try_versioning(&self, absent: &str, patience: Duration) -> Attempt<()> {
+        if !self.is_versioned() {
+            self.delete_objects(&[latest(absent)], patience).await?;
+            *self.versioning.tried_at.lock() = Some(Instant::now());
+        }
+        Ok(())
     }
 
     async fn delete_objects(&self, objects: &[Version], patience: Duration) -> Attempt<()> {
@@ -75,7 +118,11 @@ impl S3 {
             self.versioning.has_been_seen.store(true, Relaxed);
         }
         let faults = entries.iter().filter_map(|entry| match entry {
-            Entry::Error(error) => Some(error.fault(if error.code == "AccessDenied" { 403 } else { 200 })),
+            Entry::Error(error) => {
+                // An object lock gives the first on S3, and the second on MinIO.
+                let is_refusal = matches!(&*error.code, "AccessDenied" | "InvalidRequest");
+                Some(error.fault(if is_refusal { 403 } else { 200 }))
+            }
             _ => None,
         });
         faults.into_iter().find(|fault| !matches!(fault, Fault::Missing)).map_or(Ok(()), Err)
@@ -87,37 +134,47 @@ impl S3 {
         let folders = first.rmatch_indices('/').map(|(at, _)| &first[..=at]);
         let prefix = folders.into_iter().find(|folder| last.starts_with(folder)).unwrap_or_default();
         let (mut versions, mut markers) = (Vec::new(), Vec::new());
-        let mut after = Version { key: just_before(first).into(), version_id: None };
+        let mut after = latest(just_before(first));
         loop {
-            let mut query = vec![("key-marker", &*after.key), ("prefix", prefix)];
-            query.extend(after.version_id.as_deref().map(|id| ("version-id-marker", id)));
-            query.push(("versions", ""));
-            let request =
-                Request { method: "GET", shard: self.shard(first), query: &query, ..Request::default() };
-            let Some(Document::Versions { entries }) = self.document(request, patience).await? else {
-                return Err(lacks("a listing of versions"));
-            };
-            let (mut is_truncated, mut next) = (false, Version::default());
-            for entry in entries {
-                match entry {
-                    Entry::Version(it) if keys.contains(&*it.key) => versions.push(it),
-                    Entry::DeleteMarker(it) if keys.contains(&*it.key) => markers.push(it),
-                    Entry::IsTruncated(it) => is_truncated = it,
-                    Entry::NextKeyMarker(key) => next.key = key,
-                    Entry::NextVersionIdMarker(id) => next.version_id = Some(id).filter(|id| !id.is_empty()),
-                    _ => {}
-                }
-            }
-            if is_truncated && next.key.is_empty() {
-                return Err(lacks("a marker for the rest of the listing"));
-            }
-            after = match keys.range(&*next.key..).next().filter(|_| is_truncated) {
-                None => return Ok([versions, markers].concat()),
-                Some(wanted) if just_before(wanted) > &*next.key => {
-                    Version { key: just_before(wanted).into(), version_id: None }
-                }
-                Some(_) => next,
-            };
+            let page = self.page_of_versions(first, prefix, &after, patience).await?;
+            versions.extend(page.versions.into_iter().filter(|it| keys.contains(&*it.key)));
+            markers.extend(page.markers.into_iter().filter(|it| keys.contains(&*it.key)));
+            let wanted = page.next.as_ref().and_then(|next| keys.iter().find(|key| **key >= &*next.key));
+            let Some((wanted, next)) = wanted.zip(page.next) else { return Ok([versions, markers].concat()) };
+            after = if just_before(wanted) > &*next.key { latest(just_before(wanted)) } else { next };
         }
+    }
+
+    /// From the endpoint that has the key `near`.
+    async fn page_of_versions(
+        &self,
+        near: &str,
+        prefix: &str,
+        after: &Version,
+        patience: Duration,
+    ) -> Attempt<Page> {
+        let mut query = Vec::from_iter((!after.key.is_empty()).then_some(("key-marker", &*after.key)));
+        query.push(("prefix", prefix));
+        query.extend(after.version_id.as_deref().map(|id| ("version-id-marker", id)));
+        query.push(("versions", ""));
+        let request = Request { method: "GET", shard: self.shard(near), query: &query, ..Request::default() };
+        let Some(Document::Versions { entries }) = self.document(request, patience).await? else {
+            return Err(lacks("a listing of versions"));
+        };
+        let (mut page, mut is_truncated, mut next) = (Page::default(), false, Version::default());
+        for entry in entries {
+            match entry {
+                Entry::Version(it) => page.versions.push(it),
+                Entry::DeleteMarker(it) => page.markers.push(it),
+                Entry::IsTruncated(it) => is_truncated = it,
+                Entry::NextKeyMarker(key) => next.key = key,
+                Entry::NextVersionIdMarker(id) => next.version_id = Some(id).filter(|id| !id.is_empty()),
+                _ => {}
+            }
+        }
+        if is_truncated && next.key.is_empty() {
+            return Err(lacks("a marker for the rest of the listing"));
+        }
+        Ok(Page { next: is_truncated.then_some(next), ..page })
     }
 }

@@ -377,6 +377,10 @@ impl Backend for S3 {
         keys.iter().for_each(|key| places.entry(self.shard(key)).or_default().push(key));
         try_join_all(places.into_values().map(|keys| self.erase(keys, patience))).await.map(drop)
     }
+
+    async fn hidden(&self, prefix: &str, patience: Duration) -> Attempt<Vec<String>> {
+        self.marked(prefix, patience).await
+    }
 }
 
 #[cfg(test)]
