@@ -119,7 +119,7 @@ impl Handshaker {
         socket.flush().await?;
         let halves = if encrypt {
             let name = ServerName::try_from(TLS_NAME).map_err(io::Error::other)?;
-            split_tls(self.connector.connect(name, socket).await?.into())
+            split_tls(self.connector.connect(name, socket).await.map_err(explain)?.into())
         } else {
             split_plain(socket)
         };
@@ -129,7 +129,7 @@ impl Handshaker {
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Process, Reader, Writer)> {
         let mut socket = self.executor.adopt(tune(socket)?)?;
         let halves = match socket.read_u8().await? {
-            1 => split_tls(self.acceptor.accept(socket).await?.into()),
+            1 => split_tls(self.acceptor.accept(socket).await.map_err(explain)?.into()),
             0 if !self.needs_tls(&socket)? => split_plain(socket),
             _ => return Err(io::Error::other("the peer is not a node, or it doesn't encrypt")),
         };
@@ -165,6 +165,14 @@ impl Handshaker {
         versions.fit_beside(&hello.versions).map_err(|it| refusal(&self.identity.process.node, it))?;
         hello.versions.fit_beside(&versions).map_err(|it| refusal(&hello.process.node, it))?;
         Ok((hello.process, reader, writer))
+    }
+}
+
+/// The certificate comes from the secret, so a wrong secret already fails in TLS.
+fn explain(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::InvalidData => io::Error::other(format!("the peer has other credentials: {error}")),
+        _ => error,
     }
 }
 
@@ -222,6 +230,23 @@ mod tests {
         let dial = tls(client).unwrap().0.connect(TLS_NAME.try_into().unwrap(), near);
         let (dialed, _accepted) = tokio::join!(dial, tls(server).unwrap().1.accept(far));
         dialed.is_ok()
+    }
+
+    #[tokio::test]
+    async fn a_wrong_secret_is_named_under_tls_too() {
+        let end = |secret: &str| {
+            let process = Process { node: "n".into(), incarnation: tidewell_core::Incarnation(1) };
+            Handshaker::new(Identity::new(process, secret), Executor::tokio())
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (reader, writer) = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap().into_split();
+        let (dialer, acceptor, socket) = (end("one"), end("two"), listener.accept().await.unwrap().0);
+        let (dialed, _) =
+            tokio::join!(dialer.dial_through(Box::new(reader), Box::new(writer)), acceptor.accept(socket));
+        let error = dialed.err().unwrap();
+        // Only this kind is logged.
+        assert_eq!(error.kind(), io::ErrorKind::Other);
+        assert!(error.to_string().contains("other credentials"), "{error}");
     }
 
     #[test]
