@@ -25,3 +25,12 @@ Two steps would do for links if the dialer offered a proof for each of its secre
 Reading the file again without a restart was also weighed. Links that the old secret opened would then outlive its removal, which is the very case of a leak. A restart closes them.
 
 Tokens carry no key id, so a gateway tries each secret, newest first. That costs one more HMAC for each rotation that a token has lived through. A retired secret could also have signed a claim to be the admin, though no such token is ever issued, so that claim is now refused.
+
+## What testing on real processes changed
+
+| case | before | now |
+| --- | --- | --- |
+| SIGTERM to one of three log nodes, with `--drain-ms 20000` | Its drain could never end, and wakes waited 19.8 s. The chart's limit is 120 s | A node drains only while its role has enough others |
+| A log node's limit runs out | It stopped as "drained", so a restarted catalog didn't wait for it, although it held commits | It lifts its drain first |
+| A gateway with a dropped secret, or an old release on a new folder | `/ready` gave 200, so a rolling update would have replaced every gateway with one that serves nothing | It is ready once a compute has answered it. Asking the catalog would make it unready in the catalog's outages |
+| A wrong secret between machines | TLS failed before the greeting, and neither end logged anything | Both log it |

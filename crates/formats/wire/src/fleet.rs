@@ -22,6 +22,17 @@ pub enum Role {
 }
 
 impl Role {
+    /// How many others of the role must take work for the cluster to serve without one of them.
+    pub fn stand_ins_needed(self) -> usize {
+        match self {
+            Self::Log => 3,
+            Self::Catalog => 2,
+            Self::Gateway | Self::Compute | Self::Page => 1,
+            // Each holds objects that no other has.
+            Self::Store => usize::MAX,
+        }
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Gateway => "gateway",

@@ -7,11 +7,15 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::get;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::IteratorRandom;
+use tidewell_wire::Ping;
 use tidewell_wire::catalog::Command;
-use tidewell_wire::fleet::{HEARTBEAT_INTERVAL, NodeReport, ReadNode, Role};
+use tidewell_wire::fleet::{HEARTBEAT_INTERVAL, NodeInfo, NodeReport, NodeState, ReadNode, Role};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::Node;
 
@@ -20,6 +24,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 const PROBE_PATIENCE: Duration = Duration::from_millis(800);
 /// Longer than an election. After that the whole cluster may be stopping.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(3);
+const COMPUTES_ASKED: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Supervision {
@@ -55,20 +60,31 @@ impl Node {
         if is_stopping.load(Ordering::Relaxed) {
             return Some("it is stopping\n");
         }
-        if self.info.role == Role::Gateway {
-            // It holds nothing, and serves awake databases without the catalog.
-            let is_draining = self.fleet().nodes.get(&self.info.name).is_some_and(|node| node.draining);
-            return is_draining
-                .then_some("it is draining\n")
-                .or((!self.reports()).then_some("it is starting\n"));
+        let is_gateway = self.info.role == Role::Gateway;
+        if is_gateway && self.fleet().nodes.get(&self.info.name).is_some_and(|node| node.draining) {
+            return Some("it is draining\n");
         }
         if !has_been_healthy.load(Ordering::Relaxed) {
-            if !self.own_report(PROBE_PATIENCE).await.is_some_and(|report| report.healthy) {
+            if is_gateway && !(self.reports() && self.reaches_a_compute().await) {
+                return Some("no compute has answered it yet\n");
+            }
+            if !is_gateway && !self.own_report(PROBE_PATIENCE).await.is_some_and(|report| report.healthy) {
                 return Some("the catalog has yet to find it healthy\n");
             }
             has_been_healthy.store(true, Ordering::Relaxed);
         }
         None
+    }
+
+    /// A gateway can then serve awake databases, even without the catalog. One with the wrong secret or release can't.
+    async fn reaches_a_compute(&self) -> bool {
+        let fleet = self.view().fleet.clone();
+        let computes = fleet.nodes.values().filter(|node| node.info.role == Role::Compute && node.alive);
+        let asked = computes.sample(&mut rand::rng(), COMPUTES_ASKED);
+        let ping =
+            |node: &NodeState| timeout(PROBE_PATIENCE, self.network.link(&node.info.address).call(&Ping));
+        let answers: FuturesUnordered<_> = asked.into_iter().map(ping).collect();
+        answers.any(|answer| std::future::ready(matches!(answer, Ok(Ok(_))))).await
     }
 
     async fn own_report(&self, patience: Duration) -> Option<NodeReport> {
@@ -82,27 +98,48 @@ impl Node {
         self.supervision.is_stopping.store(true, Ordering::Relaxed);
         if let Some(limit) = self.args.drain_ms.map(Duration::from_millis) {
             tracing::info!("draining before it stops");
-            let drain = async {
-                self.drain().await;
+            let end = Instant::now() + limit;
+            let is_empty = timeout_at(end, self.drain()).await == Ok(true);
+            match self.info.role {
                 // Only time tells that its balancer has noticed.
-                if self.info.role == Role::Gateway {
-                    sleep(limit).await;
+                Role::Gateway => sleep_until(end).await,
+                // Nothing waits for a log node that was drained and then stopped, but this one still has commits.
+                Role::Log if !is_empty => {
+                    if let Some(report) = self.own_report(CATALOG_PATIENCE).await {
+                        self.set_draining(&report, false).await;
+                    }
                 }
-            };
-            timeout(limit, drain).await.ok();
+                _ => {}
+            }
         }
     }
 
-    async fn drain(&self) {
-        while let Some(NodeReport { state, vitals, changed, .. }) = self.own_report(CATALOG_PATIENCE).await {
-            if !state.alive || state.draining && vitals.databases == 0 {
-                return;
+    /// Gives whether its work has moved away. It gives up once that has nowhere to go: with too few log nodes, wakes
+    /// would wait for the whole drain, and not just for the restart.
+    async fn drain(&self) -> bool {
+        while let Some(report) = self.own_report(CATALOG_PATIENCE).await {
+            if report.state.draining && report.vitals.databases == 0 {
+                return true;
             }
-            if !state.draining {
-                let drain = Command::Drain { node: state.info.name, seen: changed, draining: true };
-                self.catalog.call_within(CATALOG_PATIENCE, &drain).await.ok();
+            if !report.state.alive || !self.has_stand_ins() {
+                break;
             }
+            self.set_draining(&report, true).await;
             sleep(HEARTBEAT_INTERVAL).await;
+        }
+        false
+    }
+
+    fn has_stand_ins(&self) -> bool {
+        let (fleet, NodeInfo { name, role, .. }) = (self.leaders_fleet(), &self.info);
+        let others = fleet.nodes.values().filter(|it| it.info.role == *role && it.info.name != *name);
+        others.filter(|it| it.takes_work()).count() >= role.stand_ins_needed()
+    }
+
+    async fn set_draining(&self, report: &NodeReport, draining: bool) {
+        if report.state.draining != draining {
+            let command = Command::Drain { node: self.info.name.clone(), seen: report.changed, draining };
+            self.catalog.call_within(CATALOG_PATIENCE, &command).await.ok();
         }
     }
 

@@ -31,6 +31,12 @@ async fn probe(cluster: &Cluster, name: &str, path: &str) -> bool {
     Api::new(&url, "none").request("GET", path).send().await.is_ok_and(|it| it.status().is_success())
 }
 
+async fn until_it_remembers_a_compute(cluster: &Cluster) {
+    let list = cluster.node("gateway-1").data_dir.join("computes");
+    let has_one = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).contains("compute-");
+    eventually("the gateway has listed a compute", async || std::fs::read(&list).is_ok_and(has_one)).await;
+}
+
 async fn replace(cluster: &mut Cluster, name: &str) {
     cluster.terminate(name).await;
     cluster.restart(name).await;
@@ -108,6 +114,7 @@ async fn a_restarted_node_lives_but_is_ready_only_once_the_catalog_finds_it_heal
         eventually("it is ready", async || probe(&cluster, name, "/ready").await).await;
     }
     assert!(cluster.metric("compute-1", "tidewell_load_permille").await.is_some());
+    until_it_remembers_a_compute(&cluster).await;
     cluster.kill("catalog-1").await;
     for name in ["log-1", "gateway-1"] {
         cluster.restart(name).await;
@@ -118,4 +125,43 @@ async fn a_restarted_node_lives_but_is_ready_only_once_the_catalog_finds_it_heal
     assert!(probe(&cluster, "log-2", "/ready").await);
     cluster.restart("catalog-1").await;
     eventually("it is ready again", async || probe(&cluster, "log-1", "/ready").await).await;
+}
+
+#[tokio::test]
+async fn a_gateway_that_other_nodes_refuse_is_not_ready() {
+    let mut cluster = start(&[]).await;
+    until_it_remembers_a_compute(&cluster).await;
+    let file = cluster.dir().join("credentials.json");
+    for step in ["add", "use", "drop"] {
+        succeeds(&mut cluster.command(&["credentials", file.to_str().unwrap(), "--rotate", step])).await;
+    }
+    cluster.restart("gateway-1").await;
+    eventually("it serves", async || cluster.api().request("GET", "/health").send().await.is_ok()).await;
+    assert!(!probe(&cluster, "gateway-1", "/ready").await);
+}
+
+async fn is_draining(api: &Api, name: &str) -> bool {
+    let nodes = api.get("nodes").await;
+    nodes["nodes"].as_array().unwrap().iter().any(|node| node["name"] == name && node["draining"] == true)
+}
+
+#[tokio::test]
+async fn a_node_whose_work_has_nowhere_to_go_stops_without_a_drain() {
+    let cluster = start(&["--log-nodes", "3", "--node-option=log=--drain-ms=100000000"]).await;
+    let api = cluster.api();
+    api.create("shop").await.run("CREATE TABLE t (n)").await;
+    cluster.terminate("log-1").await;
+    assert!(!is_draining(&api, "log-1").await);
+}
+
+#[tokio::test]
+async fn a_log_node_that_stops_with_commits_does_not_count_as_drained() {
+    let cluster = start(&["--node-option=log=--drain-ms=1000"]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    cluster.store().set_faults(json!({"put_error_rate": 1.0, "put_error_keys": "db/"})).await;
+    shop.run("CREATE TABLE t (n)").await;
+    let name = api.show("shop").await["log_nodes"][0].as_str().unwrap().to_owned();
+    cluster.terminate(&name).await;
+    assert!(!is_draining(&api, &name).await);
 }

@@ -41,16 +41,9 @@ pub(super) fn restarts_safely(nodes: &[NodeReport]) -> impl Fn(&NodeReport) -> b
     });
     move |node| {
         let role = node.state.info.role;
-        let needed = match role {
-            Role::Log => 3,
-            Role::Catalog => 2,
-            Role::Gateway | Role::Compute | Role::Page => 1,
-            // Each stand-in holds objects that no other has.
-            Role::Store => usize::MAX,
-        };
         let alike = workers.iter().find(|(it, _)| *it == role).map_or(0, |(_, count)| *count);
         let others = alike - usize::from(node.state.takes_work());
-        !node.state.alive || ailing == usize::from(is_ailing(node)) && others >= needed
+        !node.state.alive || ailing == usize::from(is_ailing(node)) && others >= role.stand_ins_needed()
     }
 }
 
