@@ -62,9 +62,7 @@ pub fn read(folder: &Path) -> io::Result<Vec<Note>> {
     for name in ["heard", "heard.era"] {
         notes.extend(read_label(&folder.join(name))?.map(|Heard(progress)| Mark::Heard.at(progress)));
     }
-    if let Some(Revoked(progress)) = read_label(&folder.join("revoked"))? {
-        notes.extend([Mark::Changed, Mark::Revoked].map(|mark| mark.at(progress)));
-    }
+    notes.extend(read_label(&folder.join("revoked"))?.map(|Revoked(progress)| Mark::Revoked.at(progress)));
     for row in read_label(&folder.join("creations"))?.map_or_else(Vec::new, |Creations(rows)| rows) {
         notes.push(Note { progress: Note::UNSAVED, fact: Fact::Created(row.into()) });
     }

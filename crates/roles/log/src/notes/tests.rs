@@ -173,7 +173,7 @@ async fn the_released_files_are_read_once() {
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
 
     let latest = Progress { era: 2, index: 300 };
-    let mut expected = Vec::from([Mark::Heard, Mark::Changed, Mark::Revoked].map(|mark| mark.at(latest)));
+    let mut expected = Vec::from([Mark::Heard, Mark::Revoked].map(|mark| mark.at(latest)));
     expected.extend([
         Mark::Overwritten.at(BACKUP),
         Note { progress: BACKUP, fact: Fact::Uploaded(DatabaseId(7), at(5)) },
