@@ -1,6 +1,7 @@
 //! What this node has heard of the catalog's progress, and the leaving of [notes](tidewell_wire::notes) with log nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -10,14 +11,17 @@ use rand::seq::SliceRandom;
 use tidewell_wire::fleet::{NodeState, Progress, Role};
 use tidewell_wire::notes::{AddNotes, Note};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::Node;
 
 const ANSWER_TIME: Duration = Duration::from_secs(4);
 /// A rebuild may go on without one machine.
 const MACHINES_NEEDED: usize = 2;
-const MACHINES_ASKED: usize = 3;
+const MACHINES_ASKED_AT_ONCE: usize = 3;
+/// Until enough have answered, one more is asked this often. Two may be in a zone that has just fallen silent.
+const NEXT_MACHINE_AFTER: Duration = Duration::from_millis(200);
+const MACHINES_ASKED_MAX: usize = 16;
 
 #[derive(Default)]
 pub struct Witness {
@@ -69,11 +73,18 @@ impl Node {
         let mut keepers = Vec::from_iter(by_machine.into_values());
         keepers.shuffle(&mut rand::rng());
         keepers.sort_by_key(|node| !node.takes_work());
-        let request = AddNotes(notes);
-        let ask =
-            |node: &NodeState| timeout(ANSWER_TIME, self.network.link(&node.info.address).call(&request));
-        let answers: FuturesUnordered<_> = keepers.into_iter().take(MACHINES_ASKED).map(ask).collect();
-        let kept = answers.filter(|answer| std::future::ready(matches!(answer, Ok(Ok(Ok(()))))));
-        kept.take(needed).count().await == needed
+        let request = &AddNotes(notes);
+        let ask = |(place, node): (usize, &NodeState)| {
+            let address = node.info.address.clone();
+            async move {
+                if let Some(turn) = place.checked_sub(MACHINES_ASKED_AT_ONCE) {
+                    sleep(NEXT_MACHINE_AFTER * (turn as u32 + 1)).await;
+                }
+                self.network.link(&address).call(request).await
+            }
+        };
+        let asks = keepers.into_iter().take(MACHINES_ASKED_MAX).enumerate().map(ask);
+        let kept = FuturesUnordered::from_iter(asks).filter(|answer| ready(matches!(answer, Ok(Ok(())))));
+        timeout(ANSWER_TIME, kept.take(needed).count()).await == Ok(needed)
     }
 }
