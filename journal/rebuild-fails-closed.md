@@ -21,6 +21,15 @@ The hold has no state but those pins and keys. So a second rebuild finds it in t
 
 **The lease.** Waiting 10 s in every rebuild would lengthen each outage in which a restarted catalog rebuilds itself. If nothing is lost or suspended, an old replica is no staler than after a take-over, so only the other rebuilds wait.
 
+## What testing found
+
+- **The manual's second rebuild undid part of the hold.** It says to put lost objects back and rebuild again. That rebuild's backup is proven, so the databases that it found got no pin, and its report gave only its own backup's end, from which an operator would repeat no deletion. A rebuild now renews a hold that it finds, and carries the earliest doubted end along.
+- **`--revoke-tokens` could succeed and revoke nothing,** after `--keep-tokens` or a proven rebuild. Revoking for real would have to reach every primary, so the report records the choice, and the other is refused. It also counts as a revocation in the notes.
+- **A 0.2.0 log node passed for a witness.** Its converted notes said that no change had been acknowledged, and a deleted database's token worked after a rebuild from an old bucket. They now lack that mark until a leader gives it.
+- **A note waited 4 s for a silent zone,** if two of the three machines asked were in it. Another is now asked every 200 ms, and such calls took at most 0.4 s on a loaded machine.
+
+A rebuild straight after `accept-loss`, from a backup without it, kept every later commit in five schedules. So that call still doesn't wait for the backup.
+
 ## What can't be done
 
 - **Naming what the store forgot.** Two histories that differ only in objects and pieces which the copy lacks leave the same bucket. Notes of fixed size show that something is missing, but can't say what, for any length of history. So the report says where the backup ends.

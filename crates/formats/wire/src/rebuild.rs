@@ -176,8 +176,10 @@ pub struct RebuildReport {
     /// The one that it began.
     pub era: u64,
     pub at: Timestamp,
-    /// The backup lacked a revocation, or had a gap that may have held one.
-    pub has_revoked_tokens: bool,
+    /// What has become of earlier tokens. It is absent until an operator decides, and is never changed after that.
+    pub tokens: Option<OldTokens>,
+    /// The earliest end of a backup that wasn't proven whole, of this rebuild's and those whose hold it keeps.
+    pub doubted_end: Option<Timestamp>,
     /// The first of them, if there are very many.
     pub lines: Vec<String>,
 }

@@ -9,6 +9,7 @@ mod full_disks;
 mod hand_overs;
 mod heads;
 mod held_up_calls;
+mod holds;
 mod holes;
 mod lagging_survivor;
 mod links;

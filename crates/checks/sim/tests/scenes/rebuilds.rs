@@ -10,13 +10,13 @@ use tidewell_testkit::eventually;
 use crate::{api, keys, play_without_detours};
 
 /// The keys of a backup that holds every change so far. A deletion waits for that, even one of nothing.
-async fn backup(lab: &Lab) -> Vec<Key> {
+pub async fn backup(lab: &Lab) -> Vec<Key> {
     assert_eq!(api(lab, 1).call("DELETE", "databases/nothing", Value::Null).await.unwrap_err().status, 404);
     keys(lab, "catalog/backup").await
 }
 
 /// As [`rebuild`], from a store that has lost the backup's later pieces.
-async fn rebuild_from(lab: &Lab, backup: &[Key]) {
+pub async fn rebuild_from(lab: &Lab, backup: &[Key]) {
     lab.empty_catalog();
     for key in keys(lab, "catalog/backup").await.iter().filter(|key| !backup.contains(key)) {
         lab.bucket().delete(key).await.unwrap();
@@ -25,13 +25,13 @@ async fn rebuild_from(lab: &Lab, backup: &[Key]) {
 }
 
 /// Whether tokens are suspended, and whether deletion is held.
-async fn holds(lab: &Lab) -> [bool; 2] {
+pub async fn holds(lab: &Lab) -> [bool; 2] {
     let rebuild = api(lab, 1).get("rebuild").await;
     ["tokens_suspended", "deletion_held"].map(|field| rebuild[field] == true)
 }
 
 /// Loses every member's disk, and returns once the catalog serves again.
-async fn rebuild(lab: &Lab) {
+pub async fn rebuild(lab: &Lab) {
     lab.empty_catalog();
     lab.set_rebuilding(true);
     for member in lab.role("catalog") {

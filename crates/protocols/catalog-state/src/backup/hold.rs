@@ -128,9 +128,11 @@ impl<T: TableMut> Machine<'_, T> {
         &mut self,
         Acceptance { era, tokens, allows_deletion }: Acceptance,
     ) -> Verdict {
-        require(report(self.table).ok_or(Refusal::NotFound)?.era == era)?;
+        let report = report(self.table).ok_or(Refusal::NotFound)?;
+        require(report.era == era && tokens.zip(report.tokens).is_none_or(|(now, before)| now == before))?;
         require(!allows_deletion || hold(self.table).orphans.is_empty())?;
         if let Some(tokens) = tokens {
+            record_report(self.table, RebuildReport { tokens: Some(tokens), ..report });
             for key in first_keys(self.table, keys::SUSPENSIONS, FREED_AT_ONCE) {
                 if tokens == OldTokens::Keep {
                     self.move_epoch(

@@ -5,6 +5,7 @@ use tidewell_core::Format;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::Progress;
 use tidewell_wire::notes::{Mark, Note};
+use tidewell_wire::rebuild::{Acceptance, OldTokens};
 
 use super::is_replayed;
 use crate::table::load;
@@ -35,9 +36,11 @@ impl Musts {
     /// Takes in an op that was applied `at` that point, whatever its verdict.
     pub fn see(&mut self, at: Progress, op: &Op) {
         match op {
-            Op::Command(Command::RevokeTokens { .. } | Command::RevokeTeamTokens { .. }) => {
-                (self.changed, self.revoked) = (at, at)
-            }
+            Op::Command(
+                Command::RevokeTokens { .. }
+                | Command::RevokeTeamTokens { .. }
+                | Command::AcceptRebuild(Acceptance { tokens: Some(OldTokens::Revoke), .. }),
+            ) => (self.changed, self.revoked) = (at, at),
             Op::Command(Command::CreateBranch { .. } | Command::AcceptRebuild(_)) | Op::Christen(_) => {
                 self.changed = at
             }

@@ -16,7 +16,7 @@ impl Catalog {
         hold::keep_objects(&mut self.table, self.now);
         hold::record_report(
             &mut self.table,
-            RebuildReport { era, at: self.now, has_revoked_tokens: false, lines: vec![] },
+            RebuildReport { era, at: self.now, tokens: None, doubted_end: None, lines: vec![] },
         );
     }
 
@@ -69,7 +69,7 @@ fn tokens_that_an_operator_or_a_gap_has_revoked_cannot_be_kept() {
             false => catalog.ok(accept(1, Some(OldTokens::Revoke), false)),
         }
         assert!(!hold::hold(&catalog.table).suspends_tokens);
-        catalog.ok(accept(1, Some(OldTokens::Keep), false));
+        assert_eq!(catalog.run(accept(1, Some(OldTokens::Keep), false)).is_ok(), has_gap);
         assert!(catalog.epochs().iter().all(|epoch| *epoch >= first_token_epoch(1)));
     }
 }
@@ -143,15 +143,23 @@ fn the_backup_must_hold_what_only_it_could_tell_a_rebuild() {
 fn the_first_version_of_a_hold_is_read() {
     let mut catalog = Catalog::at(5);
     let values: [(&[u8], &[u8]); 2] = [
-        (b"R", b"TWrr\x01\x00\x0a\x00\x00\x00\x01\x07\x01\x01\x05\x4c\x6f\x73\x74\x2e\x93\x7a\x9b\x80"),
+        (
+            b"R",
+            b"TWrr\x01\x00\x0c\x00\x00\x00\x01\x07\x00\x01\x05\x01\x05\x4c\x6f\x73\x74\x2e\xb7\x8f\xd9\x73",
+        ),
         (
             b"Hd\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01",
             b"TWsu\x01\x00\x05\x00\x00\x00\x00\x04\x80\x80\x04\x2a\xb6\x93\x1f",
         ),
     ];
     catalog.table.extend(values.map(|(key, value)| (key.to_vec(), value.to_vec())));
-    let report =
-        RebuildReport { era: 1, at: Timestamp(7), has_revoked_tokens: true, lines: vec!["Lost.".into()] };
+    let report = RebuildReport {
+        era: 1,
+        at: Timestamp(7),
+        tokens: None,
+        doubted_end: Some(Timestamp(5)),
+        lines: vec!["Lost.".into()],
+    };
     assert_eq!(hold::report(&catalog.table), Some(report));
     catalog.ok(Command::RevokeTokens { database: DB, epoch: first_token_epoch(1) - 1 });
     catalog.ok(accept(1, Some(OldTokens::Keep), false));

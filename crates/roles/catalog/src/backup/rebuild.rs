@@ -19,7 +19,7 @@ use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeState, Progress, Role};
 use tidewell_wire::names::READ_LEASE;
 use tidewell_wire::notes::Mark;
-use tidewell_wire::rebuild::RebuildReport;
+use tidewell_wire::rebuild::{OldTokens, RebuildReport};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tidewell_wire::trash::Trashed;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -51,15 +51,19 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
     crate::identity::claim_store(member, &table).await;
     let now = changed.unwrap_or_else(Timestamp::now);
     drop_intentions(&mut table, now);
+    let earlier_end =
+        hold::report(&table).filter(|_| hold::is_in_force(&table)).and_then(|it| it.doubted_end);
     let mut rebuild =
         Rebuild { member, table, now, reached: reached.unwrap_or_default(), era, has_gap, traces, findings };
     let Ending { doubts, fenced_at } = rebuild.recover(late).await;
     let Rebuild { mut table, era, has_gap, findings, .. } = rebuild;
-    let lines = report::write(member, &table, changed, &doubts, &findings)?;
-    hold::record_report(
-        &mut table,
-        RebuildReport { era, at: Timestamp::now(), has_revoked_tokens: has_gap, lines },
-    );
+    let doubted_end = earlier_end.into_iter().chain(changed.filter(|_| !doubts.is_empty())).min();
+    let lines = report::write(member, &table, [changed, doubted_end], &doubts, &findings)?;
+    let tokens = match has_gap {
+        true => Some(OldTokens::Revoke),
+        false => (doubts.is_empty() && !hold::hold(&table).suspends_tokens).then_some(OldTokens::Keep),
+    };
+    hold::record_report(&mut table, RebuildReport { era, at: Timestamp::now(), tokens, doubted_end, lines });
     if !doubts.is_empty() || !findings.is_empty() {
         // A replica that is cut off may show what is lost, or take a token that is suspended. The margin is for its clock.
         sleep_until(fenced_at + READ_LEASE.mul_f32(1.02)).await;
@@ -174,7 +178,9 @@ impl Rebuild<'_> {
         } else if !doubts.is_empty() {
             hold::suspend_tokens(&mut self.table, self.now, self.era);
         }
-        if !doubts.is_empty() || seen.may_lack_uploads || !hold::hold(&self.table).orphans.is_empty() {
+        // An earlier hold must take in the databases that have been put back since.
+        let held = hold::hold(&self.table);
+        if !doubts.is_empty() || seen.may_lack_uploads || held.keeps_objects || !held.orphans.is_empty() {
             hold::keep_objects(&mut self.table, self.now);
         }
         doubts

@@ -29,11 +29,12 @@ const LINES_KEPT_MAX: usize = 1000;
 pub fn write(
     member: &Member,
     table: &MemoryTable,
-    changed: Option<Timestamp>,
+    [changed, doubted_end]: [Option<Timestamp>; 2],
     doubts: &[&str],
     findings: &[String],
 ) -> anyhow::Result<Vec<String>> {
-    let end = changed.map(|time| jiff::Timestamp::from_millisecond(time.0 as i64)).transpose()?;
+    let date = |time: Timestamp| jiff::Timestamp::from_millisecond(time.0 as i64);
+    let end = changed.map(date).transpose()?;
     let source = end.map_or("no backup".into(), |end| format!("a backup whose last change is from {end}"));
     let mut lines = vec![format!(
         "Rebuilt {} databases from the store, the log nodes and {source}. Later usage is lost. Findings: {}.",
@@ -41,9 +42,10 @@ pub fn write(
         findings.len(),
     )];
     lines.extend(doubts.iter().map(ToString::to_string));
-    if let Some(end) = end.filter(|_| !doubts.is_empty()) {
+    if let Some(end) = doubted_end.map(date).transpose()? {
+        let whose = if doubted_end == changed { "The" } else { "An earlier rebuild's" };
         lines.push(format!(
-            "The backup ends at {end}. Later deletions, teams, settings and uploads may be undone."
+            "{whose} backup ends at {end}. Later deletions, teams, settings and uploads may be undone."
         ));
     }
     let Hold { suspends_tokens, keeps_objects, .. } = hold::hold(table);

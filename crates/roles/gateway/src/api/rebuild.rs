@@ -112,8 +112,13 @@ async fn latest(gateway: &Gateway) -> Result<(RebuildReport, Hold)> {
 fn objection(acceptance: Acceptance, report: &RebuildReport, hold: &Hold) -> Option<String> {
     let reason = match acceptance.tokens {
         _ if acceptance.era != report.era => format!("the latest rebuild is number {}: read its report", report.era),
-        Some(OldTokens::Keep) if report.has_revoked_tokens => {
-            "the backup has a gap that may have held a revocation, so the rebuild has revoked the tokens: make new ones".into()
+        Some(OldTokens::Keep) if report.tokens == Some(OldTokens::Revoke) => {
+            "the rebuild or its acceptance has revoked the tokens: make new ones".into()
+        }
+        Some(OldTokens::Revoke) if report.tokens == Some(OldTokens::Keep) => {
+            "the rebuild or its acceptance has kept the tokens: revoke them with `tidewell teams revoke-tokens` and \
+             `tidewell db revoke-tokens`"
+                .into()
         }
         _ if acceptance.allows_deletion && !hold.orphans.is_empty() => format!(
             "these databases may be branches, whose pages would be deleted: {}. Put their heads back and rebuild again, or erase them",

@@ -1,0 +1,105 @@
+//! The notes that prove a backup, and what an operator does with the hold of a rebuild that they don't prove.
+
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use serde_json::{Value, json};
+use tidewell_faults::lab::Lab;
+use tidewell_faults::sleep_ms;
+use tidewell_testkit::Failure;
+use tokio::time::timeout;
+
+use crate::rebuilds::{backup, holds, rebuild, rebuild_from};
+use crate::{api, keys, play_without_detours};
+
+async fn accept(lab: &Lab, tokens: &str) -> Result<Value, Failure> {
+    api(lab, 0).call("POST", "rebuild/accept", json!({"tokens": tokens})).await
+}
+
+async fn rebuild_without_a_team(lab: &Lab) {
+    let saved = backup(lab).await;
+    api(lab, 0).post("teams", json!({"name": "lost"})).await;
+    rebuild_from(lab, &saved).await;
+    assert_eq!(holds(lab).await, [true; 2]);
+}
+
+#[test]
+fn a_later_rebuild_holds_what_was_put_back_and_says_where_the_doubted_backup_ended() {
+    play_without_detours(&["page=--grace-ms=100"], async |scene| {
+        let (lab, api, bucket) = (&scene.lab, api(&scene.lab, 0), scene.lab.bucket());
+        lab.store_faults(json!({"error_rate": 0.0})).await;
+        api.create("shop").await;
+        let saved = backup(lab).await;
+        api.create("late").await.run("CREATE TABLE t AS SELECT 7 AS x").await;
+        api.evict("late").await;
+        let id = api.show("late").await["id"].as_str().unwrap().to_owned();
+        sleep_ms(10_000).await;
+        let mut objects = Vec::new();
+        for key in keys(lab, &format!("db/{id}")).await {
+            objects.push((bucket.get(&key).await.unwrap().bytes().await.unwrap(), key.clone()));
+            bucket.delete(&key).await.unwrap();
+        }
+        rebuild_from(lab, &saved).await;
+        assert_eq!(api.get("databases").await["databases"].as_array().unwrap().len(), 1);
+        let first = api.get("rebuild").await["report"].to_string();
+        let end = first.split_once("backup ends at ").unwrap().1.split_once(' ').unwrap().0;
+
+        for (bytes, key) in &objects {
+            bucket.put(key, bytes.clone().into()).await.unwrap();
+        }
+        for _ in 0..2 {
+            backup(lab).await;
+            rebuild(lab).await;
+        }
+        scene.heal().await;
+        api.erase(&format!("recovered-{id}")).await;
+        sleep_ms(30_000).await;
+        let is_kept = keys(lab, &format!("db/{id}")).await.len() == objects.len();
+        let last = api.get("rebuild").await["report"].to_string();
+        assert_eq!([is_kept, last.contains(&format!("backup ends at {end}"))], [true; 2], "{last}");
+    });
+}
+
+#[test]
+fn tokens_that_were_kept_are_not_said_to_be_revoked() {
+    play_without_detours(&[], async |scene| {
+        let lab = &scene.lab;
+        api(lab, 0).create("shop").await;
+        for (choice, other) in [("keep", "revoke"), ("revoke", "keep")] {
+            rebuild_without_a_team(lab).await;
+            for _ in 0..2 {
+                accept(lab, choice).await.unwrap();
+            }
+            assert_eq!(accept(lab, other).await.expect_err("it did nothing").status, 409);
+        }
+        rebuild(lab).await;
+        assert_eq!(accept(lab, "revoke").await.expect_err("it did nothing").status, 409);
+    });
+}
+
+#[test]
+fn tokens_that_an_acceptance_has_revoked_stay_so_without_the_backups_end() {
+    play_without_detours(&[], async |scene| {
+        let lab = &scene.lab;
+        api(lab, 0).create("shop").await;
+        rebuild_without_a_team(lab).await;
+        let saved = backup(lab).await;
+        accept(lab, "revoke").await.unwrap();
+        rebuild_from(lab, &saved).await;
+        assert_eq!(accept(lab, "keep").await.expect_err("they work again").status, 409);
+    });
+}
+
+#[test]
+fn a_change_is_noted_while_two_log_disks_hang() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("shop").await;
+        lab.store_faults(json!({"latency_ms": [1, 2], "error_rate": 0.0})).await;
+        lab.role("log")[..2].iter().for_each(|node| lab.stall_disk(*node));
+        for step in 0..10 {
+            let change = api.call("PATCH", "databases/shop", json!({"idle_timeout_ms": 9000 + step}));
+            timeout(Duration::from_secs(3), change).await.expect("it waits for them").unwrap();
+        }
+    });
+}
