@@ -44,3 +44,17 @@ dfb80bb was compared with 73f3dc6 in the same way. One later fix adds a read of 
 | 256 clients, commits a second | 33,800 (29,800 to 39,200) | 28,000 (26,400 to 34,700) |
 
 The machine's host was shared. In the run that gave 3.17 ms its cores waited 51 s for the host's, against 6 and 28 s in that commit's other two. With 256 clients the ranges overlap, but all four comparisons point the same way.
+
+## Fences, stamps, notes and one state machine for streams
+
+3674eee and 6099d7a ran in turn, four times each after a warm-up, on a 32-core AMD EPYC machine that ran nothing else. The storm is the one above, and `versus` ran for 3 s.
+
+| | 3674eee | 6099d7a |
+| --- | --- | --- |
+| a cold wake by key, p50 in ms | 286 (275 to 292) | 286 (279 to 311) |
+| the same, p99 | 497 (469 to 519) | 493 (460 to 540) |
+| other writers' commits meanwhile, p99 in ms | 2.3 (2.0 to 2.8) | 2.3 (2.3 to 2.4) |
+| one client's commit, p50 in ms | 0.51 (0.47 to 0.66) | 0.55 (0.51 to 0.65) |
+| 256 clients, commits a second | 34,000 (29,000 to 37,300) | 31,100 (27,700 to 33,700) |
+
+Wakes cost what they did. Both medians of commits are about 8% worse, but inside the older commit's range, so four runs can't tell that from the machine's noise. Counting instructions would.
