@@ -6,6 +6,7 @@ use std::ops::Range;
 use tidewell_vector::Layout;
 
 use super::refusal;
+use crate::ffi::vector::Nested;
 use crate::ffi::{Handle, SqliteError};
 use crate::sql::{TableName, Token, tokens};
 
@@ -134,6 +135,16 @@ fn arguments<'a>(mut terms: &[Token<'a>]) -> Result<(Token<'a>, Vec<Token<'a>>),
 pub fn complete<'a>(handle: &Handle, sql: &'a str) -> Result<Cow<'a, str>, SqliteError> {
     let Some(index) = VectorIndex::parse(sql) else { return Ok(sql.into()) };
     let index = index.map_err(|cause| refusal(format!("vector index: {cause}")))?;
+    let completed =
+        layout(handle, &index).map(|it| index.ending_with(Some(&format!("'{}'", it.to_option()))));
+    completed.map(Cow::from).or_else(|error| {
+        // With `IF NOT EXISTS`, SQLite doesn't look at the terms of an index that exists. Only then does it take this one.
+        let idle = format!("{}(SELECT 1){}", &sql[..index.term.start], &sql[index.term.end..]);
+        Nested::prepare(handle, &idle).map(|_| idle.into()).map_err(|_| error)
+    })
+}
+
+fn layout(handle: &Handle, index: &VectorIndex<'_>) -> Result<Layout, SqliteError> {
     let (schema, table) = (index.schema.as_deref(), &index.table);
     let declared = handle.declared_type(schema, table, &index.column.name())?;
     let options: Vec<_> = index.libsqls_options().map(Token::name).collect();
@@ -141,5 +152,5 @@ pub fn complete<'a>(handle: &Handle, sql: &'a str) -> Result<Cow<'a, str>, Sqlit
     if handle.key_columns(schema, table)? > 1 {
         return Err(refusal("vector index: unsupported for tables without ROWID and composite primary key"));
     }
-    Ok(index.ending_with(Some(&format!("'{}'", layout.to_option()))).into())
+    Ok(layout)
 }

@@ -110,6 +110,7 @@ async fn mistakes_are_named_and_change_nothing() {
             "CREATE INDEX j ON t (libsql_vector_idx(v, 'metric=dot'))",
             "parameter 'metric=dot': invalid parameter",
         ),
+        ("CREATE INDEX IF NOT EXISTS j ON t (libsql_vector_idx(w))", "no such table column: t.w"),
         ("CREATE INDEX j ON t (libsql_vector_idx(v, 1))", "must be strings"),
         ("CREATE INDEX j ON t (libsql_vector_idx(vector(v)))", "must be a column"),
         ("CREATE INDEX j ON t (libsql_vector_idx())", "must be a column"),
@@ -160,6 +161,7 @@ async fn an_index_follows_transactions_and_changes_of_schema() {
     for change in [
         &*format!("DROP INDEX i; {sql}"),
         "ALTER TABLE t RENAME v TO \"a b\"; ALTER TABLE t RENAME TO [u'1]",
+        "CREATE INDEX IF NOT EXISTS i ON [u'1] (libsql_vector_idx(v))",
         "ALTER TABLE [u'1] ALTER COLUMN kind TO kind TEXT; VACUUM; REINDEX",
         "CREATE INDEX IF NOT EXISTS main.i ON [u'1] (LIBSQL_VECTOR_IDX(`a b`) ASC)",
     ] {
