@@ -1,5 +1,7 @@
 //! A branch or its parent has no readable head at a rebuild whose backup lacks it. Putting the head back must still help.
 
+use std::fs;
+
 use futures::future::join_all;
 use object_store::path::Path as Key;
 use object_store::{ObjectStoreExt, PutPayload};
@@ -308,12 +310,14 @@ async fn a_branch_is_read_as_soon_as_its_head_is_back() {
 
     let _members = rebuild(&mut cluster, &[]).await;
     api.wait_until_healthy().await;
-    assert_eq!(api.database("branch").execute("SELECT x FROM t", &[]).await.unwrap_err().code, "DAMAGED");
+    // A shorter window has a page server visit it, with no client waiting.
+    api.call("PATCH", "databases/branch", json!({"history_ms": 60_000})).await.unwrap();
+    let has_looked = |name: &String| {
+        let log = fs::read_to_string(cluster.dir().join(format!("logs/{name}.log"))).unwrap();
+        log.contains("can't load the head")
+    };
+    eventually("a page server has looked", async || cluster.names("page").iter().any(has_looked)).await;
     bucket.put(&head, bytes.into()).await.unwrap();
-    eventually("it can be read", async || {
-        api.database("branch").execute("SELECT x FROM t", &[]).await.is_ok()
-    })
-    .await;
     holds(&api, "branch", 1).await;
 }
 

@@ -82,6 +82,8 @@ async fn while_the_backup_is_stalled_the_log_is_trimmed_and_a_rebuild_names_each
         let says = |what| report.contains(&format!("Database db-{number} {what} lost commits"));
         assert!(says("has") || says("may have"), "db-{number} is not in {report}");
     }
+    // Only those whose notes are overwritten are in doubt.
+    assert!(report.matches(" has lost commits").count() >= 256, "{report}");
 }
 
 #[tokio::test]
