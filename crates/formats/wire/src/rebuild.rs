@@ -108,6 +108,8 @@ pub enum Need {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListWritten {
     pub seal: Vec<SegmentId>,
+    /// Those to give stamps, if their records can be read.
+    pub stamp: Vec<SegmentId>,
 }
 
 /// Asks a page server for the version of each row that it remembers, which a restarted catalog's must have reached.
@@ -117,7 +119,7 @@ pub struct ListVersions;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Written {
     pub node: NodeInfo,
-    /// Empty ones too, without stamps.
+    /// Empty ones too.
     pub segments: Vec<HeldSegment>,
     /// Those that it has trimmed for, and that no backup is known to have.
     pub uploads: Vec<(DatabaseId, Uploaded)>,

@@ -46,11 +46,8 @@ pub fn is_news(op: &Op) -> bool {
     match op {
         // A rebuild waits for a drained log node, unless it knows that to have stopped.
         Op::Node { info, alive } => info.role == Role::Log && !alive,
-        Op::BackedUp(_)
-        | Op::Saved(..)
-        | Op::Stamp { .. }
-        | Op::Fenced(_)
-        | Op::Command(Command::Meter { .. }) => false,
+        Op::Fenced(databases) => databases.iter().any(|(_, next)| next.is_some()),
+        Op::BackedUp(_) | Op::Saved(..) | Op::Stamp { .. } | Op::Command(Command::Meter { .. }) => false,
         // Making a token, or an export, changes no row.
         Op::Command(Command::RecordCall { entry, .. }) => matches!(entry.status, Some(200..300)),
         _ => true,

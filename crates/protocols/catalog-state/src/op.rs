@@ -5,7 +5,7 @@ use tidewell_core::{ClusterId, DatabaseId, DiskId, Format, Generation, NodeName,
 use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::log::BlindEnd;
-use tidewell_wire::row::{Process, Row};
+use tidewell_wire::row::{Process, Row, Segment};
 use tidewell_wire::version::ClusterVersion;
 
 use crate::{Backup, Entry, TableMut, audit, crashes, entry, identity, keys, ledger, quota, read};
@@ -69,8 +69,8 @@ pub enum Op {
         stamp: Timestamp,
     },
     /// A restarted catalog may have forgotten changes to the nodes, and to the rows whose segments it has sealed. Each
-    /// passes any version and generation that a node can have heard of.
-    Fenced(Vec<DatabaseId>),
+    /// passes any version and generation that a node can have heard of, and rolls over to its segment, if it has one.
+    Fenced(Vec<(DatabaseId, Option<Segment>)>),
     /// Blind take-overs of an earlier release, which kept their ends on the computes' disks.
     BlindEnds(Vec<(DatabaseId, SegmentId, BlindEnd)>),
 }
@@ -145,8 +145,8 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }),
             Op::Fenced(databases) => {
                 self.publish_nodes_again();
-                for database in databases {
-                    self.edit(database, |_, entry| entry.pass_the_forgotten()).ok();
+                for (database, next) in databases {
+                    self.edit(database, |_, entry| entry.pass_the_forgotten(next)).ok();
                 }
                 Ok(())
             }

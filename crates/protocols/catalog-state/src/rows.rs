@@ -251,8 +251,11 @@ impl Entry {
         Ok(())
     }
 
-    pub(crate) fn pass_the_forgotten(&mut self) -> Verdict {
+    pub(crate) fn pass_the_forgotten(&mut self, next: Option<Segment>) -> Verdict {
         self.require_live()?;
+        if let Some((open, next)) = self.row.open_segment().zip(next) {
+            self.roll(open.id, next)?;
+        }
         self.row.version += FORGOTTEN_CHANGES_MAX;
         self.row.generation.0 += FORGOTTEN_CHANGES_MAX;
         Ok(())

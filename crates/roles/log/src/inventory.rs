@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_core::{Body, PageChange, PageSize, Position, Record, SegmentId};
+use tidewell_core::{Body, PageChange, PageSize, Position, Record};
 use tidewell_net::Router;
 use tidewell_wire::notes::{AddNotes, Fact, Note};
 use tidewell_wire::rebuild::{HeldSegment, ListWritten, Need, SealAll, Sealed, Stamp, Written};
@@ -31,11 +31,16 @@ impl Inventory {
                 server.notes.clone().add(notes)
             })
             .call(move |SealAll| sealed.clone().seal_all())
-            .call(move |ListWritten { seal }| std::future::ready(listed.written(&seal)))
+            .call(move |request: ListWritten| listed.clone().written(request))
     }
 
-    fn written(&self, seal: &[SegmentId]) -> Written {
-        let segments = self.server.update(|state, _| state.seal_some(seal));
+    async fn written(self: Arc<Self>, ListWritten { seal, stamp }: ListWritten) -> Written {
+        let mut segments = self.server.update(|state, _| state.seal_some(&seal));
+        for segment in segments.iter_mut().filter(|segment| stamp.contains(&segment.id)) {
+            if let Ok(stamped) = self.stamp(segment.clone()).await {
+                *segment = stamped;
+            }
+        }
         let uploads = self.server.notes.list().into_iter().filter_map(|note| match note.fact {
             Fact::Uploaded(database, uploaded) if note.progress == Note::UNSAVED => {
                 Some((database, uploaded))

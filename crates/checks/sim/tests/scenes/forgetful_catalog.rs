@@ -9,10 +9,10 @@ use tokio::time::{Duration, timeout};
 use crate::slow_logs::{AWAKE, members};
 use crate::{api, play_without_detours};
 
-const READ: &str = "SELECT x FROM t";
+pub const READ: &str = "SELECT x FROM t";
 
 /// An idle database with the row 0, which every witness knows of.
-async fn shop(lab: &Lab) -> Database {
+pub async fn shop(lab: &Lab) -> Database {
     let shop = api(lab, 0).create("shop").await;
     shop.run("CREATE TABLE t AS SELECT 0 AS x").await;
     api(lab, 0).evict("shop").await;
@@ -46,7 +46,7 @@ fn forget(lab: &Lab, lagging: NodeId) {
     lab.network.heal();
 }
 
-async fn start(lab: &Lab, role: &str) {
+pub async fn start(lab: &Lab, role: &str) {
     for node in lab.role(role) {
         lab.restart(node).await;
     }
@@ -57,17 +57,17 @@ async fn serves(lab: &Lab) -> bool {
     matches!(answer, Ok(Ok(_)))
 }
 
-async fn until_it_serves(lab: &Lab) {
+pub async fn until_it_serves(lab: &Lab) {
     eventually("the catalog serves", async || serves(lab).await).await;
 }
 
-fn was_rebuilt(lab: &Lab) -> bool {
+pub fn was_rebuilt(lab: &Lab) -> bool {
     let log = |id: NodeId| std::fs::read_to_string(lab.dir.join(format!("logs/{}.log", lab.nodes[id].name)));
     lab.role("catalog").into_iter().any(|member| log(member).unwrap().contains("rebuilding the catalog"))
 }
 
 /// Commits the row 1, and reads it back once no compute remembers it, and then from cold.
-async fn keeps_its_commits(lab: &Lab, shop: &Database) {
+pub async fn keeps_its_commits(lab: &Lab, shop: &Database) {
     eventually("it commits", async || shop.script("INSERT INTO t VALUES (1)").await.is_ok()).await;
     start(lab, "compute").await;
     lab.heal().await;

@@ -22,6 +22,7 @@ mod orderly_stops;
 mod rebuilds;
 mod slow_logs;
 mod snapshots;
+mod sound_restarts;
 mod stalled_storage;
 mod storms;
 mod two_histories;

@@ -9,6 +9,8 @@
 //!
 //! Those hold within a [`lineage`]. Records that an earlier rebuild missed count only until the database is written again.
 
+mod unlisted;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -50,14 +52,6 @@ impl Logged {
     fn may_have_lost(&self, position: Position) -> bool {
         let damaged = self.copies.iter().filter(|(_, copy)| copy.unreadable.contains(&position)).count();
         damaged >= 2 || damaged == 1 && self.copies.len() < 3
-    }
-
-    /// How far a take-over is sure to follow it. It may leave out a record that one node alone has.
-    fn sure_end(&self) -> Position {
-        let mut ends: Vec<_> =
-            self.copies.iter().filter_map(|(_, copy)| Some(*copy.held.last()?.end())).collect();
-        ends.sort();
-        ends.into_iter().rev().nth(1).unwrap_or_default().max(self.commit)
     }
 
     /// Forgets the records from `first` to `last`.
@@ -134,23 +128,6 @@ impl Holdings {
 
     fn stamps(&self) -> impl Iterator<Item = &Stamp> {
         self.0.values().flat_map(|logged| logged.stamps.values())
-    }
-
-    /// Whether there may be commits that follow a change of the row which this copy of it lacks. Every record counts,
-    /// since a node hears of a commit only after the client does.
-    pub fn outrun(&self, row: &Row) -> bool {
-        // The end of a take-over may give positions out again.
-        let is_taking_over = row.owner.as_ref().is_some_and(|owner| owner.taking_over);
-        let open = row.open_segment().and_then(|open| self.0.get(&open.id));
-        let known = row.position.max(row.uploaded()).max(open.map_or(Position(0), Logged::sure_end));
-        self.0.iter().any(|(id, logged)| {
-            let is_listed = row.segments.iter().any(|segment| segment.id == *id);
-            let is_news = |end| {
-                logged.term > row.term
-                    || logged.term == row.term && !is_listed && (is_taking_over || end > known)
-            };
-            logged.held().any(|held| is_news(*held.end()))
-        })
     }
 
     /// A position from which the database has gone another way than it did in that lineage.

@@ -2,9 +2,9 @@
 
 use tidewell_catalog_state::backup::Holdings;
 use tidewell_catalog_state::{MemoryTable, apply, read};
-use tidewell_core::{Position, SegmentId, Term, Timestamp};
+use tidewell_core::{Handle, Position, SegmentId, Term, Timestamp};
 use tidewell_wire::catalog::Command;
-use tidewell_wire::rebuild::HeldSegment;
+use tidewell_wire::rebuild::{HeldSegment, Stamp};
 use tidewell_wire::row::{Owner, Row};
 
 use crate::chain::node;
@@ -12,23 +12,37 @@ use crate::{DB, owner, segment};
 
 const LISTED: u128 = 1;
 
-/// Each copy is a segment's id, its term and its last record. No node has heard of a commit.
-fn outrun(row: &Row, copies: &[(u128, u64, u64)]) -> bool {
+/// Each copy is a segment's id, its term and its last record. No node has heard of a commit, or has restarted.
+fn copies(copies: &[(u128, u64, u64)]) -> Vec<HeldSegment> {
+    let copy = |&(id, term, last): &(u128, u64, u64)| HeldSegment {
+        database: DB,
+        id: SegmentId(id),
+        term: Term(term),
+        handle: Some(Handle(1)),
+        commit: Position(0),
+        held: vec![Position(1)..=Position(last)],
+        unreadable: Vec::new(),
+        stamps: Vec::new(),
+    };
+    copies.iter().map(copy).collect()
+}
+
+fn holdings(copies: Vec<HeldSegment>) -> Holdings {
     let mut holdings = Holdings::default();
-    for (number, &(id, term, last)) in copies.iter().enumerate() {
-        let copy = HeldSegment {
-            database: DB,
-            id: SegmentId(id),
-            term: Term(term),
-            handle: None,
-            commit: Position(0),
-            held: vec![Position(1)..=Position(last)],
-            unreadable: Vec::new(),
-            stamps: Vec::new(),
-        };
-        holdings.add(&node(number), copy);
-    }
-    holdings.outrun(row)
+    copies.into_iter().enumerate().for_each(|(number, copy)| holdings.add(&node(number), copy));
+    holdings
+}
+
+fn outrun(row: &Row, held: &[(u128, u64, u64)]) -> bool {
+    holdings(copies(held)).outrun(row, |_| true)
+}
+
+fn roll(row: &Row, copies: Vec<HeldSegment>) -> Option<u128> {
+    holdings(copies).unfinished_roll(row, &[0, 1, 2].map(node)).map(|segment| segment.id.0)
+}
+
+fn taking_over() -> Row {
+    Row { term: Term(2), owner: Some(Owner { taking_over: true, ..owner(2) }), ..awake() }
 }
 
 fn awake() -> Row {
@@ -43,10 +57,46 @@ fn a_record_of_an_unlisted_segment_counts_unless_two_nodes_have_it_in_the_open_o
 }
 
 #[test]
-fn any_record_of_a_take_overs_segment_counts() {
-    let row = Row { term: Term(2), owner: Some(Owner { taking_over: true, ..owner(2) }), ..awake() };
+fn a_record_that_a_take_over_may_have_made_counts() {
+    let row = taking_over();
     assert!(!outrun(&row, &[(LISTED, 1, 6), (LISTED, 1, 6)]));
     assert!(outrun(&row, &[(LISTED, 1, 6), (LISTED, 1, 6), (2, 2, 3)]));
+}
+
+#[test]
+fn a_take_overs_copies_count_only_past_the_open_segment() {
+    let outrun = |last, made_in| {
+        let mut copies = copies(&[(LISTED, 1, 6), (LISTED, 1, 6), (2, 2, last)]);
+        let (position, term) = (Position(last), Term(made_in));
+        copies[2].stamps = vec![Stamp { position, term, timestamp: Timestamp(0), page_count: 1, need: None }];
+        holdings(copies).outrun(&taking_over(), |_| true)
+    };
+    assert_eq!([outrun(6, 1), outrun(6, 2), outrun(7, 1)], [false, true, true]);
+}
+
+#[test]
+fn one_copy_suffices_where_a_take_over_must_hear_every_member() {
+    let mut copies = copies(&[(LISTED, 1, 6), (LISTED, 1, 5), (2, 1, 6)]);
+    copies[1].handle = None;
+    assert!(!holdings(copies.clone()).outrun(&awake(), |_| true));
+    let silent = awake().segments[0].members[2].node.clone();
+    assert!(holdings(copies).outrun(&awake(), |name| *name != silent));
+}
+
+#[test]
+fn a_roll_over_is_finished_only_if_that_keeps_every_commit() {
+    let ahead = [(LISTED, 1, 6), (LISTED, 1, 5), (2, 1, 6), (2, 1, 6), (3, 1, 4)];
+    assert_eq!(roll(&awake(), copies(&ahead)), Some(2));
+    assert_eq!(roll(&taking_over(), copies(&ahead)), None);
+    for other in [(LISTED, 1, 7), (4, 2, 1)] {
+        assert_eq!(roll(&awake(), copies(&[&ahead[..], &[other]].concat())), None, "{other:?}");
+    }
+    let starting_at = |first, commit| {
+        let mut copies = copies(&[(LISTED, 1, 5), (2, 1, 9)]);
+        (copies[1].held, copies[1].commit) = (vec![Position(first)..=Position(9)], Position(commit));
+        roll(&awake(), copies)
+    };
+    assert_eq!([starting_at(6, 5), starting_at(6, 4), starting_at(7, 6)], [Some(2), None, None]);
 }
 
 #[test]

@@ -94,7 +94,14 @@ impl<P: Clone + PartialEq> LogNode<P> {
 
     /// The row shows the segment closed at `end`, or will never list it.
     pub(super) fn close(&mut self, id: SegmentId, end: Option<Position>) {
-        let Some(end) = end else { return self.forget(id) };
+        let Some(end) = end else {
+            // A restarted catalog may have sealed it, and listed it without its writer.
+            let is_open = self.grant_mut(id).is_some_and(|grant| !grant.sealed);
+            if is_open || self.segments.get(&id).is_some_and(|segment| segment.records.is_empty()) {
+                self.forget(id);
+            }
+            return;
+        };
         self.hear_commit(id, end);
         self.stop_appends(id);
         let Some(segment) = self.segments.get_mut(&id) else { return };

@@ -2,17 +2,18 @@
 //!
 //! The [witnesses](super::witnesses) lag, so the members may have forgotten their last commands unnoticed. The writer of a
 //! forgotten wake or roll-over would go on committing to a segment that no row lists. So the leader seals every such
-//! segment, and only then looks at what the nodes hold. Whatever its rows can't account for has the catalog rebuilt.
+//! segment, and only then looks at what the nodes hold. It finishes the roll-overs that were under way, and
+//! whatever else its rows can't account for has the catalog rebuilt.
 //!
 //! An unlisted segment may as well be one whose `Switch` is still on its way. A seal costs that writer a roll-over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
 use tidewell_catalog_state::backup::Holdings;
 use tidewell_catalog_state::{Op, read};
-use tidewell_core::{DatabaseId, SegmentId};
+use tidewell_core::{DatabaseId, NodeName, SegmentId};
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::rebuild::{HeldSegment, ListVersions, ListWritten, Uploaded, Written};
 use tidewell_wire::row::Row;
@@ -38,15 +39,26 @@ pub async fn raise(member: &Member, era: u64) -> anyhow::Result<()> {
     let has_newer_copy = |(id, version): &(DatabaseId, u64)| {
         row(member, *id).is_some_and(|row| !row.deleted && row.version < *version).then_some(*id)
     };
-    if let Some(database) = outrun(member, &logs).or_else(|| versions.iter().find_map(has_newer_copy)) {
+    let mut fenced: BTreeMap<_, _> =
+        unlisted(member, &logs).map(|segment| (segment.database, None)).collect();
+    let mut nodes: Vec<_> = present(&member.gate, Role::Log).into_iter().map(|(node, _)| node).collect();
+    nodes.sort_by_key(|node| logs.iter().all(|log| log.node.name != node.name));
+    let mut behind = forgotten_upload(member, &logs).or_else(|| versions.iter().find_map(has_newer_copy));
+    for (id, held) in outrun(member, &logs) {
+        match row(member, id).and_then(|row| held.unfinished_roll(&row, &nodes)) {
+            Some(next) => _ = fenced.insert(id, Some(next)),
+            None => behind = Some(id),
+        }
+    }
+    if let Some(database) = behind {
         tracing::error!(%database, "the catalog lacks its latest changes, and will be rebuilt: a node is ahead of a row");
         return Ok(member.behind.record(Some(era)).await?);
     }
-    let mut fenced: Vec<_> = unlisted(member, &logs).map(|segment| segment.database).collect();
-    fenced.sort();
-    fenced.dedup();
-    tracing::info!(databases = fenced.len(), "sealed the segments that no row lists");
-    insist("record the seals", || member.proposer.propose(Op::Fenced(fenced.clone()))).await;
+    let roll_overs = fenced.values().flatten().count();
+    tracing::info!(databases = fenced.len(), roll_overs, "sealed the segments that no row lists");
+    // In one command, since the next leader skips the fence if it finds any.
+    let op = Op::Fenced(fenced.into_iter().collect());
+    insist("record the seals", || member.proposer.propose(op.clone())).await;
     Ok(())
 }
 
@@ -54,9 +66,13 @@ fn row(member: &Member, id: DatabaseId) -> Option<Row> {
     member.state.read(|table| read::row_unless_intended(table, id))
 }
 
+fn segments(logs: &[Written]) -> impl Iterator<Item = &HeldSegment> {
+    logs.iter().flat_map(|log| &log.segments)
+}
+
 /// The segments that a writer may hold under a `Switch` which the rows lack. A log node's restart seals all of its own.
 fn unlisted<'a>(member: &'a Member, logs: &'a [Written]) -> impl Iterator<Item = &'a HeldSegment> {
-    logs.iter().flat_map(|log| &log.segments).filter(|segment| {
+    segments(logs).filter(|segment| {
         let is_known =
             |row: Row| row.term > segment.term || row.segments.iter().any(|it| it.id == segment.id);
         segment.handle.is_some() && !row(member, segment.database).is_some_and(is_known)
@@ -68,13 +84,36 @@ async fn seal_unlisted(member: &Member) -> Vec<Written> {
     let gate = &member.gate;
     loop {
         let nodes: Vec<_> = present(gate, Role::Log).into_iter().map(|(node, _)| node).collect();
-        let mut logs = list(member, &nodes, &[]).await;
+        let mut logs = list(member, &nodes, &[], &[]).await;
+        // No `Switch` to a segment that opens later can have been forgotten.
+        let early: BTreeSet<_> = segments(&logs).map(|segment| segment.id).collect();
+        let list_again = async |logs: &[Written], seal: &[SegmentId], stamp: &[SegmentId]| {
+            let answered: Vec<_> = logs.iter().map(|log| log.node.clone()).collect();
+            let mut logs = list(member, &answered, seal, stamp).await;
+            logs.iter_mut().for_each(|log| log.segments.retain(|segment| early.contains(&segment.id)));
+            logs
+        };
         let ids: Vec<_> = unlisted(member, &logs).map(|segment| segment.id).collect();
-        let answered = |logs: Vec<Written>| logs.into_iter().map(|log| log.node).collect::<Vec<_>>();
         if !ids.is_empty() {
-            let sealed = answered(list(member, &answered(logs), &ids).await);
+            logs = list_again(&logs, &ids, &[]).await;
             // A roll-over sends each record to both segments. Only by now is the listed one sure to be no shorter.
-            logs = list(member, &sealed, &[]).await;
+            logs = list_again(&logs, &[], &[]).await;
+        }
+        // Where that isn't enough, the listed one must stop too, and a take-over's records show who made them.
+        let mut stopped = BTreeSet::new();
+        while let ahead = outrun(member, &logs).into_keys().collect()
+            && !stopped.is_superset(&ahead)
+        {
+            stopped.extend(ahead);
+            let theirs = || segments(&logs).filter(|segment| stopped.contains(&segment.database));
+            let is_take_overs = |segment: &&HeldSegment| {
+                let is_its =
+                    |row: Row| row.term == segment.term && row.owner.is_some_and(|it| it.taking_over);
+                row(member, segment.database).is_some_and(is_its)
+            };
+            let seal: Vec<_> = theirs().map(|segment| segment.id).collect();
+            let stamp: Vec<_> = theirs().filter(is_take_overs).map(|segment| segment.id).collect();
+            logs = list_again(&logs, &seal, &stamp).await;
         }
         if are_enough(gate, nodes.iter().filter(|node| logs.iter().all(|log| log.node.name != node.name))) {
             return logs;
@@ -84,9 +123,9 @@ async fn seal_unlisted(member: &Member) -> Vec<Written> {
 }
 
 /// Gives the answers of those that answer.
-async fn list(member: &Member, nodes: &[NodeInfo], seal: &[SegmentId]) -> Vec<Written> {
+async fn list(member: &Member, nodes: &[NodeInfo], seal: &[SegmentId], stamp: &[SegmentId]) -> Vec<Written> {
     let answers = join_all(nodes.iter().map(async |node| {
-        let log = census::ask(member, node, ListWritten { seal: seal.to_vec() }).await;
+        let log = census::ask(member, node, ListWritten { seal: seal.to_vec(), stamp: stamp.to_vec() }).await;
         log.ok().filter(|log| log.node.name == node.name)
     }));
     answers.await.into_iter().flatten().collect()
@@ -99,18 +138,24 @@ async fn served_versions(member: &Member) -> Vec<(DatabaseId, u64)> {
     answers.into_iter().flatten().flatten().collect()
 }
 
-/// A database of which the log nodes hold records, or have seen an upload, that its row can't account for.
-fn outrun(member: &Member, logs: &[Written]) -> Option<DatabaseId> {
+/// The databases of which the log nodes hold records that their rows can't account for.
+fn outrun(member: &Member, logs: &[Written]) -> BTreeMap<DatabaseId, Holdings> {
     let mut holdings = BTreeMap::<DatabaseId, Holdings>::new();
     for log in logs {
-        for segment in log.segments.iter().filter(|segment| !segment.held.is_empty()) {
+        for segment in &log.segments {
             holdings.entry(segment.database).or_default().add(&log.node, segment.clone());
         }
     }
-    let lags = |id: DatabaseId, lags: &dyn Fn(&Row) -> bool| {
-        row(member, id).is_none_or(|row| !row.deleted && lags(&row)).then_some(id)
-    };
+    let has_answered = |name: &NodeName| logs.iter().any(|log| log.node.name == *name);
+    holdings.retain(|id, held| !held.is_empty() && lags(member, *id, |row| held.outrun(row, has_answered)));
+    holdings
+}
+
+fn forgotten_upload(member: &Member, logs: &[Written]) -> Option<DatabaseId> {
     let mut uploads = logs.iter().flat_map(|log| &log.uploads);
-    (holdings.iter().find_map(|(id, held)| lags(*id, &|row| held.outrun(row))))
-        .or_else(|| uploads.find_map(|(id, uploaded)| lags(*id, &|row| Uploaded::of(row) < *uploaded)))
+    uploads.find(|(id, uploaded)| lags(member, *id, |row| Uploaded::of(row) < *uploaded)).map(|(id, _)| *id)
+}
+
+fn lags(member: &Member, id: DatabaseId, lags: impl Fn(&Row) -> bool) -> bool {
+    row(member, id).is_none_or(|row| !row.deleted && lags(&row))
 }

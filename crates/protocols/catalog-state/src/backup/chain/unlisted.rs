@@ -1,0 +1,85 @@
+//! What the records of segments that a row doesn't list mean to a restarted catalog.
+//!
+//! The `Switch` to such a segment may have been forgotten, or may never have arrived. Log nodes hold the same in both
+//! cases, and the second needs no old disk. So a row is mended wherever one answer is right for both.
+
+use tidewell_core::{Handle, Incarnation, NodeName, Position, SegmentId};
+use tidewell_wire::fleet::NodeInfo;
+use tidewell_wire::row::{Row, Segment};
+
+use super::{Holdings, Link, Logged};
+
+impl Logged {
+    fn end(&self) -> Position {
+        self.held().map(|held| *held.end()).max().unwrap_or_default()
+    }
+
+    /// How far a take-over is sure to follow it, if so many members are `silent`. One that can trust two members doesn't
+    /// wait for the third, and may leave out a record that one node alone has.
+    fn sure_end(&self, silent: usize) -> Position {
+        let trusted = self.copies.iter().filter(|(_, copy)| copy.handle.is_some()).count() + silent;
+        let mut ends: Vec<_> =
+            self.copies.iter().filter_map(|(_, copy)| Some(*copy.held.last()?.end())).collect();
+        ends.sort();
+        ends.into_iter().rev().nth(usize::from(trusted >= 2)).unwrap_or_default().max(self.commit)
+    }
+
+    /// Whether its last record is known to be an earlier writer's, so that all are a take-over's copies.
+    fn has_only_copies(&self) -> bool {
+        self.stamps.get(&self.end()).is_some_and(|stamp| stamp.term < self.term)
+    }
+}
+
+impl Holdings {
+    pub fn is_empty(&self) -> bool {
+        self.0.values().all(|logged| logged.held().next().is_none())
+    }
+
+    /// Whether there may be commits that follow a change of the row which this copy of it lacks. Every record counts,
+    /// since a node hears of a commit only after the client does.
+    pub fn outrun(&self, row: &Row, has_answered: impl Fn(&NodeName) -> bool) -> bool {
+        let is_taking_over = row.owner.as_ref().is_some_and(|owner| owner.taking_over);
+        let members = row.open_segment().into_iter().flat_map(|open| &open.members);
+        let silent = members.filter(|member| !has_answered(&member.node)).count();
+        let known = self.reach(row, |open| open.sure_end(silent));
+        self.unlisted(row).any(|(_, logged)| {
+            // The end of a take-over may give positions out again.
+            logged.term > row.term || logged.end() > known || is_taking_over && !logged.has_only_copies()
+        })
+    }
+
+    /// The segment that the row's writer was rolling over to, if the row can go on to it and keep every commit. All the
+    /// database's segments must be sealed. Members that aren't known are taken from `log_nodes`, in that order.
+    pub fn unfinished_roll(&self, row: &Row, log_nodes: &[NodeInfo]) -> Option<Segment> {
+        // The segments of one term have the same record at each position.
+        let open = row.open_segment().filter(|open| open.term == row.term)?;
+        let (&id, next) = self.unlisted(row).max_by_key(|(_, logged)| logged.sure_end(0))?;
+        let (first, last) = (next.held().map(|held| *held.start()).min()?, next.sure_end(0));
+        let reach = self.reach(row, Logged::end);
+        let mut others = self.0.iter().filter(|(other, logged)| **other != id && logged.term >= row.term);
+        let keeps_all = next.term == row.term
+            && (open.first..=reach.min(next.commit).next()).contains(&first)
+            && next.run_from(first) >= Some(last)
+            && last >= reach
+            && others.all(|(_, logged)| logged.term == row.term && logged.end() <= last);
+        let mut segment = Segment { end: None, ..self.segment(Link { id, first, last }, log_nodes) };
+        for member in segment.members.iter_mut().filter(|member| member.handle == Handle(0)) {
+            member.incarnation = Incarnation(0);
+        }
+        (keeps_all && segment.copies.is_empty()).then_some(segment)
+    }
+
+    /// How far the row leads, if its open segment ends there.
+    fn reach(&self, row: &Row, end: impl Fn(&Logged) -> Position) -> Position {
+        let open = row.open_segment().and_then(|open| self.0.get(&open.id));
+        row.position.max(row.uploaded()).max(open.map_or(Position(0), end))
+    }
+
+    /// Those that have records, and whose term the row doesn't know to be over.
+    fn unlisted<'a>(&'a self, row: &'a Row) -> impl Iterator<Item = (&'a SegmentId, &'a Logged)> {
+        self.0.iter().filter(|(id, logged)| {
+            let is_listed = row.segments.iter().any(|segment| segment.id == **id);
+            logged.term >= row.term && !is_listed && logged.held().next().is_some()
+        })
+    }
+}
