@@ -217,11 +217,12 @@ impl Server {
                 self.node.catalog.uploads_ended(row.id);
             }
         }
-        // A tombstone can come back after its row has gone. So can a live row, by a rebuild, but this copy may be a late one.
+        // A tombstone can come back after its row has gone. So can a live row, by a rebuild or a catalog's restart, but this
+        // copy may be a late one.
         let is_back = |version| version == GONE && row.deleted;
         let released = self.released.peek(&row.id);
         if released.is_some_and(|version| version >= row.version && !is_back(version)) {
-            if ours && released == Some(GONE) {
+            if ours {
                 let server = self.clone();
                 tokio::spawn(async move {
                     while server.reread(row.id).await.is_err() {
@@ -259,13 +260,17 @@ impl Server {
         }
     }
 
+    /// The answer overrides whatever was known before the question, since a restarted catalog may have forgotten that.
     pub async fn reread(self: &Arc<Self>, id: DatabaseId) -> Result<(), PageError> {
-        let had_gone = self.released.peek(&id) == Some(GONE);
+        let released = self.released.peek(&id);
+        let attached = self.attached(id).map(|database| database.row().version);
         match self.node.catalog.row(id).await.map_err(|error| PageError::Unavailable(error.to_string()))? {
             Some(row) => {
-                if had_gone {
-                    self.released.remove_if(&id, |&version| version == GONE);
+                if attached > Some(row.version) {
+                    self.forget(id);
+                    self.released.remove(&id);
                 }
+                self.released.remove_if(&id, |&version| Some(version) == released);
                 self.learn(row);
             }
             None => self.forget(id),

@@ -9,6 +9,8 @@ use tokio::time::{Duration, timeout};
 use crate::slow_logs::{AWAKE, members};
 use crate::{api, play_without_detours};
 
+use crate::holes::{accept_loss, close_segment, until_stopped};
+
 pub const READ: &str = "SELECT x FROM t";
 
 /// An idle database with the row 0, which every witness knows of.
@@ -196,6 +198,51 @@ fn a_page_server_shows_a_forgotten_wake_and_suspend() {
     });
 }
 
+#[test]
+fn a_page_server_that_was_away_drops_a_forgotten_wake_and_suspend() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        let lagging = blind_the_witnesses(lab).await;
+        for _ in 0..3 {
+            shop.run(READ).await;
+            api(lab, 0).suspend("shop").await;
+        }
+        sleep_ms(100).await;
+        forget(lab, lagging);
+        lab.role("page").into_iter().for_each(|node| lab.pause(node));
+        start(lab, "catalog").await;
+        until_it_serves(lab).await;
+        lab.heal().await;
+        start(lab, "compute").await;
+        assert!(lab.require_health().await && !was_rebuilt(lab));
+        assert_eq!(shop.rows(READ).await, json!([[0]]));
+        keeps_its_commits(lab, &shop).await;
+    });
+}
+
+#[test]
+fn a_page_server_that_was_away_drops_the_forgotten_changes_of_an_awake_row() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        shop.run(READ).await;
+        sleep_ms(4000).await;
+        let lagging = blind_the_witnesses(lab).await;
+        shop.replica(None).run(READ).await;
+        api(lab, 0).suspend("shop").await;
+        for _ in 0..3 {
+            shop.replica(None).run(READ).await;
+            api(lab, 0).suspend("shop").await;
+        }
+        shop.replica(None).run(READ).await;
+        forget(lab, lagging);
+        lab.role("page").into_iter().for_each(|node| lab.pause(node));
+        start(lab, "catalog").await;
+        until_it_serves(lab).await;
+        lab.heal().await;
+        keeps_its_commits(lab, &shop).await;
+    });
+}
+
 /// Has the writer leave a log node, and returns once it has.
 async fn roll_over(lab: &Lab) {
     let left = members(lab, "shop").await[0];
@@ -328,5 +375,28 @@ fn restarted_log_nodes_know_of_a_forgotten_upload() {
         lab.heal().await;
         eventually("it is read", async || shop.script(READ).await.is_ok()).await;
         assert_eq!(shop.rows(READ).await, json!([[7]]), "a commit is lost");
+    });
+}
+
+/// The row and the log nodes then have different commits at one position.
+#[test]
+fn a_commit_after_a_forgotten_acceptance_of_a_loss_is_kept() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = close_segment(lab).await;
+        [two.clone(), lab.role("page")].concat().into_iter().for_each(|node| lab.kill(node));
+        two.iter().for_each(|node| lab.put_back_disk(*node));
+        lab.heal().await;
+        until_stopped(lab, &shop).await;
+        sleep_ms(10_000).await;
+        let lagging = blind_the_witnesses(lab).await;
+        accept_loss(lab).await.unwrap();
+        shop.run("INSERT INTO t VALUES (7)").await;
+        forget(lab, lagging);
+        start(lab, "compute").await;
+        start(lab, "page").await;
+        lab.heal().await;
+        eventually("it is read", async || shop.script(READ).await.is_ok()).await;
+        assert_eq!(shop.rows(READ).await, json!([[0], [0], [0], [7]]));
     });
 }

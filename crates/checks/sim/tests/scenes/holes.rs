@@ -18,7 +18,7 @@ pub async fn accept_loss(lab: &Lab) -> Result<Value, Failure> {
 }
 
 /// Commits three rows to all of a segment's members and ten to two, which it gives, and closes it with none uploaded.
-async fn close_segment(lab: &Lab) -> (Database, Vec<NodeId>) {
+pub async fn close_segment(lab: &Lab) -> (Database, Vec<NodeId>) {
     let (api, shop) = (api(lab, 0), create(lab, "shop").await);
     stop_uploads(lab).await;
     for _ in 0..3 {
@@ -31,7 +31,7 @@ async fn close_segment(lab: &Lab) -> (Database, Vec<NodeId>) {
     (shop, two)
 }
 
-async fn until_stopped(lab: &Lab, shop: &Database) {
+pub async fn until_stopped(lab: &Lab, shop: &Database) {
     let api = api(lab, 0);
     eventually("it is stopped", async || {
         let shown = api.show("shop").await;

@@ -287,3 +287,18 @@ fn a_sweep_in_steps_asks_once_about_every_silent_database() {
     polled.sort();
     assert!(polled == (0..2000).map(DatabaseId).collect::<Vec<_>>());
 }
+
+#[test]
+fn a_writer_takes_back_a_segment_only_until_a_catalog_has_sealed_it() {
+    let mut bench = Bench::new(64 * MIB);
+    for number in [1, 2] {
+        bench.open(number, None);
+        assert!(bench.force(number, 100));
+    }
+    bench.node.seal_some(&[SegmentId(2)]);
+    for number in [1, 2] {
+        bench.send(number, Request::Closed { end: None });
+    }
+    let left: Vec<_> = bench.node.list_segments().iter().map(|segment| segment.id).collect();
+    assert_eq!(left, [SegmentId(2)]);
+}
