@@ -22,13 +22,36 @@ The price of the last is that two dead log machines now hold up a catalog that h
 ## What counts as accounted for
 
 The old comparison used a segment's commit point, which a log node hears up to 200 ms after the client. Now every record counts. A record that only one node of the listed segment has doesn't explain a copy in an unlisted one, since a take-over may leave it out.
-So a roll-over or take-over that had such records when the members stopped sets off a rebuild, though no disk is old. Nothing on a log node tells it from one whose `Switch` was applied and forgotten.
-
-While a row is being taken over, every record in an unlisted segment of its term counts, because a take-over that accepts a loss gives earlier positions out again.
+A take-over that can't trust two members hears them all, so there one copy does.
 
 Log nodes used to remember their last 8,192 trims in memory for this comparison. A scene that restarted them as well lost an uploaded commit, whose head the catalog had forgotten. The leader now reads their notes on disk, and that list is gone.
 
 A database that was only announced has a row that looks deleted, and the comparison passed over deleted rows. It now counts as unknown, so records of a forgotten import or branch show.
+
+## Sound disks must set off no rebuild
+
+At first any other record had the catalog rebuilt, since nothing on a log node tells a `Switch` that never arrived from one that was forgotten. That was guessed to be rare. Real processes showed otherwise, with 32 databases under load on a busy machine:
+
+| restarts | released code | the first fence | now |
+| --- | --- | --- | --- |
+| of the catalog or of every node, some just after a log node or a compute had died | 0 of 39 rebuilt | 2 of 39 | 0 of 30 |
+| after two of six log nodes had restarted while the catalog was down | 0 of 6 | 5 of 6 | 0 of 12 |
+
+Without a rebuild every database committed again within about 3 s, and with one after 10 s. Each rebuild proved its backup, so none waited for an operator.
+
+| option | verdict |
+| --- | --- |
+| the writer marks its new segment once it has heard the `Switch` | exact, but costs a new frame and a sync before the first commit |
+| ask the writer | it is gone after a power cut |
+| count only records that two nodes hold | most records reach two, and one lost log disk would hide a commit |
+| record the roll-over, which is right whether or not it was forgotten | chosen |
+
+One term has one history, so the row may go on to any of its segments that starts within the listed one, and is sure to reach the end of every other. The listed one is sealed first, or its writer could commit there afterwards.
+That writer may also be about to give the new segment up. So a log node no longer drops a sealed segment's records on a writer's word.
+
+A take-over's `Switch` can't be made for it, since only it knows whether it was blind. But its segment is no news if the listed one leads as far, and its last record is of an earlier term. A record of its own term counts, because a take-over may give positions out again.
+
+**Left.** A rebuild still follows if the listed segment is longer on one node than the new one is on two, and the new one is ahead too. It also follows if a take-over has copied a record that one of three trusted members has.
 
 ## What the seal alone left
 
@@ -38,7 +61,7 @@ The first guess was that segments were all there is to fence. Each of these has 
 - **Nodes kept a forgotten fleet.** They ask only for changes after the last that they know. In the roll-over scene the old leader had just declared every log node dead, and the compute believed that for good. The leader now raises the count by 2^20, and publishes every node again.
 - **Page servers kept a forgotten row,** and took the next wake's for an old one. After a forgotten wake and suspend no segment is left to show it. A page server's versions are exact proof, so they are now compared too. For one that is away, each fenced row's version and generation rise by 1,024.
 
-**Left.** A page server that is away during the restart, and knows of forgotten changes to a row that had no unlisted segment, keeps its copy until it restarts or the row's version passes it.
+A page server that was away also kept rows that had no unlisted segment, and refused their next wakes until the version passed its own. Restarting it would cost its cache after every slow answer. Instead a linearizable read of a row now overrides whatever it knew before it asked.
 
 ## The store
 

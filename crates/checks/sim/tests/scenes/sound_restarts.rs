@@ -23,7 +23,7 @@ async fn awake(lab: &Lab) -> (Database, Vec<NodeId>) {
 
 async fn leave_in_doubt(shop: &Database) {
     let answer = timeout(Duration::from_millis(500), shop.script(AGAIN)).await;
-    assert!(answer.is_err(), "{answer:?}");
+    assert!(!matches!(answer, Ok(Ok(_))), "it has committed");
 }
 
 /// The writer leaves a restarted member while the catalog is down, and its next record reaches only the new member.

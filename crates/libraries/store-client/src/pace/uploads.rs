@@ -80,12 +80,12 @@ mod tests {
     /// Other uploads: how many at once, their size, and the milliseconds that each takes and that follow it.
     struct Others(usize, usize, u64, u64);
 
-    /// Whether an upload that takes a byte each `step` is found to have stalled within a minute.
-    async fn stalls(step: Duration, others: Others) -> bool {
-        stalls_among(&Uploads::default(), step, others).await
+    /// Whether an upload that takes a byte each `step` is found to have stalled in so many seconds.
+    async fn stalls(within_s: u64, step: Duration, others: Others) -> bool {
+        stalls_among(&Uploads::default(), within_s, step, others).await
     }
 
-    async fn stalls_among(uploads: &Uploads, step: Duration, others: Others) -> bool {
+    async fn stalls_among(uploads: &Uploads, within_s: u64, step: Duration, others: Others) -> bool {
         let Others(lanes, bytes, take_ms, pause_ms) = others;
         let payload = |bytes| Arc::new(Payload::new(vec![vec![0; bytes].into()]));
         let (own, other) = (payload(PACK_BYTES), payload(bytes));
@@ -107,7 +107,7 @@ mod tests {
             }
         };
         tokio::select! {
-            found = timeout(3 * TIME, uploads.until_stalled("own/", TIME)) => found.is_ok(),
+            found = timeout(Duration::from_secs(within_s), uploads.until_stalled("own/", TIME)) => found.is_ok(),
             _ = join_all((0..lanes).map(lane)) => unreachable!(),
             _ = trickle => unreachable!(),
         }
@@ -117,30 +117,30 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_hung_upload_is_found_beside_others_that_come_now_and_then() {
-        assert!(stalls(NEVER, Others(1, 1000, 130, 5000)).await);
+        assert!(stalls(21, NEVER, Others(1, 1000, 130, 5000)).await);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_hung_upload_is_found_beside_another_that_has_hung() {
         let uploads = Uploads::default();
         let _hung = uploads.begin("hung/pack", &Arc::new(Payload::new(vec![vec![0; PACK_BYTES].into()])));
-        let is_found = stalls_among(&uploads, NEVER, Others(1, 1000, 130, 5000)).await;
+        let is_found = stalls_among(&uploads, 38, NEVER, Others(1, 1000, 130, 5000)).await;
         assert!(is_found, "one hung upload excuses another");
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_hung_upload_is_found_beside_others_that_never_pause() {
-        assert!(stalls(NEVER, Others(2, PACK_BYTES, 1300, 0)).await);
+        assert!(stalls(55, NEVER, Others(2, PACK_BYTES, 1300, 0)).await);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_still_upload_is_waited_for_while_many_others_are_slow() {
-        assert!(!stalls(NEVER, Others(10, PACK_BYTES, 14_000, 0)).await);
+        assert!(!stalls(60, NEVER, Others(10, PACK_BYTES, 14_000, 0)).await);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_upload_is_waited_for_however_quick_the_others_are() {
-        assert!(!stalls(TIME / 2, Others(1, PACK_BYTES, 130, 1000)).await);
+        assert!(!stalls(60, TIME / 2, Others(1, PACK_BYTES, 130, 1000)).await);
     }
 
     #[tokio::test(start_paused = true)]
