@@ -136,6 +136,8 @@ fn a_take_over_without_two_of_its_disks_waits_until_that_is_accepted() {
         let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
         stop_uploads(lab).await;
         shop.run(SMALL).await;
+        // The commit has waited for two members, and the third must have it too.
+        sleep_ms(100).await;
         let two = commit_to_two(lab, &shop, Lab::kill).await;
         [lab.role("compute"), lab.role("page")].concat().into_iter().for_each(|node| lab.kill(node));
         two.iter().for_each(|node| lab.wipe(*node));
