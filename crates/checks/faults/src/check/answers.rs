@@ -180,6 +180,12 @@ fn explains(cause: &Event, event: &Event, failure: &Failure) -> bool {
             call == What::CANCEL
                 || What::SUSPENDS.contains(&&**call) && event.end - event.start > INTERRUPTED_AFTER
         }
+        // Only a hole, which is over once every database has committed.
+        (What::OldLogDisks, "DAMAGED", _)
+            if !failure.message.contains("accept-loss") || !overlap(cause, event) =>
+        {
+            false
+        }
         (What::DamagedObject | What::OldLogDisks, "DAMAGED", status)
             if status == 200 || status == 500 && !failure.in_transaction =>
         {

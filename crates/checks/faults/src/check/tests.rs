@@ -456,9 +456,11 @@ fn a_database_is_damaged_only_while_an_object_of_its_own_is() {
 }
 
 #[test]
-fn any_database_may_be_damaged_while_two_log_disks_are_old() {
-    History::new().add(0, What::OldLogDisks).fail(12, 500, "DAMAGED").concurrently().holds();
-    History::new().add(0, What::OldLogDisks).fail(12, 500, "DAMAGED").much_later().breaks(Promise::Errors);
+fn any_database_may_have_a_hole_while_two_log_disks_are_old() {
+    let hole = || Err(Failure { message: "run `tidewell db accept-loss`".into(), ..error(500, "DAMAGED") });
+    History::new().add(0, What::OldLogDisks).write(12, true, hole()).concurrently().holds();
+    History::new().add(0, What::OldLogDisks).write(12, true, hole()).breaks(Promise::Errors);
+    History::new().add(0, What::OldLogDisks).fail(12, 500, "DAMAGED").concurrently().breaks(Promise::Errors);
 }
 
 #[test]
