@@ -41,6 +41,23 @@ These follow from the timers, for up to 10 log nodes. Only commits with two copi
 Computes could also remember the stamps that they hear, to cover a catalog outage. That was not built. A compute's receipt already reports that case, so it would add only the outage in which that compute's disk is lost too.
 And a log node would have to wait at its start for witnesses that may be gone, or else prove nothing.
 
+## Copies of a running node
+
+`cp -a` and `rsync` read one file after another, so a copy can have the frames of one moment and the stamp of a later one. The first version passed such a copy. Two of them lost ten commits of ten on real processes, with no report.
+
+The stamp now names the file and offset of the last write, and counts as zero in a folder that lacks it. The last write is enough, since those tools list the folder first, and a file that is listed beside a later one is already complete.
+
+| option | outcome |
+| --- | --- |
+| judge only a named file that is there but short | misses every copy during which the node began a new file |
+| count a missing file as old | condemns each sound disk that has freed its files since its last stamp, as an idle node does |
+| keep the named file until the next stamp | a catalog outage would pin it, and an idle node would need one more stamp |
+| rewrite the stamp without the name, just before that file is freed (chosen) | one more small sync on the log's thread, only when the file goes before the next stamp has named another |
+
+A named file with a bad frame still passes, because take-overs already handle damage, and stopping would be worse.
+
+The stamp's file now has one size, since a write and a change of length are two steps. It holds everything twice, so one damaged byte no longer costs a disk its id. A missing file still does: a copy from before the first stamp looks the same.
+
 ## What no rule can do
 
 A commit is answered once two disks have it. Until some third disk records anything that depends on it, putting those two back leaves every disk in the cluster exactly as if it had never been sent.
@@ -54,7 +71,8 @@ The same holds for as long as the third disks are out of reach or lost: during a
 Receipts report what stamps miss during a catalog outage, so deleting them would have lost reports. Their scenes now use copies whose stamps are current.
 
 The other half of that mechanism has gone. A compute that took over used to keep each untrusted end on its own disk until every other compute had heard of it, which took three fixes: for its restart, for an orderly stop, and for its full disk.
-The catalog now records the end as it applies the take-over's `Switch`, so the segment can't be closed without it, and a compute with a receipt asks for it. That deleted a stored format and a broadcast.
+The catalog now records the end as it applies the take-over's `Switch`, so the segment can't be closed without it, and a compute with a receipt asks for it. That deleted a broadcast. The first version also stopped reading the old files, so an upgrade dropped a pending report. A compute now moves them to the catalog at its start.
+That alone is not enough, since the compute with the receipt may start first, and dropped it within 4 s. So receipts from an earlier process stay until all computes have been up for a minute, as they used to.
 A report comes up to 2 s later than before. A database that has had a blind take-over keeps about 50 bytes for each of its last 16.
 
 ## Checks

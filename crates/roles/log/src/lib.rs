@@ -10,14 +10,16 @@ mod inventory;
 mod metrics;
 mod notes;
 mod server;
+mod stamp_file;
 mod stamps;
 mod upkeep;
 
 use std::sync::Arc;
 
 use anyhow::Context;
+use tidewell_core::Timestamp;
 use tidewell_log_state::frame::{self, Frame};
-use tidewell_log_state::{Config, LogNode};
+use tidewell_log_state::{Config, LogNode, Stamps};
 use tidewell_net::{Link, Router};
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::fleet::Role;
@@ -28,6 +30,7 @@ use crate::disk::Folder;
 use crate::inventory::Inventory;
 use crate::notes::Notes;
 use crate::server::Server;
+use crate::stamp_file::Found;
 use crate::stamps::Stamper;
 
 const SHORT_SEGMENTS_QUEUED_MAX: usize = 4096;
@@ -48,12 +51,20 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let notes =
         Notes::open(&node.args.data_dir, options.log_disk_limit_mb << 20).context("can't read the notes")?;
     notes.start(&node).await;
-    let (stamper, stamps) = Stamper::open(&node).context("can't read the disk's stamp")?;
-    let mut state = LogNode::new(config, stamps, node.info.incarnation, rand::random());
-    recover(&folder, &mut state).with_context(|| format!("can't recover the log in {folder}"))?;
+    let mut found = Found::read(&node.args.data_dir).context("can't read the disk's stamp")?;
+    let mut state = LogNode::new(
+        config,
+        Stamps::unjudged(node.info.disk, Timestamp(0)),
+        node.info.incarnation,
+        rand::random(),
+    );
+    recover(&folder, &mut state, &mut found).with_context(|| format!("can't recover the log in {folder}"))?;
+    let stamp_file = found.open();
+    let (stamper, stamps) = Stamper::open(&node, stamp_file.stamp());
+    state.stamps = stamps;
 
     let (short, to_mend) = tokio::sync::mpsc::channel(SHORT_SEGMENTS_QUEUED_MAX);
-    let server = Server::start(node.clone(), folder, state, notes, short)?;
+    let server = Server::start(node.clone(), folder, state, notes, stamp_file, short)?;
     let copier = Arc::new(Copier::new(server.clone()));
     tokio::spawn(copier.clone().mend(to_mend));
     let (requests, trims, reads, replies) = (server.clone(), server.clone(), server.clone(), copier.clone());
@@ -88,7 +99,7 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     metrics::report(server).await
 }
 
-fn recover(folder: &Folder, state: &mut LogNode<Link>) -> anyhow::Result<()> {
+fn recover(folder: &Folder, state: &mut LogNode<Link>, stamp: &mut Found) -> anyhow::Result<()> {
     for file in folder.list()? {
         let bytes = folder.sync_and_read(file).with_context(|| file.to_string())?;
         let scan = frame::scan(&bytes, file.salt).with_context(|| file.to_string())?;
@@ -98,6 +109,7 @@ fn recover(folder: &Folder, state: &mut LogNode<Link>) -> anyhow::Result<()> {
         for Frame { database, position, .. } in &scan.unreadable {
             tracing::warn!(%file, %database, %position, "a record is damaged or torn");
         }
+        stamp.compare(file, &scan);
         state.recover(file, bytes.len() as u64, &scan);
     }
     let stats = state.stats();

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use crate::disk::{Disk, Folder};
 use crate::notes::Notes;
+use crate::stamp_file::StampFile;
 use crate::upkeep;
 
 /// Reads from disk at once. More would take the disk from commits.
@@ -61,6 +62,7 @@ pub struct Server {
     pub node: Arc<Node>,
     pub folder: Folder,
     pub notes: Arc<Notes>,
+    pub stamp_file: StampFile,
     started: Instant,
     shared: Mutex<Shared>,
     slow_batch: Condvar,
@@ -84,6 +86,7 @@ impl Server {
         folder: Folder,
         state: LogNode<Link>,
         notes: Arc<Notes>,
+        stamp_file: StampFile,
         short: mpsc::Sender<CopySegment>,
     ) -> io::Result<Arc<Self>> {
         let disk = Disk::open(folder.clone())?;
@@ -92,6 +95,7 @@ impl Server {
             node,
             folder,
             notes,
+            stamp_file,
             started: Instant::now(),
             shared: Mutex::new(Shared {
                 state,
@@ -229,7 +233,8 @@ impl Server {
         self.node.network.executor().allow_spinning(!shared.is_crowded());
         drop(shared);
         let started = Instant::now();
-        if let Err(error) = batch.ops.iter().try_for_each(|op| disk.apply(op)) {
+        if let Err(error) = batch.ops.iter().try_for_each(|op| self.stamp_file.around(op, || disk.apply(op)))
+        {
             // After a failed write or sync nobody knows what the file holds, until recovery has read it back.
             tracing::error!(%error, folder = %self.folder, "can't write the log, so the node is stopping");
             std::process::exit(1);

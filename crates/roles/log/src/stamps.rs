@@ -1,19 +1,14 @@
 //! Carries out the tasks of [`Stamps`]: the stamp's file, the disk's label, and the calls to the catalog.
 //!
-//! No commit waits for any of this. The file is one sector that is written in place, so it needs no room once it exists,
-//! and a power cut leaves it old or new.
+//! No commit waits for any of this.
 
-use std::fs::File;
-use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use tidewell_core::{DiskId, Format, Timestamp};
+use tidewell_core::{DiskId, Timestamp};
 use tidewell_log_state::{StampTask, Stamps};
+use tidewell_node::Node;
 use tidewell_node::metrics::Counter;
-use tidewell_node::{Node, read_label, write_in_place};
 use tidewell_wire::fleet::Role;
 use tidewell_wire::log::{ReadStamp, RecordStamp};
 use tokio::task::spawn_blocking;
@@ -21,31 +16,12 @@ use tokio::time::sleep;
 
 use crate::server::Server;
 
-const FILE: &str = "stamp";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const GAP_MIN: Duration = Duration::from_millis(250);
 const GAP_MAX: Duration = Duration::from_secs(1);
 const GAP_FOR_EACH_NODE: Duration = Duration::from_millis(25);
 /// How many times shorter the gap is while commits lack their third copy.
 const HURRY_FACTOR: u32 = 10;
-
-#[derive(Serialize, Deserialize)]
-struct DiskStamp(Timestamp);
-
-impl Format for DiskStamp {
-    const NAME: &'static str = "disk stamp";
-    const MAGIC: [u8; 4] = *b"TWds";
-    const VERSION: u16 = 1;
-}
-
-/// A stamp that is missing or damaged counts as zero, which is the cautious reading.
-fn read(folder: &Path) -> io::Result<Timestamp> {
-    let path = folder.join(FILE);
-    let Some(DiskStamp(stamp)) = read_label(&path)? else { return Ok(Timestamp(0)) };
-    // The last process may have died before its sync.
-    File::open(path)?.sync_all()?;
-    Ok(stamp)
-}
 
 pub struct Stamper {
     found: Timestamp,
@@ -54,15 +30,14 @@ pub struct Stamper {
 }
 
 impl Stamper {
-    pub fn open(node: &Node) -> io::Result<(Self, Stamps)> {
-        let found = read(&node.args.data_dir)?;
+    pub fn open(node: &Node, found: Timestamp) -> (Self, Stamps) {
         let old_disks = node.metrics.counter("log_old_disks", "Starts on a disk that had gone back");
         let recorded = node.metrics.counter("log_stamps", "Stamps of the disk that the catalog has recorded");
         let stamps = match node.args.catalog.is_empty() {
             true => Stamps::trusted(node.info.disk),
             false => Stamps::unjudged(node.info.disk, found),
         };
-        Ok((Self { found, old_disks, recorded }, stamps))
+        (Self { found, old_disks, recorded }, stamps)
     }
 
     /// Has the disk judged, and then stamps it after writes, for ever.
@@ -108,8 +83,8 @@ impl Stamper {
                 tracing::error!(%old, %new, %stamp, "this disk has gone back to an older state, and now counts as a replacement");
             }
             StampTask::Sync(stamp) => {
-                let path = node.args.data_dir.join(FILE);
-                spawn_blocking(move || write_in_place(&path, &DiskStamp(stamp).encode())).await??;
+                let server = server.clone();
+                spawn_blocking(move || server.stamp_file.raise(stamp)).await??;
             }
             StampTask::Tell(disk, stamp) => {
                 node.catalog.call(&RecordStamp { disk, stamp }).await?;
@@ -132,17 +107,4 @@ async fn rest(server: &Arc<Server>) {
             break;
         }
     }
-}
-
-#[test]
-fn the_first_version_is_read_and_a_damaged_stamp_is_zero_until_it_is_written_again() {
-    let folder = tempfile::tempdir().unwrap();
-    let (path, read) = (folder.path().join(FILE), || read(folder.path()).unwrap().0);
-    assert_eq!(read(), 0);
-    std::fs::write(&path, b"TWds\x01\0\x02\0\0\0\xac\x02\x3f\xb2\xbf\x24").unwrap();
-    assert_eq!(read(), 300);
-    std::fs::write(&path, [7; 100]).unwrap();
-    assert_eq!(read(), 0);
-    write_in_place(&path, &DiskStamp(Timestamp(5)).encode()).unwrap();
-    assert_eq!(read(), 5);
 }

@@ -14,6 +14,7 @@ use crate::sleep_ms;
 
 /// Long enough for a busy node to have written, and to wait for its sync.
 const HOLD_SYNCS: Duration = Duration::from_millis(60);
+const LATEST_STAMP: &str = "stamp.latest";
 
 impl Lab {
     /// Kills the node and empties its disk.
@@ -28,7 +29,7 @@ impl Lab {
 
     /// Kills the node and gives it the disk that was saved last, or an empty one.
     pub fn put_back_disk(&self, id: NodeId) {
-        self.change_disk(id, |dir| copy(&self.saved_disk(id), dir));
+        self.change_disk(id, |dir| put_back(&self.saved_disk(id), dir));
     }
 
     /// Kills the node, and has its disk and the one that was saved last change places.
@@ -37,7 +38,7 @@ impl Lab {
         let aside = saved.with_extension("aside");
         self.change_disk(id, |dir| {
             copy(dir, &aside);
-            copy(&saved, dir);
+            put_back(&saved, dir);
         });
         remove(&saved);
         fs::rename(aside, saved).expect("a folder can be moved");
@@ -96,8 +97,8 @@ impl Lab {
     /// stamps the catalog never got, however long a test takes.
     pub async fn save_recent_disk(&self, id: NodeId) {
         self.save_disk(id).await;
-        let [stamp, saved] = [self.nodes[id].dir.clone(), self.saved_disk(id)].map(|dir| dir.join("stamp"));
-        fs::remove_file(&saved).and_then(|()| fs::hard_link(stamp, saved)).expect("a log node has a stamp");
+        fs::hard_link(self.nodes[id].dir.join("stamp"), self.saved_disk(id).join(LATEST_STAMP))
+            .expect("a log node has a stamp");
     }
 
     pub fn has_saved_disk(&self, id: NodeId) -> bool {
@@ -181,6 +182,14 @@ fn copy(from: &Path, to: &Path) {
             fs::copy(&path, &copy).expect("a node's file can be copied");
         }
     }
+}
+
+/// A recent copy gets the latest stamp's first envelope, which has its time and not the last write.
+fn put_back(saved: &Path, dir: &Path) {
+    copy(saved, dir);
+    let Ok(latest) = fs::read(dir.join(LATEST_STAMP)) else { return };
+    fs::write(dir.join("stamp"), &latest[..14 + usize::from(latest[6])]).expect("a stamp can be written");
+    fs::remove_file(dir.join(LATEST_STAMP)).expect("a node's file can be removed");
 }
 
 /// Overwrites a few stretches of each file of some size with noise, and cuts some files short.

@@ -1,5 +1,7 @@
 //! A log disk that has gone back is known by its stamp, before it answers a writer.
 
+use std::path::PathBuf;
+
 use futures::future::join_all;
 use serde_json::json;
 use tidewell_faults::lab::{Lab, NodeId};
@@ -36,6 +38,11 @@ fn go_back(lab: &Lab, old: &[NodeId]) -> Vec<NodeId> {
     old.iter().for_each(|node| lab.swap_disk(*node));
     lab.role("compute").into_iter().for_each(|node| lab.wipe(node));
     nodes
+}
+
+fn stamp_path(lab: &Lab, node: NodeId) -> PathBuf {
+    let name = &lab.nodes[node].name;
+    lab.dir.join(format!("{name}.volume/{name}/stamp"))
 }
 
 async fn found_old(lab: &Lab) -> f64 {
@@ -124,6 +131,66 @@ fn one_old_disk_is_repaired_and_sound_ones_pass() {
     });
 }
 
+/// As when a running node's folder is copied, and its stamp comes last.
+#[test]
+fn copies_whose_stamps_are_later_than_their_frames_are_found_old() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = commit_after_copies(lab, || ()).await;
+        sleep_ms(500).await;
+        let stamps: Vec<_> = two.iter().map(|node| std::fs::read(stamp_path(lab, *node)).unwrap()).collect();
+        let nodes = go_back(lab, &two);
+        two.iter()
+            .zip(stamps)
+            .for_each(|(node, stamp)| std::fs::write(stamp_path(lab, *node), stamp).unwrap());
+        start(lab, &nodes).await;
+        assert_refuses(&shop).await;
+        assert_eq!(found_old(lab).await, 2.0);
+    });
+}
+
+#[test]
+fn sound_disks_pass_after_the_files_of_their_last_writes_have_gone() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        for write in [SMALL, "INSERT INTO t VALUES (randomblob(3000000))"] {
+            rows(&shop).await;
+            shop.run(write).await;
+            api(lab, 0).evict("shop").await;
+            sleep_ms(60_000).await;
+            for node in lab.role("log") {
+                assert_eq!(lab.metric(node, "tidewell_log_allocated_bytes").await, Some(0.0));
+            }
+            start(lab, &go_back(lab, &[])).await;
+            assert!(lab.require_health().await);
+            assert_eq!(found_old(lab).await, 0.0);
+        }
+    });
+}
+
+/// As after an upgrade from a release without stamps.
+#[test]
+fn a_disk_that_has_no_room_for_its_first_stamp_is_sound() {
+    crate::play_without_detours(&[AWAKE], async |scene| {
+        let (lab, node) = (&scene.lab, scene.lab.role("log")[0]);
+        lab.wipe(node);
+        lab.network.cut(&[node], &lab.role("catalog"));
+        lab.start_node(node).await;
+        sleep_ms(2000).await;
+        lab.fill_disk(node);
+        lab.network.heal();
+        for _ in 0..2 {
+            sleep_ms(10_000).await;
+            assert!(api(lab, 0).healthy(None).await && !stamp_path(lab, node).exists());
+            assert_eq!(found_old(lab).await, 0.0);
+            lab.cut_power(&[node]);
+            lab.start_node(node).await;
+        }
+        lab.mend_disk(node);
+        eventually("it is stamped", async || stamp_path(lab, node).exists()).await;
+    });
+}
+
 #[test]
 fn full_disks_are_stamped_and_found_old() {
     play_with(&[AWAKE], async |scene| {
@@ -149,6 +216,25 @@ fn commits_of_a_catalog_outage_are_stamped_once_it_is_over() {
         sleep_ms(10_000).await;
         start(lab, &go_back(lab, &two)).await;
         assert_refuses(&shop).await;
+    });
+}
+
+/// A restarted catalog needs the log nodes of all machines but one, so one more returns with it.
+#[test]
+fn commits_of_a_catalog_outage_are_stamped_once_it_has_restarted() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, catalog) = (&scene.lab, scene.lab.role("catalog"));
+        let (shop, two) = commit_after_copies(lab, || lab.cut_power(&catalog)).await;
+        sleep_ms(30_000).await;
+        let spares = lab.role("log").into_iter().filter(|node| !two.contains(node)).skip(1);
+        start(lab, &spares.chain(catalog).collect::<Vec<_>>()).await;
+        sleep_ms(10_000).await;
+        start(lab, &go_back(lab, &two)).await;
+        sleep_ms(10_000).await;
+        assert_eq!(found_old(lab).await, 2.0);
+        if let Ok(answer) = shop.execute("SELECT count(*) FROM t", &[]).await {
+            assert_eq!(answer.rows, json!([[10]]));
+        }
     });
 }
 
@@ -212,8 +298,9 @@ fn a_rebuilt_catalog_knows_old_disks_by_the_stamps_in_its_backup() {
 fn a_log_node_makes_no_stamp_without_writes() {
     play_with(&[AWAKE], async |scene| {
         let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
-        let node = &lab.nodes[members(lab, "shop").await[0]].name;
-        let stamp = || std::fs::read(lab.dir.join(format!("{node}.volume/{node}/stamp"))).unwrap();
+        let path = stamp_path(lab, members(lab, "shop").await[0]);
+        // Its time. The rest changes when the file of the last write is freed.
+        let stamp = || std::fs::read(&path).unwrap()[..20].to_vec();
         sleep_ms(1000).await;
         let before = stamp();
         rows(&shop).await;
