@@ -190,7 +190,8 @@ fn a_head_that_overtakes_a_rewind_saves_its_commits() {
 
 /// Returns between the page server's upload and its swap.
 async fn store_an_unrecorded_head(lab: &Lab, page_server: NodeId) {
-    lab.network.slow_links(&lab.role("store"), &[page_server], 1000, None);
+    // A delay is drawn at random, and may be tiny. At this rate the store's answer takes about a second.
+    lab.network.slow_links(&lab.role("store"), &[page_server], 0, Some(200));
     lab.store_faults(json!({"put_error_rate": 0.0})).await;
     eventually("the head is stored", async || !keys(lab, "db").await.is_empty()).await;
 }
