@@ -146,12 +146,58 @@ async fn no_kind_of_index_keeps_the_words_of_a_deleted_row_or_their_order() {
     }
 }
 
-/// An open bug. SQLite merges no lone segment, and this index has no text to be made from.
+/// The export has no `secret`, its index has the words that it had, and a second export changes nothing.
+async fn forgets_the_secret(script: &str) {
+    let file = build("", &format!("{script}; CREATE VIRTUAL TABLE words USING fts5vocab (f, instance)"));
+    let exported = round_trip(&file, u64::MAX).await.unwrap();
+    let has_secret = |file: &[u8]| file.windows(6).any(|bytes| bytes == b"secret");
+    assert!(has_secret(&file) && !has_secret(&exported), "{script}");
+    let shown = |file| {
+        let is_inner = |name: &str| ["f_data", "f_idx"].contains(&name);
+        contents(file).into_iter().filter(|(name, _)| !is_inner(name)).collect::<Vec<_>>()
+    };
+    assert_eq!(shown(&exported), shown(&file), "{script}");
+    assert!(round_trip(&exported, u64::MAX).await.unwrap() == exported, "{script}");
+}
+
+#[tokio::test]
+async fn an_index_of_one_segment_forgets_the_deletion_of_a_row_that_it_never_had() {
+    forgets_the_secret(
+        "CREATE VIRTUAL TABLE f USING fts5 (body, content = ''); BEGIN;
+        INSERT INTO f (rowid, body) VALUES (1, 'one two'), (2, 'three');
+        INSERT INTO f (f, rowid, body) VALUES ('delete', 3, 'secret'); COMMIT",
+    )
+    .await;
+}
+
+/// A deletion as large as the index brings every segment down to the lowest level.
+#[tokio::test]
+async fn an_index_that_was_once_larger_forgets_a_deleted_row() {
+    let merge = "INSERT INTO f (f) VALUES ('optimize')";
+    for (options, page_bytes) in [("", 4050), (", detail = none", 4050), (", prefix = 2", 64), ("", 65_000)] {
+        for last in ["", merge] {
+            forgets_the_secret(&format!(
+                "CREATE VIRTUAL TABLE f USING fts5 (tag UNINDEXED, body {options});
+                INSERT INTO f (f, rank) VALUES ('pgsz', {page_bytes});
+                WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 20000)
+                INSERT INTO f (body) SELECT i FROM n;
+                INSERT INTO f (body) VALUES ('one'); {merge}; DELETE FROM f WHERE rowid > 1 AND rowid < 20000;
+                INSERT INTO f (body) VALUES ('two'); {merge}; INSERT INTO f (rowid, body) VALUES (2, 'secret');
+                DELETE FROM f WHERE rowid = 2; {last}"
+            ))
+            .await;
+        }
+    }
+}
+
+/// An open bug. SQLite merges no lone segment, and FTS4 deletes no row that its content table lacks.
 #[tokio::test]
 #[should_panic(expected = "the export has the word")]
-async fn an_index_of_one_segment_forgets_the_deletion_of_a_row_that_it_never_had() {
-    let script = "CREATE VIRTUAL TABLE f USING fts5 (body, content = ''); BEGIN;
-        INSERT INTO f (rowid, body) VALUES (1, 'one two'); INSERT INTO f (f, rowid, body) VALUES ('delete', 2, 'secret'); COMMIT";
+async fn an_fts4_index_of_one_segment_forgets_the_deletion_of_a_row_that_it_never_had() {
+    let script = "CREATE TABLE t (body); INSERT INTO t VALUES ('one');
+        CREATE VIRTUAL TABLE f USING fts4 (body, content=t); BEGIN; INSERT INTO f (docid, body) VALUES (1, 'one');
+        INSERT INTO t (rowid, body) VALUES (3, 'secret'); DELETE FROM f WHERE docid = 3; COMMIT;
+        DELETE FROM t WHERE rowid > 1";
     let exported = round_trip(&build("", script), u64::MAX).await.unwrap();
     assert!(!exported.windows(6).any(|bytes| bytes == b"secret"), "the export has the word");
 }

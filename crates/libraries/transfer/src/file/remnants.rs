@@ -1,27 +1,38 @@
 //! Removes what SQLite's own tables keep of deleted rows: their words in full-text indexes, and the planner's samples.
 //!
 //! An index drops a deleted row's words, and their order, only when its segments are next merged. So each is merged.
+//!
+//! FTS5 drops them only in a merge into its highest level. `optimize` does nothing to a lone segment, and merges segments
+//! of one level just into the next. So a row is added and deleted again, which leaves small segments in the lowest level.
+//! A segment of one page would join them there, so it is first swollen by a larger row.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewell_engine::{Access, quoted, tokens};
-use tidewell_hrana::code;
+use tidewell_engine::{Access, Database, quoted, tokens};
+use tidewell_hrana::{self as hrana, Value, code};
 use tidewell_layer_writer::Spool;
 
-use super::{SchemaRow, spooled};
+use super::{SchemaRow, spooled, take_varint};
 use crate::Error;
 
 const SAMPLES: &str = "sqlite_stat4";
 /// Any other failure is of a table that can't be used here, and so has had nothing deleted here.
 const SHORTAGES: [&str; 5] =
     [code::UNAVAILABLE, code::OVERLOADED, code::SQLITE_NOMEM, code::SQLITE_FULL, code::SQLITE_INTERRUPT];
+/// The words in each passing row. The larger ones fill a page of the usual size, and one of the greatest.
+const PASSING_WORDS: [u32; 5] = [1, 3000, 1, 30_000, 1];
+const PASSING_ROWID: i64 = i64::MAX - 0x7469_6465;
 
-fn is_text_index(row: &SchemaRow) -> bool {
+fn has_module(row: &SchemaRow, modules: &[&str]) -> bool {
     let module = || tokens(&row.sql).skip_while(|token| !token.is("USING")).nth(1);
     row.kind == "table"
         && row.root == 0
-        && module().is_some_and(|it| ["fts3", "fts4", "fts5"].contains(&&*it.name().to_ascii_lowercase()))
+        && module().is_some_and(|it| modules.contains(&&*it.name().to_ascii_lowercase()))
+}
+
+fn is_text_index(row: &SchemaRow) -> bool {
+    has_module(row, &["fts3", "fts4", "fts5"])
 }
 
 pub fn may_have_remnants(schema: &[SchemaRow]) -> bool {
@@ -33,14 +44,14 @@ pub async fn remove_remnants(spool: Arc<Spool>, schema: &[SchemaRow], temp_dir: 
     let (database, time_max) = spooled::open(spool, temp_dir);
     let all = async {
         for row in schema {
-            let sql = match &*row.name {
-                SAMPLES => format!("DELETE FROM {SAMPLES} WHERE 1"),
-                name if is_text_index(row) => {
-                    format!("INSERT INTO {0} ({0}) VALUES ('optimize')", quoted(name))
+            let outcome = match &*row.name {
+                SAMPLES => {
+                    let empty = format!("DELETE FROM {SAMPLES} WHERE 1");
+                    spooled::run(&database, &[&empty], Access::ReadWrite, drop).await
                 }
+                _ if is_text_index(row) => merge(&database, row).await,
                 _ => continue,
             };
-            let outcome = spooled::run(&database, &[&sql], Access::ReadWrite, drop).await;
             outcome.or_else(
                 |error| if SHORTAGES.contains(&&*error.code) { Err(error.message) } else { Ok(()) },
             )?;
@@ -53,4 +64,57 @@ pub async fn remove_remnants(spool: Arc<Spool>, schema: &[SchemaRow], temp_dir: 
             format!("the words of deleted rows can't be removed from a full-text index: {cause:.200}");
         tidewell_layer_format::Error::Unavailable(message).into()
     })
+}
+
+async fn merge(database: &Database, index: &SchemaRow) -> Result<(), hrana::Error> {
+    let write = async |statements: &[&str]| spooled::run(database, statements, Access::ReadWrite, drop).await;
+    let read = async |sql: String| {
+        let mut values = Vec::new();
+        spooled::run(database, &[&sql], Access::ReadOnly, |row| values.extend(row)).await.map(|()| values)
+    };
+    let table = quoted(&index.name);
+    let optimize = format!("INSERT INTO {table} ({table}) VALUES ('optimize')");
+    write(&[&optimize]).await?;
+    let words: Vec<_> = tokens(&index.sql).collect();
+    let option = |name| words.windows(3).find(|it| it[0].is(name) && it[1].is("=")).map(|it| it[2].name());
+    // Such an index notes a deletion by its rowid alone.
+    if !has_module(index, &["fts5"]) || option("contentless_delete").is_some_and(|it| it == "1") {
+        return Ok(());
+    }
+    let has_text = option("content").is_none();
+    let structure = format!("SELECT block FROM {} WHERE id = 10", quoted(&format!("{}_data", index.name)));
+    for count in PASSING_WORDS {
+        match &read(structure.clone()).await?[..] {
+            [Value::Blob(structure)] if may_keep_deletions(structure, has_text) == Some(true) => {}
+            _ => break,
+        }
+        let name = index.name.replace('\'', "''");
+        let columns = read(format!("SELECT name FROM pragma_table_info('{name}')")).await?;
+        let columns: Vec<_> = columns.iter().filter_map(Value::as_text).map(quoted).collect();
+        let text: Vec<_> = (0..count).map(|word| format!("{word:04x}")).collect();
+        let source = format!("(SELECT '{}' AS passing)", text.join(" "));
+        let row = format!("{PASSING_ROWID}{} FROM {source}", ", passing".repeat(columns.len()));
+        let columns = columns.join(", ");
+        let insert = format!("INSERT INTO {table} (rowid, {columns}) SELECT {row}");
+        let delete = match has_text {
+            true => format!("DELETE FROM {table} WHERE rowid = {PASSING_ROWID}"),
+            false => format!("INSERT INTO {table} ({table}, rowid, {columns}) SELECT 'delete', {row}"),
+        };
+        write(&["BEGIN", &insert, &delete, &optimize, "COMMIT"]).await?;
+    }
+    Ok(())
+}
+
+/// Reads FTS5's record of its levels: a cookie, the numbers of levels, segments and writes, and then for each level the
+/// number of segments in a merge, and of all. An index with no text can be told to delete a row in its very first segment.
+fn may_keep_deletions(structure: &[u8], has_text: bool) -> Option<bool> {
+    let mut rest = structure.get(4..)?;
+    let mut next = || take_varint(&mut rest);
+    let (levels, segments, _) = (next()?, next()?, next()?);
+    for _ in 1..levels {
+        if (next()?, next()?) != (0, 0) {
+            return Some(true);
+        }
+    }
+    Some(segments > 0 && levels == 1 && !has_text)
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_engine::{Access, Commit, Config, Database, SessionState, Snapshot, Storage, WriteLock};
-use tidewell_hrana::{Batch, CursorEntry, Error, Step, Stmt, Value, code};
+use tidewell_hrana::{Batch, Condition, CursorEntry, Error, Step, Stmt, Value, code};
 use tidewell_layer_writer::Spool;
 
 use super::Pages;
@@ -33,16 +33,18 @@ pub fn open(spool: Arc<Spool>, temp_dir: &Path) -> (Database, Duration) {
     (Database::new(config.into(), Arc::new(File { spool, commits: Arc::default() })), time_max)
 }
 
-/// Runs statements on a new stream, and hands over their rows as they come. Gives the last failure.
+/// Runs statements on a new stream, and hands over their rows as they come. Stops at the first failure.
 pub async fn run(
     database: &Database,
     statements: &[&str],
     access: Access,
     mut take: impl FnMut(Vec<Value>),
 ) -> Result<(), Error> {
-    let batch = Batch {
-        steps: statements.iter().map(|sql| Step { condition: None, stmt: Stmt::new(*sql) }).collect(),
+    let step = |(at, sql): (u32, &&str)| Step {
+        condition: at.checked_sub(1).map(|step| Condition::Ok { step }),
+        stmt: Stmt::new(*sql),
     };
+    let batch = Batch { steps: (0..).zip(statements).map(step).collect() };
     let mut outcome = Ok(());
     let mut read = |entries: Vec<CursorEntry>| {
         for entry in entries {
