@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_hrana::{Error, StreamRequest, code};
+use tidewell_hrana::{Condition, Dialect, Error, Step, StreamRequest, code};
 
 use super::request::Request;
 use super::{Access, schema};
@@ -63,10 +63,25 @@ impl Request<'_> {
         Ok(())
     }
 
+    /// On a WebSocket, `@libsql/client` closes the stream of a `batch` only after the answer, but it always does.
+    fn closes_its_stream(&self) -> bool {
+        let rolls_back_a_failure = |step: &Step| {
+            matches!(step.condition, Some(Condition::Not { .. }))
+                && step.stmt.sql.as_deref() == Some("ROLLBACK")
+        };
+        match self.work {
+            Work::Pipeline([.., StreamRequest::Close]) => true,
+            Work::Pipeline([StreamRequest::Batch { batch }]) => {
+                self.stream.manner.dialect == Dialect::Blind && batch.steps.iter().any(rolls_back_a_failure)
+            }
+            _ => false,
+        }
+    }
+
     /// Whether the request sets it once, runs nothing that it could bear on, and closes. A script that sets it twice is
     /// putting it back.
     fn is_left_unused(&mut self, setting: &str) -> Result<bool, Error> {
-        if !matches!(self.work, Work::Pipeline([.., StreamRequest::Close])) {
+        if !self.closes_its_stream() {
             return Ok(false);
         }
         if self.unused_settings.is_none() {

@@ -20,6 +20,15 @@ for (const db of [plain, createClient({ url: url.replace("http", "ws"), authToke
     const settings = "PRAGMA query_only = ON; PRAGMA journal_mode = WAL;";
     await assert.rejects(db.executeMultiple(settings), /would have no effect/);
   }
+  await assert.rejects(db.batch(["DELETE FROM trip", "PRAGMA query_only = ON"]), /would have no effect/);
+  await assert.rejects(db.migrate(["PRAGMA recursive_triggers = ON"]), /would have no effect/);
+  const [, like] = await db.batch(["PRAGMA case_sensitive_like = ON", "SELECT 'a' LIKE 'A'"]);
+  assert.equal(like.rows[0][0], 0);
+  await db.migrate(["PRAGMA legacy_alter_table = ON", "SELECT 1", "PRAGMA legacy_alter_table = OFF"]);
+  const tx = await db.transaction("deferred");
+  await tx.batch(["PRAGMA query_only = ON"]);
+  await assert.rejects(tx.execute("DELETE FROM trip"), /readonly/);
+  tx.close();
   await db.execute("PRAGMA foreign_keys = OFF");
   await assert.rejects(db.execute("DELETE FROM boat"), /foreign key's action/);
   await db.execute("PRAGMA foreign_keys = ON");

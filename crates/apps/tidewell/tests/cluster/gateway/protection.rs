@@ -92,9 +92,15 @@ async fn a_key_is_refused_on_a_socket() {
     is_refused_on_a_socket("socket-key.js", r#"remoteEncryptionKey: "a2V5""#, r#"execute("SELECT 1")"#).await;
 }
 
-/// An open bug. The client closes a batch's stream only after the answer.
+/// An open bug. Until its `COMMIT`, this is a transaction that will go on to use the setting.
 #[tokio::test]
 #[should_panic(expected = "the request was ignored")]
+async fn a_setting_that_is_alone_in_a_transaction_is_refused_on_a_socket() {
+    let call = r#"transaction("deferred").then((tx) => tx.execute("PRAGMA query_only = ON").then(() => tx.commit()))"#;
+    is_refused_on_a_socket("socket-transaction.js", "", call).await;
+}
+
+#[tokio::test]
 async fn a_setting_that_is_alone_in_a_batch_is_refused_on_a_socket() {
     is_refused_on_a_socket("socket-batch.js", "", r#"batch(["PRAGMA query_only = ON"])"#).await;
 }
