@@ -59,6 +59,10 @@ Then eight kinds of program ran through a proxy that lost or cut one request in 
 | the Python package committed only the first of two statements in one text | the driver drops the rest | it refuses the text |
 | that package ended a transaction at a caught error of a query or of `RETURNING`, missed a failure among the rows, and handed out a cursor that could write after the end | it knew one wording of errors, and returned the driver's cursor | it reads the rows itself |
 
+Where no mark can be given, version 1.1 was still let begin. It begins only in a lone `sequence` or a cursor with no conditions, so those are now refused there, if a header names a JavaScript runtime.
+A hand-written `fetch` of that form is refused with it, and is told the option. To refuse the form from every sender would stop any program in any language that speaks the protocol through a proxy, so a runtime
+with no such header stays open: its bytes are those of a client that keeps its baton.
+
 For a wrong `--public-url` behind a hidden `Host`, a gateway could count the clients that it sends away and never sees again. Behind a balancer another gateway may see
 them all, so that would refuse sound set-ups, and it was not built.
 

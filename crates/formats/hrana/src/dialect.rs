@@ -60,6 +60,14 @@ impl Form<'_> {
         }
     }
 
+    /// Whether `@tursodatabase/serverless` 1.1 could have sent it to begin a transaction. Other clients could have too.
+    fn suits_old_serverless(self) -> bool {
+        match self {
+            Self::Pipeline(requests) => matches!(requests, [StreamRequest::Sequence { .. }]),
+            Self::Cursor(batch) => batch.steps.iter().all(|step| step.condition.is_none()),
+        }
+    }
+
     /// Whether it is a `BEGIN` just as `transactionAsync` writes it, on the stream that it opens for a transaction.
     pub fn begins_async(self) -> bool {
         const MODES: [&str; 5] = ["", "DEFERRED", "CONCURRENT", "IMMEDIATE", "EXCLUSIVE"];
@@ -108,6 +116,8 @@ pub struct Manner {
     /// The client sent this request before it could know that its transaction was forfeited.
     pub expects_transaction: bool,
     pub mark: Option<Mark>,
+    /// The `fetch` of Node, Bun, Deno or a browser sent it.
+    pub is_fetch: bool,
     /// Present if the client would lose a transaction unseen, and so may not leave one open.
     pub no_url: Option<NoUrl>,
 }
@@ -124,9 +134,10 @@ impl Manner {
             Some(known) => known.forgets_its_baton(),
             None => self.mark.is_some() || form.is_some_and(Form::is_serverless),
         };
+        let no_url = self.no_url.filter(|_| self.is_fetch && form.is_some_and(Form::suits_old_serverless));
         match self.dialect.forgets_its_baton() {
             true if is_confirmed => self,
-            true => Self { dialect: Dialect::Plain, mark: None, no_url: None, ..self },
+            true => Self { dialect: Dialect::Plain, mark: None, no_url, ..self },
             false => Self { mark: None, no_url: None, ..self },
         }
     }

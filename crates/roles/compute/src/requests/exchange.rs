@@ -73,8 +73,11 @@ impl Exchange {
         }
         let manner = sql.manner.recognise(baton.as_ref().and_then(|baton| baton.dialect), Some(form));
         // A transaction that can't write has no half to commit.
-        let manner =
-            Manner { no_url: manner.no_url.filter(|_| !sql.read_only && !sql.target.replica), ..manner };
+        let can_write = !sql.read_only && !sql.target.replica;
+        // One that began in a form which no driver uses may go on in any.
+        let is_excused = !manner.dialect.forgets_its_baton()
+            && baton.as_ref().is_some_and(|baton| baton.state.standing == Standing::Open);
+        let manner = Manner { no_url: manner.no_url.filter(|_| can_write && !is_excused), ..manner };
         let held = baton.as_ref().filter(|baton| baton.held_by.as_ref() == Some(context.node.process()));
         let mut visit = host.visit(&sql.target, held.map(|baton| baton.stream)).await?;
         visit.buffer(sql.body.len());

@@ -37,7 +37,7 @@ pub struct Caller {
     pub is_direct: bool,
     /// So is `Connection`, which an HTTP proxy drops or replaces. Deno and Go send none.
     is_surely_direct: bool,
-    /// Node's `fetch` or a browser's sent it.
+    /// The `fetch` of Node, Bun, Deno or a browser sent it.
     pub is_fetch: bool,
 }
 
@@ -96,7 +96,8 @@ impl Caller {
         let dialect = if is_python { Dialect::ServerlessPython } else { Dialect::Serverless };
         let closes_as_python = is_python && header("connection").is_some() && type_at < connection_at;
         let is_surely_direct = is_direct && (keeps_alive || closes_as_python);
-        let (is_forwarded, is_fetch) = (forwarded.is_some(), header("sec-fetch-mode").is_some());
+        let is_forwarded = forwarded.is_some();
+        let is_fetch = header("sec-fetch-mode").is_some() || is_agent(b"Bun/") || is_agent(b"Deno");
         (dialect, Self { host, is_forwarded, is_direct, is_surely_direct, is_fetch })
     }
 
@@ -231,7 +232,8 @@ mod tests {
 
     #[test]
     fn a_proxys_client_is_sent_to_the_public_url_and_not_to_its_own_loopback() {
-        for request in SETTERS {
+        // Deno and Go send no `Connection`, so they look the same behind a proxy that drops it.
+        for request in SETTERS.into_iter().chain([DENO, GO]) {
             for host in ["127.0.0.1:7070", "10.0.0.2:7070", "gateways"] {
                 assert_eq!(root(request, host, false, Some(PUBLIC)), Ok(PUBLIC.into()), "{request} {host}");
             }

@@ -172,7 +172,7 @@ pub async fn relay(
         .transpose();
     // A client whose URL has a mark already is known by that.
     let no_url = root.as_ref().err().copied().filter(|_| address.manner.mark.is_none());
-    let manner = Manner { no_url, ..address.manner };
+    let manner = Manner { no_url, is_fetch: address.caller.is_fetch, ..address.manner };
     let to = match destination(address, &grant) {
         Ok(to) => to,
         Err(failure) => return stranded::answer(gateway, None, (endpoint, manner), &body, failure),

@@ -48,7 +48,11 @@ impl Driver {
     async fn send(&mut self, first: Value) -> String {
         let path = &self.url[self.url.find("/db/shop/").unwrap()..];
         let mut request = self.api.request("POST", &format!("{path}v3/pipeline"));
-        request = request.header("connection", "keep-alive").header("sec-fetch-mode", "cors");
+        request = request.header("connection", "keep-alive");
+        // A later version must be known by its form alone, as in a runtime that sends no such header.
+        if self.is_old {
+            request = request.header("sec-fetch-mode", "cors");
+        }
         if let Some(host) = self.forwarded_host {
             request = request.header("x-forwarded-host", host);
         }
@@ -230,6 +234,39 @@ async fn a_gateway_that_knows_no_url_takes_only_transactions_that_end_in_their_r
     assert_eq!((stored(&shop).await, driver.url), ("debit,credit,credit".into(), shop.url()));
     let reader = with_token(&api, "databases/shop/tokens", json!({"access": "read_only"})).await;
     assert_eq!(proxied(&reader).exec("BEGIN ").await, OK);
+}
+
+#[tokio::test]
+async fn an_older_driver_begins_no_transaction_that_cannot_be_marked() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let mut driver = Driver { is_old: true, forwarded_host: Some("db.example.com"), ..Driver::new(&api) };
+    assert_eq!([driver.exec("BEGIN ").await, driver.exec(SETTING).await], [NO_URL, OK]);
+    assert_eq!(driver.exec("BEGIN IMMEDIATE").await, NO_URL);
+    assert_eq!(driver.exec(&format!("BEGIN; {DEBIT}; COMMIT")).await, OK);
+    for header in [("sec-fetch-mode", "cors"), ("user-agent", "Bun/1.2"), ("user-agent", "Deno/2.1")] {
+        let request = api.request("POST", "/db/shop/v3/cursor").header("via", "1.1 proxy");
+        let body = json!({"batch": {"steps": [{"stmt": {"sql": "BEGIN"}}]}});
+        let answer = Api::send(request.header(header.0, header.1).json(&body)).await.unwrap();
+        assert!(answer.text().await.unwrap().contains(NO_URL), "{header:?}");
+    }
+
+    // No driver begins so, and such a client may go on in any form.
+    assert_eq!(driver.send(execute("BEGIN")).await, OK);
+    assert_eq!([driver.exec(CREDIT).await, driver.exec("COMMIT").await], [OK; 2]);
+    assert_eq!(stored(&shop).await, "debit,credit");
+}
+
+/// An open bug. A client that keeps its baton may send the same bytes, and the protocol is owed to it.
+#[tokio::test]
+#[should_panic(expected = "it may lose its transaction unseen")]
+async fn an_older_driver_is_marked_or_refused_in_a_runtime_that_no_header_names() {
+    let (cluster, _) = shop(&[]).await;
+    let request = cluster.api().request("POST", "/db/shop/v3/pipeline").header("via", "1.1 proxy");
+    let body = json!({"requests": [{"type": "sequence", "sql": "BEGIN "}]});
+    let answer: Value = Api::send(request.json(&body)).await.unwrap().json().await.unwrap();
+    let is_safe = answer["base_url"].is_string() || codes(&answer["results"])[0] == NO_URL;
+    assert!(is_safe, "it may lose its transaction unseen");
 }
 
 #[tokio::test]
