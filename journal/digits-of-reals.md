@@ -33,3 +33,8 @@ So each is wrapped, and SQLite's own is handed the real as text with the JSON su
 
 20,000 random reals were stored by libSQL's local engine, imported, and converted on both sides. Text and JSON agreed for all 16,000 of 16-digit integers, amounts, times and sizes from 1e-10 to 1e20.
 Of 4,000 with any exponent, 3 differed in the last digit. `quote()` differed in its 18th digit for 258 of the first kind and 1,750 of the second: old SQLite's arithmetic isn't exact there, and depends on the machine, so it isn't copied.
+
+No rule can give libSQL's last digit, since libSQL has two. It computes in `long double` where the machine has a wider one, and in pairs of doubles elsewhere, and a file's header doesn't say which.
+libsql-ffi 0.9.30 (SQLite 3.45.1) was run both ways, by `SQLITE_TESTCTRL_USELONGDOUBLE`, on a million reals with exponents from -300 to 300, and 10,644 had two texts.
+9.8772884414512442e+212 is `9.87728844145124e+212` one way and `9.87728844145125e+212` the other, so the same look-up needs either.
+Copying one way would still mend the rest, such as the real in the test. But a column's conversion lies inside SQLite, with no hook, so that means a patched copy of its source, and was not built.

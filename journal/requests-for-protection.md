@@ -25,8 +25,17 @@ It doesn't expire, since a process may believe it for weeks. The price is that a
 A real `drizzle-kit push` that failed on a `NOT NULL` never sent its `ON`, and so stopped the cascades of every token without an expiry. Its ``CREATE TABLE `__new_`` now clears the note, as its `ON` would have a moment later.
 A statement counts as having an action if the authorizer lists more writes for it with foreign keys on than off.
 
-Two cases stay open. Another program's `ON` clears its token's note, and nothing else says who sent a statement. And a close that follows the answer comes too late for a refusal, as with `batch` on a WebSocket.
-Refusing every lone setting would break the clients that keep their streams. The wait at first looked only at a script's last statement, so `query_only = ON; journal_mode = WAL` was ignored 46 times in 100.
+On a WebSocket, `@libsql/client` closes the stream of a `batch` or `migrate` only after the answer, too late for a refusal. But it always closes it, and its batch has a form: version 2, with a `ROLLBACK` on a
+negated condition. That form now counts as a close. Refusing every lone setting would break the clients that keep their streams. The wait at first looked only at a script's last statement, so
+`query_only = ON; journal_mode = WAL` was ignored 46 times in 100.
+
+Three cases stay open. In each, two programs make the same calls or differ only in what is never sent.
+
+| what is sent | one program | its twin |
+| --- | --- | --- |
+| under one token, each on its own stream: `foreign_keys = OFF`, `foreign_keys = ON`, `DELETE` | turns keys off, on again, and deletes. The cascade must run | sends the first and the last, and another program the `ON`. It must not |
+| `BEGIN`, `query_only = ON`, `COMMIT` and a close, and then a write | guards a transaction that turns out to have nothing to read. All must succeed | means the setting for its whole client. Something must fail |
+| any statement on a WebSocket | has no key, and must be served | has `remoteEncryptionKey`, which the client passes on only over HTTP, and must be refused |
 
 ## Deleted text in an export
 
@@ -37,7 +46,19 @@ That left two places. `sqlite_stat4` keeps samples of keys, and is emptied. A fu
 
 At first the leaves' words were compared with the vocabulary, to spare sound indexes, and one with a dead word was rebuilt. That leaked a deleted row whose every word is in other rows too, in order, and
 with the trigram tokenizer most rows are such. It also missed FTS4's other languages, and `contentless_unindexed`, which refuses a rebuild. `optimize` alone left no deleted word in 27,600 random histories on stock SQLite.
-It does nothing to a lone segment, which kept a word only after a `'delete'` of a row that was never indexed. That stays open.
+
+That was the wrong conclusion. Exports of 200 histories with inserts and deletes of hundreds of rows kept deleted words in 14, and 1,212 words in one. FTS5 drops a deletion only in a merge into its highest level.
+A deletion as large as the index brings every segment down to level 0, and `optimize` then merges them only into level 1. It does nothing at all to a lone segment.
+
+| option | why not |
+| --- | --- |
+| `rebuild` | a contentless index has no text, and one with a `content` table may leave rows out on purpose |
+| trim the empty levels from the index's record | it writes SQLite's private format, past defensive mode, and a lone segment still stays |
+| add and delete one small row, and merge again | an index of one page is brought down beside it |
+| **the same, with larger rows in between, until the record shows one segment in the highest level** | built. No word stayed in 400 such histories, and every search found the live rows |
+
+FTS4 kept nothing in those histories. But its lone segment keeps the deletion of a row that was only in its `content` table. A passing row can't be deleted there, since FTS4 reads the words to delete from
+that table, which may be a view or have triggers. That stays open.
 
 ## Text that isn't UTF-8
 

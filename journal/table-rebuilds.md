@@ -78,3 +78,10 @@ Any copy counted at first. So a migration that set some children aside, and adde
 Any table that was filled from kept rows also counted as holding them, so a second `INSERT` into a new look-up table or a full-text index was refused. Such a table now counts only if it may have the keys.
 
 Children that a later transaction puts back are still doubled. Refusing a rebuild beside a copy of its children would refuse every migration that keeps a backup, and a note that outlasts the commit would refuse the application's own inserts.
+
+Each of the two open cases has a twin that sends the same statements.
+
+| what is sent | one program | its twin |
+| --- | --- | --- |
+| `BEGIN`, `DROP TABLE member`, `CREATE TABLE member`, an `INSERT` of the same values, `COMMIT` | resets its data, and counts on the cascade | rebuilds the table from rows that it holds, and must keep the children |
+| a copy of `fee`, a rebuild of `member`, `COMMIT`, and later an `INSERT` into `fee` from the copy | puts its children back, and must have each once | kept its children, and charges last month's fees again. It must have each twice |
