@@ -78,7 +78,8 @@ pub struct HeldSegment {
     pub held: Vec<RangeInclusive<Position>>,
     /// The records whose frames it found damaged or torn.
     pub unreadable: Vec<Position>,
-    /// Of each record from the commit point on, each range's last, and each that has a need, with the one before that.
+    /// Of each record from the commit point on, each range's last and its first of each term, and each that has a need,
+    /// with the one before that.
     pub stamps: Vec<Stamp>,
 }
 

@@ -69,7 +69,7 @@ impl Inventory {
         // By its address, since it may have had no list of the fleet yet.
         let itself = self.server.node.network.link(&self.server.node.info.address);
         for range in &segment.held {
-            let (mut next, mut passed_over) = (*range.start(), None);
+            let (mut next, mut passed_over, mut term) = (*range.start(), None, None);
             while next <= *range.end() {
                 let records = self.copier.fetch(itself.clone(), segment.id, next, *range.end()).await;
                 if records.is_empty() {
@@ -78,7 +78,8 @@ impl Inventory {
                 for bytes in records {
                     let record = Record::decode(&bytes, segment.database, next);
                     let stamp = stamp_of(record.map_err(|error| error.to_string())?);
-                    if stamp.need.is_some() || next >= segment.commit.min(*range.end()) {
+                    let begins_term = term.replace(stamp.term) != Some(stamp.term);
+                    if begins_term || stamp.need.is_some() || next >= segment.commit.min(*range.end()) {
                         segment.stamps.extend(passed_over.take().filter(|_| stamp.need.is_some()));
                         segment.stamps.push(stamp);
                     } else {

@@ -9,6 +9,7 @@
 //!
 //! Those hold within a [`lineage`]. Records that an earlier rebuild missed count only until the database is written again.
 
+mod rewinds;
 mod unlisted;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -155,12 +156,7 @@ impl Holdings {
     /// Also gives the tip its term, if a node still has that record.
     pub fn learn(&mut self, row: &Row, tip: &mut Tip) {
         let forks: Vec<_> = self.0.values().map(|logged| self.fork_from(lineage(logged.term.0))).collect();
-        for (logged, fork) in self.0.values_mut().zip(forks) {
-            if let Some(fork) = fork {
-                logged.cut(fork, Position(u64::MAX));
-                logged.commit = logged.commit.min(fork.previous());
-            }
-        }
+        self.cut_at(forks);
         for segment in &row.segments {
             let logged = self.0.entry(segment.id).or_default();
             let proven = segment.end.unwrap_or(segment.first.previous().max(row.uploaded()));
@@ -171,6 +167,17 @@ impl Holdings {
                 |stamp: &Stamp| tip.term.map_or(stamp.timestamp == tip.timestamp, |t| t == stamp.term);
             if let Some(stamp) = logged.stamps.get(&tip.position).copied().filter(is_tip) {
                 (logged.commit, tip.term) = (logged.commit.max(tip.position), Some(stamp.term));
+            }
+        }
+        self.drop_rewound(*tip);
+    }
+
+    /// Ends each segment, in order, before its fork.
+    fn cut_at(&mut self, forks: Vec<Option<Position>>) {
+        for (logged, fork) in self.0.values_mut().zip(forks) {
+            if let Some(fork) = fork {
+                logged.cut(fork, Position(u64::MAX));
+                logged.commit = logged.commit.min(fork.previous());
             }
         }
     }

@@ -143,6 +143,22 @@ impl Subject<'_> {
                 || among.iter().any(|other| self.lineage_of(other) > own))
     }
 
+    /// Says that of each head, and counts the rewinds that the row is too old to show. None goes back past its own head.
+    async fn find_forsaken(&self, heads: &[Candidate]) -> Result<Vec<bool>> {
+        let mut ends = Vec::new();
+        for head in heads {
+            let is_past_the_rows = head.end().position > self.row.uploaded();
+            let has_rivals = heads.len() > 1 || self.holdings.has_records();
+            let term = if is_past_the_rows && has_rivals { head.last_term().await? } else { None };
+            ends.push((term, head.end().position));
+        }
+        let is_forsaken = |(head, &(term, end)): (_, &(Option<Term>, _))| {
+            let fork = term.and_then(|term| self.holdings.rewritten_from(term, ends.iter().copied()));
+            fork.is_some_and(|fork| fork <= end) || self.has_forsaken(head, heads)
+        };
+        Ok(heads.iter().zip(&ends).map(is_forsaken).collect())
+    }
+
     /// Leaves out the records that can't be replayed. A restarted log node offers even those that it had trimmed.
     async fn strike_unmet(&self, holdings: &mut Holdings, heads: &[Candidate], tip: Tip) -> Result<()> {
         let is_baseless = self.is_unknown && heads.is_empty();
@@ -203,7 +219,7 @@ async fn follow(member: &Member, census: &Census, subject: &Subject<'_>) -> Resu
     let furthest = found.furthest.max(subject.trace.uploaded);
     let generation = found.heads.iter().map(Candidate::generation).max().unwrap_or_default();
     let mut salvage = Salvage { damage, generation, furthest, ..Salvage::default() };
-    let forsaken: Vec<_> = found.heads.iter().map(|head| subject.has_forsaken(head, &found.heads)).collect();
+    let forsaken = subject.find_forsaken(&found.heads).await?;
     let mut heads = Vec::new();
     for (candidate, is_forsaken) in found.heads.into_iter().zip(forsaken) {
         if !is_forsaken && !undercuts_a_branch(store, subject, &candidate).await? {
@@ -213,7 +229,7 @@ async fn follow(member: &Member, census: &Census, subject: &Subject<'_>) -> Resu
     let is_doubted = subject.doubt.is_some();
     let mut tip = match heads.iter().max_by_key(|head| (head.end().position, head.is_intact)) {
         Some(last) => {
-            let needs_term = subject.holdings.has_records() || row.open_segment().is_some();
+            let needs_term = subject.holdings.has_records() || !row.segments.is_empty();
             let term = if needs_term { last.last_term().await? } else { None };
             let Point { position, timestamp, .. } = last.end();
             Tip { position, timestamp, term, lineage: subject.lineage_of(last), is_doubted }
@@ -226,13 +242,15 @@ async fn follow(member: &Member, census: &Census, subject: &Subject<'_>) -> Resu
         heads.is_empty() && !salvage.damage.is_empty() && (subject.is_unknown || has_unknown_head(row));
     let mut holdings = subject.holdings.clone();
     holdings.learn(row, &mut tip);
+    let row = &if holdings.has_rewound(row, tip) { before_its_segments(row) } else { row.clone() };
     subject.strike_unmet(&mut holdings, &heads, tip).await?;
     let is_read = |held: &row::Member| census.log_nodes.iter().any(|node| node.disk == held.disk);
     if holdings.is_stranded(row, tip, is_read) {
         let unread = row.segments.iter().flat_map(|segment| &segment.members).filter(|held| !is_read(held));
         salvage.awaits =
             unread.map(|held| held.node.clone()).filter(|node| !is_given_up(member, node)).collect();
-        salvage.is_cut_short = salvage.awaits.is_empty();
+        // Only an operator gives up the commits that a stopped database waits for.
+        salvage.is_cut_short = salvage.awaits.is_empty() && row.extras.lost.is_none();
     }
     if let Some(head) = row.head.as_ref().filter(|_| heads.is_empty()) {
         salvage.lacks_head = true;

@@ -16,7 +16,7 @@ impl Logged {
 
     /// How far a take-over is sure to follow it, if so many members are `silent`. One that can trust two members doesn't
     /// wait for the third, and may leave out a record that one node alone has.
-    fn sure_end(&self, silent: usize) -> Position {
+    pub(super) fn sure_end(&self, silent: usize) -> Position {
         let trusted = self.copies.iter().filter(|(_, copy)| copy.handle.is_some()).count() + silent;
         let mut ends: Vec<_> =
             self.copies.iter().filter_map(|(_, copy)| Some(*copy.held.last()?.end())).collect();
