@@ -45,4 +45,34 @@ For two changed disks the operator's word is kept in the row, for that one segme
 
 Commits that were made on top of a hole go with it. Their records are differences from the lost pages, so they can't be kept.
 
-**Tests.** The scenes in `two_histories` and `holes`, the catalog's `rewinds::*`, and the teeth named "Rewinds" and "Holes".
+**The mark is no proof.** It outlasts a disk's return until everything is uploaded. The call first took a flush's `DAMAGED` for a fresh answer, but the page server gave that from the mark.
+So `accept-loss`, run just after a disk was put back, dropped ten commits that the disk had. The page server now searches again for each call, and waits for silent holders.
+A take-over had the same fault: once its disks were forsaken, it went by the answers that it had collected from their replacements. It now seals again.
+
+## A backup that is older than a rewind
+
+The row's rewind fences nothing if the rebuild has an older row. With a stalled backup, restarted page servers and a returned disk, a rebuild took the longest run of commits: the lost ones.
+It dropped the later commits, or put one history on the other, and reported nothing.
+
+| option | why not, or why |
+| --- | --- |
+| a rewind waits for the backup | after a power cut, every take-over would wait for the store |
+| only an accepted loss waits for the backup | blind take-overs stay open, and an old bucket takes it back anyway |
+| the rebuild finds the fork by terms | chosen: terms never fall along a log, so a later term's commit at or below an earlier one's shows the rewind |
+
+Log nodes listed only their last records, which put the fork too late and still mixed. They now list the first of each term too. A record counts only if it is committed or on two nodes, since a forgetful catalog gives terms out again.
+A head whose last record has expired shows no term, so it gives no such evidence.
+
+A rebuild also used to cut a stopped database's log at its hole. It reported that, but nobody had accepted it, and the disk's return no longer helped.
+
+## What a power cut costs
+
+Seconds from the restart of every log node, compute, page server and catalog member to each database's first read. One run each, in debug builds on a loaded machine.
+
+| awake databases | store | before rewinds: median, worst | with them |
+| --- | --- | --- | --- |
+| 1,000 | 0.5 to 2 s a call | 6.8, 8.5 | 7.7, 9.6 |
+| 300, each with a closed segment | the same | 6.6, 7.7 | 5.8, 7.3 |
+| 60, each with two | refuses uploads | 3.2, 3.5 | 3.1, 3.3 |
+
+**Tests.** The scenes in `two_histories`, `forgotten_rewinds` and `holes`, the catalog's `rewinds::*`, and the teeth named "Rewinds" and "Holes".

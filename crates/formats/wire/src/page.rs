@@ -152,6 +152,14 @@ pub struct Flush {
     pub position: Position,
 }
 
+/// Has the log nodes asked afresh whether all lack the commit at `position`, which follows the head.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsLost {
+    pub database: DatabaseId,
+    pub history: History,
+    pub position: Position,
+}
+
 /// Asks whether a checkpoint or a survey of this database is under way and not stuck. Either can take minutes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IsWorking(pub DatabaseId);
@@ -206,6 +214,7 @@ crate::calls! {
     0x0305: Flush => Result<Row, PageError>;
     0x0306: Newest => Result<(Position, Description), PageError>;
     0x0309: IsWorking => bool;
+    0x0313: IsLost => Result<bool, PageError>;
     0x0310: FindTime => Result<Option<Position>, PageError>;
     0x0311: Branch => Result<(HeadRef, Loans), PageError>;
     0x0004: Evict => ();

@@ -13,10 +13,10 @@ use crate::cell::{Cell, Watched};
 pub struct Follower(Arc<Cell<State>>);
 
 impl Watched for State {
-    type Progress = bool;
+    type Progress = (bool, Option<Position>);
 
-    fn progress(&self) -> bool {
-        self.is_ready()
+    fn progress(&self) -> Self::Progress {
+        (self.is_ready(), self.missing())
     }
 }
 
@@ -33,6 +33,12 @@ impl Follower {
     /// Says that `position` is committed and awaited, so that a silent log node isn't waited for.
     pub fn want(&self, position: Position) {
         self.0.with(|state, cx| state.want(position, cx));
+    }
+
+    /// Whether no log node has this position, by answers that are given from now on. Waits for every holder.
+    pub async fn lacks(&self, position: Position) -> bool {
+        self.0.with(State::look_again);
+        self.0.wait(|cell| cell.read(|state| state.lacks(position))).await
     }
 
     /// Passes on a copy of the row, from which it learns of new segments.

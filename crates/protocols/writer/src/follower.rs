@@ -60,6 +60,8 @@ pub struct Follower {
     resume_at: Option<Duration>,
     rereading: Option<Asking>,
     search: Option<Search>,
+    /// The position that the last search has found on no holder.
+    missing: Option<Position>,
 }
 
 struct Asked {
@@ -87,6 +89,7 @@ impl Follower {
             resume_at: None,
             rereading: None,
             search: None,
+            missing: None,
             row,
         }
     }
@@ -125,6 +128,23 @@ impl Follower {
         }
         self.wanted = self.wanted.max(position);
         self.advance(cx);
+    }
+
+    /// Forgets what earlier searches have found, so that [`Self::lacks`] goes by a new one.
+    pub fn look_again(&mut self, cx: &mut Context<'_>) {
+        (self.missing, self.search, self.resume_at) = (None, None, None);
+        self.advance(cx);
+    }
+
+    /// Whether no holder has this position. Gives nothing until it has read that, or a search has ended.
+    pub fn lacks(&self, position: Position) -> Option<bool> {
+        let is_missing = self.missing == Some(position);
+        let has_passed = self.next > position || self.is_rewound();
+        (is_missing || has_passed).then_some(!has_passed)
+    }
+
+    pub fn missing(&self) -> Option<Position> {
+        self.missing
     }
 
     fn is_rewound(&self) -> bool {
@@ -198,8 +218,8 @@ impl Follower {
 
     /// Not for a replica, since the page server may have the record and go on to upload it.
     fn start_search(&mut self, cx: &mut Context<'_>) {
-        if self.misses >= MISSES_BEFORE_SEARCH && !self.is_replica && self.row.extras.lost != Some(self.next)
-        {
+        let is_settled = self.row.extras.lost == Some(self.next) && self.missing == Some(self.next);
+        if self.misses >= MISSES_BEFORE_SEARCH && !self.is_replica && !is_settled {
             self.nonce += 1;
             let closed = self.segment().filter(|segment| segment.end.is_some());
             self.search = closed.map(|segment| Search::start(segment, self.next, self.nonce, cx));
@@ -228,14 +248,16 @@ impl Follower {
             self.miss(cx);
         }
         self.resume_at.take_if(|at| *at <= cx.now);
-        self.search.take_if(|search| search.conclude(&self.row, cx));
+        if self.search.take_if(|search| search.conclude(&self.row, cx)).is_some() {
+            self.missing = Some(self.next);
+        }
         if !self.hungry || self.ready.is_some() || self.asked.is_some() || self.row.deleted {
             return;
         }
         let uploaded = self.row.uploaded();
         if self.next <= uploaded && (self.misses > 0 || self.segment().is_none()) {
             self.ready = Some(Followed::Skipped { uploaded });
-            (self.next, self.misses, self.resume_at) = (uploaded.next(), 0, None);
+            (self.next, self.misses, self.resume_at, self.search) = (uploaded.next(), 0, None, None);
         } else if self.resume_at.is_none() {
             self.ask(cx);
         }

@@ -132,8 +132,8 @@ impl Recovery {
             {
                 return Some(Err(End::Fenced(row.map(Box::new))));
             }
-            (Stage::Sealing(_), Input::Read { answer: Ok(Some(row)), .. }) => self.see(row),
-            (Stage::Sealing(_), Input::Row(row)) => self.see(*row),
+            (Stage::Sealing(_), Input::Read { answer: Ok(Some(row)), .. }) => self.see(row, cx),
+            (Stage::Sealing(_), Input::Row(row)) => self.see(*row, cx),
             (Stage::Rereading(answers, asking), Input::Read { ticket, answer }) if asking.is(ticket) => {
                 match answer {
                     Ok(row) => {
@@ -204,8 +204,12 @@ impl Recovery {
     }
 
     /// A newer row may show that an operator has forsaken the disks that it waits for.
-    fn see(&mut self, row: Row) {
+    fn see(&mut self, row: Row, cx: &Context<'_>) {
         if row.version > self.row.version && self.is_mine(Some(&row)) {
+            if is_forsaken(&row) && !is_forsaken(&self.row) {
+                // A disk may have been put back since its node answered.
+                self.seal(false, cx);
+            }
             self.row = row;
         }
     }

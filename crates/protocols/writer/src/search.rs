@@ -44,7 +44,7 @@ impl Search {
 
     /// Gives whether it is over. If its command is lost, the next search sends another.
     pub fn conclude(&self, row: &Row, cx: &mut Context<'_>) -> bool {
-        if self.awaited.is_empty() {
+        if self.awaited.is_empty() && row.extras.lost != Some(self.position) {
             let command = Command::Lose { database: row.id, version: row.version, position: self.position };
             cx.out.push(Output::Propose { ticket: self.nonce, command });
         }

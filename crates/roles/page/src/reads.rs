@@ -8,12 +8,13 @@ use tidewell_core::Position;
 use tidewell_layer_format::{Error, Point};
 use tidewell_layer_reader::View;
 use tidewell_layer_writer::wants_survey;
-use tidewell_wire::page::{Describe, Description, Flush, IsWorking, Newest, PageError};
+use tidewell_wire::page::{Describe, Description, Flush, IsLost, IsWorking, Newest, PageError};
 use tidewell_wire::row::Row;
 use tokio::time::{sleep, timeout};
 
 use crate::damage;
 use crate::database::{Database, Loaded};
+use crate::keeper::RETRY_PAUSE;
 use crate::server::Server;
 
 /// A caller that is still interested after this long asks again.
@@ -115,6 +116,20 @@ pub async fn flush(server: Arc<Server>, request: Flush) -> Result<Row, PageError
         (Some(cause @ PageError::Unavailable(_)), _) => Err(cause),
         _ => outcome,
     }
+}
+
+pub async fn is_lost(server: Arc<Server>, request: IsLost) -> Result<bool, PageError> {
+    let database = server.find_in(request.database, request.history).await?;
+    // A head that the last load missed may have been put back since.
+    let mut progress = database.progress.subscribe();
+    database.hurry_load();
+    timeout(3 * RETRY_PAUSE, progress.wait_for(|progress| progress.loaded.is_some())).await.ok();
+    within(PATIENCE, &server, database.applied(request.position.previous())).await?;
+    let loaded = database.progress.borrow().loaded.clone().ok_or(PageError::NotHere)?;
+    let silence = "a log node that may have the commit doesn't answer: start it again or, if its disk is \
+                   lost for good, retire it";
+    let lacks = timeout(PATIENCE, loaded.follower.lacks(request.position));
+    lacks.await.map_err(|_| PageError::Unavailable(silence.into()))
 }
 
 pub async fn is_working(server: Arc<Server>, IsWorking(id): IsWorking) -> bool {

@@ -100,6 +100,7 @@ impl Server {
             .call(self.handler(reads::describe))
             .call(self.handler(reads::newest))
             .call(self.handler(reads::flush))
+            .call(self.handler(reads::is_lost))
             .call(self.handler(reads::is_working))
             .call(self.handler(crate::history::find_time))
             .call(self.handler(crate::history::branch))

@@ -236,7 +236,9 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
                     limit.map_or(usize::MAX, usize::from),
                 )
                 .await?;
-            Report::list(list, "databases", &["name", "state", "size_bytes"])
+            let has_loss = list["databases"].as_array().into_iter().flatten().any(|it| !it["loss"].is_null());
+            let columns = ["name", "state", "size_bytes", "loss"];
+            Report::list(list, "databases", &columns[..if has_loss { 4 } else { 3 }])
         }
         Command::Show { name } => Report::fields(client.get(&["databases", &name]).await?),
         Command::Url { name } => {

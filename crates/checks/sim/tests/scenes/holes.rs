@@ -9,6 +9,7 @@ use tidewell_testkit::{Database, Failure, eventually};
 use tokio::time::timeout;
 
 use crate::lost_copies::{commit_to_two, rows, start};
+use crate::lost_uploads::{back_up, rebuild};
 use crate::slow_logs::{AWAKE, SMALL, create, members, stop_uploads};
 use crate::two_histories::go_on;
 use crate::{api, play_with};
@@ -171,5 +172,83 @@ fn a_log_node_that_returns_with_commits_past_a_rewind_reports_them() {
             let reports = lab.metric(node, "tidewell_log_lost_histories_total").await;
             assert_eq!(reports, Some(f64::from(node == two[1])));
         }
+    });
+}
+
+/// Stops the database for a hole after its third row. Gives the log nodes whose saved disks have the rest.
+pub async fn make_hole(lab: &Lab) -> (Database, Vec<NodeId>) {
+    let (shop, two) = close_segment(lab).await;
+    [two.clone(), lab.role("page")].concat().into_iter().for_each(|node| lab.kill(node));
+    two.iter().for_each(|node| lab.swap_disk(*node));
+    lab.heal().await;
+    until_stopped(lab, &shop).await;
+    (shop, two)
+}
+
+#[test]
+fn a_loss_is_not_accepted_once_its_disk_is_back() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = make_hole(lab).await;
+        eventually("the rest is uploaded", async || api(lab, 0).show("shop").await["uploaded_position"] == 4)
+            .await;
+        // So the page server has had no time to read from the disk.
+        lab.role("page").into_iter().for_each(|node| lab.pause(node));
+        lab.swap_disk(two[0]);
+        lab.start_node(two[0]).await;
+        sleep_ms(500).await;
+        lab.role("page").into_iter().for_each(|node| lab.resume(node));
+        assert_eq!(accept_loss(lab).await.unwrap()["accepted"], false);
+        goes_on_with(lab, &shop, 13).await;
+    });
+}
+
+#[test]
+fn a_loss_is_not_accepted_while_a_holder_is_silent() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = make_hole(lab).await;
+        lab.swap_disk(two[0]);
+        let refusal = accept_loss(lab).await.expect_err("it is accepted");
+        assert!(refusal.status == 503 && refusal.message.contains("doesn't answer"), "{refusal:?}");
+        lab.start_node(two[0]).await;
+        goes_on_with(lab, &shop, 13).await;
+    });
+}
+
+#[test]
+fn a_rebuild_leaves_a_stopped_database_waiting_for_its_disk() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = make_hole(lab).await;
+        back_up(&api(lab, 0)).await;
+        rebuild(lab, &lab.role("catalog")).await;
+        lab.heal().await;
+        sleep_ms(20_000).await;
+        until_stopped(lab, &shop).await;
+        lab.swap_disk(two[0]);
+        lab.start_node(two[0]).await;
+        goes_on_with(lab, &shop, 13).await;
+    });
+}
+
+#[test]
+fn an_accepted_take_over_asks_again_for_a_disk_that_is_being_put_back() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        let two = commit_to_two(lab, &shop, Lab::kill).await;
+        [two.clone(), lab.role("compute"), lab.role("page")].concat().into_iter().for_each(|it| lab.kill(it));
+        for node in &two {
+            lab.save_disk(*node).await;
+            lab.wipe(*node);
+        }
+        lab.heal().await;
+        sleep_ms(20_000).await;
+        assert_eq!(api(lab, 0).show("shop").await["loss"], "disks");
+
+        lab.put_back_disk(two[0]);
+        timeout(Duration::from_secs(5), accept_loss(lab)).await.ok();
+        lab.start_node(two[0]).await;
+        goes_on_with(lab, &shop, 10).await;
     });
 }

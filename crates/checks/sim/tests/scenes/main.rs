@@ -5,6 +5,7 @@ mod deletions;
 mod departed_clients;
 mod detours;
 mod forgetful_catalog;
+mod forgotten_rewinds;
 mod full_disks;
 mod hand_overs;
 mod heads;

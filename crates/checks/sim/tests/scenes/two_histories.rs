@@ -14,7 +14,7 @@ use crate::slow_logs::{AWAKE, SMALL, create, stop_uploads};
 use crate::{api, keys, play_with, play_without_detours};
 
 /// Ten commits to `t`, which followers have had time to read. Gives the two log nodes that have them.
-async fn commit_what_will_be_lost(lab: &Lab, shop: &Database) -> Vec<NodeId> {
+pub async fn commit_what_will_be_lost(lab: &Lab, shop: &Database) -> Vec<NodeId> {
     let two = commit_to_two(lab, shop, Lab::kill).await;
     sleep_ms(5000).await;
     two
@@ -189,7 +189,7 @@ fn a_head_that_overtakes_a_rewind_saves_its_commits() {
 }
 
 /// Returns between the page server's upload and its swap.
-async fn store_an_unrecorded_head(lab: &Lab, page_server: NodeId) {
+pub async fn store_an_unrecorded_head(lab: &Lab, page_server: NodeId) {
     // A delay is drawn at random, and may be tiny. At this rate the store's answer takes about a second.
     lab.network.slow_links(&lab.role("store"), &[page_server], 0, Some(200));
     lab.store_faults(json!({"put_error_rate": 0.0})).await;

@@ -1,12 +1,17 @@
 //! The way on for a database whose log has lost commits.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Serialize;
+use tidewell_core::Position;
 use tidewell_hrana::code;
 use tidewell_wire::catalog::{Command, Loss};
+use tidewell_wire::page::{IsLost, PageError};
 use tidewell_wire::row::{Member, Row};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::Shared;
@@ -15,6 +20,9 @@ use super::extract::{Admin, Database};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::Backoff;
+
+/// Longer than the page server waits for the log nodes.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(12);
 
 /// Why a database waits for its log disks to be put back, or for `accept-loss`.
 #[derive(Serialize, ToSchema)]
@@ -101,14 +109,24 @@ impl Gateway {
             Loss::Disks(_) => {}
             Loss::Commit { .. } if row.owner.is_some() => return Ok(false),
             Loss::Commit { position, .. } => {
-                // Whatever the page server can get is saved first, which is everything if the disk is back.
                 let row = self.upload(row.clone(), position.previous()).await?;
-                match self.upload(row, position).await {
-                    Err(failure) if failure.code == code::DAMAGED => {}
-                    uploaded => return uploaded.map(|_| false),
+                if !self.is_still_lost(&row, position).await? {
+                    return Ok(false);
                 }
             }
         }
         Ok(self.propose(&Command::AcceptLoss { database: row.id, loss }).await?.verdict.is_ok())
+    }
+
+    /// The mark outlasts the return of a disk, until the page server has read and uploaded all of that.
+    async fn is_still_lost(&self, row: &Row, position: Position) -> Result<bool> {
+        let Some(server) = &row.page_server else { return Ok(false) };
+        let question = IsLost { database: row.id, history: row.history(), position };
+        match timeout(ANSWER_TIME_MAX, self.peers.call(server, &question)).await {
+            Ok(Ok(Ok(is_lost))) => Ok(is_lost),
+            Ok(Ok(Err(PageError::Damaged(cause)))) => Err(Failure::damaged(cause)),
+            Ok(Ok(Err(PageError::Unavailable(cause)))) => Err(Failure::unavailable(cause)),
+            _ => Ok(false),
+        }
     }
 }

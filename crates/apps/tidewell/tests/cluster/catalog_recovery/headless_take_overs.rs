@@ -143,6 +143,8 @@ async fn it_goes_to_sleep_if_no_log_node_can_give_its_last_record() {
     let team = with_new_token(&api, "teams", json!({"name": "red"})).await;
     create(&team, "sound").await;
     assert_eq!(team.call("POST", "databases/sound/accept-loss", json!({})).await.unwrap_err().status, 403);
+    let list = succeeds(&mut cluster.command(&["db", "list"])).await;
+    assert!(list.lines().any(|line| line.starts_with("shop") && line.trim().ends_with("commit")), "{list}");
     let accept = async |what| succeeds(&mut cluster.command(&["db", "accept-loss", what])).await;
     assert_eq!(accept("--all").await.trim(), "shop goes on from position 2");
     assert_eq!(accept("shop").await.trim(), "shop has no loss to accept");
