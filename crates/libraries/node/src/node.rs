@@ -92,7 +92,8 @@ impl Node {
             role,
             machine: args.machine.as_deref().unwrap_or(host).to_owned(),
             address,
-            zone: args.zone.clone(),
+            // A supervisor may fill the option from a label that is missing.
+            zone: args.zone.clone().filter(|zone| !zone.is_empty()),
             incarnation: Incarnation::random(),
             disk,
         };

@@ -165,3 +165,11 @@ async fn a_log_node_that_stops_with_commits_does_not_count_as_drained() {
     cluster.terminate(&name).await;
     assert!(!is_draining(&api, &name).await);
 }
+
+#[tokio::test]
+async fn an_empty_zone_is_no_zone() {
+    let cluster = start(&["--node-option=log-1=--zone=", "--node-option=log-2=--zone=a"]).await;
+    let nodes = cluster.api().get("nodes").await;
+    let zones = nodes["nodes"].as_array().unwrap().iter().filter_map(|node| node["zone"].as_str());
+    assert_eq!(zones.collect::<Vec<_>>(), ["a"]);
+}
