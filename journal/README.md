@@ -123,27 +123,11 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 
 ### Open, in whole or in part
 
-- [The serverless client committed half after a network error](bug-serverless-commits-half-after-a-network-error.md)
-- [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
-- [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
-- [The serverless client's second straggler committed alone](bug-serverless-second-straggler-commits-alone.md)
-- [The serverless client committed half when its `close` was late](bug-serverless-commits-half-when-its-close-is-late.md)
-- [The serverless client commits half under a tracer](bug-serverless-commits-half-under-a-tracer.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
-- [A rebuild pinned nothing for a branch whose head, or whose ancestor's, was unreadable (open in part)](bug-rebuild-pins-nothing-for-an-unreadable-branch.md)
-- [A rebuild without the end of the backup brought revoked tokens back (open in part)](bug-lost-end-of-the-backup-revives-tokens.md)
-- [A rebuild served an older state if the store had lost a head that the backup lacked (open in part)](bug-rebuild-misses-a-lost-head-that-the-backup-lacks.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
 - [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
 - [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
-- [After a rebuild, a page server's drain never ends (open)](bug-drain-never-ends-after-a-rebuild.md)
-- [A writer commits on top of commits that two old log disks have lost (open in part)](bug-live-writer-commits-over-a-hole.md)
-- [A page server or a replica mixes lost commits with later ones (open)](bug-followers-mix-two-histories.md)
-- [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
-- [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
-- [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
-- [A take-over that lacked its head never ended (open in part)](bug-take-over-without-a-head-never-ends.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [Writes that had timed out kept the lock behind HAProxy (open in part)](bug-timed-out-writes-keep-the-lock-behind-haproxy.md)
@@ -158,6 +142,12 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 
 ### Fixed
 
+- [The serverless client committed half after a network error](bug-serverless-commits-half-after-a-network-error.md)
+- [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
+- [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
+- [The serverless client's second straggler committed alone](bug-serverless-second-straggler-commits-alone.md)
+- [The serverless client committed half when its `close` was late](bug-serverless-commits-half-when-its-close-is-late.md)
+- [The serverless client commits half under a tracer](bug-serverless-commits-half-under-a-tracer.md)
 - [Two log disks that went back lost commits with no report](bug-two-old-log-disks-lose-commits.md)
 - [A writer commits on top of commits that two old log disks have lost](bug-live-writer-commits-over-a-hole.md)
 - [A page server or a replica mixes lost commits with later ones](bug-followers-mix-two-histories.md)
