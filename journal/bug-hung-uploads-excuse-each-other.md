@@ -13,4 +13,6 @@ That widens [another open bug](bug-slow-store-behind-buffers-counts-as-stalled.m
 
 **Fix.** There are no excuses now, only [a deadline](bug-slow-store-behind-buffers-counts-as-stalled.md) from the bytes under way. Two hung packs of 9 MiB are refused after 36 s, whatever else goes on.
 
-**Test.** The store client's `a_hung_upload_is_found_beside_another_that_has_hung`.
+**Left.** The deadline grows with every hung upload, so four large transactions on one compute kept their locks for 133 s.
+
+**Test.** The store client's `a_hung_upload_is_found_beside_another_that_has_hung`. `a_hung_upload_is_found_within_a_minute_beside_three_that_have_hung` is expected to fail.

@@ -1,8 +1,32 @@
 //! Nodes that start on a disk with no room.
 
+use serde_json::json;
 use tidewell_faults::sleep_ms;
+use tidewell_testkit::eventually;
 
-use crate::play;
+use crate::{api, play};
+
+/// As after an upgrade from a release without that file.
+#[test]
+#[should_panic(expected = "a creation needs room on the log disks: OUTCOME_UNKNOWN")]
+fn a_database_is_created_while_log_nodes_have_no_room_for_their_notes() {
+    play(async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        for node in lab.role("log") {
+            lab.kill(node);
+            let name = &lab.nodes[node].name;
+            std::fs::remove_file(lab.dir.join(format!("{name}.volume/{name}/notes"))).unwrap();
+            lab.fill_disk(node);
+            lab.start_node(node).await;
+        }
+        api.wait_until_healthy().await;
+        let create = async |name| api.call("POST", "databases", json!({"name": name})).await;
+        let while_full = create("early").await;
+        lab.heal().await;
+        eventually("room has mended it", async || create("late").await.is_ok()).await;
+        while_full.unwrap_or_else(|it| panic!("a creation needs room on the log disks: {}", it.code));
+    });
+}
 
 #[test]
 fn a_node_whose_new_folder_is_on_a_full_disk_waits_for_room() {

@@ -138,7 +138,13 @@ fn a_take_over_without_two_of_its_disks_waits_until_that_is_accepted() {
         stop_uploads(lab).await;
         shop.run(SMALL).await;
         // The commit has waited for two members, and the third must have it too.
-        sleep_ms(100).await;
+        for member in members(lab, "shop").await {
+            eventually("it has synced both commits", async || {
+                lab.metric(member, "tidewell_log_appends_total").await >= Some(2.0)
+                    && lab.metric(member, "tidewell_log_unsynced_bytes").await == Some(0.0)
+            })
+            .await;
+        }
         let two = commit_to_two(lab, &shop, Lab::kill).await;
         [lab.role("compute"), lab.role("page")].concat().into_iter().for_each(|node| lab.kill(node));
         two.iter().for_each(|node| lab.wipe(*node));

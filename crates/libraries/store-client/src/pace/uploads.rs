@@ -129,6 +129,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it keeps its write lock for over a minute")]
+    async fn a_hung_upload_is_found_within_a_minute_beside_three_that_have_hung() {
+        let (uploads, pack) = (Uploads::default(), Arc::new(Payload::new(vec![vec![0; PACK_BYTES].into()])));
+        let _hung = ["a/pack", "b/pack", "c/pack"].map(|key| uploads.begin(key, &pack));
+        let is_found = stalls_among(&uploads, 60, NEVER, Others(1, 1000, 130, 5000)).await;
+        assert!(is_found, "it keeps its write lock for over a minute");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_hung_upload_is_found_beside_others_that_never_pause() {
         assert!(stalls(55, NEVER, Others(2, PACK_BYTES, 1300, 0)).await);
     }
