@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidewell_core::PageSize;
+use tidewell_core::{PageNo, PageSize};
 use tidewell_engine::{MemoryStorage, Session};
 use tidewell_hrana::{Stmt, code};
 
 use crate::cold::cold;
-use crate::host::{Client, TestDb, execute, numbers};
+use crate::host::{Client, Tally, TestDb, execute, numbers};
 
 const SMALL: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, v F32_BLOB(2), kind);
     CREATE INDEX i ON t (libsql_vector_idx(v));
@@ -302,6 +302,25 @@ async fn a_search_is_cancelled_and_limited_like_any_statement() {
     assert_eq!(stream.fails("SELECT * FROM vector_top_k('i', '[1,2]', 1)").await, code::SQLITE_NOMEM);
     assert_eq!(stream.ok("SELECT count(v) FROM t").await, "200005");
     assert!(tight.database.memory_bytes() < 1 << 20);
+}
+
+/// SQLite takes no step while a search scans pages that have arrived, so only the search can see that it must stop.
+#[tokio::test]
+async fn a_warm_search_that_must_stop_leaves_its_index_unread() {
+    let (db, query) = large("INTEGER", "").await;
+    let leaves = db.stream().ok("SELECT pageno FROM dbstat WHERE name = 'i' AND pagetype = 'leaf'").await;
+    let leaves: BTreeSet<_> = leaves.split(';').map(|page| PageNo(page.parse().unwrap())).collect();
+    let root = db.stream().ok("SELECT rootpage FROM sqlite_schema WHERE name = 'i'").await;
+    let hurried = TestDb::on(db.storage, |config| {
+        (config.statement_time_max, config.statement_time_per_gib) = (Duration::ZERO, Duration::ZERO);
+    });
+    hurried.conditions.lock().routes = Some(Tally::default());
+    let search = format!("SELECT id FROM vector_top_k('i', {query}, 10)");
+    assert_eq!(hurried.stream().fails(&search).await, code::SQLITE_INTERRUPT);
+    let used = hurried.conditions.lock().routes.take().unwrap().used;
+    assert!(used.contains(&PageNo(root.parse().unwrap())), "the search never began");
+    let read = leaves.iter().filter(|leaf| used.contains(leaf)).count();
+    assert!(read < leaves.len() / 2, "it read {read} of {} leaves", leaves.len());
 }
 
 /// SQLite refuses to use an index by name if it has simplified the condition beyond recognition.
