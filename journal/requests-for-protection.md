@@ -57,6 +57,10 @@ A deletion as large as the index brings every segment down to level 0, and `opti
 | add and delete one small row, and merge again | an index of one page is brought down beside it |
 | **the same, with larger rows in between, until the record shows one segment in the highest level** | built. No word stayed in 400 such histories, and every search found the live rows |
 
+Two kinds of index then went wrong. FTS5 takes `cont = t` for `content = t`, so such an index passed for one with its own text, and kept the passing row. A dump of such an index was not indexed again either.
+And a tokenizer that drops digits left too few different words in the passing rows. A letter in front of each was no cure, so each word now has its number in letters too.
+With `secure-delete`, a passing row left no segment, so earlier deletions stayed, and the largest row took 6 s in an index of 64-byte pages. The option is now off while a row passes.
+
 FTS4 kept nothing in those histories. But its lone segment keeps the deletion of a row that was only in its `content` table. A passing row can't be deleted there, since FTS4 reads the words to delete from
 that table, which may be a view or have triggers. That stays open.
 

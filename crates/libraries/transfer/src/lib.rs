@@ -20,7 +20,7 @@ use tokio::runtime::Handle;
 
 pub use export::{Export, check, export};
 use file::Doubts;
-pub use file::{VECTOR_INDEX_MARK, Verified};
+pub use file::{VECTOR_INDEX_MARK, Verified, content_option};
 pub use import::{Imported, import};
 pub use survey::survey;
 

@@ -175,7 +175,8 @@ async fn an_index_of_one_segment_forgets_the_deletion_of_a_row_that_it_never_had
 async fn an_index_that_was_once_larger_forgets_a_deleted_row() {
     let merge = "INSERT INTO f (f) VALUES ('optimize')";
     for (options, page_bytes) in [("", 4050), (", detail = none", 4050), (", prefix = 2", 64), ("", 65_000)] {
-        for last in ["", merge] {
+        let secure = format!("{merge}; INSERT INTO f (f, rank) VALUES ('secure-delete', 1)");
+        for last in ["", merge, &secure] {
             forgets_the_secret(&format!(
                 "CREATE VIRTUAL TABLE f USING fts5 (tag UNINDEXED, body {options});
                 INSERT INTO f (f, rank) VALUES ('pgsz', {page_bytes});
@@ -187,6 +188,33 @@ async fn an_index_that_was_once_larger_forgets_a_deleted_row() {
             ))
             .await;
         }
+    }
+}
+
+#[tokio::test]
+async fn an_index_whose_words_have_no_digits_forgets_a_deleted_row() {
+    let merge = "INSERT INTO f (f) VALUES ('optimize')";
+    forgets_the_secret(&format!(
+        "CREATE VIRTUAL TABLE f USING fts5 (body, tokenize = \"unicode61 categories 'L*'\");
+        WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 3000)
+        INSERT INTO f (body) SELECT char(97 + i % 26, 97 + i / 26 % 26, 97 + i / 676) FROM n;
+        INSERT INTO f (body) VALUES ('one'); {merge}; DELETE FROM f WHERE rowid > 1 AND rowid < 3000;
+        INSERT INTO f (body) VALUES ('two'); {merge}; INSERT INTO f (rowid, body) VALUES (2, 'secret');
+        DELETE FROM f WHERE rowid = 2"
+    ))
+    .await;
+}
+
+/// FTS5 takes any start of an option's name.
+#[tokio::test]
+async fn an_index_gains_no_row_if_its_content_option_is_abbreviated() {
+    for option in ["cont = t", "C = ''"] {
+        forgets_the_secret(&format!(
+            "CREATE TABLE t (body); INSERT INTO t VALUES ('one'); CREATE VIRTUAL TABLE f USING fts5 (body, {option});
+            BEGIN; INSERT INTO f (rowid, body) VALUES (1, 'one'), (2, 'two');
+            INSERT INTO f (f, rowid, body) VALUES ('delete', 3, 'secret'); COMMIT"
+        ))
+        .await;
     }
 }
 

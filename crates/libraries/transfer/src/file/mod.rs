@@ -19,7 +19,7 @@ mod verify;
 pub use evaluate::{Doubts, evaluate};
 pub use header::{HEADER_BYTES, Header, empty_database, normalize};
 pub use leftovers::Leftovers;
-pub use remnants::{may_have_remnants, remove_remnants};
+pub use remnants::{content_option, may_have_remnants, remove_remnants};
 pub use schema::{SchemaRow, with_schema};
 pub use tree_page::TreePage;
 pub use vector::{VECTOR_INDEX_MARK, VectorIndexes};

@@ -35,6 +35,16 @@ fn is_text_index(row: &SchemaRow) -> bool {
     has_module(row, &["fts3", "fts4", "fts5"])
 }
 
+/// The value of a full-text index's option about its content, in lower case. FTS5 takes any start of a name, for the
+/// first option that has it.
+pub fn content_option(definition: &str, name: &str) -> Option<String> {
+    const NAMES: [&str; 4] = ["content", "contentless_delete", "contentless_unindexed", "content_rowid"];
+    let meant = |start: &str| NAMES.into_iter().find(|it| it.starts_with(&start.to_ascii_lowercase()));
+    let words: Vec<_> = tokens(definition).collect();
+    let found = words.windows(3).find(|it| it[1].is("=") && meant(it[0].text) == Some(name))?;
+    Some(found[2].name().to_ascii_lowercase())
+}
+
 pub fn may_have_remnants(schema: &[SchemaRow]) -> bool {
     schema.iter().any(|row| row.name == SAMPLES || is_text_index(row))
 }
@@ -75,14 +85,23 @@ async fn merge(database: &Database, index: &SchemaRow) -> Result<(), hrana::Erro
     let table = quoted(&index.name);
     let optimize = format!("INSERT INTO {table} ({table}) VALUES ('optimize')");
     write(&[&optimize]).await?;
-    let words: Vec<_> = tokens(&index.sql).collect();
-    let option = |name| words.windows(3).find(|it| it[0].is(name) && it[1].is("=")).map(|it| it[2].name());
+    let option = |name| content_option(&index.sql, name);
     // Such an index notes a deletion by its rowid alone.
     if !has_module(index, &["fts5"]) || option("contentless_delete").is_some_and(|it| it == "1") {
         return Ok(());
     }
     let has_text = option("content").is_none();
     let structure = format!("SELECT block FROM {} WHERE id = 10", quoted(&format!("{}_data", index.name)));
+    // A secure deletion leaves no segment, and takes long for a large row.
+    let config = quoted(&format!("{}_config", index.name));
+    let secure = read(format!("SELECT v FROM {config} WHERE k = 'secure-delete'")).await?;
+    let set_secure = |to| format!("INSERT INTO {table} ({table}, rank) VALUES ('secure-delete', {to})");
+    let [begin, commit] = match secure[..] {
+        [Value::Integer(was)] => {
+            [vec!["BEGIN".into(), set_secure(0)], vec![set_secure(was), "COMMIT".into()]]
+        }
+        _ => [vec!["BEGIN".into()], vec!["COMMIT".into()]],
+    };
     for count in PASSING_WORDS {
         match &read(structure.clone()).await?[..] {
             [Value::Blob(structure)] if may_keep_deletions(structure, has_text) == Some(true) => {}
@@ -91,7 +110,7 @@ async fn merge(database: &Database, index: &SchemaRow) -> Result<(), hrana::Erro
         let name = index.name.replace('\'', "''");
         let columns = read(format!("SELECT name FROM pragma_table_info('{name}')")).await?;
         let columns: Vec<_> = columns.iter().filter_map(Value::as_text).map(quoted).collect();
-        let text: Vec<_> = (0..count).map(|word| format!("{word:04x}")).collect();
+        let text: Vec<_> = (0..count).map(passing_word).collect();
         let source = format!("(SELECT '{}' AS passing)", text.join(" "));
         let row = format!("{PASSING_ROWID}{} FROM {source}", ", passing".repeat(columns.len()));
         let columns = columns.join(", ");
@@ -100,9 +119,16 @@ async fn merge(database: &Database, index: &SchemaRow) -> Result<(), hrana::Erro
             true => format!("DELETE FROM {table} WHERE rowid = {PASSING_ROWID}"),
             false => format!("INSERT INTO {table} ({table}, rowid, {columns}) SELECT 'delete', {row}"),
         };
-        write(&["BEGIN", &insert, &delete, &optimize, "COMMIT"]).await?;
+        let statements = begin.iter().chain([&insert, &delete, &optimize]).chain(&commit);
+        write(&statements.map(String::as_str).collect::<Vec<_>>()).await?;
     }
     Ok(())
+}
+
+/// The number in digits and again in letters, so that words differ even for a tokenizer that drops either.
+fn passing_word(number: u32) -> String {
+    let digits = format!("{number:05}");
+    digits.chars().chain(digits.bytes().map(|digit| char::from(digit - b'0' + b'a'))).collect()
 }
 
 /// Reads FTS5's record of its levels: a cookie, the numbers of levels, segments and writes, and then for each level the

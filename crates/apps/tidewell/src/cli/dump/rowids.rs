@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail};
 use rusqlite::{Connection, ErrorCode};
 use tidewell_engine::{Token, quoted, tokens};
+use tidewell_transfer::content_option;
 
 use super::{inserted_table, rows};
 
@@ -41,12 +42,6 @@ fn is_rowid(token: &Token<'_>) -> bool {
     ROWID_NAMES.iter().any(|name| token.name().eq_ignore_ascii_case(name))
 }
 
-/// The value of a virtual table's option, in lower case.
-fn option(definition: &str, name: &str) -> Option<String> {
-    let words: Vec<_> = tokens(definition).collect();
-    words.windows(3).find(|it| it[0].is(name) && it[1].is("=")).map(|it| it[2].name().to_ascii_lowercase())
-}
-
 fn count(database: &Connection, table: &str) -> rusqlite::Result<i64> {
     database.query_row(&format!("SELECT count(*) FROM {}", quoted(table)), [], |row| row.get(0))
 }
@@ -68,9 +63,9 @@ pub fn mend(database: &Connection, filled: &Filled) -> Result<()> {
     };
     let stored = definitions.iter().filter(|(kind, name, ..)| kind == "table" && filled.has_stored(name));
     for (_, index, _, definition) in stored {
-        if let Some(content) = option(definition, "content").filter(|content| !content.is_empty()) {
+        if let Some(content) = content_option(definition, "content").filter(|content| !content.is_empty()) {
             let is_by_rowid =
-                option(definition, "content_rowid").is_none_or(|key| ROWID_NAMES.contains(&&*key));
+                content_option(definition, "content_rowid").is_none_or(|key| ROWID_NAMES.contains(&&*key));
             if is_by_rowid && moved.contains(&content) || shows_moved_rowids(&content) {
                 reindex(database, index, definition, &content)?;
             }

@@ -64,6 +64,7 @@ async fn a_search_finds_what_it_found_or_the_dump_is_refused() {
         (format!("{gap}; {external}; {all}"), true),
         (format!("{gap}; {}; {all}", index("fts4", ", content=recipe")), true),
         (format!("{gap}; {view}; {}; {all}", index("fts5", ", content = shown, content_rowid = n")), true),
+        (format!("{gap}; {}; {all}", index("fts5", ", cont = recipe")), true),
         (format!("{gap}; {external}; INSERT INTO words (rowid, body) VALUES (2, 'leek')"), false),
         (fed_with_gap("VALUES (new.rowid, new.body)"), false),
         (fed_with_gap(r#"VALUES ("new"."rowid", new.body)"#), false),
