@@ -34,6 +34,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Page servers can't write to the store, so the log nodes will fill.
+      - alert: TidewellErasuresFailing
+        expr: sum(rate(tidewell_page_erasure_failures_total[5m])) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: An erased database's bytes are still in the store. A page server's log has the store's answer.
       - alert: TidewellLogFilling
         expr: tidewell_log_fill_permille > 500
         for: 2m

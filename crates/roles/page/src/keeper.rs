@@ -415,7 +415,10 @@ pub async fn purge(station: &Station) {
                 station.report(Event::Deleted(count));
                 rounds += 1;
             }
-            Err(error) => tracing::warn!(database = %row.id, %error, "can't delete its objects"),
+            Err(error) => {
+                station.server.metrics.erasure_failures.inc();
+                tracing::warn!(database = %row.id, %error, "can't delete its objects");
+            }
         }
         station.pause(PURGE_PAUSE, 1.0..=1.1).await;
     }

@@ -63,6 +63,7 @@ pub async fn trim(station: &Station) {
             Err(error) => Err(error.into()),
         };
         if let Err(error) = trimmed {
+            station.server.metrics.erasure_failures.inc();
             tracing::warn!(database = %id, %error, "can't delete what its branches don't use");
         }
         sleep(RETRY_PAUSE).await;

@@ -22,6 +22,7 @@ pub struct Metrics {
     pub record_bytes: Counter,
     pub upload_seconds: Histogram,
     pub upload_failures: Counter,
+    pub erasure_failures: Counter,
     pub uploads_waiting: Gauge,
     pub failing_databases: Gauge,
     pub stopped_databases: Gauge,
@@ -62,6 +63,8 @@ impl Metrics {
                 .seconds("page_upload_seconds", "Time to upload a head and have it recorded"),
             upload_failures: registry
                 .counter("page_upload_failures", "Uploads, deletions and probes that must be tried again"),
+            erasure_failures: registry
+                .counter("page_erasure_failures", "Tries to delete an erased database's objects that failed"),
             uploads_waiting: registry
                 .gauge("page_uploads_waiting", "Uploads and deletions that wait for a turn at the store"),
             stopped_databases: registry

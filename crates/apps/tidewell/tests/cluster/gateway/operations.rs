@@ -2,7 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use serde_json::Value;
+use futures::StreamExt;
+use futures::future::join_all;
+use object_store::ObjectStore;
+use serde_json::{Value, json};
+use tidewell_testkit::eventually;
 
 use super::refused;
 use crate::start;
@@ -48,4 +52,27 @@ async fn every_metric_in_the_alert_rules_exists() {
         let node = format!("{}-1", metric.split('_').nth(1).unwrap());
         assert!(cluster.metric(&node, metric).await.is_some(), "{node} has no {metric}");
     }
+}
+
+#[tokio::test]
+async fn an_erasure_that_the_store_refuses_is_counted_and_then_finishes() {
+    let cluster = start(&[]).await;
+    let (api, store, pages) = (cluster.api(), cluster.store(), cluster.names("page"));
+    api.post("databases", json!({"name": "shop"})).await;
+    api.database("shop").run("CREATE TABLE t (x)").await;
+    api.evict("shop").await;
+    let id = api.show("shop").await["id"].take();
+    let is_counted = async || {
+        let counts =
+            join_all(pages.iter().map(|name| cluster.metric(name, "tidewell_page_erasure_failures_total")))
+                .await;
+        counts.into_iter().any(|count| count.unwrap() > 0.0)
+    };
+    assert!(!is_counted().await);
+    store.set_faults(json!({"lacks": "DeleteObjects"})).await;
+    api.erase("shop").await;
+    eventually("it is counted", async || is_counted().await).await;
+    store.set_faults(json!({"lacks": null})).await;
+    let objects = format!("db/{}", id.as_str().unwrap()).into();
+    eventually("it finishes", async || store.bucket().list(Some(&objects)).next().await.is_none()).await;
 }
