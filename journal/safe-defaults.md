@@ -39,6 +39,9 @@ after its upgrade, and never uploaded a transaction of that size: each multipart
 | Always fall back to hiding | An erased database would stay for good, with only a line in a log |
 | **Hide, but end each erasure with a listing of its markers** | Chosen. Only erasures wait for the permission. They also find what a dead node or an earlier release has hidden. On a bucket without versions it costs each pass of an erasure one request |
 
+MinIO leaves no marker for a key that never existed. So a page server that restarted while an erasure waited saw neither objects nor markers, and ended the erasure with every version still there.
+An erasure now always asks for the listing, which costs each pass a second request. If MinIO refuses that listing too, a new process still can't tell that the bucket has versions.
+
 On MinIO, a database that is erased with versioning enabled, and then with it suspended, leaves no version. Amazon S3 itself was not tried.
 
 ## A store that refuses

@@ -164,6 +164,28 @@ async fn in_a_versioned_bucket_each_version_is_deleted_and_none_is_hidden_first(
     assert!(asked[3].contains("key-marker=d%2Fz&prefix=d%2F&versions="), "{}", asked[3]);
 }
 
+/// As on MinIO, where deleting a key that never existed leaves no marker.
+#[tokio::test]
+async fn a_new_client_erases_what_an_earlier_one_has_hidden() {
+    let listing = "<ListVersionsResult><DeleteMarker><Key>d/a</Key><VersionId>2</VersionId></DeleteMarker>\
+        <Version><Key>d/a</Key><VersionId>1</VersionId></Version></ListVersionsResult>";
+    // A bucket that shows no sign of versions needs no permission to list them.
+    for (listed, expected) in [((200, listing.into()), 2), (error(403, "AccessDenied"), 0)] {
+        let erased = Arc::new(Mutex::new(0));
+        let count = erased.clone();
+        let answer = move |head: &str, body| {
+            *count.lock() += String::from_utf8(body).unwrap().matches("<VersionId>").count();
+            if head.starts_with("GET") {
+                listed.clone()
+            } else {
+                (200, "<DeleteResult></DeleteResult>".into())
+            }
+        };
+        let client = store_by(answer).await.0;
+        assert_eq!((client.erase_hidden("d/", |_| true).await, *erased.lock()), (Ok(()), expected));
+    }
+}
+
 #[tokio::test]
 async fn versions_that_must_stay_fail_an_erasure_and_no_other_deletion() {
     let listing = "<ListVersionsResult><DeleteMarker><Key>d/a</Key><VersionId>1</VersionId></DeleteMarker>\

@@ -81,12 +81,16 @@ impl S3 {
         outcome
     }
 
-    /// The keys under a prefix that have a marker.
+    /// The keys under a prefix that have a marker. It always asks, since MinIO gives an absent key no marker.
     pub(super) async fn marked(&self, prefix: &str, patience: Duration) -> Attempt<Vec<String>> {
         self.try_versioning(&format!("{prefix}absent"), patience).await?;
-        let (mut keys, mut after) = (Vec::new(), self.is_versioned().then(Version::default));
+        let (mut keys, mut after) = (Vec::new(), Some(Version::default()));
         while let Some(start) = after {
-            let page = self.page_of_versions(prefix, prefix, &start, patience).await.map_err(kept)?;
+            let page = match self.page_of_versions(prefix, prefix, &start, patience).await {
+                Err(Fault::Refused(_) | Fault::Missing) if !self.is_versioned() => break,
+                page => page.map_err(kept)?,
+            };
+            self.versioning.has_been_seen.fetch_or(!page.markers.is_empty(), Relaxed);
             keys.extend(page.markers.into_iter().map(|marker| marker.key));
             after = page.next;
         }
