@@ -123,6 +123,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 
 ### Open, in whole or in part
 
+- [A rebuild mixes two histories if the later one has expired (open)](rewinds.md#a-backup-that-is-older-than-a-rewind)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)

@@ -49,6 +49,8 @@ Commits that were made on top of a hole go with it. Their records are difference
 So `accept-loss`, run just after a disk was put back, dropped ten commits that the disk had. The page server now searches again for each call, and waits for silent holders.
 A take-over had the same fault: once its disks were forsaken, it went by the answers that it had collected from their replacements. It now seals again.
 
+The search also passed over a dead node if the disk that the segment names was retired. But a repair may have put a copy on that node's new disk, and `accept-loss` then dropped ten commits that it had. Only the present disk counts now.
+
 ## A backup that is older than a rewind
 
 The row's rewind fences nothing if the rebuild has an older row. With a stalled backup, restarted page servers and a returned disk, a rebuild took the longest run of commits: the lost ones.
@@ -61,7 +63,8 @@ It dropped the later commits, or put one history on the other, and reported noth
 | the rebuild finds the fork by terms | chosen: terms never fall along a log, so a later term's commit at or below an earlier one's shows the rewind |
 
 Log nodes listed only their last records, which put the fork too late and still mixed. They now list the first of each term too. A record counts only if it is committed or on two nodes, since a forgetful catalog gives terms out again.
-A head whose last record has expired shows no term, so it gives no such evidence.
+A head whose last record has expired shows no term, so it gives no such evidence. With `history_ms` at 0, a scene then got ten lost rows back on top of the later history, and another got `SQLITE_CORRUPT`. This is open.
+Times can't stand in for the term: a head's time never goes back, but a record's own can, so a good record may be older than the head before it. The fix is for a head to store its last term, which is a new format.
 
 A rebuild also used to cut a stopped database's log at its hole. It reported that, but nobody had accepted it, and the disk's return no longer helped.
 

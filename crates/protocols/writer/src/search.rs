@@ -10,7 +10,6 @@ use tidewell_wire::log::{Request, SealAnswer};
 use tidewell_wire::row::{Row, Segment};
 
 use crate::machine::{Context, Output};
-use crate::recovery::is_retired;
 
 /// It lasts for one version of the row, and one round of questions.
 pub struct Search {
@@ -21,11 +20,8 @@ pub struct Search {
 
 impl Search {
     pub fn start(segment: &Segment, position: Position, nonce: u64, cx: &mut Context<'_>) -> Self {
-        let is_gone = |name: &&NodeName| {
-            let mut own = segment.members.iter().filter(|member| member.node == **name);
-            let is_lost = own.any(|member| is_retired(member, cx));
-            cx.fleet.nodes.get(*name).is_some_and(|node| node.is_removed() || !node.alive && is_lost)
-        };
+        // Only a node's present disk counts, since a copy may have been made on it after its old one was retired.
+        let is_gone = |name: &&NodeName| cx.fleet.nodes.get(*name).is_some_and(|node| node.is_removed());
         let mut awaited: Vec<_> = segment.holders().filter(|name| !is_gone(name)).cloned().collect();
         awaited.sort();
         awaited.dedup();

@@ -114,3 +114,31 @@ fn it_passes_over_a_head_of_the_lost_commits() {
         assert_eq!(shop.value("SELECT count(*) FROM later").await, 1);
     });
 }
+
+/// The head of the later history has no record left, and so shows no term.
+#[test]
+#[should_panic(expected = "it mixes two histories")]
+fn after_a_rewind_it_puts_no_lost_commit_on_a_head_whose_history_has_expired() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let (shop, page_server) = set_up(lab).await;
+        api.call("PATCH", "databases/shop", json!({"history_ms": 0})).await.unwrap();
+        shop.run("INSERT INTO later VALUES (zeroblob(3000000))").await;
+        let two = commit_what_will_be_lost(lab, &shop).await;
+        back_up(&api).await;
+        [&two[..], &[page_server]].concat().into_iter().for_each(|node| lab.kill(node));
+        stop_backups(lab).await;
+        two.iter().for_each(|node| lab.swap_disk(*node));
+        start(lab, &lab.role("log")).await;
+        go_on(lab).await;
+        lab.start_node(page_server).await;
+        assert_eq!(rows(&shop).await, 0);
+        for _ in 0..3 {
+            shop.run("UPDATE later SET x = randomblob(3000000)").await;
+        }
+        api.evict("shop").await;
+        sleep_ms(200_000).await;
+        rebuild_with(lab, two[0]).await;
+        assert_eq!(rows(&shop).await, 0, "it mixes two histories");
+    });
+}

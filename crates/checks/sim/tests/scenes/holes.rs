@@ -258,3 +258,84 @@ fn an_accepted_take_over_asks_again_for_a_disk_that_is_being_put_back() {
         goes_on_with(lab, &shop, 10).await;
     });
 }
+
+#[test]
+fn a_hole_waits_for_a_dead_node_whose_new_disk_has_a_copy() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let (shop, two) = close_segment(lab).await;
+        lab.kill(two[0]);
+        sleep_ms(10_000).await;
+        api.post(&format!("nodes/{}/retire", lab.nodes[two[0]].name), json!({})).await;
+        lab.wipe(two[0]);
+        lab.start_node(two[0]).await;
+        sleep_ms(60_000).await;
+
+        [two.clone(), lab.role("page")].concat().into_iter().for_each(|node| lab.kill(node));
+        lab.put_back_disk(two[1]);
+        start(lab, &lab.except(&two[..1])).await;
+        lab.store_faults(json!({"put_error_rate": 0.0})).await;
+        sleep_ms(60_000).await;
+        assert_eq!(accept_loss(lab).await.unwrap()["accepted"], false);
+        lab.start_node(two[0]).await;
+        goes_on_with(lab, &shop, 13).await;
+    });
+}
+
+#[test]
+fn a_loss_is_accepted_after_a_rebuild() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, _) = make_hole(lab).await;
+        back_up(&api(lab, 0)).await;
+        rebuild(lab, &lab.role("catalog")).await;
+        lab.heal().await;
+        until_stopped(lab, &shop).await;
+        assert_eq!(accept_loss(lab).await.unwrap()["accepted"], true);
+        goes_on_with(lab, &shop, 3).await;
+    });
+}
+
+#[test]
+fn a_loss_is_accepted_once_a_silent_holder_is_retired() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = make_hole(lab).await;
+        lab.kill(two[0]);
+        accept_loss(lab).await.expect_err("it is accepted");
+        api(lab, 0).post(&format!("nodes/{}/retire", lab.nodes[two[0]].name), json!({})).await;
+        assert_eq!(accept_loss(lab).await.unwrap()["accepted"], true);
+        goes_on_with(lab, &shop, 3).await;
+    });
+}
+
+/// Deletes a database that is stopped for a hole, and gives its id in the trash.
+async fn trash_hole(lab: &Lab) -> (Database, String) {
+    let (shop, _) = make_hole(lab).await;
+    let id = api(lab, 0).show("shop").await["id"].as_str().unwrap().to_owned();
+    api(lab, 0).delete("shop").await;
+    sleep_ms(30_000).await;
+    (shop, id)
+}
+
+#[test]
+#[should_panic(expected = "a log node is unhealthy")]
+fn a_hole_in_the_trash_leaves_its_log_nodes_healthy() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        trash_hole(lab).await;
+        assert!(api(lab, 0).healthy(None).await, "a log node is unhealthy");
+    });
+}
+
+#[test]
+fn a_loss_is_accepted_after_an_undelete() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, id) = trash_hole(lab).await;
+        api(lab, 0).post(&format!("deleted/{id}/undelete"), json!({})).await;
+        assert_eq!(accept_loss(lab).await.unwrap()["accepted"], true);
+        goes_on_with(lab, &shop, 3).await;
+        api(lab, 0).wait_until_healthy().await;
+    });
+}
