@@ -35,3 +35,7 @@
 **Wrong guess.** A test with four log nodes expected overwritten notes after 280 uploads. Each node had only about 210, and the old code had claimed a loss as soon as it asked about the backup.
 
 **Left.** A proof needs one sound copy of the note among the machines that are read. If one of its two machines is unread and the other has an old disk, and no heartbeat had spread it, a lost end passes.
+
+## A missing file proved every backup whole
+
+A new `notes` file began with marks that said "no change yet". A tester saw that the folders of 0.1.0, which have none of the older files, looked new in the same way, and so would a folder whose `notes` was removed. Telling a new folder from an old one would have been a third special case. So no file starts with marks now, and only a leader gives them. A new log node therefore proves nothing until its first heartbeat.

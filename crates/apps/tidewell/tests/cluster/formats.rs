@@ -85,15 +85,13 @@ async fn check(archive: &Path) {
             (1..=3).for_each(|n| fs::remove_dir_all(cluster.dir().join(format!("catalog-{n}"))).unwrap());
             flags.push("--node-option=catalog-1=--rebuild");
         }
-        // Such notes can't prove a backup whole.
-        let has_released_notes = cluster.dir().join("log-1/heard").exists();
+        // Only these can prove a backup whole.
+        let has_notes = cluster.dir().join("log-1/notes").exists();
         cluster.start_again_with(&flags).await;
         if rebuild {
-            assert_eq!(
-                cluster.api().get("rebuild").await["tokens_suspended"],
-                has_released_notes,
-                "{archive:?}"
-            );
+            assert_eq!(cluster.api().get("rebuild").await["tokens_suspended"], !has_notes, "{archive:?}");
+        }
+        if rebuild && !has_notes {
             cluster.api().post("rebuild/accept", json!({"tokens": "keep", "allow_deletion": true})).await;
         }
         check_databases(&cluster, &expected).await;

@@ -114,9 +114,9 @@ impl Sheet {
     }
 
     /// Takes the notes from a file of another layout, if there is one, and these besides. It has room for every creation.
+    ///
+    /// It adds no mark. A missing file says nothing of the past, so it proves nothing until a leader has given the marks.
     pub fn lay_out(mut layout: Layout, bytes: &[u8], besides: Vec<Note>) -> Self {
-        // Earlier releases didn't note every change, so their files prove nothing until a leader has given the marks.
-        let is_new = bytes.is_empty() && besides.is_empty();
         let mut notes = Vec::from_iter(decode(bytes).into_values().chain(besides));
         // So those that wait for the backup come last, and push out the others.
         notes.sort_by_key(|note| note.progress);
@@ -125,11 +125,6 @@ impl Sheet {
         layout.creations.end =
             layout.creations.end.max(layout.creations.start + cells.next_multiple_of(BLOCK_CELLS));
         let mut sheet = Self::load(layout.clone(), vec![0; layout.bytes()]);
-        if is_new {
-            // From now on only damage can leave one of these out.
-            let marks = [Mark::Changed, Mark::Revoked, Mark::Overwritten];
-            marks.into_iter().for_each(|mark| sheet.set_mark(mark, Progress::default()));
-        }
         notes.into_iter().for_each(|note| sheet.add(note).expect("there is room"));
         sheet
     }

@@ -120,12 +120,20 @@ async fn only_progress_that_was_heard_within_an_era_goes_unsynced() {
 #[tokio::test]
 async fn damage_costs_only_the_note_that_it_hits() {
     let folder = tempfile::tempdir().unwrap();
+    let marks = [Mark::Changed, Mark::Revoked].map(|mark| mark.at(Progress::default()));
+    open(&folder, 4).await.add(marks.into()).await.unwrap();
     fill(&open(&folder, 4).await, 0..2).await;
     let file = OpenOptions::new().write(true).open(folder.path().join(FILE)).unwrap();
     [64 + 8, 4096 + 8].into_iter().for_each(|offset| file.write_all_at(b"damage", offset).unwrap());
     let notes = open(&folder, 4).await;
     assert_eq!(uploads(&notes), [1]);
     assert_eq!([Mark::Changed, Mark::Revoked].map(|it| mark(&notes, it)), [None, Some(Progress::default())]);
+}
+
+#[tokio::test]
+async fn a_folder_without_notes_says_nothing_of_changes() {
+    let notes = open(&tempfile::tempdir().unwrap(), 4).await;
+    assert_eq!(notes.list(), []);
 }
 
 #[test]
