@@ -446,3 +446,18 @@ Nobody who wrote the code made the runs on dfb80bb or later. They used release b
 | | the 229 scripts, at a load of over 100 | 220 passed: not the same seven, nor two more. One couldn't set up its case, and then passed twice on each commit. The cold queries' **failed** again, with 3.4 s. Under that load dfb80bb then gave 3.4 s, and this commit 3.1 and 1.5 s. It had no quiet run |
 
 These checks leave out speed, cost and scale. The fault runs don't put back two log disks or an old copy of the bucket, which most of the [known losses](../README.md#known-issues) take.
+
+## After the fence, stamps, rewinds and holds
+
+These ran on release builds, on a machine at a load of 50 to 100. Later commits fixed what testers found.
+
+| check | commit | result |
+| --- | --- | --- |
+| 225 earlier testers' scripts | 1be2d6a | 224 pass. The one on partial cuts failed, and passed unchanged in a network namespace of its own: its relay stalls while it scans a machine's many sockets |
+| the 14 scripts of 3674eee's losses and wrong answers, and their controls | 1be2d6a | all pass |
+| three records of clients, of 240 s each: 30,573 commits and 129 faults | 1be2d6a | no promise broken |
+| 100,000 seeds of the log simulator, from 257480000 | e3b1fc4 | pass |
+
+The records have no old log disks, accepted losses, holds, upgrades or vectors in them. Scenes and episodes cover those.
+
+Each mechanism had a tester who hadn't written it, and each found at least two bugs. Most of those fixes then had another tester, who found more in exports, in erasures on versioned buckets, and around rewinds.
